@@ -41,6 +41,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));
     let is_shown = io::stdout().is_terminal();
     let read = folder.read_set_aside(|record| {
+        if ringkeep_core::is_reserved(&record.key) {
+            return ControlFlow::Continue(());
+        }
         let line = Line { key: Blob(record.key), value: Blob(record.value) };
         let line = serde_json::to_string(&line).expect("blobs always serialize") + "\n";
         written = print_json_lines(&mut out, is_shown, line.as_bytes());

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
-use ringkeep_client::{Client, ConnectOptions, Request};
+use ringkeep_client::{Client, ConnectOptions, HttpError, Request};
 use ringkeep_json::{Announced, Blob, Order};
 use ringkeep_net::{Authority, Decree, Notice};
+use ringkeep_node::NOTICE_LOG_SINCE;
 
 use crate::ring::load_authority;
 
@@ -33,19 +33,22 @@ impl Signer {
         Ok(self.client.send(&Request::get("/v1/notices")).await?.json()?)
     }
 
-    pub async fn decree(&self, decree: Decree) -> anyhow::Result<()> {
-        self.announce(&self.authority.sign_decree(decree)).await
+    /// Whether the node is of a release that keeps revocations in the ring.
+    pub async fn stores_revocations(&self) -> Result<bool, HttpError> {
+        let release = self.client.status().await?.process.and_then(|process| process.version.parse().ok());
+        Ok(release >= Some(NOTICE_LOG_SINCE))
     }
 
-    pub async fn announce(&self, notice: &Notice) -> anyhow::Result<()> {
-        let notice = serde_json::to_vec(notice)?;
-        let reply =
-            self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
-        ensure!(
-            reply.json().is_ok_and(|Announced { confirmed }| confirmed),
-            "the node at --node has taken the order, but runs release 0.2.0, and can't tell whether another node has it; \
-             run this again through an upgraded node"
-        );
-        Ok(())
+    pub async fn decree(&self, decree: Decree) -> Result<(), HttpError> {
+        self.announce(&self.authority.sign_decree(decree), false).await
+    }
+
+    pub async fn announce(&self, notice: &Notice, is_forced: bool) -> Result<(), HttpError> {
+        let order = Blob(serde_json::to_vec(notice).expect("a notice always serializes").into());
+        self.client
+            .send(&Request::post("/v1/announce", &Order { order, now: is_forced }))
+            .await?
+            .json()
+            .map(|_: Announced| ())
     }
 }

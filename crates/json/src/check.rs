@@ -44,9 +44,6 @@ pub struct Check {
     /// The invitations that the ring's nodes joined with.
     #[serde(default)]
     pub invitations: Vec<InvitationUse>,
-    /// Nodes that may hold a notice which this one lacks: theirs differ, or they were lost in the last hour and are not back.
-    #[serde(default)]
-    pub notices_in_doubt: Vec<Peer>,
     /// For each kind of failure domain that the ring has, the one whose loss would cost the most.
     #[serde(default)]
     pub worst_losses: Vec<Loss>,

@@ -76,6 +76,9 @@ pub struct Recover {
 pub struct Order {
     /// Signed by the ring's authority.
     pub order: Blob,
+    /// Takes a retirement without reading the ring's revocations, which it may then undo.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub now: bool,
 }
 
 /// The reply to an [`Order`].

@@ -14,7 +14,7 @@ mod wire;
 pub use emulation::{BadLine, DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
 pub use keys::{
     Acquaintance, Authority, AuthorityId, Candidate, Decree, Identity, Invitation, InvitationId,
-    KeyFileError, Notice, Refusal, RingId, Subject, Terms, Unauthorized,
+    KeyFileError, Ledger, Notice, Refusal, RingId, Subject, Terms, Unauthorized,
 };
 pub use transport::{
     Greeting, HelloError, Incoming, LineFault, PortMapping, Reachability, Traffic, Transport, TransportConfig,

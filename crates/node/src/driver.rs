@@ -347,13 +347,13 @@ impl<'a> Driver<'a> {
                 drop(reply.send(leaving.map_err(Into::into)))
             }
             Command::OpenOrder(signed, reply) => {
-                drop(reply.send(self.around.transport.verify_order(&signed).map_err(unauthorized)))
+                drop(reply.send(self.around.transport.verify_order(&signed).map_err(Into::into)))
             }
-            Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
+            Command::Learn(notices, reply) => drop(reply.send(self.around.transport.learn(notices))),
             Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
             Command::Announce(notice, reply) => {
-                if let Err(refusal) = self.announce(&notice) {
-                    return drop(reply.send(Err(refusal)));
+                if let Err(refusal) = self.around.transport.publish(notice) {
+                    return drop(reply.send(Err(refusal.into())));
                 }
                 let saved = self.around.transport.notices_saved(NOTICE_SAVE_WAIT);
                 let confirmed = self.confirm_notices();
@@ -394,13 +394,6 @@ impl<'a> Driver<'a> {
     fn tell_refusal(&mut self, topic: Topic, notice: &Notice) {
         self.around.inbox.board.raise(topic, notice.to_string());
         self.refused_at.insert(topic, self.now());
-    }
-
-    fn announce(&self, notice: &[u8]) -> Result<(), OrderError> {
-        self.around
-            .transport
-            .publish(serde_json::from_slice(notice).map_err(unauthorized)?)
-            .map_err(unauthorized)
     }
 
     /// Whether another node of the ring comes to have this one's notices, unless this one is the whole ring.
@@ -553,8 +546,4 @@ impl<'a> Driver<'a> {
         }
         trim::now_and_then();
     }
-}
-
-fn unauthorized(why: impl ToString) -> OrderError {
-    OrderError::Unauthorized(why.to_string())
 }

@@ -7,14 +7,15 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, CannotLeave, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec,
+    Answer, CannotLeave, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec, is_reserved,
 };
-use ringkeep_net::{Acquaintance, Notice};
+use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Unauthorized};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::moment::Moment;
+use crate::notice_log::NoticeLog;
 use crate::report::{Board, Report};
 
 const QUEUED_MAX: usize = 16_384;
@@ -48,10 +49,11 @@ pub enum Command {
     Leave(oneshot::Sender<Result<(), LeaveError>>),
     /// Checks the authority's signature on an order, and gives what was signed.
     OpenOrder(Vec<u8>, oneshot::Sender<Result<Vec<u8>, OrderError>>),
-    Notices(oneshot::Sender<Vec<Notice>>),
+    /// Takes those of the notices that hold, and gives all that are in force.
+    Learn(Vec<Notice>, oneshot::Sender<Ledger>),
     Acquaintances(oneshot::Sender<Vec<Acquaintance>>),
-    /// A notice that the authority signed, as JSON, to apply and pass on.
-    Announce(Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
+    /// A notice that the authority signed, to apply and pass on.
+    Announce(Notice, oneshot::Sender<Result<(), OrderError>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,8 +76,26 @@ pub enum OrderError {
         "this node has taken the order, but no node of the ring has confirmed it; send it through another node too"
     )]
     Unconfirmed,
+    #[error(
+        "the revocation is in force and spreading, but is not stored in the ring, so retiring its key could undo it: {0}"
+    )]
+    NotStored(Failure),
+    #[error(
+        "the ring has notices that the retirement might undo, or they have yet to reach every node; sign it again"
+    )]
+    NoticesDiffer,
+    #[error(
+        "some nodes run 0.3.0, under which a revocation is not stored in the ring, and could be undone; upgrade them first"
+    )]
+    MixedRing,
     #[error(transparent)]
     Failed(#[from] Failure),
+}
+
+impl From<Unauthorized> for OrderError {
+    fn from(why: Unauthorized) -> OrderError {
+        OrderError::Unauthorized(why.to_string())
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -146,7 +166,7 @@ impl Command {
             Command::Call(.., reply) => drop(reply.send(Err(failure))),
             Command::OpenOrder(_, reply) => drop(reply.send(Err(failure.into()))),
             Command::Announce(_, reply) => drop(reply.send(Err(failure.into()))),
-            Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) | Command::Acquaintances(_) => {}
+            Command::KnownPeers(_) | Command::Leave(_) | Command::Learn(..) | Command::Acquaintances(_) => {}
         }
     }
 }
@@ -172,6 +192,15 @@ impl Handle {
     ///
     /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
     pub fn call_by(&self, request: Request, deadline: Deadline) -> Call {
+        if request.key().is_some_and(|key| is_reserved(key)) {
+            let answer = oneshot::channel().1;
+            return Call { answer, unanswered: Failure::KeyLength, expiry: deadline.answer_by, timer: None };
+        }
+        self.submit(request, deadline)
+    }
+
+    /// Takes reserved keys too.
+    pub(crate) fn submit(&self, request: Request, deadline: Deadline) -> Call {
         let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
         let (reply, answer) = oneshot::channel();
         let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
@@ -248,7 +277,11 @@ impl Handle {
 
     /// The authority's notices that have reached this node.
     pub async fn notices(&self) -> Result<Vec<Notice>, Failure> {
-        self.ask(Command::Notices, LOCAL_DEADLINE).await.ok_or(Failure::Unavailable)
+        Ok(self.learn(Vec::new()).await?.notices().to_vec())
+    }
+
+    pub(crate) async fn learn(&self, notices: Vec<Notice>) -> Result<Ledger, Failure> {
+        self.ask(|reply| Command::Learn(notices, reply), LOCAL_DEADLINE).await.ok_or(Failure::Unavailable)
     }
 
     /// This node and those that it has met.
@@ -257,7 +290,28 @@ impl Handle {
     }
 
     /// Applies a notice that the authority signed, such as a revocation, and spreads it through the ring.
-    pub async fn announce(&self, notice: Vec<u8>) -> Result<(), OrderError> {
+    /// A retirement that `is_forced` may undo revocations which this node has not heard.
+    pub async fn announce(&self, json: &[u8], is_forced: bool, deadline: Deadline) -> Result<(), OrderError> {
+        let notice: Notice =
+            serde_json::from_slice(json).map_err(|why| OrderError::Unauthorized(why.to_string()))?;
+        let log = NoticeLog::new(self, deadline);
+        match notice.decree() {
+            Some(Decree::RetireAuthority(_)) if !is_forced => {
+                log.add_retirement(&notice).await?;
+                self.spread(notice).await
+            }
+            Some(decree) if decree.is_revocation() => {
+                self.spread(notice.clone()).await?;
+                log.add_revocation(&notice).await.map_err(|error| match error {
+                    OrderError::Failed(failure) => OrderError::NotStored(failure),
+                    error => error,
+                })
+            }
+            _ => self.spread(notice).await,
+        }
+    }
+
+    async fn spread(&self, notice: Notice) -> Result<(), OrderError> {
         let applied = self.ask(|reply| Command::Announce(notice, reply), self.deadline);
         applied.await.ok_or(Failure::OutcomeUnknown)?
     }
@@ -343,7 +397,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_driver_that_wakes_begins_nothing_that_was_given_up_on() {
         let (handle, mut inbox) = Handle::new(DEADLINE);
-        let _ = tokio::join!(handle.call(delete()), handle.leave(), handle.announce(Vec::new()));
+        let notice = ringkeep_net::Authority::found(3).sign_decree(Decree::RaiseReplicas(4));
+        let _ = tokio::join!(handle.call(delete()), handle.leave(), handle.spread(notice));
         tokio::time::sleep(Duration::from_millis(1)).await;
         let _fresh = handle.call(delete());
         let queued = std::iter::from_fn(|| inbox.commands.try_recv().ok());

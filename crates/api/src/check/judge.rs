@@ -70,12 +70,6 @@ fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
     uses.into_iter().map(|(id, nodes)| InvitationUse { id: id.cloned(), nodes }).collect()
 }
 
-fn list_notices_in_doubt(walk: &Walk) -> Vec<json::Peer> {
-    let differing = walk.with_other_notices.iter().filter_map(|id| Some(&walk.seen.get(id)?.status.me));
-    let lost = walk.lost.values().map(|lost| &lost.peer).filter(|peer| !walk.seen.contains_key(&peer.id()));
-    json::Peer::list(differing.chain(lost.filter(|peer| !walk.revoked.contains(&peer.id()))))
-}
-
 pub(super) fn judge(walk: &Walk) -> Check {
     let ring: Vec<&Peer> = walk.seen.values().map(|seen| &seen.status.me).collect();
     let mut held = copies::by_range(walk);
@@ -89,7 +83,6 @@ pub(super) fn judge(walk: &Walk) -> Check {
         unreachable: json::Peer::list(silent),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
-        notices_in_doubt: list_notices_in_doubt(walk),
         worst_losses: worst_losses(&ring, &census),
         ..Check::default()
     };

@@ -47,8 +47,6 @@ pub(super) struct Walk {
     pub seen: BTreeMap<Id, Seen>,
     /// The nodes that this one has met and knows to be revoked, whether or not they are still in the ring.
     pub revoked: BTreeSet<Id>,
-    /// Those that it has met, and that had other notices than it has.
-    pub with_other_notices: BTreeSet<Id>,
     /// The ID of the invitation that each node joined with, for those that this one has met.
     pub invitations: HashMap<Id, String>,
     /// Every node that anyone has lost lately. Some may be back, or have been cut off from that one alone.
@@ -70,7 +68,6 @@ impl Walk {
             named: HashMap::new(),
             seen: BTreeMap::new(),
             revoked: BTreeSet::new(),
-            with_other_notices: BTreeSet::new(),
             invitations: HashMap::new(),
             lost: BTreeMap::new(),
             lost_counts: HashMap::new(),
@@ -84,7 +81,6 @@ impl Walk {
         // Each answer came with its sender's credential.
         for met in walk.node.acquaintances().await? {
             walk.revoked.extend(met.is_revoked.then_some(met.id));
-            walk.with_other_notices.extend((!met.has_same_notices).then_some(met.id));
             walk.invitations.insert(met.id, met.invitation.to_string());
         }
         Ok(walk)

@@ -269,9 +269,13 @@ pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<Statu
 /// Spread an order that the authority signed
 #[utoipa::path(post, path = "/v1/announce", tag = "operations", request_body = Order,
     responses((status = 200, description = "This node has saved it.", body = Announced)))]
-pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<Json<Announced>, Refusal> {
-    let Order { order } = parse_json(&body)?;
-    service.node.announce(order.0.into()).await?;
+pub(super) async fn announce(
+    State(service): Shared,
+    Extension(deadline): Due,
+    body: Bytes,
+) -> Result<Json<Announced>, Refusal> {
+    let Order { order, now } = parse_json(&body)?;
+    service.node.announce(&order.0, now, deadline).await?;
     Ok(Json(Announced { confirmed: true }))
 }
 

@@ -75,6 +75,9 @@ impl From<OrderError> for Refusal {
             OrderError::Failed(failure) => failure.into(),
             OrderError::RangeChanged => Refusal::new(StatusCode::CONFLICT, "range_changed", error),
             OrderError::Unconfirmed => Refusal::new(StatusCode::GATEWAY_TIMEOUT, "unconfirmed", error),
+            OrderError::NotStored(_) => Refusal::new(StatusCode::GATEWAY_TIMEOUT, "not_stored", error),
+            OrderError::NoticesDiffer => Refusal::new(StatusCode::CONFLICT, "notices_differ", error),
+            OrderError::MixedRing => Refusal::new(StatusCode::CONFLICT, "mixed_ring", error),
             refusal => Refusal::new(StatusCode::FORBIDDEN, "bad_order", refusal),
         }
     }

@@ -11,23 +11,19 @@ use crate::signer::Signer;
 const NAMED_MAX: usize = 10;
 
 pub struct Census {
-    /// `None` from a node of release 0.2.0.
-    groups: Option<Vec<Invitees>>,
+    groups: Vec<Invitees>,
     decrees: Vec<Decree>,
 }
 
 impl Census {
     pub async fn take(signer: &Signer) -> anyhow::Result<Census> {
         let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/invitations") };
-        let groups = match signer.client.send(&request).await {
-            Err(error) if error.has_code("no_such_route") => None,
-            reply => Some(reply?.json()?),
-        };
+        let groups = signer.client.send(&request).await?.json()?;
         Ok(Census { groups, decrees: signer.notices().await?.iter().filter_map(Notice::decree).collect() })
     }
 
     fn everyone(&self) -> impl Iterator<Item = (Option<InvitationId>, &Peer)> {
-        self.groups.iter().flatten().flat_map(|group| {
+        self.groups.iter().flat_map(|group| {
             let invitation = group.invitation.as_ref().and_then(|id| id.parse().ok());
             group.nodes.iter().chain(&group.others).map(move |peer| (invitation, peer))
         })
@@ -40,7 +36,7 @@ impl Census {
     /// Whether a node's neighbours, or a roster, may name it.
     pub fn may_be_in_ring(&self, node: Id) -> bool {
         let has_it = |group: &Invitees| group.nodes.iter().any(|peer| peer.id.0 == node);
-        self.groups.as_ref().is_none_or(|groups| groups.iter().any(has_it))
+        self.groups.iter().any(has_it)
     }
 
     pub fn invitation_of(&self, node: Id) -> Option<InvitationId> {
@@ -61,12 +57,12 @@ impl Census {
         };
         let is_revoked =
             [Decree::Drain(subject), Decree::ShutOut(subject)].iter().any(|it| self.decrees.contains(it));
-        self.groups.is_some() && !is_seen && !is_revoked
+        !is_seen && !is_revoked
     }
 
     /// Once such a node has gone, the ring says no more of its records.
     pub fn tell_set_aside(&self, subject: Subject) {
-        for peer in self.groups.iter().flatten().flat_map(|group| &group.with_set_aside) {
+        for peer in self.groups.iter().flat_map(|group| &group.with_set_aside) {
             let invitation = self.invitation_of(peer.id.0).map(Subject::Invitation);
             if subject == Subject::Node(peer.id.0) || Some(subject) == invitation {
                 say!(
@@ -83,7 +79,6 @@ impl Census {
         let invitees: Vec<_> = self.invitees(invitation).filter(|peer| Some(peer.id.0) != but).collect();
         let other = if but.is_some() { " other" } else { "" };
         match invitees.len() {
-            _ if self.groups.is_none() => {}
             0 => say!("No{other} node or gateway is known to have joined with it."),
             count => say!("These{other} nodes and gateways joined with it, {count} in all:"),
         }

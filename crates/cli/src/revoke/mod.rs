@@ -1,6 +1,7 @@
 //! `ringkeep revoke`.
 
 mod census;
+mod revoker;
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
@@ -17,6 +18,7 @@ use crate::issued;
 use crate::process::say;
 use crate::signer::{Signer, SignerArgs};
 use census::Census;
+use revoker::Revoker;
 
 const POLL: Duration = Duration::from_millis(500);
 const ENTRY_REVOKED: &str = "that stops the node at --node too; name another with --node";
@@ -78,12 +80,12 @@ pub struct Handover {
 
 impl Handover {
     /// Tells `subject` to leave, and waits until no range depends on it.
-    async fn drain(&self, signer: &Signer, subject: Subject) -> anyhow::Result<()> {
+    async fn drain(&self, signer: &Revoker, subject: Subject) -> anyhow::Result<()> {
         if self.now {
             return Ok(());
         }
         let entry = signer.client.status().await?.id;
-        let told = signer.decree(Decree::Drain(subject)).await;
+        let told = signer.revoke(Decree::Drain(subject)).await;
         told.context("stopped at the order to hand over, so its shut-out was not sent")?;
         say!("Waiting for the handover...");
         let mut reason = "the node at --node has not finished a walk of the ring".to_owned();
@@ -106,10 +108,10 @@ impl Handover {
         })?
     }
 
-    async fn shut_out_invitees(&self, signer: &Signer, id: InvitationId) -> anyhow::Result<()> {
+    async fn shut_out_invitees(&self, signer: &Revoker, id: InvitationId) -> anyhow::Result<()> {
         let nodes = Subject::Invitation(id);
         self.drain(signer, nodes).await?;
-        signer.decree(Decree::ShutOut(nodes)).await?;
+        signer.revoke(Decree::ShutOut(nodes)).await?;
         say!("Whoever joined with invitation {id} is shut out.");
         Ok(())
     }
@@ -126,7 +128,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Invitation { invitation, drain_nodes, shut_out_nodes, unseen, handover, signer: args } => {
             ensure!(shut_out_nodes || !handover.now, "--now goes with --shut-out-nodes");
-            let signer = Signer::new(&args)?;
+            let signer = Revoker::new(&args)?;
             let id = invitation_id(&invitation, &signer)?;
             let nodes = Subject::Invitation(id);
             let is_real = unseen || Path::new(&invitation).exists() || issued::includes(&args.data, id);
@@ -144,34 +146,35 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 census.tell_set_aside(nodes);
             }
             if drain_nodes {
-                signer.decree(Decree::Drain(nodes)).await?;
+                signer.revoke(Decree::Drain(nodes)).await?;
                 say!("Its nodes are leaving. Finish with --shut-out-nodes, which waits until they have.");
             } else if shut_out_nodes {
                 handover.shut_out_invitees(&signer, id).await?;
             }
-            Ok(())
+            signer.finish().await
         }
         Command::Node { id, with_invitation, unseen, handover, signer } => {
-            let signer = Signer::new(&signer)?;
+            let signer = Revoker::new(&signer)?;
             let census = Census::take(&signer).await?;
             let id = node_id(&signer.client, &census, id).await?;
             ensure!(
                 unseen || !census.lacks(Subject::Node(id)),
                 "node {id} is not known to the ring. If the ID is right, pass --unseen"
             );
-            revoke_node(&signer, &census, id, with_invitation, handover).await
+            revoke_node(&signer, &census, id, with_invitation, handover).await?;
+            signer.finish().await
         }
     }
 }
 
-async fn stop_admitting(signer: &Signer, id: InvitationId) -> anyhow::Result<()> {
-    signer.decree(Decree::RevokeInvitation(id)).await?;
+async fn stop_admitting(signer: &Revoker, id: InvitationId) -> anyhow::Result<()> {
+    signer.revoke(Decree::RevokeInvitation(id)).await?;
     say!("Invitation {id} admits nobody new.");
     Ok(())
 }
 
 async fn revoke_node(
-    signer: &Signer,
+    signer: &Revoker,
     census: &Census,
     id: Id,
     with_invitation: bool,
@@ -201,7 +204,7 @@ async fn revoke_node(
     let node = Subject::Node(id);
     census.tell_set_aside(doomed.map_or(node, Subject::Invitation));
     handover.drain(signer, node).await?;
-    signer.decree(Decree::ShutOut(node)).await?;
+    signer.revoke(Decree::ShutOut(node)).await?;
     say!("Node {id} is shut out.");
     match (doomed, invitation) {
         // They may be many, so --now is not for them.

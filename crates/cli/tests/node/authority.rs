@@ -1,15 +1,12 @@
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ringkeep_client::{Client, Request};
 use ringkeep_core::Release;
-use ringkeep_json::{Blob, Check, Order};
-use ringkeep_net::{Authority, Decree, Identity};
+use ringkeep_json::{Blob, Order};
+use ringkeep_net::{Authority, Decree};
 
-use crate::harness::{Place, Process};
-use crate::invitations::edit;
+use crate::harness::Place;
 
 #[test]
 fn a_revoked_node_hands_over_and_a_revoked_invitation_admits_nobody() {
@@ -183,7 +180,7 @@ fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() 
     // As the command of a later version would.
     let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
     let notice = authority.sign_decree(Decree::RequireRelease("255.0.0".parse().unwrap()));
-    let order = Order { order: Blob(serde_json::to_vec(&notice).unwrap().into()) };
+    let order = Order { order: Blob(serde_json::to_vec(&notice).unwrap().into()), now: false };
     let address = place.at(0).rsplit([' ', '/']).next().unwrap().parse().unwrap();
     let announce =
         async { Client::at(address, None).unwrap().send(&Request::post("/v1/announce", &order)).await };
@@ -194,170 +191,4 @@ fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() 
         })
     });
     assert_eq!(place.load(1, 20), records);
-}
-
-#[test]
-fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
-    let place = Place::founded(3);
-    let _ring = place.ring(3);
-    place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
-    let old = place.ok("authority id --data node0");
-    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-    let line = format!(
-        "authority retire {} --data second --node http://{}",
-        old.trim(),
-        relay.local_addr().unwrap()
-    );
-    let mut revoke = place.command(&format!("revoke invitation invite --data node0 {}", place.at(0)));
-    let node_addr = place.at(0).replace("--node http://", "");
-    std::thread::spawn(move || {
-        for mut client in relay.incoming().flatten() {
-            let (mut node, mut bytes) = (TcpStream::connect(&node_addr).unwrap(), [0; 4096]);
-            let (mut replies, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
-            std::thread::spawn(move || std::io::copy(&mut replies, &mut back));
-            while let Ok(len @ 1..) = client.read(&mut bytes) {
-                if bytes.starts_with(b"GET /v1/check") {
-                    assert!(revoke.output().unwrap().status.success());
-                }
-                node.write_all(&bytes[..len]).unwrap();
-            }
-            let _ = node.shutdown(Shutdown::Both);
-        }
-    });
-    place.ok(&line);
-    let notices = Identity::load(&place.path("node0/node.key")).unwrap().notices().to_vec();
-    assert!(notices.iter().any(|notice| matches!(notice.decree(), Some(Decree::RevokeInvitation(_)))));
-}
-
-fn has_decree(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> bool {
-    let identity = Identity::load(&place.path(&format!("node{node}/node.key"))).unwrap();
-    identity.notices().iter().filter_map(|notice| notice.decree()).any(is_it)
-}
-
-fn has_revocation(place: &Place, node: u16) -> bool {
-    has_decree(place, node, |it| matches!(it, Decree::RevokeInvitation(_)))
-}
-
-/// The last node is killed, as if just after it alone had heard a revocation. Also returns a line that retires its signer.
-fn ring_that_missed_a_revocation(nodes: u16) -> (Place, Vec<Process>, String) {
-    let (place, last) = (Place::founded(3), nodes - 1);
-    let mut ring = place.ring(nodes);
-    place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
-    place.until("the last has the key", || {
-        has_decree(&place, last, |it| matches!(it, Decree::AddAuthority(_)))
-    });
-    ring.pop();
-    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
-    let notice = authority.sign_decree(Decree::RevokeInvitation("0123456789abcdef".parse().unwrap()));
-    edit(&place, &format!("node{last}/node.key"), |key| {
-        key["ledger"]["notices"].as_array_mut().unwrap().push(serde_json::to_value(notice).unwrap());
-    });
-    let retire = format!("authority retire {} --data second {}", authority.id(), place.at(0));
-    (place, ring, retire)
-}
-
-#[track_caller]
-fn assert_revocation_spreads(place: &Place, from: u16) {
-    place.until("it spreads or is dropped", || has_revocation(place, 0) || !has_revocation(place, from));
-    assert!(has_revocation(place, 0), "the revocation was dropped");
-}
-
-#[test]
-fn a_retirement_waits_for_a_silent_node_that_may_hold_a_revocation() {
-    let (place, _ring, retire) = ring_that_missed_a_revocation(3);
-    place.until("the others serve every range", || {
-        let report = place.run(&format!("check --json {}", place.at(0))).stdout;
-        serde_json::from_slice::<Check>(&report).is_ok_and(|check| check.no_quorum.is_empty())
-    });
-    let early = place.run(&retire);
-    let _back = place.node(2);
-    assert_revocation_spreads(&place, 2);
-    assert!(String::from_utf8_lossy(&early.stderr).contains("don't answer"), "{early:?}");
-    place.settle(0..3);
-    place.ok(&retire);
-    assert!(has_revocation(&place, 0));
-}
-
-#[test]
-fn a_retirement_waits_for_the_notices_of_a_node_that_has_just_come_back() {
-    let (place, _ring, retire) = ring_that_missed_a_revocation(3);
-    // Two nodes that each lack something are slow to mend it.
-    place.ok(&format!("authority add --data node0 --out third {}", place.at(0)));
-    let _back = place.node(2);
-    place.until("the key is retired", || place.run(&retire).status.success());
-    assert_revocation_spreads(&place, 2);
-}
-
-#[test]
-fn a_retirement_waits_for_a_replaced_node_that_may_hold_a_revocation() {
-    let (place, _ring, retire) = ring_that_missed_a_revocation(4);
-    place.settle(0..3);
-    place.until("the ring has given the node up", || {
-        let early = place.run(&retire);
-        assert!(!early.status.success(), "the key was retired");
-        String::from_utf8_lossy(&early.stderr).contains("host3")
-    });
-    let _back = place.node(3);
-    place.until("the key is retired", || place.run(&retire).status.success());
-    assert_revocation_spreads(&place, 3);
-}
-
-#[test]
-fn a_retirement_with_now_gives_notices_time_to_spread_and_then_goes_on() {
-    let (place, _ring, retire) = ring_that_missed_a_revocation(4);
-    place.settle(0..3);
-    place.until("the node is listed as lost", || {
-        let report = place.run(&format!("check --json {}", place.at(0))).stdout;
-        serde_json::from_slice::<Check>(&report)
-            .is_ok_and(|check| check.notices_in_doubt.iter().any(|node| node.host == "host3"))
-    });
-    let began = Instant::now();
-    place.ok(&format!("{retire} --now"));
-    assert!(began.elapsed() >= Duration::from_secs(5), "it did not wait");
-}
-
-#[test]
-#[should_panic(expected = "the revocation was dropped")]
-fn known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds() {
-    let (place, mut ring, retire) = ring_that_missed_a_revocation(4);
-    place.settle(0..3);
-    // They forget it so, as they would in an hour.
-    ring.iter_mut().for_each(|node| assert!(node.terminate().success()));
-    let _ring = place.ring(3);
-    place.until("the key is retired", || place.run(&retire).status.success());
-    let _back = place.node(3);
-    assert_revocation_spreads(&place, 3);
-}
-
-#[test]
-#[should_panic(expected = "it waits for a node that is shut out")]
-fn known_issue_a_retirement_waits_for_a_shut_out_node() {
-    let place = Place::founded(3);
-    let _ring = place.ring(3);
-    place.ok("invite --data node0 --out stolen");
-    let thief = place.spawn(&place.node_line(3, 3).replace("--invite invite", "--invite stolen"), "node3");
-    place.settle(0..4);
-    let (id, signer) = (place.status(3).unwrap().id.0, format!("--data node0 {}", place.at(0)));
-    let retirements = ["second", "third"].map(|key| {
-        place.ok(&format!("authority add --out {key} {signer}"));
-        format!("authority retire {} {signer}", place.ok(&format!("authority id --data {key}")).trim())
-    });
-    // Killed first, so that it can't leave in good order.
-    drop(thief);
-    place.settle(0..3);
-    place.ok(&format!("revoke invitation stolen --shut-out-nodes --now {signer}"));
-
-    // The first retirement has every node forget which invitation the lost one had.
-    let mut has_waited = false;
-    for retire in &retirements {
-        place.until("the key is retired", || {
-            let ran = place.run(retire);
-            if String::from_utf8_lossy(&ran.stderr).contains("host3") {
-                has_waited = true;
-                place.ok(&format!("revoke node {id} --now {signer}"));
-            }
-            ran.status.success()
-        });
-    }
-    assert!(!has_waited, "it waits for a node that is shut out");
 }

@@ -118,9 +118,14 @@ impl Place {
     }
 
     pub fn send(&self, slot: u16, method_and_path: &str, body: &str) -> u16 {
+        self.exchange(slot, method_and_path, body).split(' ').nth(1).unwrap().parse().unwrap()
+    }
+
+    /// The whole reply.
+    pub fn exchange(&self, slot: u16, method_and_path: &str, body: &str) -> String {
         let mut stream = std::net::TcpStream::connect(("127.0.0.1", self.base_port + 3 * slot)).unwrap();
         write!(stream, "{method_and_path} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
-        std::io::read_to_string(stream).unwrap().split(' ').nth(1).unwrap().parse().unwrap()
+        std::io::read_to_string(stream).unwrap()
     }
 
     pub fn status(&self, slot: u16) -> Option<Status> {

@@ -11,4 +11,5 @@ mod leaving;
 mod limits;
 mod recovery;
 mod restarts;
+mod retirements;
 mod space;

@@ -35,7 +35,7 @@ use self::write::Forwards;
 use crate::context::pace::RealTime;
 use crate::types::{
     Answer, Event, Failure, Id, KEY_LEN_MAX, Neighbourhood, Record, Request, Response, Sender, Ticket, Time,
-    VALUE_LEN_MAX, ms,
+    VALUE_LEN_MAX, is_reserved, ms,
 };
 use crate::wire::{Command, Report, ToEntry};
 
@@ -68,7 +68,10 @@ pub(crate) struct Entry {
 
 fn validate(request: &Request) -> Result<(), Failure> {
     match request {
-        _ if request.key().is_some_and(|key| !(1..=KEY_LEN_MAX).contains(&key.len())) => {
+        _ if request
+            .key()
+            .is_some_and(|key| !(1..=KEY_LEN_MAX).contains(&key.len()) && !is_reserved(key)) =>
+        {
             Err(Failure::KeyLength)
         }
         _ if admission::value_len(request) > VALUE_LEN_MAX => Err(Failure::ValueLength),
@@ -302,7 +305,11 @@ impl Entry {
     }
 
     /// Answers a request that has a place in the admission window.
-    fn answer(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) {
+    fn answer(&mut self, env: &mut Env, ticket: Ticket, mut answer: Answer) {
+        if let Ok(Response::Page(page)) = &mut answer {
+            // An owner of release 0.3.0 doesn't leave them out.
+            page.records.retain(|record| !is_reserved(&record.key));
+        }
         self.admission.note_finished(ticket, answer.is_ok());
         self.deliver(env, ticket, answer);
     }

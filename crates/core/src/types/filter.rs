@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use sha2::{Digest, Sha256};
 
-use crate::types::{Id, Page, Record};
+use crate::types::{Id, Page, Record, is_reserved};
 
 pub const FINGERPRINT_LEN: usize = 3;
 pub const FINGERPRINTS_MAX: usize = 10_000;
@@ -85,7 +85,9 @@ impl<'a> Sieve<'a> {
     }
 
     pub fn passes(&mut self, id: Id, record: &Record) -> bool {
-        record.key.starts_with(self.prefix) && (self.known.is_empty() || !self.holds_back(id, record))
+        record.key.starts_with(self.prefix)
+            && !is_reserved(&record.key)
+            && (self.known.is_empty() || !self.holds_back(id, record))
     }
 
     fn holds_back(&mut self, id: Id, record: &Record) -> bool {

@@ -8,6 +8,18 @@ use crate::types::{Contact, Filter, Id, LeftOut, Peer, Record, RecoveryOrder, Sp
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
 
+/// How many keys the ring has for records of its own.
+pub const RESERVED_KEYS: u8 = 16;
+
+/// It is too long for a client of any release to name. Scans and counts leave its record out.
+pub fn reserved_key(index: u8) -> Bytes {
+    [u8::MAX; KEY_LEN_MAX].into_iter().chain([index]).collect()
+}
+
+pub fn is_reserved(key: &[u8]) -> bool {
+    key.len() == KEY_LEN_MAX + 1 && key.starts_with(&[u8::MAX; KEY_LEN_MAX])
+}
+
 /// What must hold of a key for a write to be applied.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Condition {

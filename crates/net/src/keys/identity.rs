@@ -43,7 +43,7 @@ pub struct Identity {
     pub(super) credential: Credential,
     /// Known to every member, and given to a newcomer by the seed that admits it.
     pub(super) ring_secret: Option<Secret>,
-    pub(super) ledger: Ledger,
+    pub(crate) ledger: Ledger,
 }
 
 impl Identity {

@@ -19,7 +19,7 @@ struct Stored {
     notices: Vec<Notice>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub struct Ledger {
     ring: RingId,

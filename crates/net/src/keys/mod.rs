@@ -13,6 +13,7 @@ pub use authority::Authority;
 pub use file::KeyFileError;
 pub use identity::{Candidate, Identity};
 pub use invitation::{Credential, Invitation, Terms};
+pub use ledger::Ledger;
 pub use membership::{Acquaintance, Membership, Refusal};
 pub use names::{AuthorityId, InvitationId, RingId};
 pub use notice::{Decree, Notice, Subject, Unauthorized};

@@ -43,6 +43,12 @@ pub enum Decree {
     RequireRelease(#[n(0)] Release),
 }
 
+impl Decree {
+    pub fn is_revocation(self) -> bool {
+        matches!(self, Decree::RevokeInvitation(_) | Decree::Drain(_) | Decree::ShutOut(_))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unauthorized {
     #[error("it is not signed by an authority key of this ring; use a current key of the ring")]
@@ -74,7 +80,7 @@ struct Body {
 }
 
 /// A signed decree, which spreads from node to node. One from a later version is passed on unread.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode, Serialize, Deserialize)]
 pub struct Notice {
     #[n(0)]
     signer: AuthorityId,

@@ -49,7 +49,7 @@ pub use traffic::Traffic;
 
 use crate::crypto::random;
 use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
-use crate::keys::{Acquaintance, Identity, Membership, Notice, Unauthorized};
+use crate::keys::{Acquaintance, Identity, Ledger, Membership, Notice, Unauthorized};
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
 
 const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
@@ -370,6 +370,13 @@ impl Transport {
     /// Puts a notice in force here, from where it spreads to every node.
     pub fn publish(&self, notice: Notice) -> Result<(), Unauthorized> {
         self.shared.learn(&mut self.shared.state.lock(), vec![notice])
+    }
+
+    /// As [`Transport::publish`], but passes over those that are void. Returns all that is then in force.
+    pub fn learn(&self, notices: Vec<Notice>) -> Ledger {
+        let state = &mut *self.shared.state.lock();
+        self.shared.learn(state, notices).unwrap_or_default();
+        state.sessions.membership.identity().ledger.clone()
     }
 
     /// Whether the notices that are in force now reach the disk within `patience`.

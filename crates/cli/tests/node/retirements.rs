@@ -1,0 +1,232 @@
+//! Retiring a key undoes none of its revocations.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+
+use ringkeep_core::reserved_key;
+use ringkeep_json::{Blob, Check};
+use ringkeep_net::{Authority, Decree, Identity, Notice};
+use serde_json::json;
+
+use crate::harness::{Place, Process};
+use crate::invitations::edit;
+
+#[test]
+fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
+    revoke_just_before(b"GET /v1/check");
+}
+
+#[test]
+fn a_retirement_keeps_a_revocation_that_arrived_after_it_was_signed() {
+    revoke_just_before(b"POST /v1/announce");
+}
+
+fn revoke_just_before(request: &'static [u8]) {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
+    let old = place.ok("authority id --data node0");
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!(
+        "authority retire {} --data second --node http://{}",
+        old.trim(),
+        relay.local_addr().unwrap()
+    );
+    let mut revoke = Some(place.command(&format!("revoke invitation invite --data node0 {}", place.at(0))));
+    let node_addr = place.at(0).replace("--node http://", "");
+    std::thread::spawn(move || {
+        for mut client in relay.incoming().flatten() {
+            let (mut node, mut bytes) = (TcpStream::connect(&node_addr).unwrap(), [0; 4096]);
+            let (mut replies, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut replies, &mut back));
+            while let Ok(len @ 1..) = client.read(&mut bytes) {
+                if let Some(mut revoke) = revoke.take_if(|_| bytes.starts_with(request)) {
+                    assert!(revoke.output().unwrap().status.success());
+                }
+                node.write_all(&bytes[..len]).unwrap();
+            }
+            let _ = node.shutdown(Shutdown::Both);
+        }
+    });
+    place.ok(&line);
+    let notices = Identity::load(&place.path("node0/node.key")).unwrap().notices().to_vec();
+    assert!(notices.iter().any(|notice| matches!(notice.decree(), Some(Decree::RevokeInvitation(_)))));
+}
+
+fn count_decrees(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> usize {
+    let identity = Identity::load(&place.path(&format!("node{node}/node.key"))).unwrap();
+    identity.notices().iter().filter(|notice| notice.decree().is_some_and(is_it)).count()
+}
+
+fn has_decree(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> bool {
+    count_decrees(place, node, is_it) > 0
+}
+
+/// Gives a stopped node revocations that the ring has not stored, as release 0.3.0 made them.
+fn plant_revocations(place: &Place, node: u16, count: usize) {
+    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
+    let revocation =
+        |n| authority.sign_decree(Decree::RevokeInvitation(format!("{n:016x}").parse().unwrap()));
+    edit(place, &format!("node{node}/node.key"), |key| {
+        key["ledger"]["notices"].as_array_mut().unwrap().extend((0..count).map(|n| json!(revocation(n))));
+    });
+}
+
+/// Restarts the ring as if gossip had brought those notices to none of its nodes.
+fn unhear(place: &Place, ring: &mut Vec<Process>, is_unheard: fn(Decree) -> bool) {
+    ring.iter_mut().for_each(|node| assert!(node.terminate().success()));
+    for node in 0..ring.len() {
+        edit(place, &format!("node{node}/node.key"), |key| {
+            let mut notices: Vec<Notice> = serde_json::from_value(key["ledger"]["notices"].take()).unwrap();
+            notices.retain(|notice| !notice.decree().is_some_and(is_unheard));
+            key["ledger"]["notices"] = json!(notices);
+        });
+    }
+    *ring = place.ring(ring.len() as u16);
+}
+
+/// Adds a key, and returns a line that retires the founder's with it.
+fn add_second_key(place: &Place) -> String {
+    place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
+    format!("authority retire {} --data second {}", place.ok("authority id --data node0").trim(), place.at(0))
+}
+
+fn has_revocation(place: &Place, node: u16) -> bool {
+    has_decree(place, node, |it| matches!(it, Decree::RevokeInvitation(_)))
+}
+
+/// The last node is killed, as if just after it alone had heard a revocation. Also returns a line that retires its signer.
+fn ring_that_missed_a_revocation(nodes: u16) -> (Place, Vec<Process>, String) {
+    let (place, last) = (Place::founded(3), nodes - 1);
+    let mut ring = place.ring(nodes);
+    let retire = add_second_key(&place);
+    place.until("the last has the key", || {
+        has_decree(&place, last, |it| matches!(it, Decree::AddAuthority(_)))
+    });
+    ring.pop();
+    plant_revocations(&place, last, 1);
+    (place, ring, retire)
+}
+
+#[track_caller]
+fn assert_revocation_spreads(place: &Place, from: u16) {
+    place.until("it spreads or is dropped", || has_revocation(place, 0) || !has_revocation(place, from));
+    assert!(has_revocation(place, 0), "the revocation was dropped");
+}
+
+#[test]
+fn a_retirement_waits_for_a_silent_node_that_may_hold_a_revocation() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(3);
+    place.until("the others serve every range", || {
+        let report = place.run(&format!("check --json {}", place.at(0))).stdout;
+        serde_json::from_slice::<Check>(&report).is_ok_and(|check| check.no_quorum.is_empty())
+    });
+    let early = place.run(&retire);
+    let _back = place.node(2);
+    assert_revocation_spreads(&place, 2);
+    assert!(String::from_utf8_lossy(&early.stderr).contains("don't answer"), "{early:?}");
+    place.settle(0..3);
+    place.ok(&retire);
+    assert!(has_revocation(&place, 0));
+}
+
+#[test]
+fn a_retirement_waits_for_the_notices_of_a_node_that_has_just_come_back() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(3);
+    // Two nodes that each lack something are slow to mend it.
+    place.ok(&format!("authority add --data node0 --out third {}", place.at(0)));
+    let _back = place.node(2);
+    place.until("the key is retired", || place.run(&retire).status.success());
+    assert_revocation_spreads(&place, 2);
+}
+
+#[test]
+fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
+    // More than a page of them.
+    const EARLIER: usize = 3000;
+    let place = Place::founded(3);
+    plant_revocations(&place, 0, EARLIER);
+    let mut ring = place.ring(4);
+    let retire = add_second_key(&place);
+    place.ok(&format!("revoke invitation invite --data node0 {}", place.at(3)));
+    ring.pop();
+    place.settle(0..3);
+    unhear(&place, &mut ring, Decree::is_revocation);
+    assert!(!has_revocation(&place, 0));
+    place.ok(&retire);
+    assert_eq!(count_decrees(&place, 0, Decree::is_revocation), EARLIER + 1);
+}
+
+#[test]
+fn a_revocation_fails_after_a_retirement_that_no_node_in_reach_has_heard() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    place.ok(&add_second_key(&place));
+    unhear(&place, &mut ring, |it| matches!(it, Decree::RetireAuthority(_)));
+    place.fails(&format!("revoke invitation invite --data node0 {}", place.at(1)), "was retired");
+}
+
+#[test]
+fn without_a_quorum_a_revocation_spreads_and_fails_and_a_retirement_needs_now() {
+    let place = Place::founded(5);
+    let start = |n| place.spawn(&format!("{} --deadline 3s", place.node_line(n, n)), &format!("node{n}"));
+    let mut ring: Vec<_> = (0..5).map(start).collect();
+    place.settle(0..5);
+    let retire = add_second_key(&place);
+    place.ok("invite --data node0 --out stolen");
+    ring.truncate(2);
+    let revoke = format!("revoke invitation stolen --shut-out-nodes --now --data node0 {}", place.at(0));
+    place.fails(&revoke, "is not stored in the ring");
+    place.until("the other has both", || count_decrees(&place, 1, Decree::is_revocation) == 2);
+
+    place.fails(&retire, "--now");
+    assert!(place.ok(&format!("{retire} --now")).contains("repeat any recent `revoke`"));
+    assert_eq!(count_decrees(&place, 0, Decree::is_revocation), 2);
+    assert!(has_decree(&place, 0, |it| matches!(it, Decree::RetireAuthority(_))));
+}
+
+#[test]
+fn clients_neither_see_nor_change_the_stored_revocations() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    let (records, retire) = (place.load(0, 20), add_second_key(&place));
+    place.ok(&format!("revoke invitation invite --data node0 {}", place.at(0)));
+    assert_eq!(place.records(1), records);
+
+    let key = Blob(reserved_key(0));
+    for (verb, body) in [
+        ("get", json!({"keys": [key]})),
+        ("put", json!({"records": [{"key": key, "value": ""}]})),
+        ("delete", json!({"records": [{"key": key}]})),
+    ] {
+        let reply = place.exchange(1, &format!("POST /v1/batch/{verb}"), &body.to_string());
+        assert!(reply.contains("key_length"), "{reply}");
+        let path = format!("{} /v1/keys/{}%00", verb.to_uppercase(), "%FF".repeat(key.0.len() - 1));
+        assert!(place.exchange(1, &path, "").contains("key_length"));
+    }
+
+    unhear(&place, &mut ring, Decree::is_revocation);
+    assert_eq!(place.records(2), records);
+    place.ok(&retire);
+    assert!(has_revocation(&place, 0));
+}
+
+#[test]
+fn a_retirement_does_not_wait_for_a_lost_node() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    place.ok("invite --data node0 --out stolen");
+    let thief = place.spawn(&place.node_line(3, 3).replace("--invite invite", "--invite stolen"), "node3");
+    place.settle(0..4);
+    let signer = format!("--data node0 {}", place.at(0));
+    let retirements = ["second", "third"].map(|key| {
+        place.ok(&format!("authority add --out {key} {signer}"));
+        format!("authority retire {} {signer}", place.ok(&format!("authority id --data {key}")).trim())
+    });
+    // Killed first, so that it can't leave in good order.
+    drop(thief);
+    place.settle(0..3);
+    place.ok(&format!("revoke invitation stolen --shut-out-nodes --now {signer}"));
+
+    retirements.iter().for_each(|retire| drop(place.ok(retire)));
+}

@@ -1,0 +1,161 @@
+//! The ring's own copy of its notices, which orders each revocation against the retirement of its signer.
+//!
+//! Gossip puts a notice in force, but can't show that nobody who is away holds another. So a revocation is done only
+//! once it is in this log, and a retirement takes effect only if it keeps all that came before it there.
+//! The log's pages are records under reserved keys. Only the last is changed, by a conditional write.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ringkeep_core::{
+    Change, Condition, Failure, Id, RESERVED_KEYS, Record, Release, Request, Response, Write, codec,
+    reserved_key,
+};
+use ringkeep_net::{Ledger, Notice, Unauthorized};
+use rustc_hash::FxHashSet;
+use tokio::time::sleep;
+
+use crate::handle::{Deadline, Handle, OrderError};
+use crate::moment::Moment;
+
+/// A page this long is never changed again. It leaves room for the longest notice.
+const FULL_LEN: usize = 256 << 10;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// An earlier release would show the log's pages to its clients, and adds no revocation to them.
+pub const NOTICE_LOG_SINCE: Release = Release(4 << 8);
+
+/// One visit to the log.
+pub(crate) struct NoticeLog<'a> {
+    node: &'a Handle,
+    give_up_at: Moment,
+    /// All that it has been seen to hold.
+    held: FxHashSet<Notice>,
+    /// The first page that is not full, as last read.
+    index: u8,
+    page: Option<Record>,
+}
+
+/// A page that a lying member has spoilt is filled again from the nodes' own notices.
+fn notices_in(page: Option<&Record>) -> Vec<Notice> {
+    page.and_then(|page| codec::decode(&page.value)).unwrap_or_default()
+}
+
+impl<'a> NoticeLog<'a> {
+    pub fn new(node: &'a Handle, deadline: Deadline) -> NoticeLog<'a> {
+        // That leaves time to say what has failed.
+        let give_up_at = Moment::now() + deadline.answer_by.left() * 9 / 10;
+        NoticeLog { node, give_up_at, held: FxHashSet::default(), index: 0, page: None }
+    }
+
+    /// For a revocation that this node has put in force.
+    pub async fn add_revocation(mut self, revocation: &Notice) -> Result<(), OrderError> {
+        loop {
+            let mut ledger = self.read().await?;
+            // Fails if the log has just shown its signer to be retired.
+            ledger.insert(revocation.clone())?;
+            // While there can be no log, the read has at least reached a quorum, which gossip then tells.
+            if self.held.contains(revocation) || !self.may_exist().await? {
+                return Ok(());
+            }
+            self.try_to_append(&ledger).await?;
+        }
+    }
+
+    /// For a retirement that no node has put in force.
+    pub async fn add_retirement(mut self, retirement: &Notice) -> Result<(), OrderError> {
+        if self.node.learn(Vec::new()).await?.insert(retirement.clone())?
+            && self.has_unspread_notices().await?
+        {
+            return Err(OrderError::NoticesDiffer);
+        }
+        let mut ledger = self.read().await?;
+        while !self.held.contains(retirement) {
+            let count = ledger.notices().len();
+            if ledger.insert(retirement.clone())? && ledger.notices().len() <= count {
+                return Err(OrderError::NoticesDiffer);
+            } else if !self.may_exist().await? {
+                return Err(OrderError::MixedRing);
+            }
+            self.try_to_append(&ledger).await?;
+            ledger = self.read().await.map_err(|_| Failure::OutcomeUnknown)?;
+        }
+        Ok(())
+    }
+
+    /// A revocation from before the log began is only in the notices of the nodes that have heard it.
+    async fn has_unspread_notices(&self) -> Result<bool, Failure> {
+        let live: FxHashSet<Id> = self.node.known_peers().await.iter().map(|peer| peer.id()).collect();
+        let mut met = self.node.acquaintances().await?.into_iter();
+        Ok(met.any(|peer| live.contains(&peer.id) && !peer.has_same_notices && !peer.is_revoked))
+    }
+
+    async fn may_exist(&self) -> Result<bool, Failure> {
+        if !self.held.is_empty() {
+            return Ok(true);
+        }
+        // The table may be capped, or not yet whole.
+        let holders = Request::Locate { id: Id::of_key(&reserved_key(0)), by_fingers: false };
+        loop {
+            if let Some(Response::Located(located)) = self.call(holders.clone()).await? {
+                let mut peers = self.node.known_peers().await.into_iter().chain(located.replicas);
+                return Ok(peers.all(|peer| peer.release() >= NOTICE_LOG_SINCE));
+            }
+        }
+    }
+
+    /// Reads to the end, and puts it all in force on this node. Returns the node's notices.
+    async fn read(&mut self) -> Result<Ledger, OrderError> {
+        while self.index < RESERVED_KEYS {
+            self.page = match self.call(Request::Get { key: reserved_key(self.index) }).await? {
+                Some(Response::Value(page)) => page,
+                _ => continue,
+            };
+            let mut news = notices_in(self.page.as_ref());
+            news.retain(|notice| self.held.insert(notice.clone()));
+            let ledger = self.node.learn(news).await?;
+            if self.page_len() < FULL_LEN {
+                return Ok(ledger);
+            }
+            self.index += 1;
+        }
+        Err(Unauthorized::Full.into())
+    }
+
+    fn page_len(&self) -> usize {
+        self.page.as_ref().map_or(0, |page| page.value.len())
+    }
+
+    /// Adds as many as fit of those that the log lacks, unless it has changed. Only the next read shows what came of it.
+    async fn try_to_append(&self, ledger: &Ledger) -> Result<(), Failure> {
+        let (mut notices, mut len) = (notices_in(self.page.as_ref()), self.page_len());
+        for notice in ledger.notices().iter().filter(|notice| !self.held.contains(notice)) {
+            if len < FULL_LEN {
+                len += codec::encoded_len(notice);
+                notices.push(notice.clone());
+            }
+        }
+        let unchanged =
+            self.page.as_ref().map_or(Condition::Absent, |page| Condition::VersionIn(vec![page.version]));
+        let write = Write {
+            key: reserved_key(self.index),
+            change: Change::Put(Bytes::from(codec::encode(&notices))),
+            conditions: vec![unchanged],
+            wants_previous: false,
+            spares_long: false,
+        };
+        self.call(Request::Write(write)).await.map(drop)
+    }
+
+    /// `None` if it is worth another try, as when the page's owner has just been shut out.
+    async fn call(&self, request: Request) -> Result<Option<Response>, Failure> {
+        match self.node.submit(request, Deadline::within(self.give_up_at.left())).await {
+            Err(Failure::Unavailable | Failure::OutcomeUnknown | Failure::Overloaded | Failure::Overdue)
+                if self.give_up_at.left() > 2 * RETRY_PAUSE =>
+            {
+                sleep(RETRY_PAUSE).await;
+                Ok(None)
+            }
+            answer => answer.map(Some),
+        }
+    }
+}
