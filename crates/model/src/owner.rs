@@ -122,7 +122,7 @@ impl Owner {
                     |seat| electorate.reads_from_seat(seat) && electorate.reads_from_run(member.me.boot);
                 self.roster.seat_of(member.me.id()).is_none_or(is_source).then_some(())?;
                 let (vote, (stamp, content)) = member.fetch(self.ballot, self.roster.nonce)?;
-                recall.add((&self.roster, electorate), vote, (stamp, content, ()));
+                recall.add(&self.roster, vote, (stamp, content, ()));
             }
             Phase::Leading(_) | Phase::Sealing { .. } => return None,
         }
@@ -143,8 +143,7 @@ impl Owner {
     pub fn conclude(&mut self, clients: &mut Clients, own: Option<Value>) -> Option<Option<Proposal>> {
         match self.phase.clone() {
             Phase::Preparing(promises) => {
-                let (_, seal, electorate) =
-                    promises.conclude(&Electorate::AnyQuorum, self.roster.size())?.pop()?;
+                let (_, seal, electorate) = promises.conclude(self.roster.size())?.pop()?;
                 self.phase = Phase::Recalling { electorate, seal, recall: Recall::default() };
                 Some(None)
             }

@@ -207,6 +207,8 @@ impl Audit {
             let is_held = |row: &Id| status.ranges.iter().any(|range| covers(range, *row));
             let tombstones = disk.ids(Table::Tombstones);
             demand!(tombstones.is_empty(), "promise 3: tombstones stay", "{id:?} has {tombstones:?}");
+            let drafted = disk.ids(Table::Drafts);
+            demand!(drafted.is_empty(), "a recovery's draft stays", "{id:?} has {drafted:?}");
             let (held, stray): (Vec<Id>, Vec<Id>) = disk.ids(Table::Records).into_iter().partition(is_held);
             demand!(stray.is_empty(), "promise 8: records stay on a former holder", "{id:?} has {stray:?}");
             let counted: u64 = status.ranges.iter().map(|range| range.keys).sum();

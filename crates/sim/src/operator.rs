@@ -80,7 +80,7 @@ impl Ring {
             let with = |service| census.with(service).filter(|it| it.spans().iter().any(is_agreed));
             let has_hosts = self.count_hosts(Machine::is_staying) >= self.hosts_needed();
             let is_filling = has_hosts && with(Service::AwaitsHosts).next().is_some();
-            if is_filling || with(Service::Lost).any(|stretch| stretch.is_recovering()) {
+            if is_filling || with(Service::Lost).any(|stretch| stretch.is_recovering) {
                 moved_at = self.world.now;
             }
             let has_quorums = with(Service::Lost).next().is_none();

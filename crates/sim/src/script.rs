@@ -1,10 +1,14 @@
 //! The words that a scripted scenario is told in.
 
-use ringkeep_core::{Failure, Id, RangePhase, RangeStatus, Response, Risk, Span, Version};
+use ringkeep_core::rules::{Holding, Slot};
+use ringkeep_core::{
+    Failure, Id, RangePhase, RangeStatus, Response, Risk, Roster, RosterInfo, Span, Version, codec,
+};
 
 use crate::audit::{Audit, covers};
+use crate::disk::holding_in;
 use crate::violation::demand;
-use crate::{Checked, MS, Machine, Ring, SECOND, Settings, Snared, Violation, Workload};
+use crate::{Checked, MS, Machine, Ring, Rows, SECOND, Settings, Snared, Violation, Workload};
 
 impl Ring {
     /// A settled ring of evenly spaced nodes. Machine `n` is the `n`th clockwise, and is on `hosts[n]`.
@@ -119,6 +123,25 @@ impl Ring {
         demand!(is_refused, "promise 5: a bare majority serves", "{key}: {get:?}, {put:?}");
         demand!(self.recover_up_to(entry, &[Span::ALL], risk)?, "a recovery fails", "up to {risk:?}");
         Ok(())
+    }
+
+    /// A machine's disk as release 0.3.0 would have left it, had it recovered the machine's ranges with no other host.
+    pub fn disk_of_lone_survivor(&self, m: usize) -> Rows {
+        let (mut rows, id) = (self.world.machines[m].disk.copy(), self.world.machines[m].id());
+        for (row, value) in &mut rows {
+            let Some((span, Holding { roster, .. })) = holding_in(row, value) else { continue };
+            let seats = roster.seats.iter().filter(|seat| seat.id() == id).cloned().collect();
+            let epoch = roster.recovered_at - 1;
+            let alone = RosterInfo {
+                epoch,
+                recovered_at: epoch,
+                serving: false,
+                anchor: id,
+                ..RosterInfo::first(seats)
+            };
+            *value = codec::encode(&(span.last, Slot::Held(Holding::new(Roster::new(alone), false)))).into();
+        }
+        rows
     }
 
     /// Tells the checks that a recovery may lose any write.

@@ -248,10 +248,10 @@ fn a_backup_of_a_lone_survivor_does_not_outrank_the_ring_that_grew_from_it() -> 
     (1..3).for_each(|m| ring.world.destroy(m));
     ring.run_for(20 * SECOND)?;
     ring.allow_loss();
+    let newcomers: Vec<usize> = (0..3).map(|_| ring.join()).collect();
     assert!(ring.recover(0, Span::ALL)?);
     ring.run_for(5 * SECOND)?;
-    let backup = ring.world.machines[0].disk.copy();
-    let newcomers: Vec<usize> = (0..3).map(|_| ring.join()).collect();
+    let backup = ring.disk_of_lone_survivor(0);
     ring.settle()?;
     let keys: Vec<String> = (0..20).map(|n| format!("later{n}")).collect();
     for key in &keys {

@@ -46,7 +46,7 @@ pub(super) fn describe<'a>(census: &Census<'a>, stretch: &Stretch<'a>) -> (LostR
         half_recovered: json::Peer::list(half_recovered),
         recovery_risk,
         is_newly_lost: stretch.is_newly_lost(),
-        is_recovering: stretch.is_recovering(),
+        is_recovering: stretch.is_recovering,
         plan: census.plan(stretch).map(|plan| Blob(codec::encode(&plan).into())),
     };
     (range, detail)

@@ -7,6 +7,8 @@ mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rangemap::RangeInclusiveSet;
+
 use crate::rules::Votes;
 use crate::types::{Id, Peer, RangePhase, RangeStatus, Span, Standing, Status, Vote, is_excused};
 
@@ -45,6 +47,7 @@ pub struct Stretch<'a> {
     /// The copies under that epoch.
     pub members: Vec<Held<'a>>,
     pub older: Vec<Held<'a>>,
+    pub is_recovering: bool,
 }
 
 pub struct Voters {
@@ -82,6 +85,11 @@ impl<'a> Census<'a> {
         {
             let (first, last) = (stretches.remove(0), stretches.len() - 1);
             stretches[last].extend(first);
+        }
+        let recovering: RangeInclusiveSet<Id> =
+            nodes.values().flat_map(|status| &status.stock.recovering).map(|span| span.range()).collect();
+        for stretch in &mut stretches {
+            stretch.is_recovering |= stretch.spans().iter().any(|span| recovering.overlaps(&span.range()));
         }
         let stocks = nodes.values().map(|status| status.stock.epoch_max);
         let epoch_max = stocks.chain(stretches.iter().map(|stretch| stretch.epoch)).max().unwrap_or(0);
@@ -132,7 +140,9 @@ impl<'a> Stretch<'a> {
             let fresh = nodes.get(&peer.id())?.me.boot == peer.boot;
             let copy = copies.iter().find(|copy| copy.node.id() == peer.id());
             // A run that the roster doesn't name has nothing to show for its seat but its copy.
-            let blank = is_excused(peer) || !fresh && copy.is_none_or(|copy| copy.is(|it| it.is_blank));
+            let blank = is_excused(peer)
+                || !fresh && copy.is_none_or(|copy| copy.is(|it| it.is_blank))
+                || copy.is_some_and(|copy| copy.is(|it| it.is_half_recovered));
             Some((peer.id(), Vote { seat, fresh, blank, has_excused }))
         };
         let votes = seats.iter().zip(0..=u8::MAX).filter_map(vote).collect();
@@ -147,7 +157,8 @@ impl<'a> Stretch<'a> {
             _ if is_in(RangePhase::Founding) => Service::AwaitsHosts,
             _ => Service::Served,
         };
-        Stretch { start, end, service, epoch, seats, voters, members, older }
+        let is_recovering = members.iter().any(|member| member.is(|it| it.is_recovering));
+        Stretch { start, end, service, epoch, seats, voters, members, older, is_recovering }
     }
 
     /// What has no members is left in parts, each of which has one successor and the same older copies throughout.
@@ -171,14 +182,10 @@ impl<'a> Stretch<'a> {
         self.members.iter().chain(&self.older)
     }
 
-    pub fn is_recovering(&self) -> bool {
-        self.members.iter().any(|member| member.is(|it| it.is_recovering))
-    }
-
     /// Whether some members have yet to find that they are no quorum. Until then they can't say what is at risk.
     pub fn is_newly_lost(&self) -> bool {
         let is_unaware = |member: &Held| member.range.phase != RangePhase::NoQuorum;
-        !self.voters.are_quorum() && !self.is_recovering() && self.members.iter().any(is_unaware)
+        !self.voters.are_quorum() && !self.is_recovering && self.members.iter().any(is_unaware)
     }
 }
 

@@ -55,18 +55,18 @@ impl<'a> Census<'a> {
         let members: Vec<_> = stretch.members.iter().map(|member| member.node.id()).collect();
         let older =
             stretch.older.iter().filter(|copy| merges && !stretch.has_full_member() && copy.range.keys > 0);
-        let lenders: BTreeMap<_, _> = (older.map(|copy| (copy.node, copy.range.keys)))
+        let others: BTreeMap<_, _> = (older.map(|copy| (copy.node, copy.range.keys)))
             .chain(self.loose_copies(stretch))
             .filter(|(node, _)| !members.contains(&node.id()))
             .map(|(node, keys)| (node.id(), (keys, node)))
             .collect();
-        // Only an owner can tell that a quorum has no records. Otherwise the fullest has the least to fetch.
+        // The fullest has the least to borrow.
         let rank = |member: &&Held| {
             let Held { range, .. } = member;
-            (member.is(|it| it.is_recovering), range.owning, member.is(|it| !it.is_hollow), range.keys)
+            (member.is(|it| it.is_recovering), member.is(|it| !it.is_hollow), range.keys)
         };
         let member = stretch.members.iter().max_by_key(rank);
-        let fullest = || lenders.values().max_by_key(|(keys, _)| *keys).map(|(_, node)| *node);
+        let fullest = || others.values().max_by_key(|(keys, _)| *keys).map(|(_, node)| *node);
         let agent = match member.map(|member| member.node).or_else(fullest) {
             Some(node) => self.nodes[&node.id()],
             None => self.successor(stretch)?,
@@ -78,7 +78,7 @@ impl<'a> Census<'a> {
             epoch_max: self.epoch_max,
             members,
             merges,
-            lenders: lenders.into_values().map(|(_, node)| node.contact).collect(),
+            others: others.into_values().map(|(_, node)| node.contact).collect(),
             risk: stretch.risk(),
         })
     }

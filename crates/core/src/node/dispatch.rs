@@ -131,6 +131,7 @@ impl Node {
             | Message::Election(_)
             | Message::Owner(_)
             | Message::Transfer(_)
+            | Message::Recovery(_)
             | Message::Sounding(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
             Message::Time(message) => self.timekeeper.handle(&mut self.cx, from, message),

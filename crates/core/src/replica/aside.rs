@@ -5,33 +5,33 @@
 
 use crate::replica::env::Env;
 use crate::types::{Id, Intake, Notice, Record, Span, Stamp};
-use crate::wire::Doubtful;
+use crate::wire::Unproven;
 
 /// How many full buckets of records are moved in one step.
 const STEP_BUCKETS: usize = 32;
 const STEP_LEN: usize = 8 << 20;
 
-fn is_doubtful(env: &Env, doubt: Option<Doubtful>, id: Id, stamp: Stamp) -> bool {
+fn is_unproven(env: &Env, unproven: Option<Unproven>, id: Id, stamp: Stamp) -> bool {
     let holding = env.disk.slots.holding(id).map(|(_, holding)| holding);
     let is_recovered = holding.is_some_and(|holding| holding.roster.recovered_at != 0);
-    match doubt.or(is_recovered.then_some(Doubtful::Salvaged)) {
+    match unproven.or(is_recovered.then_some(Unproven::Salvaged)) {
         None => false,
-        Some(Doubtful::Salvaged) => stamp == Stamp::salvaged() && holding.is_none_or(|held| held.hollow),
-        Some(Doubtful::Uncounted) => holding.is_none_or(|held| held.hollow || held.blank),
-        Some(Doubtful::All) => true,
+        Some(Unproven::Salvaged) => stamp == Stamp::salvaged() && holding.is_none_or(|held| held.hollow),
+        Some(Unproven::Uncounted) => holding.is_none_or(|held| held.hollow || held.blank),
+        Some(Unproven::All) => true,
     }
 }
 
 /// Call it before a key's record gives way to `new`.
-pub(super) fn keep_if_doubtful(
+pub(super) fn keep_if_unproven(
     env: &mut Env,
-    doubt: Option<Doubtful>,
+    unproven: Option<Unproven>,
     (id, stamp): (Id, Stamp),
     old: Option<&Record>,
     new: Option<&Record>,
 ) {
-    if let Some(old) = old.filter(|old| new.is_none_or(|new| new.version != old.version))
-        && is_doubtful(env, doubt, id, stamp)
+    if let Some(old) = old.filter(|old| !old.is_grave() && new.is_none_or(|new| new.version != old.version))
+        && is_unproven(env, unproven, id, stamp)
     {
         if !env.disk.has_set_aside {
             env.cx.notify(Notice::SetAside(Span::point(id)));
@@ -40,9 +40,9 @@ pub(super) fn keep_if_doubtful(
     }
 }
 
-/// Sets the doubtful ones of a span's first records aside, a batch's worth at a time. Returns the part that is done.
+/// Sets the unproven ones of a span's first records aside, a batch's worth at a time. Returns the part that is done.
 /// They are moved, so that it takes no more room, unless they are `needed` where they are.
-pub(super) fn take(env: &mut Env, doubt: Doubtful, span: Span, needed: bool) -> Option<Span> {
+pub(super) fn take(env: &mut Env, unproven: Unproven, span: Span, needed: bool) -> Option<Span> {
     if env.disk.is_congested() {
         return None;
     }
@@ -51,8 +51,8 @@ pub(super) fn take(env: &mut Env, doubt: Doubtful, span: Span, needed: bool) -> 
         (env.disk.summary(span)?.count, env.disk.records_up_to(span, limit, STEP_LEN)?);
     let last = records.last().filter(|_| (records.len() as u64) < total).map_or(span.last, |(id, ..)| *id);
     let done = Span::new(span.first, last);
-    records.retain(|(id, stamp, _)| is_doubtful(env, Some(doubt), *id, *stamp));
-    if !records.is_empty() {
+    records.retain(|(id, stamp, _)| is_unproven(env, Some(unproven), *id, *stamp));
+    if records.iter().any(|(.., record)| !record.is_grave()) {
         // Until the store has merged, a moved record takes room twice.
         env.disk.awaits_room = env.cx.me.intake == Intake::Spent;
         if env.disk.awaits_room {
@@ -64,7 +64,9 @@ pub(super) fn take(env: &mut Env, doubt: Doubtful, span: Span, needed: bool) -> 
         if !needed {
             env.disk.replace_record(id, Some(&record), None);
         }
-        env.disk.set_aside(id, stamp, record);
+        if !record.is_grave() {
+            env.disk.set_aside(id, stamp, record);
+        }
     }
     Some(done)
 }

@@ -10,7 +10,7 @@ use super::disk::Disk;
 use crate::context::Context;
 use crate::ring::Overlay;
 use crate::types::{Fetch, Id, Sender, Span, Time, codec};
-use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToTransfer};
+use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToRecovery, ToTransfer};
 
 const WAITING_MAX: usize = 1024;
 const WAITING_LEN_MAX: usize = 8 << 20;
@@ -135,6 +135,9 @@ fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> 
             chunks.iter().try_for_each(|(span, _)| disk.summary(*span).map(drop))
         }
         Message::Transfer(ToTransfer::Chunk(chunk)) => disk.records(chunk.span).map(drop),
+        Message::Recovery(ToRecovery::Errand { span, errand, .. }) => {
+            super::recovery::warm_up(disk, *span, errand)
+        }
         _ => Some(()),
     }
 }

@@ -4,16 +4,16 @@
 
 use std::collections::BTreeMap;
 
-use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::replica::names::Names;
+use crate::replica::{aside, recovery};
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
     Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Version, Vote, kept,
 };
 use crate::wire::{
-    Accept, Class, Content, Contents, Doubtful, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,
-    ToEntry, ToMember, ToOwner,
+    Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep, ToEntry,
+    ToMember, ToOwner, Unproven,
 };
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
@@ -24,11 +24,12 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),
         ToMember::Read(_) | ToMember::Invite => {}
         ToMember::Prepare { order, roster } => prepare(env, from, order, &roster),
-        ToMember::Fetch { order, nonce, have, borrows } => fetch(env, from, order, (nonce, borrows), have),
-        ToMember::Survey { order, nonce, list, borrows, sketch } => {
-            survey(env, from, order, (nonce, borrows), list, sketch)
-        }
-        ToMember::Retire { span, roster } => retire(env, span, &roster),
+        ToMember::Fetch { borrows: true, .. } | ToMember::Survey { borrows: true, .. } => {}
+        ToMember::Fetch { order, nonce, have, .. } => fetch(env, from, order, nonce, have),
+        ToMember::Survey { order, nonce, list, sketch, .. } => survey(env, from, order, nonce, list, sketch),
+        ToMember::Retire { span, roster } => recovery::parts_open_to(env, span, &roster)
+            .into_iter()
+            .for_each(|part| retire(env, part, &roster)),
     }
 }
 
@@ -38,7 +39,7 @@ pub(super) fn record_unless_had(cell: Cell, content: Content, have: Option<Versi
 
 /// This node's vote on a span under a ballot. If some part rules the ballot out, the sender is told why.
 pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -> Option<Vote> {
-    let (mut votes, mut is_refused) = (Vec::new(), false);
+    let (mut votes, mut is_refused) = (Vec::new(), env.disk.drafts.is_pledged(span));
     for (part, slot) in env.disk.slots.parts(span) {
         match rules::check(slot.as_ref(), ballot) {
             Ok(holding) if would_be_miscounted(env, holding, from) => is_refused = true,
@@ -74,6 +75,7 @@ fn check_key(env: &mut Env, from: &Contact, id: Id, order: Order) -> Option<(Vot
     let shared = shared.unwrap_or(Span::point(id));
     match rules::check(slot, order.ballot) {
         Ok(holding) if would_be_miscounted(env, holding, from) => None,
+        Ok(_) if env.disk.drafts.stands_still(shared) => None,
         Ok(holding) => Some((holding.vote(&env.cx.me)?, shared, holding.clone())),
         Err(reason) => {
             let is_whole = kept("a-refusal-names-the-whole-slot");
@@ -85,7 +87,7 @@ fn check_key(env: &mut Env, from: &Contact, id: Id, order: Order) -> Option<(Vot
 
 /// As [`check`], and promises to take nothing lower.
 pub(crate) fn admit(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -> Option<Vote> {
-    let vote = check(env, from, span, ballot)?;
+    let vote = check(env, from, span, ballot).filter(|_| !env.disk.drafts.stands_still(span))?;
     promise(env, span, ballot);
     Some(vote)
 }
@@ -136,7 +138,7 @@ pub(crate) fn store_cell(
     from: &Contact,
     order: Order,
     (id, record): (Id, Option<Record>),
-    doubt: Option<Doubtful>,
+    unproven: Option<Unproven>,
 ) -> Option<(Vote, u8)> {
     let (vote, shared, holding) = check_key(env, from, id, order)?;
     if holding.seal_state.ballot < order.ballot {
@@ -150,7 +152,7 @@ pub(crate) fn store_cell(
     }
     let old = env.disk.cell(id)?;
     if holding.takes(order.stamp(), old.stamp) {
-        aside::keep_if_doubtful(env, doubt, (id, old.stamp), old.record.as_ref(), record.as_ref());
+        aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
         env.line.note_write();
     }
@@ -158,17 +160,8 @@ pub(crate) fn store_cell(
     (!is_overtaken || kept("an-overtaken-write-is-acknowledged")).then_some((vote, holding.roster.size()))
 }
 
-/// For a recovery that reads no quorum. Under its own ballot the state would outrank the writes that it never saw, should
-/// it be abandoned. So the state keeps the stamp that it came with.
-pub(crate) fn store_unchosen(env: &mut Env, order: Order, (id, cell): (Id, Cell), doubt: Option<Doubtful>) {
-    let me = env.cx.me.contact;
-    let Some(old) = check_key(env, &me, id, order).and_then(|_| env.disk.cell(id)) else { return };
-    aside::keep_if_doubtful(env, doubt, (id, old.stamp), old.record.as_ref(), cell.record.as_ref());
-    env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: cell.stamp.min(order.stamp()), ..cell });
-}
-
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal, doubt, .. } = sweep;
+    let Sweep { order, contents, seal, unproven, .. } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }
@@ -182,7 +175,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         },
         Contents::Records { named, full } => {
             let Some(records) = env.disk.records(order.span) else { return };
-            match_records(env, (order, doubt), records, named, full).map_err(Reply::Lacks)
+            match_records(env, (order, unproven), records, named, full).map_err(Reply::Lacks)
         }
     };
     if let Err(reply) = matched {
@@ -197,7 +190,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
 /// Makes the keys whose state is older than a sweep match it, or changes nothing and lists what is lacking.
 fn match_records(
     env: &mut Env,
-    (order, doubt): (Order, Option<Doubtful>),
+    (order, unproven): (Order, Option<Unproven>),
     records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
@@ -237,7 +230,7 @@ fn match_records(
     }
     for (id, record) in changes {
         let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
-        aside::keep_if_doubtful(env, doubt, (id, own_stamp), own_record(id), record.as_ref());
+        aside::keep_if_unproven(env, unproven, (id, own_stamp), own_record(id), record.as_ref());
         env.disk.copy_record(id, own_record(id), record, stamp);
     }
     Ok(())
@@ -248,48 +241,21 @@ fn witnessed(env: &Env, span: Span, nonce: u64) -> Vec<Span> {
     env.disk.slots.held(span).filter(|(_, held)| held.is_witness(nonce)).map(|(part, _)| part).collect()
 }
 
-/// Whether this node holds any of a span as a member under that epoch.
-fn is_seated(env: &Env, span: Span, epoch: u64) -> bool {
-    env.disk.slots.held(span).any(|(_, held)| held.roster.epoch == epoch && held.superseded.is_none())
-}
-
 fn is_under_recovery(env: &Env, span: Span) -> bool {
     env.disk.slots.held(span).any(|(_, held)| held.seal_state.is_under_recovery())
 }
 
-/// A key's state that counts for nothing, for a recovery under `epoch` that has no better. It denies no key that it
-/// merely lacks. A record with no stamp goes by when it was written or copied. An earlier release's copy doesn't say,
-/// and is taken to be recent.
-fn lent_state(env: &Env, id: Id, cell: &Cell, epoch: u64) -> (Stamp, Content) {
-    let is_stamped = cell.stamp > Stamp::salvaged();
-    let stamp = match env.disk.slots.get(id) {
-        _ if cell.record.is_none() && !is_stamped => return (cell.stamp, Content::Unknown),
-        Some((_, Slot::Held(held))) if !held.hollow => cell.stamp.max(held.floor),
-        _ if is_stamped => cell.stamp,
-        _ if let Some(stamp) = env.disk.current_as_of(id) => stamp,
-        Some((_, Slot::Fence(1..))) => cell.stamp,
-        _ => Stamp { ballot: Ballot { round: u32::MAX, ..Ballot::first(epoch.saturating_sub(1)) }, seq: 0 },
-    };
-    (stamp, cell.content())
-}
-
-fn fetch(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bool), have: Option<Version>) {
+fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<Version>) {
     let id = order.span.first;
     let Some(cell) = env.disk.cell(id) else { return };
     let epoch = order.ballot.epoch;
     let (vote, (stamp, content)) = if !witnessed(env, Span::point(id), nonce).is_empty() {
         (None, (Stamp::first(epoch), cell.content()))
-    } else if borrows && !is_seated(env, Span::point(id), epoch) {
-        (None, lent_state(env, id, &cell, epoch))
     } else {
         let Some((vote, shared, holding)) = check_key(env, from, id, order) else { return };
-        let state = match holding.state_of(&cell) {
-            (_, Content::Unknown) if borrows => lent_state(env, id, &cell, epoch),
-            state => state,
-        };
         // The span of a fetch runs from its key to the end of the claim, so one promise serves many keys.
         promise(env, shared, order.ballot);
-        (Some(vote), state)
+        (Some(vote), holding.state_of(&cell))
     };
     let is_under_recovery = vote.is_some() && is_under_recovery(env, Span::point(id));
     let record = record_unless_had(cell, content, have);
@@ -297,17 +263,10 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bo
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
 }
 
-fn survey(
-    env: &mut Env,
-    from: &Contact,
-    order: Order,
-    (nonce, borrows): (u64, bool),
-    list: bool,
-    sketch: Option<Sketch>,
-) {
+fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool, sketch: Option<Sketch>) {
     let mut full = witnessed(env, order.span, nonce);
     let mut vote = None;
-    if full.is_empty() && (!borrows || is_seated(env, order.span, order.ballot.epoch)) {
+    if full.is_empty() {
         vote = admit(env, from, order.span, order.ballot);
         if vote.is_none() {
             return;
@@ -321,7 +280,7 @@ fn survey(
             .collect();
         full = filled.iter().map(Span::from).collect();
     }
-    let counts = |stamp: Stamp| borrows || vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
+    let counts = |stamp: Stamp| vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
     // Where this node is full, a key that it doesn't list is absent already.
     let is_news = |(id, stamp): &(Id, Stamp)| counts(*stamp) && !full.iter().any(|part| part.contains(*id));
     let deleted: Vec<Id> = env.disk.tombstones(order.span).filter(is_news).map(|(id, _)| id).collect();
@@ -354,6 +313,10 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
     if !roster.is_well_formed() || env.archive.lineage().is_none() || is_founders_first {
         return;
     }
+    recovery::parts_open_to(env, span, roster).into_iter().for_each(|part| take_in(env, part, roster));
+}
+
+fn take_in(env: &mut Env, span: Span, roster: &Roster) {
     if roster.seat_of(env.cx.me.id()).is_none() {
         return env.disk.slots.update(span, |holding| holding.supersede(roster));
     }
@@ -385,7 +348,7 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
         // Nothing shows that a salvaged record was there for the recovery to read.
         let is_spare = is_counted || roster.recovered_at == 0;
         let sift =
-            |part| if is_spare { Some(part) } else { aside::take(env, Doubtful::Salvaged, part, false) };
+            |part| if is_spare { Some(part) } else { aside::take(env, Unproven::Salvaged, part, false) };
         part.and_then(sift).into_iter().for_each(|part| env.disk.slots.set(part, fence.clone()));
     }
 }
@@ -408,7 +371,7 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state
     if took_part && !is_in_doubt(env, old, new) {
         return Some(span);
     }
-    aside::take(env, Doubtful::All, span, is_first_state)
+    aside::take(env, Unproven::All, span, is_first_state)
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod names;
 mod owner;
 mod ranges;
 mod reads;
+mod recovery;
 mod rollback;
 mod strays;
 mod transfer;
@@ -29,6 +30,7 @@ use self::env::Holdings;
 use self::leave::{CannotLeave, Departure, Offers};
 use self::owner::Owner;
 use self::reads::Reads;
+use self::recovery::Recovery;
 use self::rollback::Rollback;
 use self::strays::Strays;
 use self::transfer::Transfer;
@@ -37,7 +39,7 @@ use crate::ring::Overlay;
 use crate::types::{
     Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Stock, Time, ms,
 };
-use crate::wire::{Message, Report, Route, ToMember, ToOwner};
+use crate::wire::{Message, Report, Route, ToElection, ToEntry, ToMember, ToOwner};
 
 pub(crate) struct Replica {
     holdings: Holdings,
@@ -48,6 +50,7 @@ pub(crate) struct Replica {
     owner: Owner,
     election: Election,
     transfer: Transfer,
+    recovery: Recovery,
     offers: Offers,
     departure: Option<Departure>,
 }
@@ -66,6 +69,7 @@ impl Replica {
             owner: Owner::default(),
             election: Election::new(cx.now),
             transfer,
+            recovery: Recovery::default(),
             offers: Offers::default(),
             departure: None,
         }
@@ -105,6 +109,11 @@ impl Replica {
                 }
                 member::handle(env, &from.contact, message);
             }
+            Message::Election(ToElection::Recover { tag, order }) => {
+                let is_taken = self.recovery.obey(env, *order);
+                env.cx.send(&from.contact, ToEntry::Ordered { tag, is_taken });
+            }
+            Message::Recovery(message) => self.recovery.handle(env, &mut self.owner, from, message),
             Message::Election(message) => self.election.handle(env, &mut self.owner, from, message),
             Message::Sounding(message) => env.line.handle(env.cx, env.ring, from, message),
             Message::Transfer(message) => self.transfer.handle(env, from, message),
@@ -154,6 +163,7 @@ impl Replica {
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
         self.transfer.handle_timer(env);
+        self.recovery.stir();
         let is_needed = has_clients || !self.owner.is_idle();
         let stop = self.departure.as_mut().and_then(|going| going.advance(env, &self.offers, is_needed));
         env.cx.events.extend(stop.map(Event::Stop));
@@ -164,6 +174,7 @@ impl Replica {
         let known_before = lineage(&self.holdings);
         self.holdings.note_synced(cx);
         self.transfer.note_synced();
+        self.recovery.stir();
         if let (None, Some(lineage)) = (known_before, lineage(&self.holdings)) {
             cx.notify(Notice::LineageKnown(lineage));
         }
@@ -189,7 +200,7 @@ impl Replica {
             self.election.advance(env, &mut self.owner);
             return true;
         }
-        self.reads.reread(env) || self.transfer.advance(env)
+        self.reads.reread(env) || self.transfer.advance(env) || self.recovery.advance(env)
     }
 
     /// The last step before packets leave.
@@ -276,6 +287,10 @@ impl Replica {
     pub fn describe(&self) -> String {
         let slots: String =
             self.disk().slots.parts(Span::ALL).iter().map(|slot| format!("  {slot:?}\n")).collect();
-        slots + &self.owner.describe() + &self.election.describe() + &self.transfer.describe()
+        slots
+            + &self.owner.describe()
+            + &self.election.describe()
+            + &self.transfer.describe()
+            + &self.recovery.describe(self.disk())
     }
 }

@@ -5,9 +5,9 @@ use rangemap::RangeInclusiveSet;
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{
-    Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock, is_excused, majority,
-};
+use crate::replica::recovery::is_under_way;
+use crate::rules::recovery::may_have_written;
+use crate::types::{Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock};
 
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
@@ -15,8 +15,9 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let (waiting_for, mut stall) = election.explain_stall(span, env.cx.now).unzip();
         let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
-        let is_half_recovered =
-            env.disk.slots.held(span).any(|(_, part)| part.seal_state.is_under_recovery() && !part.blank);
+        let is_half_recovered = (env.disk.slots.held(span)).any(|(at, part)| {
+            (part.seal_state.is_under_recovery() || env.disk.drafts.is_pledged(at)) && !part.blank
+        });
         let summary = env.disk.summary(span);
         if let (Some(absent), Some(stall)) = (&waiting_for, &mut stall) {
             let is_intact = |id: Id| {
@@ -45,7 +46,11 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             is_blank: parts().any(|part| part.blank),
             sealed_into: parts().map(|part| Some(part.seal_state.seal.as_ref()?.epoch)).min().flatten(),
             superseded_by: holding.superseded.clone(),
-            is_recovering: owner.is_recovering(span),
+            is_recovering: env
+                .disk
+                .drafts
+                .within(span)
+                .any(|draft| is_under_way(env, draft) && draft.is_led_by(env.cx.me.id())),
             lacks_hosts: holding.roster.serving && owner.lacks_hosts(env, span),
             is_half_recovered,
         };
@@ -90,19 +95,17 @@ pub(crate) fn take_stock(env: &Env) -> Stock {
     let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
     let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
     let unslotted = env.disk.slots.parts(Span::ALL).into_iter().filter(|(_, slot)| slot.is_none());
+    let pledges = env.disk.drafts.all.iter().filter(|draft| draft.is_pledged);
     Stock {
         clock: env.cx.pace.real_now().as_micros(),
-        epoch_max: env.disk.slots.epoch_max(),
+        epoch_max: pledges
+            .map(|draft| draft.motion.roster.epoch)
+            .fold(env.disk.slots.epoch_max(Span::ALL), u64::max),
+        recovering: env.disk.drafts.all.iter().filter(|it| is_under_way(env, it)).map(|it| it.span).collect(),
         loose,
         salvaged: unslotted.flat_map(|(part, _)| env.disk.stretches(part)).collect(),
         awaits_room: env.disk.awaits_room && env.cx.me.intake == Intake::Spent,
     }
-}
-
-/// Whether the roster that a seal names has a majority without the members that are known not to have adopted it.
-fn may_have_written(next: &Roster, is_behind: impl Fn(Id) -> bool) -> bool {
-    let others = next.seats.iter().filter(|seat| !is_excused(seat) && !is_behind(seat.id()));
-    others.count() >= majority(next.seats.len())
 }
 
 /// A range shows one list of members, and a census judges all of its quorum by the runs there.

@@ -15,37 +15,20 @@ pub enum Electorate {
     /// Rule 11: the runs whose promises showed a seal. Members that were sealed keep their records as the next
     /// roster's first state, so the same contents must be sealed again, and only these are sure to have them.
     Sealers(Votes, Vec<Boot>),
-    /// All that are left, on an operator's word.
-    Survivors(Votes),
-    /// The same, on an operator's word that no disk is old, and only while that loses nothing. It is Paxos with plain
-    /// majorities of intact members, so it honours seals, and waits for records that the survivors lack.
-    IntactSurvivors(Votes),
 }
 
 impl Electorate {
-    pub fn has_written(&self, votes: Votes, size: u8) -> bool {
-        match self {
-            // Only intact survivors find a seal with less than a quorum.
-            Electorate::Sealers(all, _) if !all.is_quorum(size) => votes.is_intact_majority(size),
-            Electorate::AnyQuorum | Electorate::Sealers(..) => votes.is_quorum(size),
-            Electorate::Survivors(_) | Electorate::IntactSurvivors(_) => self.has_read(votes, size),
-        }
-    }
-
     pub fn has_read(&self, votes: Votes, size: u8) -> bool {
         match self {
             Electorate::AnyQuorum => votes.is_quorum(size),
-            Electorate::Sealers(all, _) | Electorate::Survivors(all) => votes.includes(*all),
-            Electorate::IntactSurvivors(all) => votes.includes(*all) && votes.is_intact_majority(size),
+            Electorate::Sealers(all, _) => votes.includes(*all),
         }
     }
 
     pub fn reads_from_seat(&self, seat: u8) -> bool {
         match self {
             Electorate::AnyQuorum => true,
-            Electorate::Sealers(all, _) | Electorate::Survivors(all) | Electorate::IntactSurvivors(all) => {
-                all.has(seat)
-            }
+            Electorate::Sealers(all, _) => all.has(seat),
         }
     }
 
@@ -55,23 +38,6 @@ impl Electorate {
             Electorate::Sealers(_, runs) => runs.contains(&boot) || !kept("sealers-are-read-by-run"),
             _ => true,
         }
-    }
-
-    /// Whether what came with a vote is of any use. A blank member's may be all that a recovery has.
-    pub fn heeds(&self, vote: Vote) -> bool {
-        !vote.blank || self.may_lose_writes()
-    }
-
-    /// Those that a recovery goes on with.
-    pub fn survivors(&self) -> Option<Votes> {
-        match self {
-            Electorate::Survivors(all) | Electorate::IntactSurvivors(all) => Some(*all),
-            Electorate::AnyQuorum | Electorate::Sealers(..) => None,
-        }
-    }
-
-    pub fn may_lose_writes(&self) -> bool {
-        matches!(self, Electorate::Survivors(_))
     }
 }
 
@@ -150,32 +116,22 @@ impl Promises {
     }
 
     /// Rule 9: once there are enough promises, each part of the span with the seal that the highest ballot left
-    /// there, if any, and whom to read that part from. A recovery that may lose writes passes over seals.
-    pub fn conclude(
-        &self,
-        electorate: &Electorate,
-        size: u8,
-    ) -> Option<Vec<(Span, Option<Roster>, Electorate)>> {
-        if !electorate.has_written(self.votes(), size) {
+    /// there, if any, and whom to read that part from.
+    pub fn conclude(&self, size: u8) -> Option<Vec<(Span, Option<Roster>, Electorate)>> {
+        if !self.votes().is_quorum(size) {
             return None;
         }
-        let heeded = self.0.iter().filter(|promise| electorate.heeds(promise.vote));
+        let heeded = self.0.iter().filter(|promise| !promise.vote.blank);
         let mut states: Vec<&(Span, SealState)> = heeded.flat_map(|promise| &promise.seal_states).collect();
         states.sort_by_key(|(_, state)| (state.ballot, state.seal.is_some()));
         let seals: RangeInclusiveMap<Id, Option<Roster>> = (states.into_iter())
             .map(|(span, state)| {
-                (
-                    span.range(),
-                    state
-                        .seal
-                        .clone()
-                        .filter(|_| !electorate.may_lose_writes() && kept("a-fetched-seal-is-final")),
-                )
+                (span.range(), state.seal.clone().filter(|_| kept("a-fetched-seal-is-final")))
             })
             .collect();
         let part = |(range, seal): (_, Option<Roster>)| {
             let sealers = seal.is_some().then(|| Electorate::Sealers(self.votes(), self.runs()));
-            (Span::from(&range), seal, sealers.unwrap_or_else(|| electorate.clone()))
+            (Span::from(&range), seal, sealers.unwrap_or(Electorate::AnyQuorum))
         };
         Some(seals.into_iter().map(part).collect())
     }

@@ -19,9 +19,9 @@ struct Replies<T> {
 }
 
 impl<T> Replies<T> {
-    fn add(&mut self, electorate: &Electorate, vote: Option<Vote>, state: (Stamp, Content, T)) {
+    fn add(&mut self, vote: Option<Vote>, state: (Stamp, Content, T)) {
         vote.into_iter().for_each(|vote| self.votes.add(vote));
-        let is_of_use = state.1 != Content::Unknown && vote.is_none_or(|vote| electorate.heeds(vote));
+        let is_of_use = state.1 != Content::Unknown && vote.is_none_or(|vote| !vote.blank);
         if is_of_use
             && self
                 .newest
@@ -33,25 +33,19 @@ impl<T> Replies<T> {
     }
 
     /// Rule 10: the newest state of a quorum stands, if someone is not hollow or a witness has joined in.
-    /// A recovery that may lose writes makes do with the owner's own records where nobody knows.
     fn suffice(&self, electorate: &Electorate, size: u8) -> bool {
         let has_quorum = electorate.has_read(self.votes, size) || !kept("fetch-from-a-quorum");
-        has_quorum && (self.newest.is_some() || electorate.may_lose_writes())
+        has_quorum && self.newest.is_some()
     }
 }
 
 impl<T: Clone> Recall<T> {
     /// A witness has no vote.
-    pub fn add(
-        &mut self,
-        (roster, electorate): (&RosterInfo, &Electorate),
-        vote: Option<Vote>,
-        state: (Stamp, Content, T),
-    ) {
+    pub fn add(&mut self, roster: &RosterInfo, vote: Option<Vote>, state: (Stamp, Content, T)) {
         if !vote.is_some_and(|vote| is_own_word(roster, vote, state.0.ballot)) {
-            self.others.add(electorate, vote, state.clone());
+            self.others.add(vote, state.clone());
         }
-        self.all.add(electorate, vote, state);
+        self.all.add(vote, state);
     }
 
     pub fn is_complete(&self, electorate: &Electorate, size: u8) -> bool {
@@ -66,10 +60,6 @@ impl<T: Clone> Recall<T> {
             && !self.others.suffice(electorate, roster.size())
             && self.others.votes.may_become_quorum(roster, self.all.votes)
             && kept("a-former-owners-state-waits-for-the-rest")
-    }
-
-    pub fn has_state(&self) -> bool {
-        self.all.newest.is_some()
     }
 
     pub fn into_newest(self, electorate: &Electorate, size: u8) -> Option<(Stamp, Content, T)> {

@@ -1,11 +1,14 @@
 //! What a recovery makes of the copies that it has read, and when it has taken effect.
 //!
 //! Each copy stands still from before it is read until the recovery is decided: it takes no write, and gives no vote.
+//! The rules are numbered as in docs/internals/recovery.md.
 
 use minicbor::{Decode, Encode};
 
 use super::{Holding, Slot, Votes};
-use crate::types::{Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, Vote, is_excused, kept, majority};
+use crate::types::{
+    Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, TickBounds, Vote, is_excused, kept, majority,
+};
 
 /// What one disk has of a key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
@@ -41,13 +44,22 @@ impl<'a> Survivors<'a> {
         self.holdings().map(|(_, held)| held.newest_roster()).max_by_key(|roster| roster.epoch)
     }
 
+    /// What the recovered roster starts with. It keeps trails if any of theirs does, or was about to.
+    pub fn ticks(&self) -> Option<TickBounds> {
+        let known = |(_, held): (_, &'a Holding)| {
+            let rosters = [&held.roster].into_iter().chain(&held.superseded).chain(&held.seal_state.seal);
+            rosters.filter_map(|roster| roster.ticks).chain(held.ticks)
+        };
+        self.holdings().flat_map(known).reduce(TickBounds::highest)
+    }
+
     /// Release 0.3.0 recovered by sealing the survivors, and what that left may lack the roster's writes.
     fn intact_vote(&self, node: &PeerInfo, held: &Holding) -> Option<Vote> {
         let is_member = held.roster.epoch == self.roster()?.epoch;
         held.vote(node).filter(|vote| is_member && !vote.blank && !held.seal_state.is_under_recovery())
     }
 
-    /// Rule 22.
+    /// Rule R1.
     pub fn verdict(&self) -> Verdict {
         let Some(size) = self.roster().map(|roster| roster.size()) else { return Verdict::MayLackWrites };
         let intact = || self.holdings().filter(|(node, held)| self.intact_vote(node, held).is_some());
@@ -67,7 +79,7 @@ impl<'a> Survivors<'a> {
         }
     }
 
-    /// Rule 23: which of them has a key's newest state, given what each has. With `intact_only`, only votes count.
+    /// Rule R2: which of them has a key's newest state, given what each has. With `intact_only`, only votes count.
     pub fn newest(&self, traces: &[Trace], intact_only: bool) -> Option<usize> {
         let date = |(place, ((node, slot), trace)): (usize, (&(&PeerInfo, Option<&Slot>), &Trace))| {
             let is_vote = |held: &Holding| {
@@ -140,7 +152,7 @@ impl Motion {
         self.sealed = u32::MAX;
     }
 
-    /// Rule 24: the agent seals first, once every node that it read or seated has pledged. So whoever hears of a
+    /// Rule R3: the agent seals first, once every node that it read or seated has pledged. So whoever hears of a
     /// seal knows the agent's word too, and the rest can decide without it.
     pub fn seal(&mut self, me: Id) {
         if (self.sealed | self.bit(me)) >> self.roster.lead & 1 == 1 || !kept("the-agent-seals-first") {
@@ -163,7 +175,7 @@ impl Motion {
         }
     }
 
-    /// Rule 24.
+    /// Rule R3.
     pub fn decision(&self) -> Option<Decision> {
         let needed = if kept("a-quorum-decides-a-recovery") { majority(self.roster.seats.len()) } else { 1 };
         let voters = self.roster.seats.iter().filter(|seat| !is_excused(seat)).count();
@@ -175,7 +187,7 @@ impl Motion {
         }
     }
 
-    /// Rule 25: whether an installed roster shows that the range has gone on without those that stand still. One that
+    /// Rule R4: whether an installed roster shows that the range has gone on without those that stand still. One that
     /// a survivor's seal names shows no such thing, and would serve if they joined it.
     pub fn yields_to(&self, installed: &RosterInfo) -> bool {
         installed.epoch > self.epoch_read || !kept("a-pledge-outlasts-a-known-seal")

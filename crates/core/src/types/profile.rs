@@ -16,9 +16,11 @@ impl Features {
     const SINCE_0_3: Features = Features(1 << 12 | 1 << 13 | 1 << 16 | 1 << 20);
     /// It keeps the ring's clock, and reads a write's date on it.
     pub const RING_CLOCK: Features = Features(1 << 24);
+    /// It takes part in a recovery that drafts before it decides.
+    pub const DRAFTS: Features = Features(1 << 25);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_3]);
+    pub const CURRENT: Features = Features::all_of(&[Features::DRAFTS, Features::SINCE_0_3]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

@@ -40,7 +40,7 @@ pub struct RecoveryPlan {
     /// The highest epoch on any disk.
     #[n(3)]
     pub epoch_max: u64,
-    /// Those that hold it under that epoch. Each must take part. With none, the agent starts a roster by itself.
+    /// Those that hold it under that epoch. Each must take part.
     #[n(4)]
     pub members: Vec<Id>,
     /// Whether a key is taken from whichever copy has it newest, even one that counts for nothing.
@@ -48,7 +48,7 @@ pub struct RecoveryPlan {
     pub merges: bool,
     /// The other nodes whose records are then read. Each must answer.
     #[n(6)]
-    pub lenders: Vec<Contact>,
+    pub others: Vec<Contact>,
     #[n(7)]
     pub risk: Risk,
 }
@@ -74,8 +74,8 @@ impl RecoveryOrder {
 }
 
 impl RecoveryPlan {
-    fn copies(&self) -> impl Iterator<Item = Id> {
-        self.members.iter().copied().chain(self.lenders.iter().map(Contact::id))
+    pub(crate) fn copies(&self) -> impl Iterator<Item = Id> {
+        self.members.iter().copied().chain(self.others.iter().map(Contact::id))
     }
 
     /// The order to carry this plan out, unless it is worse than the one that the operator agreed to, or the span has

@@ -74,6 +74,9 @@ pub struct Stock {
     /// Whether it has records that a recovery passed over, and no room to set them aside.
     #[cbor(n(4), default)]
     pub awaits_room: bool,
+    /// The spans in which it stands still for a recovery that is under way.
+    #[cbor(n(5), default)]
+    pub recovering: Vec<Span>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -145,7 +148,7 @@ pub struct Standing {
     /// Whether this node owns it, and refuses writes because its members are on under three hosts.
     #[n(5)]
     pub lacks_hosts: bool,
-    /// Whether it has a vote, and the seal of a recovery that has not ended.
+    /// Whether it would have a vote, but is pledged to a recovery that has not ended, or was sealed by one of 0.3.0.
     #[cbor(n(6), default)]
     pub is_half_recovered: bool,
 }

@@ -2,7 +2,7 @@
 
 use crate::types::Kind;
 use crate::wire::ring::OverlayMessage as Overlay;
-use crate::wire::{Message, Report, ToEntry, ToMember, ToOwner, ToTransfer};
+use crate::wire::{Done, Errand, Message, Report, ToEntry, ToMember, ToOwner, ToRecovery, ToTransfer};
 
 /// The most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +59,12 @@ impl Message {
             | Message::Owner(ToOwner::Submit(_) | ToOwner::Withdraw(_) | ToOwner::GetMany { .. })
             | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
+            Message::Recovery(
+                ToRecovery::Errand { errand: Errand::Draft(_), .. }
+                | ToRecovery::Done { done: Done::Listed(..) | Done::Lent(_), .. },
+            ) => Kind::Copy,
             Message::Transfer(ToTransfer::Fill(_))
+            | Message::Recovery(_)
             | Message::Member(_)
             | Message::Owner(_)
             | Message::Election(_) => Kind::Ballot,

@@ -3,6 +3,7 @@
 mod kind;
 mod parcel;
 mod pulse;
+mod recovery;
 mod replica;
 pub mod ring;
 mod sounding;
@@ -16,6 +17,7 @@ use minicbor::{Decode, Decoder, Encode};
 pub use self::kind::*;
 pub use self::parcel::*;
 pub use self::pulse::*;
+pub use self::recovery::*;
 pub use self::replica::*;
 pub use self::sounding::*;
 pub use self::time::*;
@@ -67,6 +69,8 @@ pub enum Message {
     Parcel(#[n(0)] ToParcels),
     #[n(20)]
     Sounding(#[n(0)] Sounding),
+    #[n(25)]
+    Recovery(#[n(0)] ToRecovery),
     #[n(21)]
     Time(#[n(0)] TimeCheck),
 }
@@ -100,6 +104,7 @@ message_from!(
     Election(ToElection),
     Owner(ToOwner),
     Entry(ToEntry),
+    Recovery(ToRecovery),
     Sounding(Sounding),
     Time(TimeCheck),
     Transfer(ToTransfer)

@@ -19,8 +19,8 @@ pub enum ToMember {
     /// Says that a roster has been installed. A member adopts it; a former one learns that it is out.
     #[n(3)] Installed { #[n(0)] span: Span, #[n(1)] roster: Roster },
     #[n(4)] Prepare { #[n(0)] order: Order, #[n(1)] roster: Roster },
-    /// `have` spares the bytes of a record that the owner holds already. A recovery that has no full member
-    /// `borrows` the records that count for nothing, too.
+    /// `have` spares the bytes of a record that the owner holds already. Only a recovery by 0.3.0 `borrows`.
+    /// It would change records before it had decided, so it gets no answer.
     #[n(5)] Fetch {
         #[n(0)] order: Order,
         #[n(1)] nonce: u64,
@@ -365,14 +365,14 @@ pub struct Sweep {
     /// The next roster, after which nothing more is written under this one.
     #[n(2)] pub seal: Option<Roster>,
     #[n(3)] pub mark: Option<Mark>,
-    #[n(4)] pub doubt: Option<Doubtful>,
+    #[n(4)] pub unproven: Option<Unproven>,
 }
 
-/// Which of the receiver's records a recovery may be passing over. It sets those aside before it replaces them.
+/// Which of the receiver's records are not known to be older than a recovery's. It sets those aside before it replaces them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 #[rustfmt::skip]
-pub enum Doubtful {
+pub enum Unproven {
     /// Those that came from a damaged store, which may date from before the recovery.
     #[n(0)] Salvaged,
     /// Those of a hollow or blank member, as their stamps prove nothing.
@@ -437,7 +437,7 @@ pub struct SealState {
 }
 
 impl SealState {
-    /// Whether the seal is a recovery's. The floor that came with it may outrank writes that it never read.
+    /// Whether the seal is that of a recovery by 0.3.0. The floor that came with it may outrank writes that it never read.
     pub fn is_under_recovery(&self) -> bool {
         self.seal.as_ref().is_some_and(|next| next.is_recovery())
     }

@@ -136,7 +136,7 @@ fn a_seal() {
         contents: Contents::Digest(Summary::default()),
         seal: Some(Roster::new(next)),
         mark: None,
-        doubt: None,
+        unproven: None,
     };
     let frozen = [
         "07820381820281838382500102030405060708090a0b0c0d0e0f1050ffffffffffffffffffffffffffffffff84030401",

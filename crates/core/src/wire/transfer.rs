@@ -6,7 +6,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{Span, Stamp, Summary};
-use crate::wire::{Doubtful, Route};
+use crate::wire::{Route, Unproven};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -54,7 +54,7 @@ pub struct Fill {
     /// Of the owner's copy.
     #[n(3)] pub summary: Summary,
     #[n(4)] pub priority: Priority,
-    #[n(5)] pub doubt: Option<Doubtful>,
+    #[n(5)] pub unproven: Option<Unproven>,
 }
 
 /// Asks a source for the records of a span.

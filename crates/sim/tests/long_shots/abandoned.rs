@@ -1,66 +1,224 @@
-//! A recovery that doesn't end destroys no write.
+//! A recovery that doesn't end changes nothing, and one that is decided is finished by whoever is left.
 
-use ringkeep_core::{Risk, Span, Table, Version, decode_set_aside};
+use ringkeep_core::rules::Slot;
+use ringkeep_core::wire::{Errand, ToRecovery};
+use ringkeep_core::{
+    Ballot, Id, RecoveryOrder, Risk, Roster, RosterInfo, Span, Stamp, Table, Version, codec, decode_set_aside,
+};
 use ringkeep_sim::{Checked, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
-fn versions(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
-    keys.iter().map(|key| ring.version(0, key)).collect()
+/// The last two of a range's members lose power in turn, and so miss writes. Then the rest do, and the two return.
+struct Outage {
+    ring: Ring,
+    span: Span,
+    keys: Vec<String>,
+    /// The keys' last versions, which only the missing members have.
+    written: Vec<Option<Version>>,
+    /// The first survivor. Those before it are missing.
+    stale: usize,
 }
 
-/// Whether the agent hears that the other survivor is sealed. If not, the recovery never ends.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Acks {
-    Heard,
-    Lost,
-}
-
-/// The last two machines lose power in turn, and so miss writes. Then the rest do, and the two begin a recovery. One of them
-/// goes off again after `time`, and `then` brings the range back. Returns how many of the last writes are served, and set aside.
-fn abandon_a_recovery(
-    replicas: u8,
-    (time, acks): (Micros, Acks),
-    then: fn(&mut Ring) -> Checked,
-) -> Checked<[usize; 2]> {
-    let settings = Settings { replicas, latency: Latency::Flat(40 * MS), ..Settings::default() };
-    let mut ring = Ring::formed(1, settings, 0..replicas.into())?;
-    let (keys, stale): (Vec<String>, _) = (ring.keys_of(1).take(4).collect(), usize::from(replicas) - 2);
-    for m in [stale + 1, stale] {
-        ring.world.crash(m);
-        for key in &keys {
-            assert!(ring.put(0, key)?.is_ok());
+impl Outage {
+    /// Of the range that `owner` succeeds.
+    fn of(replicas: u8, owner: usize) -> Checked<Outage> {
+        let settings = Settings { replicas, latency: Latency::Flat(40 * MS), ..Settings::default() };
+        let mut ring = Ring::formed(1, settings, 0..replicas.into())?;
+        let (keys, stale): (Vec<String>, _) =
+            (ring.keys_of(owner).take(4).collect(), usize::from(replicas) - 2);
+        let span = Span::new(ring.world.machines[owner - 1].id().next(), ring.world.machines[owner].id());
+        let mut it = Outage { ring, span, keys, written: Vec::new(), stale };
+        for m in [stale + 1, stale] {
+            it.ring.world.crash(m);
+            it.write()?;
         }
-        ring.run_for(SECOND)?;
+        (0..stale).for_each(|m| it.ring.world.crash(m));
+        it.start(stale..stale + 2, 0)?;
+        let third_host = it.ring.join();
+        it.ring.world.offer_seed(third_host, stale);
+        it.ring.run_for(15 * SECOND)?;
+        it.ring.allow_loss();
+        Ok(it)
     }
-    let written = versions(&mut ring, &keys)?;
-    (0..stale).for_each(|m| ring.world.crash(m));
-    (stale..stale + 2).for_each(|m| ring.world.start(m));
-    ring.run_for(15 * SECOND)?;
-    ring.allow_loss();
-    let orders = ring.draft_orders(stale, &[range_of(&ring, 1)])?;
-    let other = stale + usize::from(orders[0].plan.agent.id() == ring.world.machines[stale].id());
-    if acks == Acks::Lost {
-        ring.world.screen(stale..stale + 2, is!(Owner(Reply { reply: Swept(_), .. })));
+
+    fn write(&mut self) -> Checked {
+        for key in &self.keys {
+            assert!(self.ring.put(0, key)?.is_ok(), "the range refuses");
+        }
+        self.written = self.versions()?;
+        self.ring.run_for(SECOND)
     }
-    assert_eq!(ring.give_orders(stale, &orders)?, 1);
-    ring.run_for(time)?;
-    ring.world.crash(other);
-    ring.world.lift_snares();
-    then(&mut ring)?;
-    ring.world.start(other);
-    ring.run_for(30 * SECOND)?;
-    let served = versions(&mut ring, &keys)?;
-    let rows = ring.world.machines.iter().flat_map(|machine| machine.disk.copy());
-    let rows = rows.filter(|(row, _)| row.table == Table::SetAside);
-    let aside: Vec<_> = rows.map(|(_, row)| Some(decode_set_aside(&row).unwrap().1.version)).collect();
-    Ok([served, aside].map(|found| written.iter().filter(|version| found.contains(version)).count()))
+
+    fn versions(&mut self) -> Checked<Vec<Option<Version>>> {
+        self.keys.iter().map(|key| self.ring.version(0, key)).collect()
+    }
+
+    fn start(&mut self, machines: impl IntoIterator<Item = usize>, seconds: u64) -> Checked {
+        machines.into_iter().for_each(|m| self.ring.world.start(m));
+        self.ring.run_for(seconds * SECOND)
+    }
+
+    /// Gives the order once. Returns the three seats, the agent first.
+    fn begin(&mut self) -> Checked<[usize; 3]> {
+        let orders = self.orders(self.stale)?;
+        assert_eq!(self.ring.give_orders(self.stale, &orders)?, 1);
+        let is_second = orders[0].plan.agent.id() != self.ring.world.machines[self.stale].id();
+        Ok([usize::from(is_second), usize::from(!is_second), 2].map(|n| self.stale + n))
+    }
+
+    fn orders(&mut self, entry: usize) -> Checked<Vec<RecoveryOrder>> {
+        self.ring.draft_orders(entry, &[self.span])
+    }
+
+    fn rows(&self, table: Table) -> usize {
+        self.ring.world.machines.iter().map(|machine| machine.disk.ids(table).len()).sum()
+    }
+
+    /// Starts every machine. Returns how many of the last writes are then served, and set aside.
+    fn end(mut self) -> Checked<[usize; 2]> {
+        self.start(self.ring.world.select(|machine| !machine.is_running()), 30)?;
+        let served = self.versions()?;
+        let rows = self.ring.world.machines.iter().flat_map(|machine| machine.disk.copy());
+        let rows = rows.filter(|(row, _)| row.table == Table::SetAside);
+        let aside: Vec<_> = rows.map(|(_, row)| Some(decode_set_aside(&row).unwrap().1.version)).collect();
+        assert_eq!(self.rows(Table::Drafts), 0);
+        self.ring.settle()?;
+        Ok([served, aside].map(|found| self.written.iter().filter(|version| found.contains(version)).count()))
+    }
 }
 
-/// The other survivor goes off once it is sealed.
-const HALFWAY: (Micros, Acks) = (4 * SECOND, Acks::Lost);
+/// From the end of the roll call until after the decision.
+fn steps() -> impl Iterator<Item = Micros> {
+    (2900 * MS..3500 * MS).step_by(80_000).chain((4100 * MS..4700 * MS).step_by(30_000))
+}
 
-/// From the end of the roll call until after the seal.
-fn steps(gap: usize) -> impl Iterator<Item = (Micros, Acks)> {
-    (2900 * MS..4000 * MS).step_by(gap).map(|time| (time, Acks::Heard)).chain([HALFWAY])
+fn assert_decided_at_one_step(story: impl Fn(Micros) -> Checked<[usize; 2]>) -> Checked {
+    let mut ends = steps().map(story).collect::<Checked<Vec<_>>>()?;
+    ends.dedup();
+    assert_eq!(ends, [[4, 0], [0, 4]]);
+    Ok(())
+}
+
+#[test]
+fn whichever_seat_goes_off_at_any_step_the_members_that_return_serve_and_nothing_is_undone_later() -> Checked
+{
+    let story = |seat: usize, time| {
+        let mut it = Outage::of(5, 1)?;
+        let gone = it.begin()?[seat];
+        it.ring.run_for(time)?;
+        it.ring.world.crash(gone);
+        it.ring.run_for(SECOND)?;
+        it.start(0..3, 30)?;
+        let (first, served) = (it.written.clone(), it.versions()?);
+        it.write()?;
+        assert_eq!(it.end()?, [4, 0], "seat {seat} went off after {time}");
+        Ok(if served == first { [4, 0] } else { [0, 4] })
+    };
+    (0..3).try_for_each(|seat| assert_decided_at_one_step(|time| story(seat, time)))
+}
+
+#[test]
+fn a_power_cut_at_any_step_leaves_each_write_served_or_set_aside() -> Checked {
+    assert_decided_at_one_step(|time| {
+        let mut it = Outage::of(5, 3)?;
+        let seats = it.begin()?;
+        it.ring.run_for(time)?;
+        seats.into_iter().for_each(|m| it.ring.world.crash(m));
+        it.end()
+    })
+}
+
+#[test]
+fn members_that_return_during_the_draft_call_it_off() -> Checked {
+    let mut it = Outage::of(5, 1)?;
+    it.ring.world.snare([5], is!(Recovery(ToRecovery::Errand { errand: Errand::Draft(_), .. })));
+    it.begin()?;
+    it.ring.run_for(5 * SECOND)?;
+    assert_eq!(it.rows(Table::Drafts), 4);
+    it.start(0..3, 1)?;
+    let draft = it.ring.world.lift_snares();
+    it.ring.world.deliver(draft);
+    assert_eq!(it.end()?, [4, 0]);
+    Ok(())
+}
+
+/// Nobody hears of its seal before it goes off.
+fn seal_at_the_agent_alone() -> Checked<(Outage, [usize; 3])> {
+    let mut it = Outage::of(5, 1)?;
+    it.ring.world.snare(3..6, is!(Recovery(ToRecovery::Tally { motion, .. }) if motion.sealed != 0));
+    let seats = it.begin()?;
+    it.ring.await_snared(5)?;
+    it.ring.world.screen(3..6, is!(Recovery(_)));
+    it.ring.world.crash(seats[0]);
+    it.ring.run_for(SECOND)?;
+    it.ring.world.lift_snares();
+    Ok((it, seats))
+}
+
+#[test]
+fn an_agent_that_sealed_alone_and_returns_much_later_undoes_nothing() -> Checked {
+    let (mut it, _) = seal_at_the_agent_alone()?;
+    it.start(0..3, 120)?;
+    assert_eq!(it.end()?, [4, 0]);
+    Ok(())
+}
+
+/// The two may have sealed, so the third must wait for them.
+#[test]
+fn a_recovery_that_loses_most_of_its_seats_as_they_decide_shows_as_lost_and_gives_way_to_another() -> Checked
+{
+    let (mut it, [_, survivor, newcomer]) = seal_at_the_agent_alone()?;
+    it.ring.world.crash(newcomer);
+    it.start(0..3, 30)?;
+    assert!(it.ring.get(survivor, &it.keys[0])?.is_err());
+    assert_eq!(it.orders(0)?[0].plan.risk, Risk::AcknowledgedWrites);
+    assert!(it.ring.recover(0, it.span)?);
+    assert_eq!(it.end()?[0], 4);
+    Ok(())
+}
+
+#[test]
+fn a_late_request_to_stand_still_stops_no_range() -> Checked {
+    let mut it = Outage::of(5, 1)?;
+    it.ring.world.snare(3..5, is!(Recovery(ToRecovery::Errand { errand: Errand::Hold(_), .. })));
+    let [agent, survivor, _] = it.begin()?;
+    let late = it.ring.await_snared(survivor)?;
+    it.ring.world.crash(agent);
+    it.ring.run_for(11 * SECOND)?;
+    it.ring.world.deliver(late);
+    it.ring.run_for(SECOND)?;
+    assert_eq!(it.ring.world.machines[survivor].status().unwrap().stock.recovering, []);
+    Ok(())
+}
+
+/// Release 0.3.0 recovered by sealing the survivors, its agent last. Here it got as far as the second, and both are off.
+fn half_recovered_by_0_3(replicas: u8, owner: usize) -> Checked<Outage> {
+    let mut it = Outage::of(replicas, owner)?;
+    let survivors = [it.stale, it.stale + 1];
+    let seats = survivors.map(|m| it.ring.world.machines[m].status().unwrap().me).to_vec();
+    let next = RosterInfo {
+        epoch: 1 << 40,
+        nonce: 7,
+        recovered_at: 1 << 40,
+        serving: false,
+        ..RosterInfo::first(seats)
+    };
+    survivors.into_iter().for_each(|m| it.ring.world.crash(m));
+    let mut rows = it.ring.world.machines[it.stale + 1].disk.copy();
+    for (_, row) in rows.iter_mut().filter(|(row, _)| row.table == Table::Slots && it.span.contains(row.id)) {
+        let Some((last, Slot::Held(mut held))) = codec::decode::<(Id, Slot)>(row) else {
+            panic!("it is a member")
+        };
+        let (seat, boot) = (held.roster.seat_of(next.seats[0].id()).unwrap(), next.seats[0].boot);
+        let ballot = Ballot { round: held.promised.round + 1, seat, boot, ..held.promised };
+        held.sweep(
+            Stamp { ballot, seq: 1 },
+            Some(Roster::new(RosterInfo { anchor: held.roster.anchor, ..next.clone() })),
+        );
+        *row = codec::encode(&(last, Slot::Held(held))).into();
+    }
+    it.ring.world.replace_disk(it.stale + 1, rows);
+    it.ring.run_for(15 * SECOND)?;
+    Ok(it)
 }
 
 fn hide_sealed_promises(ring: &mut Ring) {
@@ -71,235 +229,78 @@ fn hide_sealed_promises(ring: &mut Ring) {
     );
 }
 
-fn range_of(ring: &Ring, m: usize) -> Span {
-    Span::new(ring.world.machines[m - 1].id().next(), ring.world.machines[m].id())
-}
-
-#[test]
-fn a_recovery_that_is_abandoned_at_any_step_leaves_each_write_served_or_set_aside() -> Checked {
-    let bring_back_the_rest = |ring: &mut Ring| {
-        ring.run_for(15 * SECOND)?;
-        (0..3).for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)
-    };
-    let times = (2900 * MS..4000 * MS).step_by(40_000);
-    let mut ends = times
-        .map(|time| abandon_a_recovery(5, (time, Acks::Heard), bring_back_the_rest))
-        .collect::<Checked<Vec<_>>>()?;
-    ends.dedup();
-    assert_eq!(ends, [[4, 0], [0, 4]]);
-    Ok(())
-}
-
-#[test]
-fn a_recovery_sets_aside_what_an_abandoned_one_outranks() -> Checked {
-    let recover_with_one_more = |ring: &mut Ring| {
-        ring.run_for(15 * SECOND)?;
-        ring.world.start(0);
-        ring.run_for(15 * SECOND)?;
-        ring.recover(0, range_of(ring, 1))?;
-        (0..2).for_each(|_| _ = ring.join());
-        Ok(())
-    };
-    for step in steps(80_000) {
-        let [served, aside] = abandon_a_recovery(7, step, recover_with_one_more)?;
-        assert!(served == 4 || aside == 4, "after {step:?}: {served} are served, and {aside} set aside");
-    }
-    Ok(())
-}
-
 #[test]
 fn a_recovery_that_reads_a_half_recovered_member_sets_aside_what_that_outranks() -> Checked {
-    let recover_with_all_three = |ring: &mut Ring| {
-        (5..7).for_each(|m| ring.world.crash(m));
-        [0, 5, 6].into_iter().for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)?;
-        assert!(ring.recover(0, range_of(ring, 1))?);
-        Ok(())
-    };
-    assert_eq!(abandon_a_recovery(7, HALFWAY, recover_with_all_three)?, [0, 4]);
+    let mut it = half_recovered_by_0_3(7, 1)?;
+    it.start([0, 5, 6], 15)?;
+    assert!(it.ring.recover(0, it.span)?);
+    assert_eq!(it.end()?, [0, 4]);
     Ok(())
 }
 
 #[test]
 fn an_owner_that_has_missed_the_seal_of_an_abandoned_recovery_reads_nothing_under_it() -> Checked {
-    let bring_back_with_a_late_promise = |ring: &mut Ring| {
-        (3..5).for_each(|m| ring.world.crash(m));
-        ring.run_for(15 * SECOND)?;
-        hide_sealed_promises(ring);
-        [4, 3, 1, 0].into_iter().for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)?;
-        ring.world.lift_snares();
-        ring.world.start(2);
-        ring.run_for(15 * SECOND)
-    };
-    for step in steps(40_000) {
-        let [served, aside] = abandon_a_recovery(5, step, bring_back_with_a_late_promise)?;
-        assert!(served == 4 || aside == 4, "after {step:?}: {served} are served, and {aside} set aside");
-    }
+    let mut it = half_recovered_by_0_3(5, 1)?;
+    hide_sealed_promises(&mut it.ring);
+    it.start([4, 3, 1, 0], 15)?;
+    it.ring.world.lift_snares();
+    let [served, aside] = it.end()?;
+    assert!(served == 4 || aside == 4, "{served} are served, and {aside} set aside");
     Ok(())
 }
 
 #[test]
 fn a_write_leaves_no_floor_of_an_abandoned_recovery_without_its_seal() -> Checked {
-    let write_and_lose_the_owner = |ring: &mut Ring| {
-        (3..5).for_each(|m| ring.world.crash(m));
-        ring.run_for(15 * SECOND)?;
-        ring.world.screen(0..5, is!(Member(Sweep(_))));
-        hide_sealed_promises(ring);
-        (0..5).for_each(|m| ring.world.start(m));
-        ring.run_for(10 * SECOND)?;
-        let key = ring.keys_of(1).nth(4).unwrap();
-        assert!(ring.put(0, &key)?.is_ok());
-        ring.run_for(SECOND)?;
-        ring.world.crash(1);
-        ring.world.lift_snares();
-        ring.run_for(15 * SECOND)?;
-        ring.world.start(1);
-        ring.run_for(15 * SECOND)
-    };
-    assert_eq!(abandon_a_recovery(5, HALFWAY, write_and_lose_the_owner)?, [4, 0]);
+    let mut it = half_recovered_by_0_3(5, 1)?;
+    it.ring.world.screen(0..5, is!(Member(Sweep(_))));
+    hide_sealed_promises(&mut it.ring);
+    it.start(0..5, 10)?;
+    let mut others = (0..).map(|n| format!("other{n}"));
+    let key = others.find(|key| it.span.contains(Id::of_key(key.as_bytes()))).unwrap();
+    assert!(it.ring.put(0, &key)?.is_ok());
+    it.ring.run_for(SECOND)?;
+    it.ring.world.crash(1);
+    it.ring.world.lift_snares();
+    it.ring.run_for(15 * SECOND)?;
+    assert_eq!(it.end()?, [4, 0]);
     Ok(())
 }
 
-/// The first three return, beside whichever survivor is on.
-fn bring_back_a_quorum(ring: &mut Ring) -> Checked {
-    (0..3).for_each(|m| ring.world.start(m));
-    ring.run_for(40 * SECOND)?;
-    let key = ring.keys_of(1).next().unwrap();
-    assert!(ring.get(0, &key)?.is_ok(), "four of five members refuse");
-    Ok(())
-}
-
+/// With the first owner they finish the seal. With the second they have a higher ballot, and are no quorum without it.
 #[test]
-fn members_that_return_serve_their_writes_beside_an_agent_whose_other_survivor_went_off() -> Checked {
-    let once_the_agent_has_given_up = |ring: &mut Ring| {
-        ring.run_for(15 * SECOND)?;
-        bring_back_a_quorum(ring)
-    };
-    for time in (2900 * MS..4000 * MS).step_by(40_000) {
-        for then in [bring_back_a_quorum, once_the_agent_has_given_up] {
-            assert_eq!(abandon_a_recovery(5, (time, Acks::Lost), then)?, [4, 0], "after {time}");
-        }
+fn members_that_return_beside_the_seal_of_an_absent_agent_can_be_recovered() -> Checked {
+    for owner in [1, 3] {
+        let mut it = half_recovered_by_0_3(5, owner)?;
+        it.start([0, 1, 2, 4], 40)?;
+        assert!(!it.orders(0)?.is_empty(), "it refuses, and there is nothing to recover");
+        assert!(it.ring.recover(0, it.span)?);
+        it.versions()?;
+        let [served, aside] = it.end()?;
+        assert!(served == 4 || aside == 4, "{served} are served, and {aside} set aside");
     }
     Ok(())
-}
-
-fn swap_the_survivors(ring: &mut Ring) {
-    let is_agent = |m: &usize| ring.world.machines[*m].is_running();
-    let (agent, other): (Vec<_>, Vec<_>) = (3..5).partition(is_agent);
-    ring.world.crash(agent[0]);
-    ring.world.start(other[0]);
-}
-
-/// The agent may have installed the seal just before it went off.
-#[test]
-#[should_panic(expected = "four of five members refuse")]
-fn known_issue_a_recovery_whose_agent_goes_off_stops_the_members_that_return() {
-    let lose_the_agent = |ring: &mut Ring| {
-        swap_the_survivors(ring);
-        bring_back_a_quorum(ring)
-    };
-    abandon_a_recovery(5, HALFWAY, lose_the_agent).unwrap();
-}
-
-#[test]
-fn a_second_recovery_ends_the_stop_of_members_that_have_finished_the_first() -> Checked {
-    let recover_without_the_agent = |ring: &mut Ring| {
-        swap_the_survivors(ring);
-        (0..3).for_each(|m| ring.world.start(m));
-        ring.run_for(40 * SECOND)?;
-        assert_eq!(ring.draft_orders(0, &[range_of(ring, 1)])?.len(), 1);
-        assert!(ring.recover(0, range_of(ring, 1))?);
-        let key = ring.keys_of(1).next().unwrap();
-        assert!(ring.get(0, &key)?.is_ok());
-        Ok(())
-    };
-    assert_eq!(abandon_a_recovery(5, HALFWAY, recover_without_the_agent)?, [0, 4]);
-    Ok(())
-}
-
-/// The survivors were the range's first two owners, so the rest have a ballot above the recovery's. The agent goes off
-/// once the other is sealed, and the rest return. Returns the ring, the agent, and a key with its last version.
-fn outrank_an_abandoned_seal() -> Checked<(Ring, usize, String, Option<Version>)> {
-    let settings = Settings { replicas: 5, latency: Latency::Flat(40 * MS), ..Settings::default() };
-    let mut ring = Ring::formed(1, settings, 0..5)?;
-    let key = ring.keys_of(3).next().unwrap();
-    for m in 3..5 {
-        ring.world.crash(m);
-        assert!(ring.put(0, &key)?.is_ok());
-        ring.run_for(SECOND)?;
-    }
-    let written = ring.version(0, &key)?;
-    (0..3).for_each(|m| ring.world.crash(m));
-    (3..5).for_each(|m| ring.world.start(m));
-    ring.run_for(15 * SECOND)?;
-    ring.allow_loss();
-    let orders = ring.draft_orders(3, &[range_of(&ring, 3)])?;
-    let agent = 3 + usize::from(orders[0].plan.agent.id() == ring.world.machines[4].id());
-    ring.world.screen(3..5, is!(Owner(Reply { reply: Swept(_), .. })));
-    assert_eq!(ring.give_orders(3, &orders)?, 1);
-    ring.run_for(HALFWAY.0)?;
-    ring.world.crash(agent);
-    ring.world.lift_snares();
-    (0..3).for_each(|m| ring.world.start(m));
-    ring.run_for(40 * SECOND)?;
-    Ok((ring, agent, key, written))
-}
-
-/// No owner finishes that seal or reads under it, and three restarted members are no quorum.
-#[test]
-#[should_panic(expected = "it refuses, and there is nothing to recover")]
-fn known_issue_an_outranked_seal_stops_a_range_that_looks_served() {
-    let (mut ring, _, key, _) = outrank_an_abandoned_seal().unwrap();
-    let is_lost = !ring.draft_orders(0, &[range_of(&ring, 3)]).unwrap().is_empty();
-    assert!(is_lost || ring.get(0, &key).unwrap().is_ok(), "it refuses, and there is nothing to recover");
 }
 
 #[test]
 fn an_agent_that_returns_ends_the_stop_under_its_outranked_seal() -> Checked {
-    let (mut ring, agent, key, written) = outrank_an_abandoned_seal()?;
-    ring.world.start(agent);
-    ring.run_for(30 * SECOND)?;
-    assert_eq!(ring.version(0, &key)?, written);
+    let mut it = half_recovered_by_0_3(5, 3)?;
+    it.start([0, 1, 2, 4], 40)?;
+    assert_eq!(it.end()?, [4, 0]);
     Ok(())
 }
 
 #[test]
 fn a_recovery_of_intact_ranges_leaves_a_half_recovered_one_alone() -> Checked {
-    let recover_beside_one_more = |ring: &mut Ring| {
-        (3..5).for_each(|m| ring.world.crash(m));
-        [0, 3, 4].into_iter().for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)?;
-        let mut orders = ring.draft_orders(0, &[range_of(ring, 1)])?;
-        assert_eq!(orders[0].plan.risk, Risk::AcknowledgedWrites);
-        // As if the walk had come before the seal.
-        orders[0].is_intact = true;
-        assert_eq!(ring.give_orders(0, &orders)?, 1);
-        ring.run_for(15 * SECOND)?;
-        assert!(ring.world.machines[0].disk.ids(Table::SetAside).is_empty(), "it has replaced writes");
-        (1..3).for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)
-    };
-    let [served, aside] = abandon_a_recovery(5, HALFWAY, recover_beside_one_more)?;
+    let mut it = half_recovered_by_0_3(5, 1)?;
+    it.start([0, 3, 4], 15)?;
+    let mut orders = it.orders(0)?;
+    assert_eq!(orders[0].plan.risk, Risk::AcknowledgedWrites);
+    // As if the walk had come before the seal.
+    orders[0].is_intact = true;
+    assert_eq!(it.ring.give_orders(0, &orders)?, 1);
+    it.ring.run_for(15 * SECOND)?;
+    assert_eq!(it.rows(Table::SetAside), 0, "it has replaced writes");
+    let [served, aside] = it.end()?;
     assert!(served == 4 || aside == 4);
     Ok(())
-}
-
-#[test]
-fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
-    let recover_beside_one_more = |ring: &mut Ring| {
-        (3..5).for_each(|m| ring.world.crash(m));
-        [0, 3, 4].into_iter().for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)?;
-        // The first recovery may have ended, and set them aside itself.
-        let before = ring.world.machines[0].disk.ids(Table::SetAside);
-        assert!(before.is_empty() || ring.draft_orders(0, &[range_of(ring, 1)])?.is_empty());
-        ring.recover_intact(0, range_of(ring, 1))?;
-        ring.run_for(15 * SECOND)?;
-        assert!(ring.world.machines[0].disk.ids(Table::SetAside) == before, "it has replaced writes");
-        (1..3).for_each(|m| ring.world.start(m));
-        ring.run_for(15 * SECOND)
-    };
-    steps(40_000).try_for_each(|step| abandon_a_recovery(5, step, recover_beside_one_more).map(drop))
 }

@@ -1,5 +1,6 @@
 //! A recovery of intact ranges alone loses nothing, whatever happens after the operator has looked.
 
+use ringkeep_core::wire::{Done, Errand, ToRecovery};
 use ringkeep_core::{Failure, Id, RecoveryOrder, Span};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
@@ -56,8 +57,8 @@ fn recover(ring: &mut Ring, key: &str) -> Checked<bool> {
 
 #[test]
 fn a_member_that_goes_at_any_moment_of_it_takes_no_write_with_it() -> Checked {
-    // The roll call lasts for 3 s.
-    for delay in [0, 1000, 2000, 2950].into_iter().chain((2980..3060).step_by(4)) {
+    // The roll call lasts for 3 s, and the second for 1 s.
+    for delay in [0, 1000, 2000, 2950].into_iter().chain((2980..3060).chain(4000..4120).step_by(4)) {
         let (mut ring, key) = one_copy_of_the_last_write()?;
         let orders = order(&mut ring, &key)?;
         ring.run_for(delay * MS)?;
@@ -78,14 +79,44 @@ fn a_member_that_goes_at_any_moment_of_it_takes_no_write_with_it() -> Checked {
 #[test]
 fn a_member_that_is_emptied_after_it_answered_the_roll_call_does_not_count() -> Checked {
     let (mut ring, key) = one_copy_of_the_last_write()?;
-    ring.world.snare([2], is!(Member(Prepare { .. } | Survey { .. })));
+    ring.world.snare([1, 2], is!(Recovery(ToRecovery::Errand { errand: Errand::Hold(_), .. })));
     let orders = order(&mut ring, &key)?;
-    ring.await_snared(2)?;
+    ring.await_snared(1)?;
     wipe(&mut ring, 2);
     assert!(!ring.carry_out(0, &orders)?);
     assert!(!recover(&mut ring, &key)?);
     assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
     Ok(())
+}
+
+/// The owner is cut off from all but the survivor that is not the agent. With that it would be a quorum.
+#[test]
+fn a_member_that_returns_unseen_by_the_agent_gets_no_write_acknowledged() -> Checked {
+    let (mut ring, key) = ring_and_key()?;
+    ring.world.cuts = vec![Cut::Apart(vec![1])];
+    ring.world.crash(3);
+    ring.world.start(3);
+    ring.run_for(10 * SECOND)?;
+    let missing = ring.world.machines[1].id();
+    ring.world.screen(
+        [3],
+        is!(Recovery(ToRecovery::Done { done: Done::Present(it), .. }) if it.peer.id() == missing),
+    );
+    ring.world
+        .screen([3], is!(Member(_) | Election(Announce { .. } | Probe { .. }) | Owner(_) | Transfer(_)));
+    ring.world.snare([2], is!(Recovery(ToRecovery::Errand { errand: Errand::Pledge, .. })));
+    let orders = order(&mut ring, &key)?;
+    assert_eq!(orders[0].plan.agent.id(), ring.world.machines[3].id());
+    ring.run_for(3500 * MS)?;
+    ring.world.cuts.clear();
+    ring.run_for(3 * SECOND)?;
+    ring.begin_write(1, &key, true);
+    ring.run_for(3 * SECOND)?;
+    let mut held = ring.world.lift_snares();
+    held.retain(|it| is!(Recovery(ToRecovery::Errand { .. }))(it.message()));
+    ring.world.deliver(held);
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
 }
 
 /// Machine 2 misses a write, and the seal that gives machine 3's seat to a newcomer. Then the other two go.

@@ -1,6 +1,7 @@
 //! A recovery must find every survivor, and end by its deadline.
 
 use ringkeep_core::census::{Census, Service};
+use ringkeep_core::wire::{Errand, ToRecovery};
 use ringkeep_core::{Id, RangePhase, Span, Table, Tuning};
 use ringkeep_sim::{Checked, Cut, Ring, Rows, SECOND, Settings, is};
 
@@ -115,7 +116,10 @@ fn a_range_that_is_half_recovered_is_not_reported_as_served() -> Checked {
     ring.world.offer_seed(1, 0);
     ring.run_for(10 * SECOND)?;
     let orders = ring.draft_orders(0, &[Span::ALL])?;
-    ring.world.snare(0..3, is!(Member(Sweep(it)) if it.order.span.contains(Id::MIN)));
+    ring.world.snare(
+        0..3,
+        is!(Recovery(ToRecovery::Errand { span, errand: Errand::Pledge, .. }) if span.contains(Id::MIN)),
+    );
     ring.give_orders(0, &orders)?;
     ring.run_for(6 * SECOND)?;
     let statuses = ring.walk(0)?;

@@ -4,6 +4,7 @@
 //! when they have come.
 
 mod buckets;
+mod drafts;
 mod fetches;
 mod history;
 mod rows;
@@ -17,6 +18,8 @@ use std::ops::ControlFlow;
 use minicbor::{Decode, Encode};
 
 use self::buckets::Buckets;
+pub(crate) use self::drafts::Draft;
+use self::drafts::Drafts;
 use self::fetches::Fetches;
 use self::history::History;
 pub(crate) use self::rows::Barrier;
@@ -74,6 +77,8 @@ pub(crate) enum Meta {
     SetAsideTurn = 15,
     /// Kept so that a restart moves no ranges.
     Position = 16,
+    /// The recoveries whose decision this node waits for.
+    Pledges = 25,
 }
 
 impl Meta {
@@ -86,6 +91,7 @@ pub(crate) struct Disk {
     rows: Rows,
     pub slots: Slots,
     pub history: History,
+    pub drafts: Drafts,
     /// The batch that took the latest change to the slots.
     slots_barrier: Barrier,
     buckets: Buckets,
@@ -126,6 +132,7 @@ impl Disk {
         let seated = seats.filter(|seat| seat.id() == config.me.id()).map(|seat| seat.boot).collect();
         Disk {
             history: History::open(&mut rows, config, buckets.was_rebuilt(), seated),
+            drafts: Drafts::load(&mut rows, buckets.was_rebuilt()),
             generation: rows.get(Table::Meta, row).unwrap_or_default(),
             slots,
             slots_barrier: Barrier::default(),
@@ -160,12 +167,6 @@ impl Disk {
         self.cache.touch(id, self.tuning.disk_cache_budget, || stored.clone(), cache_cost);
         let opened = stored.map(|stored| stored.open(self.generation));
         Some(opened.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) }))
-    }
-
-    /// When the record that has just been read was written or copied. That outlasts a salvage, and gives no vote.
-    pub fn current_as_of(&self, id: Id) -> Option<Stamp> {
-        let stored = self.cache.peek(&id)?.as_ref()?;
-        stored.copied_at.or(Some(stored.stamp).filter(|stamp| *stamp > Stamp::salvaged()))
     }
 
     /// As [`Disk::cell`], for a caller that will read it later.
@@ -281,6 +282,10 @@ impl Disk {
         }
     }
 
+    pub fn bucket_records_max(&self) -> u64 {
+        self.tuning.bucket_records_max
+    }
+
     pub fn record_bytes(&self) -> u64 {
         self.buckets.total().bytes
     }
@@ -341,6 +346,9 @@ impl Disk {
     /// Sweeps follow every write, and raise the floor of all the range's keys. No reply has shown a sweep that is not
     /// synced, so a key that is otherwise unchanged is reported as the disk has it, as if the read had come first.
     pub fn holding_to_report(&self, id: Id) -> (Option<&Holding>, Barrier) {
+        if self.drafts.stands_still(Span::point(id)) {
+            return (None, Barrier::default());
+        }
         let (holding, barrier) = (self.slots.holding(id).map(|(_, holding)| holding), self.key_barrier(id));
         if !self.is_synced(barrier)
             && self.is_synced(self.cell_barrier(id))

@@ -107,12 +107,12 @@ impl Slots {
         })
     }
 
-    pub fn epoch_max(&self) -> u64 {
+    pub fn epoch_max(&self, span: Span) -> u64 {
         let epoch = |(_, slot): (Span, &Slot)| match slot {
             Slot::Held(holding) => holding.superseded.as_ref().unwrap_or(&holding.roster).epoch,
             Slot::Fence(epoch) => *epoch,
         };
-        self.within(Span::ALL).map(epoch).max().unwrap_or(0)
+        self.within(span).map(epoch).max().unwrap_or(0)
     }
 
     pub fn set(&mut self, span: Span, slot: Slot) {

@@ -1,12 +1,11 @@
 //! Deciding that a span has no working owner, without unseating one that others can still hear.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::links::backoff;
 use crate::replica::env::Env;
-use crate::rules::{Electorate, Votes};
-use crate::types::{Fitness, Id, Peer, RecoveryOrder, Sender, Span, Stall, Time, Vote, kept, ms, secs};
+use crate::rules::Votes;
+use crate::types::{Fitness, Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
 /// How often the owner is asked before it counts as silent. A quorum must find it so, which makes up for losses.
@@ -22,8 +21,6 @@ const PATIENCE_WHILE_HEARD: Duration = ms(800);
 const STUCK_AFTER: Duration = secs(4);
 /// Only members that have answered this lately count as there.
 const OPINION_LIFE: Duration = secs(5);
-/// How long a recovery listens for survivors.
-const ROLL_CALL: Duration = secs(3);
 
 #[derive(Clone, Debug)]
 pub(super) struct Doubt {
@@ -39,8 +36,6 @@ pub(super) struct Doubt {
     opinions: Vec<Option<(Vote, bool, Time)>>,
     vacant_since: Time,
     quorum_since: Option<Time>,
-    /// An operator's order, and when its roll call ends.
-    recovery: Option<(Arc<RecoveryOrder>, Time)>,
 }
 
 /// How long an owner has to answer.
@@ -65,7 +60,6 @@ impl Doubt {
             probe_at: env.cx.now,
             vacant_since: env.cx.now,
             quorum_since: None,
-            recovery: None,
         }
     }
 
@@ -89,7 +83,7 @@ impl Doubt {
         let is_relevant = order.ballot == self.route.ballot && order.span.covers(self.span());
         // It doesn't say whether it is blank, which only a member that has restarted can be.
         let vote = roster.vote_of_run(from.id(), from.boot).filter(|vote| vote.fresh);
-        if let Some(vote) = vote.filter(|_| is_relevant && self.recovery.is_none()) {
+        if let Some(vote) = vote.filter(|_| is_relevant) {
             self.opinions[usize::from(vote.seat)] = Some((vote, true, env.cx.now));
         }
     }
@@ -97,49 +91,6 @@ impl Doubt {
     fn turn_vacant(&mut self, env: &Env) {
         (self.is_vacant, self.probes, self.probe_at) = (true, 0, env.cx.now);
         self.vacant_since = env.cx.now;
-    }
-
-    /// Keeps only what lies in a span that it overlaps, and returns doubts about the rest.
-    pub fn split_off_outside(&mut self, env: &mut Env, span: Span) -> Vec<Doubt> {
-        let inside = self.span().overlap(span).filter(|_| kept("each-order-has-its-own-doubt"));
-        let Some(inside) = inside else { return Vec::new() };
-        let part = |span| Doubt {
-            route: Route { span, ..self.route.clone() },
-            tag: env.cx.next_serial(),
-            probe_at: env.cx.now,
-            ..self.clone()
-        };
-        let outside = self.span().without(inside).map(part).collect();
-        self.route.span = inside;
-        outside
-    }
-
-    pub fn begin_recovery(&mut self, env: &mut Env, order: Arc<RecoveryOrder>) {
-        if self.recovery.is_none() {
-            self.recovery = Some((order, env.cx.wake_after(ROLL_CALL)));
-            // A late answer from a member that has since died would be waited for as a survivor's.
-            self.tag = env.cx.next_serial();
-            self.opinions.fill(None);
-            self.turn_vacant(env);
-        }
-    }
-
-    pub fn take_order(&mut self) -> Option<Arc<RecoveryOrder>> {
-        self.recovery.take().map(|(order, _)| order)
-    }
-
-    /// Whom a recovery goes on with, once its roll call is over. Every member that the operator was shown must be there.
-    fn end_roll_call(&mut self, env: &mut Env, present: Votes) -> Option<Electorate> {
-        let (order, ended) = self.recovery.as_ref().filter(|(_, ends)| env.cx.is_due(*ends))?;
-        let roster = &self.route.roster;
-        let is_present = |member: &Id| roster.seat_of(*member).is_some_and(|seat| present.has(seat));
-        let goes_on = !present.is_quorum(roster.size())
-            && (order.plan.members.iter().all(is_present) || !kept("a-roll-call-needs-every-listed-member"))
-            && (!order.is_intact || present.is_intact_majority(roster.size()))
-            && env.cx.now - *ended < ROLL_CALL;
-        let electorate = if order.is_intact { Electorate::IntactSurvivors } else { Electorate::Survivors };
-        self.recovery.take_if(|_| !goes_on);
-        goes_on.then(|| electorate(present))
     }
 
     fn votes(&self, now: Time, needs_vacant: bool) -> Votes {
@@ -159,7 +110,6 @@ impl Doubt {
     fn is_beyond_cut(&self, env: &Env) -> bool {
         env.ring.weather().is_cut_off()
             && self.probes > CANVASSES_UNTIL_SUSPECT
-            && self.recovery.is_none()
             && !self.votes(env.cx.now, false).is_quorum(self.route.roster.size())
     }
 
@@ -180,8 +130,8 @@ impl Doubt {
         (absent, stall)
     }
 
-    /// Sends the probes that are due. Returns an electorate once it is this node's turn to claim.
-    pub fn pursue(&mut self, env: &mut Env) -> Option<Electorate> {
+    /// Sends the probes that are due. Returns whether it is this node's turn to claim.
+    pub fn pursue(&mut self, env: &mut Env) -> bool {
         let (now, roster) = (env.cx.now, self.route.roster.clone());
         let (owner, boot) = roster.owner(self.route.ballot);
         let owner = env.latest(owner);
@@ -213,17 +163,13 @@ impl Doubt {
             self.probe_at = env.cx.wake_after(wait);
         }
         let present = self.votes(now, false);
-        if let survivors @ Some(_) = self.end_roll_call(env, present) {
-            return survivors;
-        }
         if !self.is_vacant || !self.votes(now, true).is_quorum(roster.size()) {
             self.quorum_since = None;
-            return None;
+            return false;
         }
         let turn = ms(50) + 2 * env.cx.links.stranger_timeout();
         let my_turn = *self.quorum_since.get_or_insert(now) + turn * self.rank(env, present);
-        (env.cx.is_due(my_turn) && (kept("a-silent-owner-is-replaced") || env.cx.is_me(&owner)))
-            .then_some(Electorate::AnyQuorum)
+        env.cx.is_due(my_turn) && (kept("a-silent-owner-is-replaced") || env.cx.is_me(&owner))
     }
 
     fn canvass(&self, env: &mut Env, probe: &ToElection) {

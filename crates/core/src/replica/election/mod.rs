@@ -1,10 +1,8 @@
 //! Looks after the spans that a node holds but does not own: finds them an owner when they have none,
 //! and says where they are until they may be dropped. Its doubts and bids affect only when things happen.
-//! An operator's recovery, which may lose writes, also begins here.
 
 mod bids;
 mod doubt;
-mod orders;
 
 use std::time::Duration;
 
@@ -15,12 +13,12 @@ use self::doubt::{Doubt, patience};
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
+use crate::rules::Slot;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::rules::{Electorate, Slot};
 use crate::types::{
     Contact, Id, Mark, Neighbourhood, Peer, Roster, Sender, Span, Stall, Time, kept, ms, secs,
 };
-use crate::wire::{Order, Refusal, Reply, ToElection, ToEntry, ToMember, ToOwner};
+use crate::wire::{Order, Refusal, Reply, ToElection, ToMember, ToOwner};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
@@ -204,14 +202,11 @@ impl Election {
             ToElection::Handover { span, ballot } => {
                 for (piece, holding) in env.disk.slots.pieces(span) {
                     if holding.route(piece).ballot == ballot {
-                        owner.claim(env, holding.route(piece), Electorate::AnyQuorum);
+                        owner.claim(env, holding.route(piece));
                     }
                 }
             }
-            ToElection::Recover { tag, order } => {
-                let is_taken = self.obey(env, owner, order.into());
-                env.cx.send(&from.contact, ToEntry::Ordered { tag, is_taken });
-            }
+            ToElection::Recover { .. } => {}
         }
     }
 
@@ -306,13 +301,8 @@ impl Election {
         self.raise_doubts(env, owner);
         self.is_stirred = false;
         for doubt in &mut self.doubts {
-            if let Some(electorate) = doubt.pursue(env)
-                && self.bids.permit(env.cx, doubt.span())
-            {
-                match doubt.take_order().filter(|_| electorate.survivors().is_some()) {
-                    Some(order) => owner.recover(env, doubt.route.clone(), electorate, order),
-                    None => owner.claim(env, doubt.route.clone(), electorate),
-                }
+            if doubt.pursue(env) && self.bids.permit(env.cx, doubt.span()) {
+                owner.claim(env, doubt.route.clone());
             }
         }
     }

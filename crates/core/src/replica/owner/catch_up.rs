@@ -15,8 +15,8 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::names::Names;
-use crate::rules::{Cell, Electorate, Votes};
-use crate::types::{Contact, Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
+use crate::rules::{Cell, Electorate};
+use crate::types::{Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
@@ -28,9 +28,6 @@ const AGREEMENT_TRIES: u32 = 2;
 const FEW_KEYS: usize = 2;
 /// What a listing may add to the wait for each survey behind it.
 const LISTING_TIME: Duration = ms(30);
-/// A recovery waits so long for a witness to announce itself and answer, before it does without the records.
-const WITNESS_WAIT: Duration = ms(2500);
-const WITNESS_POLL: Duration = ms(300);
 
 /// Whether each key of a span is fully held by one of the members or witnesses that replied.
 fn is_covered<'a>(span: Span, replies: impl Iterator<Item = &'a Surveyed>) -> bool {
@@ -46,7 +43,7 @@ impl Claim {
             return true;
         }
         let mut catch_up = std::mem::take(&mut self.catch_up);
-        let (timeout, nonce, borrows) = (self.timeout(env), self.roster.nonce, self.borrows());
+        let (timeout, nonce, borrows) = (self.timeout(env), self.roster.nonce, false);
         let round_len = self.sources().count() * SHORT_MESSAGE_LEN;
         while catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
             && may_add_request(env, catch_up.fetches.len())
@@ -78,13 +75,11 @@ impl Claim {
                 tries: 0,
             });
         }
-        let seeks_witnesses = self.electorate.may_lose_writes() && env.cx.now - catch_up.began < WITNESS_WAIT;
         let mut listings_time = Duration::ZERO;
         for survey in &mut catch_up.surveys {
             listings_time += if survey.names.is_some() { LISTING_TIME } else { Duration::ZERO };
             if env.cx.is_due(survey.resend_at) {
                 let wait = backoff(timeout + ms(20) + listings_time, survey.tries);
-                let wait = if seeks_witnesses { WITNESS_POLL } else { wait };
                 survey.resend_at = env.cx.wake_after(wait);
                 survey.tries += 1;
                 let message = ToMember::Survey {
@@ -114,29 +109,17 @@ impl Claim {
         !env.cx.is_due(self.catch_up.progress_at + STALL_MAX)
     }
 
-    /// The members that answer, if they have long made a quorum in which nobody has the records.
-    pub fn survivors_without_records(&self) -> Option<Votes> {
+    /// Whether the members that answer have long made a quorum in which nobody has the records.
+    pub fn lacks_records(&self) -> bool {
         let surveys = self.catch_up.surveys.iter().filter(|survey| survey.tries > SOURCELESS_TRIES);
         let mut sourceless = surveys.filter(|survey| !is_covered(survey.span, survey.replies.iter()));
-        let votes: Votes = sourceless.next()?.replies.iter().filter_map(|reply| reply.vote).collect();
-        (!self.is_recovery() && votes.is_quorum(self.roster.size())).then_some(votes)
+        sourceless
+            .any(|survey| self.has_written(survey.replies.iter().filter_map(|reply| reply.vote).collect()))
     }
 
-    /// Even a recovery that may lose writes does without only the records that nobody turns out to hold.
-    fn suffices<'a>(
-        &self,
-        now: Time,
-        span: Span,
-        replies: impl Iterator<Item = &'a Surveyed> + Clone,
-    ) -> bool {
+    fn suffices<'a>(&self, span: Span, replies: impl Iterator<Item = &'a Surveyed> + Clone) -> bool {
         let votes = replies.clone().filter_map(|reply| reply.vote).collect();
-        let makes_do = self.electorate.may_lose_writes() && now - self.catch_up.began >= WITNESS_WAIT;
-        let mut held = self.catch_up.held.overlapping(span.range()).filter_map(|it| span.overlap(it.into()));
-        self.electorate.has_read(votes, self.roster.size())
-            && match makes_do {
-                true => held.all(|part| is_covered(part, replies.clone())),
-                false => is_covered(span, replies),
-            }
+        self.electorate.has_read(votes, self.roster.size()) && is_covered(span, replies)
     }
 
     pub fn handle_surveyed(&mut self, env: &mut Env, from: Id, tag: u64, mut reply: Surveyed) {
@@ -152,12 +135,11 @@ impl Claim {
             let is_full = is_covered(self.catch_up.surveys[index].span, [&reply].into_iter());
             *self.catch_up.is_full.entry(from).or_insert(true) &= is_full;
         }
-        if reply.vote.is_some_and(|vote| !self.electorate.heeds(vote)) {
+        if reply.vote.is_some_and(|vote| vote.blank) {
             // What it holds neither disputes the owner's copy nor vouches for any of it.
             let summary = self.catch_up.surveys[index].own;
             reply = Surveyed { summary, full: Vec::new(), listing: Vec::new(), ..reply };
         }
-        self.catch_up.held.extend(reply.full.iter().map(|part| part.range()));
         self.catch_up.surveys[index].summaries.insert(from, reply.summary);
         let replies = &mut self.catch_up.surveys[index].replies;
         replies.retain(|earlier| *earlier != reply);
@@ -167,19 +149,9 @@ impl Claim {
             return;
         }
         let survey = &self.catch_up.surveys[index];
-        let lent = || self.lenders().iter().map(|lender| survey.summaries.get(&lender.id()));
-        if lent().any(|summary| summary.is_none()) {
-            return;
-        }
-        let agrees = lent().all(|summary| summary == Some(&survey.own))
-            && self.suffices(
-                env.cx.now,
-                survey.span,
-                survey.replies.iter().filter(|reply| reply.summary == survey.own),
-            );
-        if !agrees
-            && (!self.suffices(env.cx.now, survey.span, survey.replies.iter())
-                || self.may_yet_agree(env, survey))
+        let agrees =
+            self.suffices(survey.span, survey.replies.iter().filter(|reply| reply.summary == survey.own));
+        if !agrees && (!self.suffices(survey.span, survey.replies.iter()) || self.may_yet_agree(env, survey))
         {
             return;
         }
@@ -240,10 +212,7 @@ impl Claim {
             let replies = survey.replies.iter().zip(&differences);
             replies.filter(move |(_, differing)| !differing.contains(&id)).map(|(reply, _)| reply)
         };
-        let is_settled = |id: Id| {
-            self.catch_up.knows(id)
-                || !self.is_recovery() && self.suffices(env.cx.now, Span::point(id), alike(id))
-        };
+        let is_settled = |id: Id| self.catch_up.knows(id) || self.suffices(Span::point(id), alike(id));
         let mut disputed: BTreeSet<Id> = differences.iter().flatten().copied().collect();
         disputed.retain(|id| !is_settled(*id));
         let open = disputed.iter().filter(|id| self.may_yet_suffice(env, survey, alike(**id)));
@@ -253,21 +222,16 @@ impl Claim {
     pub fn handle_fetched(
         &mut self,
         env: &mut Env,
-        from: Id,
         (id, tag): (Id, u64),
         vote: Option<Vote>,
         state: (Stamp, Content, Option<Record>),
     ) {
         let is_asked = |fetch: &&mut Fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies");
-        let lenders: Vec<Id> = self.lenders().iter().map(Contact::id).collect();
         let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(is_asked) else { return };
-        fetch.recall.add((&self.roster, &self.electorate), vote, state);
-        fetch.replied.push(from);
-        let awaits_holder = !fetch.recall.has_state() && self.catch_up.held.contains(&id)
-            || lenders.iter().any(|lender| !fetch.replied.contains(lender));
+        fetch.recall.add(&self.roster, vote, state);
         let awaits_rest = fetch.recall.should_hear_the_rest(&self.roster, &self.electorate)
             && env.cx.now - fetch.began < WAIT_FOR_THE_REST;
-        if awaits_holder || awaits_rest || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
+        if awaits_rest || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
             return;
         }
         let Some(own) = env.disk.cell(id) else { return };
@@ -275,33 +239,29 @@ impl Claim {
         let best = recall.and_then(|recall| recall.into_newest(&self.electorate, self.roster.size()));
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
-        if let Some((stamp, content, sent)) =
+        if let Some((_, content, sent)) =
             best.filter(|_| !self.catch_up.knows(id) || !kept("a-fetch-is-void-after-a-write"))
         {
             let record = sent.or(own.record).filter(|_| content != Content::Absent);
-            self.store_tip(env, id, Cell { stamp, record });
+            self.store_tip(env, id, record);
         }
         self.catch_up.known.insert(id..=id);
     }
 
     /// The cell must have just been read, or it might be cold and the tip not stored.
-    fn store_tip(&self, env: &mut Env, id: Id, tip: Cell) {
+    fn store_tip(&self, env: &mut Env, id: Id, tip: Option<Record>) {
         let (me, tag) = (env.cx.me.contact, env.cx.next_serial());
-        let doubt = self.doubt_about(me.id());
+        let unproven = self.unproven();
         match self.sealed_into() {
-            None if self.electorate.may_lose_writes() && kept("a-recovery-stamps-only-its-seal") => {
-                member::store_unchosen(env, self.order(self.span, tag), (id, tip), doubt)
-            }
-            None => _ = member::store_cell(env, &me, self.order(self.span, tag), (id, tip.record), doubt),
+            None => _ = member::store_cell(env, &me, self.order(self.span, tag), (id, tip), unproven),
             // A plain write would declare the seal void.
             Some(next) => {
-                let contents =
-                    Contents::Records { named: Vec::new(), full: tip.record.into_iter().collect() };
+                let contents = Contents::Records { named: Vec::new(), full: tip.into_iter().collect() };
                 let order = self.order(Span::point(id), tag);
                 member::sweep(
                     env,
                     &me,
-                    Sweep { order, contents, seal: Some(next.clone()), mark: None, doubt },
+                    Sweep { order, contents, seal: Some(next.clone()), mark: None, unproven },
                 );
             }
         }

@@ -1,6 +1,5 @@
 //! One span under one ballot: how it is won, and what the owner knows of its members.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::state::bearings::Bearings;
@@ -16,10 +15,9 @@ use crate::replica::marks::WriterPoll;
 use crate::replica::member;
 use crate::rules::{Electorate, Promises, Votes};
 use crate::types::{
-    Ballot, Boot, Contact, Id, Peer, RecoveryOrder, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms,
-    secs,
+    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms, secs,
 };
-use crate::wire::{Doubtful, Order, Route, SealState, ToMember};
+use crate::wire::{Order, Route, SealState, ToMember, Unproven};
 
 const PREPARE_TIME_MAX: Duration = secs(5);
 /// Rule 21: how long the other members have to answer, before a former owner's word must do.
@@ -32,10 +30,6 @@ pub(super) struct Claim {
     pub ballot: Ballot,
     pub phase: Phase,
     pub electorate: Electorate,
-    /// The operator's word that a recovery goes by.
-    pub mandate: Option<Arc<RecoveryOrder>>,
-    /// Whether a promise showed the seal of a recovery that did not end. What that sealed outranks writes that it never read.
-    has_met_a_recovery: bool,
     /// The runs that promised the ballot.
     promisers: Vec<Boot>,
     /// One for each seat, this node's too.
@@ -112,8 +106,6 @@ impl Claim {
             ballot,
             phase,
             electorate: Electorate::AnyQuorum,
-            mandate: None,
-            has_met_a_recovery: false,
             promisers: Vec::new(),
             witnesses: Vec::new(),
             catch_up,
@@ -132,7 +124,7 @@ impl Claim {
     }
 
     /// Starts to gather promises for a ballot above the route's.
-    pub fn prepare(env: &mut Env, route: Route, electorate: Electorate) -> Option<Claim> {
+    pub fn prepare(env: &mut Env, route: Route) -> Option<Claim> {
         let Route { span, roster, ballot: above } = route;
         let seat = roster.seat_of(env.cx.me.id())?;
         let ballot =
@@ -148,11 +140,7 @@ impl Claim {
         });
         let catch_up = CatchUp::of(span, env.cx.now);
         let writer_poll = Some(WriterPoll::new(tag, env.cx.me.boot));
-        Some(Claim { electorate, writer_poll, ..Claim::new(env, span, roster, ballot, phase, catch_up) })
-    }
-
-    pub fn on_order(self, order: Arc<RecoveryOrder>) -> Claim {
-        Claim { mandate: Some(order), ..self }
+        Some(Claim { writer_poll, ..Claim::new(env, span, roster, ballot, phase, catch_up) })
     }
 
     /// Asks for the promises still missing. False once it is time to give up.
@@ -185,23 +173,13 @@ impl Claim {
         if tag != preparing.tag && kept("a-promise-answers-its-own-request") {
             return None;
         }
-        let is_under_recovery = seal_states.iter().any(|(_, state)| state.is_under_recovery());
-        // What that sealed may lack writes, and would replace them.
-        if is_under_recovery
-            && matches!(self.electorate, Electorate::IntactSurvivors(_))
-            && self.electorate.heeds(vote)
-            && kept("an-intact-recovery-finishes-no-other")
-        {
-            return None;
-        }
-        self.has_met_a_recovery |= is_under_recovery;
         preparing.promises.add(from, vote, seal_states);
         preparing.promises.pass_over_former_owner(&self.roster);
         if preparing.promises.should_hear_the_rest(&self.roster) && now - preparing.began < WAIT_FOR_THE_REST
         {
             return None;
         }
-        let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
+        let parts = preparing.promises.conclude(self.roster.size())?;
         self.promisers = preparing.promises.runs();
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
             let mut part = Claim { electorate, ..self.restricted(self.span.overlap(span)?) };
@@ -210,7 +188,6 @@ impl Claim {
             }
             part.enter(match next {
                 Some(next) => Phase::Sealing(Seal::found(next)),
-                None if part.is_recovery() => Phase::Recovering,
                 None => Phase::Leading,
             });
             Some(part)
@@ -271,7 +248,7 @@ impl Claim {
     }
 
     pub fn has_written(&self, votes: Votes) -> bool {
-        self.electorate.has_written(votes, self.roster.size())
+        votes.is_quorum(self.roster.size())
     }
 
     /// A witness is no member, and may always be read.
@@ -279,39 +256,15 @@ impl Claim {
         self.roster.seat_of(from.id()).is_none() || self.electorate.reads_from_run(from.boot)
     }
 
-    /// Whether it is a recovery that takes each key from whichever copy has it.
-    pub fn borrows(&self) -> bool {
-        self.electorate.may_lose_writes() && self.mandate.as_ref().is_some_and(|order| order.plan.merges)
-    }
-
-    /// The nodes that it must then hear, besides the members.
-    pub fn lenders(&self) -> &[Contact] {
-        self.mandate.as_ref().filter(|_| self.borrows()).map_or(&[], |order| &order.plan.lenders)
-    }
-
-    /// The members to read from, the witnesses and the lenders.
+    /// The members to read from, and the witnesses.
     pub fn sources(&self) -> impl Iterator<Item = &Contact> {
         let members = (0..).zip(&self.followers).filter(|(seat, _)| self.electorate.reads_from_seat(*seat));
-        members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses).chain(self.lenders())
+        members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses)
     }
 
-    /// Which records of a node this claim may replace without knowing them to be older.
-    pub fn doubt_about(&self, node: Id) -> Option<Doubtful> {
-        let is_read = self.roster.seat_of(node).is_some_and(|seat| self.electorate.reads_from_seat(seat));
-        // Even a recovery that looks intact may have read an old disk that nobody could tell from a good one.
-        if self.is_recovery() {
-            return Some(if is_read && !self.has_met_a_recovery {
-                Doubtful::Uncounted
-            } else {
-                Doubtful::All
-            });
-        }
-        // Another owner's recovery is being finished, and whom that read is not known.
-        self.sealed_into().is_some_and(|next| next.is_recovery()).then_some(Doubtful::All)
-    }
-
-    pub fn is_recovery(&self) -> bool {
-        self.electorate.survivors().is_some()
+    /// A recovery by 0.3.0 left the seal that this claim is finishing, and whom that read is not known.
+    pub fn unproven(&self) -> Option<Unproven> {
+        self.sealed_into().is_some_and(|next| next.is_recovery()).then_some(Unproven::All)
     }
 
     pub fn votes_of(&self, counts: impl Fn(&Follower) -> bool) -> Votes {

@@ -16,11 +16,6 @@ impl Claim {
         self.catch_up.is_full.get(&member.peer.id()) == Some(&is_full)
     }
 
-    /// Whether this node is a recovery's agent that others may pull from, though it has yet to sweep itself.
-    pub fn is_full_agent(&self, env: &Env) -> bool {
-        self.electorate.may_lose_writes() && self.catch_up.is_full.get(&env.cx.me.id()) == Some(&true)
-    }
-
     /// A catch-up beside a hollow member may list every key. The member's job would lapse before the first sweep.
     pub fn keep_copies_going(&mut self, env: &mut Env) {
         let has_records = self.catch_up.is_full.get(&env.cx.me.id()) == Some(&true);
@@ -38,15 +33,13 @@ impl Claim {
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
         let now = env.cx.now;
         let is_source = |(_, member): &(u8, &Follower)| {
-            let is_full = member.in_step
-                || !self.catch_up.is_done() && self.has_shown(member, true)
-                || env.cx.is_me(&member.peer) && self.is_full_agent(env);
+            let is_full = member.in_step || !self.catch_up.is_done() && self.has_shown(member, true);
             is_full && !member.is_silent(env) && member.peer.id() != peer.id()
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
         let (route, may_retire) =
             (self.route(), self.roster.seat_of(peer.id()).is_none() && self.is_in_step());
-        let doubt = self.doubt_about(peer.id());
+        let unproven = self.unproven();
         let index = self.fills.0.iter().position(|filling| filling.node == peer.id()).unwrap_or_else(|| {
             let (node, tag) = (peer.id(), env.cx.next_serial());
             self.fills.0.push(Filling { node, tag, sources: Vec::new(), asked_at: now, answer: None });
@@ -66,7 +59,7 @@ impl Claim {
                 // It may still hold the span under an earlier roster. The job keeps its records from being purged.
                 env.cx.send(&peer.contact, ToMember::Retire { span: self.span, roster: self.roster.clone() });
             }
-            let fill = Fill { tag: filling.tag, route, sources, summary, priority, doubt };
+            let fill = Fill { tag: filling.tag, route, sources, summary, priority, unproven };
             env.cx.send(&peer.contact, ToTransfer::Fill(fill.into()));
         }
         filling.answer.map(|(progress, _)| progress)

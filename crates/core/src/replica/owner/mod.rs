@@ -30,7 +30,6 @@ mod withdrawal;
 mod writes;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 pub(crate) use self::beat::{BEAT_INTERVAL, beat_interval};
 use self::candidates::Candidates;
@@ -39,14 +38,12 @@ use self::claim::Claim;
 use self::phase::{Common, Fate};
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
-pub(crate) use self::seal::recovered;
 use self::state::phase::Phase;
 use self::withdrawal::Withdrawals;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::rules::Electorate;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Contact, Id, Neighbourhood, RecoveryOrder, Sender, Span};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span};
 use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -81,40 +78,11 @@ impl Owner {
 
     /// Whether a span has a quorum, but only of members that are hollow or blank.
     pub fn lacks_records(&self, span: Span) -> bool {
-        self.overlapping(span).any(|claim| claim.survivors_without_records().is_some())
-    }
-
-    pub fn is_recovering(&self, span: Span) -> bool {
-        self.overlapping(span).any(Claim::is_recovery)
+        self.overlapping(span).any(Claim::lacks_records)
     }
 
     pub fn lacks_hosts(&self, env: &Env, span: Span) -> bool {
         self.overlapping(span).any(|claim| claim.lacks_hosts(env))
-    }
-
-    /// On an operator's word, goes on without the records that a quorum lacks.
-    pub fn recover_records(&mut self, env: &mut Env, order: &Arc<RecoveryOrder>) {
-        let lost = |claim: &Claim| {
-            let survivors = claim.survivors_without_records().filter(|_| !order.is_intact)?;
-            let is_present =
-                |member: &Id| claim.roster.seat_of(*member).is_some_and(|seat| survivors.has(seat));
-            let span =
-                claim.span.overlap(order.span).filter(|_| order.plan.members.iter().all(is_present))?;
-            Some((Route { span, ..claim.route() }, survivors))
-        };
-        for (route, survivors) in self.overlapping(order.span).filter_map(lost).collect::<Vec<_>>() {
-            self.relinquish(env, route.span);
-            self.recover(env, route, Electorate::Survivors(survivors), order.clone());
-        }
-    }
-
-    /// Bids for as much of a route as an operator's order covers.
-    pub fn recover(&mut self, env: &mut Env, route: Route, survivors: Electorate, order: Arc<RecoveryOrder>) {
-        if let Some(span) = route.span.overlap(order.span)
-            && let Some(claim) = self.bid(env, Route { span, ..route }, survivors)
-        {
-            self.insert(claim.on_order(order));
-        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -127,13 +95,12 @@ impl Owner {
     }
 
     /// Bids for a span with a ballot above the route's.
-    pub fn claim(&mut self, env: &mut Env, route: Route, electorate: Electorate) {
-        self.bid(env, route, electorate).into_iter().for_each(|claim| self.insert(claim));
-    }
-
-    fn bid(&self, env: &mut Env, route: Route, electorate: Electorate) -> Option<Claim> {
-        let may_bid = self.overlapping(route.span).next().is_none() && !self.is_resigning;
-        may_bid.then(|| Claim::prepare(env, route, electorate))?
+    pub fn claim(&mut self, env: &mut Env, route: Route) {
+        let is_free =
+            self.overlapping(route.span).next().is_none() && !env.disk.drafts.stands_still(route.span);
+        if is_free && !self.is_resigning {
+            Claim::prepare(env, route).into_iter().for_each(|claim| self.insert(claim));
+        }
     }
 
     /// Gives up whatever this node's disk no longer promises to it. Call before acting on any claim.
@@ -155,7 +122,7 @@ impl Owner {
     fn give_up(&mut self, env: &mut Env, span: Span) {
         let withdrawn = self.claims.remove(&span.first).and_then(|claim| self.withdrawals.end(env, claim));
         self.relinquish(env, span);
-        withdrawn.into_iter().for_each(|route| self.claim(env, route, Electorate::AnyQuorum));
+        withdrawn.into_iter().for_each(|route| self.claim(env, route));
     }
 
     pub fn relinquish(&mut self, env: &mut Env, span: Span) {
@@ -255,9 +222,9 @@ impl Owner {
             // The promises showed no such seal, so this claim goes on as if that recovery had never begun.
             Reply::Fetched { is_under_recovery: true, .. }
             | Reply::Surveyed(Surveyed { is_under_recovery: true, .. })
-                if !claim.is_recovery() && claim.sealed_into().is_none() => {}
+                if claim.sealed_into().is_none() => {}
             Reply::Fetched { vote, stamp, content, record, .. } => {
-                claim.handle_fetched(env, from.id(), (at, tag), vote, (stamp, content, record));
+                claim.handle_fetched(env, (at, tag), vote, (stamp, content, record));
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),
             Reply::Filling { fence, .. } if is_a_recovery_ahead(fence, claim.roster.epoch) => {}

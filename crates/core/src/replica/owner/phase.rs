@@ -2,9 +2,8 @@
 //!
 //! | phase | what the owner does | next |
 //! | --- | --- | --- |
-//! | `Preparing` | Gathers promises. | `Leading`; `Sealing` if they show a seal; `Recovering` on an operator's word |
+//! | `Preparing` | Gathers promises. | `Leading`; `Sealing` if they show a seal |
 //! | `Leading` | Orders writes, and steers toward the roster that the ring calls for. | `Sealing`, `HandingOver` |
-//! | `Recovering` | Finds the survivors' newest state. Only an intact majority is swept before the seal. | `Sealing` |
 //! | `Sealing` | Holds requests, and sweeps with the next roster's name. | A new claim under that roster; a new bid if the seal is withdrawn |
 //! | `HandingOver` | Finishes its writes, and asks an heir to claim. | Outbid by the heir; `Leading` if it declines or is silent |
 //!
@@ -20,7 +19,7 @@ use super::state::phase::{Handover, Phase};
 use super::state::sweeps::Pulling;
 use crate::placement::can_stand_in;
 use crate::replica::env::Env;
-use crate::types::{Fitness, Id, Notice, Peer, kept, ms, secs};
+use crate::types::{Fitness, Id, Peer, kept, ms, secs};
 use crate::wire::ToElection;
 
 /// For the writes that are in flight when a handover begins.
@@ -92,24 +91,11 @@ impl Claim {
                     self.steer(env, common.candidates, &around, common.requests.sessions.incarnation_due());
                 }
             }
-            // A sweep with no seal would pass for a quorum's work, should the recovery be abandoned.
-            Phase::Recovering
-                if self.electorate.may_lose_writes() && kept("a-recovery-stamps-only-its-seal") =>
-            {
-                if !self.has_just_heard_quorum(env) {
-                    return None;
-                }
-                self.seal_recovery(env)
-            }
-            Phase::Recovering if self.is_in_step() => self.seal_recovery(env),
             _ => {}
         }
         self.pursue_sweeps(env);
         if self.is_ready_to_install(env) {
             common.requests.note_sealed(env, self.span, self.ballot);
-            if self.is_recovery() {
-                env.cx.notify(Notice::Recovered(self.span));
-            }
             return Some(self.install(env).into_iter().collect());
         }
         common.requests.pages.release(env, self, &common.requests.proposals);

@@ -9,8 +9,8 @@ use super::state::phase::Seal;
 use super::state::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::rules::{Electorate, succession};
-use crate::types::{Id, Peer, RECOVERY_LEAP, Roster, RosterInfo, excused, hosts_min, kept, majority};
+use crate::rules::succession;
+use crate::types::{Id, Peer, Roster, RosterInfo, excused, kept, majority};
 use crate::wire::ToMember;
 
 impl Claim {
@@ -49,29 +49,13 @@ impl Claim {
         }
     }
 
-    /// Seals the survivors' newest state into a roster of the survivors alone. It then grows as any other does.
-    /// Two of three would be too few to serve, so they keep the third seat, excused.
-    pub fn seal_recovery(&mut self, env: &mut Env) {
-        let Some(survivors) = self.electorate.survivors() else { return };
-        let is_two_of_three = self.roster.serving
-            && self.roster.size() == 3
-            && (0..3).filter(|seat| survivors.has(*seat)).count() == 2;
-        let seats = (0..).zip(&self.followers).filter(|(seat, _)| is_two_of_three || survivors.has(*seat));
-        let mut next = self.draw_up(env, seats.map(|(_, follower)| follower.peer.clone()).collect());
-        if let Some(missing) = (0..3).find(|seat| is_two_of_three && !survivors.has(*seat)).map(usize::from) {
-            next.seats[missing] = excused(&next.seats[missing]);
-        }
-        let next = recovered(env, next, self.mandate.as_ref().map_or(0, |order| order.epoch_min));
-        self.seal_into(env, next);
-    }
-
     pub fn seal_into(&mut self, env: &Env, next: Roster) {
         let has_records = |id: Id| {
             id == env.cx.me.id()
                 || self.followers.iter().any(|member| member.peer.id() == id && member.in_step)
         };
         let verdict = succession::check(&self.roster, &next, env.cx.config.replicas, has_records);
-        if verdict.is_err() && !self.is_recovery() {
+        if verdict.is_err() {
             // A planner's mistake leaves the range where it is. Tests make it fatal.
             debug_assert!(false, "{next:?} may not follow {:?}: {verdict:?}", self.roster);
             return;
@@ -114,7 +98,7 @@ impl Claim {
             true => Claim::inaugurate(env, self.span, next),
             false => {
                 let route = env.disk.slots.holding(self.span.first)?.1.route(self.span);
-                Claim::prepare(env, route, Electorate::AnyQuorum)?
+                Claim::prepare(env, route)?
             }
         };
         for old in &self.followers {
@@ -126,11 +110,4 @@ impl Claim {
         claim.fills = self.fills.without_seated(&claim.roster);
         Some(claim)
     }
-}
-
-/// Lifts a roster to an epoch that the missing members will not reach, nor an earlier recovery has.
-pub(crate) fn recovered(env: &mut Env, roster: RosterInfo, epoch_min: u64) -> Roster {
-    let epoch = epoch_min.max(roster.epoch + RECOVERY_LEAP) + env.cx.rng.u64(..RECOVERY_LEAP / 2);
-    let serving = roster.seats.len() >= hosts_min(env.cx.config.replicas);
-    Roster::new(RosterInfo { epoch, recovered_at: epoch, serving, ..roster })
 }

@@ -90,7 +90,7 @@ impl Claim {
         };
         let Some(summary) = env.disk.summary(span) else { return self.owe_pass(env.cx.now) };
         let (order, contents) = (self.order(span, tag), Contents::Digest(summary));
-        member::sweep(env, &me, Sweep { order, contents, seal: None, mark: None, doubt: None });
+        member::sweep(env, &me, Sweep { order, contents, seal: None, mark: None, unproven: None });
     }
 
     /// Keeps a member pulling, and returns whether its sweeps must wait for that.
@@ -110,25 +110,12 @@ impl Claim {
         !is_done
     }
 
-    /// Members that return must finish any seal that they find. So a recovery that may lose writes seals only its
-    /// survivors, and its agent last. If one of the others goes off, the agent is as it was.
-    fn is_spared(&self, env: &Env, index: usize) -> bool {
-        let is_survivor = |index: usize| self.electorate.reads_from_seat(index as u8);
-        let is_awaited =
-            |(other, it): (usize, &Follower)| other != index && is_survivor(other) && !it.sweeps.is_done();
-        let is_agent = env.cx.is_me(&self.followers[index].peer) && kept("an-agent-is-sealed-last");
-        self.electorate.may_lose_writes()
-            && (!is_survivor(index) && kept("a-recovery-seals-only-survivors")
-                || is_agent && self.followers.iter().enumerate().any(is_awaited))
-    }
-
-    /// A write would void a seal that this owner has found, and a recovery must set aside what it replaces.
+    /// A write would void a seal that this owner has found.
     fn may_rewrite(&self) -> bool {
-        let has_found_seal = matches!(&self.phase, Phase::Sealing(seal) if seal.drawn_at.is_none());
-        !has_found_seal && !self.is_recovery()
+        !matches!(&self.phase, Phase::Sealing(seal) if seal.drawn_at.is_none())
     }
 
-    fn messages_for(&self, env: &mut Env, to: Id, span: Span, step: Step, tags: (u64, u64)) -> Vec<ToMember> {
+    fn messages_for(&self, env: &mut Env, span: Span, step: Step, tags: (u64, u64)) -> Vec<ToMember> {
         let (write_order, order) = (self.order(self.span, tags.0), self.order(span, tags.1));
         let (writes, contents) = match step {
             Step::Sweep { writes, contents } => (writes, contents),
@@ -140,11 +127,11 @@ impl Claim {
         let full = if let Contents::Records { full, .. } = &contents { &full[..] } else { &[] };
         let records = writes.iter().flat_map(|(_, record)| record).chain(full);
         env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
-        let (seal, mark, doubt) = (self.sealed_into().cloned(), Some(self.mark(env)), self.doubt_about(to));
+        let (seal, mark, unproven) = (self.sealed_into().cloned(), Some(self.mark(env)), self.unproven());
         let accept = |(id, record)| {
             ToMember::Accept(Accept { order: write_order, id, record, receipts: Vec::new(), mark }.into())
         };
-        let sweep = ToMember::Sweep(Sweep { order, contents, seal, mark, doubt });
+        let sweep = ToMember::Sweep(Sweep { order, contents, seal, mark, unproven });
         writes.into_iter().map(accept).chain([sweep]).collect()
     }
 
@@ -157,7 +144,7 @@ impl Claim {
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         for index in 0..self.followers.len() {
-            if self.is_spared(env, index) || self.awaits_pull(env, index) {
+            if self.awaits_pull(env, index) {
                 continue;
             }
             let Follower { in_step, sweeps, .. } = &self.followers[index];
@@ -165,8 +152,7 @@ impl Claim {
             let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
             self.followers[index].sweeps.requeue_overdue(env);
             while let Some((span, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
-                let to = self.followers[index].peer.id();
-                let messages = self.messages_for(env, to, span, step, (write_tag, tag));
+                let messages = self.messages_for(env, span, step, (write_tag, tag));
                 let follower = &mut self.followers[index];
                 let timeout = follower.send(env, messages, &means, is_urgent);
                 let resend_at = env.cx.wake_after(timeout);
@@ -176,7 +162,6 @@ impl Claim {
     }
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
-        let has_source = !self.electorate.may_lose_writes() || self.is_full_agent(env);
         let may_rewrite = self.may_rewrite();
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {
@@ -193,7 +178,7 @@ impl Claim {
                     (env.disk.rough_summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
                 let sketches = own.sketches(records_max).max(theirs.sketches(records_max));
-                let may_pull = has_source && !follower.in_step && !env.cx.is_me(&follower.peer);
+                let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
                 if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));

@@ -6,7 +6,7 @@ use super::Owner;
 use super::state::phase::Phase;
 use crate::replica::env::Bench;
 use crate::replica::member;
-use crate::rules::{Electorate, Holding, Slot};
+use crate::rules::{Holding, Slot};
 use crate::types::{
     Ballot, Boot, Id, Lineage, Roster, RosterInfo, Sender, Span, Summary, Vote, ms, secs, test_peer,
 };
@@ -31,7 +31,7 @@ impl Case {
         let (env, holding) = (&mut case.bench.env(), Holding::new(roster(1), false));
         env.archive.join(env.disk, Lineage(1));
         env.disk.slots.set(Span::ALL, Slot::Held(holding.clone()));
-        case.owner.claim(env, holding.route(Span::ALL), Electorate::AnyQuorum);
+        case.owner.claim(env, holding.route(Span::ALL));
         case.run();
         case
     }

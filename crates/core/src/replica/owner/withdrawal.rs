@@ -67,10 +67,10 @@ impl Withdrawals {
 }
 
 impl Claim {
-    /// One that was found may have been installed by its drawer. A recovery's would need a new order.
+    /// One that was found may have been installed by its drawer.
     fn withdrawable_seal(&self) -> Option<&Seal> {
         let Phase::Sealing(seal) = &self.phase else { return None };
-        (seal.drawn_at.is_some() && !self.is_recovery() && kept("a-stuck-seal-is-withdrawn")).then_some(seal)
+        (seal.drawn_at.is_some() && kept("a-stuck-seal-is-withdrawn")).then_some(seal)
     }
 
     /// Whether newcomers and such members are most of the next roster.

@@ -6,7 +6,7 @@ use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{Cell, Slot};
 use crate::types::{Id, Record, Span, Stamp, Summary, kept};
-use crate::wire::{Dates, Doubtful};
+use crate::wire::{Dates, Unproven};
 
 /// A short name for one version of one key. If two collide, a record stays wrong until the sweep mends it.
 pub(super) fn fingerprint(id: Id, record: &Record) -> u32 {
@@ -32,7 +32,7 @@ pub(super) fn open_parts(env: &Env, span: Span) -> Vec<(Span, Option<Stamp>)> {
 
 /// Records under no slot pass for salvaged ones, and are kept. Where there are none, a fence that refuses nothing
 /// shows, after a restart too, that those to come are spare copies.
-pub(super) fn mark_as_spare(env: &mut Env, span: Span) {
+pub(crate) fn mark_as_spare(env: &mut Env, span: Span) {
     for (part, _) in env.disk.slots.parts(span).into_iter().filter(|(_, slot)| slot.is_none()) {
         if env.disk.summary(part).is_some_and(|own| own.count == 0) {
             env.disk.slots.set(part, Slot::Fence(0));
@@ -47,7 +47,7 @@ pub(super) fn store(
     span: Span,
     (records, dates): (&[Record], Option<&Dates>),
     stale: &[u32],
-    doubt: Option<Doubtful>,
+    unproven: Option<Unproven>,
 ) -> Option<()> {
     let date_of = |place| dates.map(|dates| *dates.above.get(&place).unwrap_or(&dates.floor));
     let mut arrived: BTreeMap<Id, _> = (records.iter().enumerate())
@@ -66,7 +66,7 @@ pub(super) fn store(
             let is_older = date.is_some_and(|date| date < own_date.unwrap_or(stamp));
             let counts = floor.is_some_and(|floor| stamp > floor) && kept("a-copy-spares-accepted-writes");
             if !counts && !is_older {
-                aside::keep_if_doubtful(env, doubt, (id, stamp), old.as_ref(), new.as_ref());
+                aside::keep_if_unproven(env, unproven, (id, stamp), old.as_ref(), new.as_ref());
                 env.disk.copy_record(id, old.as_ref(), new, date);
             }
         }
@@ -97,14 +97,14 @@ mod tests {
         Slot::Held(Holding::new(Roster::new(info), hollow))
     }
 
-    /// The version that a key is left with, when a chunk brings version 2 or says that the key has none.
+    /// The version that a key is left with, when a chunk with no dates brings version 2 or says that the key has none.
     fn after_a_chunk(slot: &Slot, own: Cell, is_deleted: bool) -> Option<u64> {
         let (mut bench, id) = (Bench::new(), Id::of_key(b"k"));
         let env = &mut bench.env();
         env.disk.slots.set(Span::ALL, slot.clone());
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
-        store(env, Span::ALL, (&arrived, Some(&dated(9))), &[fingerprint(id, &record(1))], None);
+        store(env, Span::ALL, (&arrived, None), &[fingerprint(id, &record(1))], None);
         env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 

@@ -17,6 +17,7 @@ mod purge;
 mod source;
 mod window;
 
+pub(crate) use self::loose::mark_as_spare;
 use self::orphans::Orphans;
 pub(crate) use self::orphans::has_orphans;
 pub(crate) use self::pacer::Lead;
@@ -51,6 +52,8 @@ impl Transfer {
         self.is_stirred = true;
         match message {
             ToTransfer::Fill(fill) if member::has_ended(env, fill.route.span, fill.route.roster.epoch) => {}
+            ToTransfer::Fill(fill) if env.disk.drafts.stands_still(fill.route.span) => {}
+            ToTransfer::Chunk(chunk) if env.disk.drafts.stands_still(chunk.span) => {}
             ToTransfer::Fill(fill) => {
                 self.purge.put_off(fill.route.span);
                 self.puller.handle_fill(env, from, *fill);

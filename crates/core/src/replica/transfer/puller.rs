@@ -12,7 +12,7 @@ use super::{loose, packing};
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
-use crate::wire::{Chunk, Doubtful, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
+use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer, Unproven};
 
 /// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
 const JOB_LIFE: Duration = secs(10);
@@ -42,7 +42,7 @@ struct Job {
     name: (Id, u64),
     sources: Vec<Contact>,
     priority: Priority,
-    doubt: Option<Doubtful>,
+    unproven: Option<Unproven>,
     /// A seated node is sent every write. One that has just been seated missed some, so it goes over the span again.
     is_seated: bool,
     /// Chunks end at multiples of two to this power, as buckets do.
@@ -118,7 +118,7 @@ impl Puller {
     }
 
     pub fn handle_fill(&mut self, env: &mut Env, from: &Sender, fill: Fill) {
-        let Fill { tag, route, sources, summary, priority, doubt } = fill;
+        let Fill { tag, route, sources, summary, priority, unproven } = fill;
         let Some(own) = env.disk.summary(route.span) else { return };
         let priority = priority.refined_by_size(summary.bytes, own.bytes);
         let (span, roster) = (route.span, &route.roster);
@@ -153,7 +153,7 @@ impl Puller {
             name: (span.first, tag),
             sources: sources.collect(),
             priority,
-            doubt: doubt.or((roster.recovered_at != 0).then_some(Doubtful::Salvaged)),
+            unproven: unproven.or((roster.recovered_at != 0).then_some(Unproven::Salvaged)),
             is_seated,
             chunk_bits,
             chunk_len: (chunk_len as usize).min(CHUNK_LEN_MAX),
@@ -235,9 +235,9 @@ impl Puller {
         let Some(records) = packing::unpack(&records, is_deflated) else { return };
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
-            let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.doubt)));
-            if parts.all(|(part, doubt)| {
-                loose::store(env, part, (&records, dates.as_ref()), &stale, doubt).is_some()
+            let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.unproven)));
+            if parts.all(|(part, unproven)| {
+                loose::store(env, part, (&records, dates.as_ref()), &stale, unproven).is_some()
             }) {
                 self.missing.remove(span.range());
             }

@@ -39,7 +39,8 @@ impl Purge {
         for gap in self.due.gaps(&Span::ALL.range()).collect::<Vec<_>>() {
             self.due.insert(gap, now + DELAY);
         }
-        for in_use in env.disk.slots.held(Span::ALL).map(|(span, _)| span).chain(filling) {
+        let drafted = env.disk.drafts.all.iter().map(|draft| draft.span);
+        for in_use in env.disk.slots.held(Span::ALL).map(|(span, _)| span).chain(filling).chain(drafted) {
             self.due.remove(in_use.range());
         }
         let due = self.due.iter().filter(|(_, at)| **at <= now);

@@ -20,9 +20,6 @@ pub struct CatchUp {
     pub disputed: Vec<Id>,
     pub fetches: BTreeMap<Id, Fetch>,
     pub progress_at: Time,
-    pub began: Time,
-    /// The keys that some member or witness has said that it holds in full.
-    pub held: RangeInclusiveSet<Id>,
     /// For each member that has answered a survey, whether it has had every record.
     pub is_full: BTreeMap<Id, bool>,
     /// Whether each tip is chosen, apart from the claim's own writes in flight. That lasts as long as the ballot.
@@ -48,7 +45,6 @@ pub struct Survey {
 pub struct Fetch {
     pub tag: u64,
     pub recall: Recall<Option<Record>>,
-    pub replied: Vec<Id>,
     pub began: Time,
     pub resend_at: Time,
     pub tries: u32,
@@ -56,7 +52,7 @@ pub struct Fetch {
 
 impl CatchUp {
     pub fn of(span: Span, now: Time) -> CatchUp {
-        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, began: now, ..CatchUp::default() }
+        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, ..CatchUp::default() }
     }
 
     /// For a copy that a quorum has acknowledged already, by a seal or by sweeps.
@@ -91,7 +87,6 @@ impl CatchUp {
         let new = || Fetch {
             tag: env.cx.next_serial(),
             recall: Recall::default(),
-            replied: Vec::new(),
             began: env.cx.now,
             resend_at: Time(0),
             tries: 0,

@@ -9,7 +9,6 @@ use crate::types::{Contact, Roster, Time};
 pub enum Phase {
     Preparing(Preparing),
     Leading,
-    Recovering,
     Sealing(Seal),
     HandingOver(Handover),
 }
@@ -32,9 +31,8 @@ impl Phase {
         use Phase::*;
         matches!(
             (self, next),
-            (Preparing(_), Leading | Recovering | Sealing(_))
+            (Preparing(_), Leading | Sealing(_))
                 | (Leading, Sealing(_) | HandingOver(_))
-                | (Recovering, Sealing(_))
                 | (HandingOver(_), Leading)
         )
     }

@@ -1,0 +1,81 @@
+//! Recovering a span that has lost its quorum, on an operator's order: draft, then decide.
+//!
+//! | file | job |
+//! | --- | --- |
+//! | `agent` | Takes one order through its stages. |
+//! | `roll` | Finds who is left, and draws up the new roster. |
+//! | `merge` | Reads the survivors, and sends each seat its draft. |
+//! | `party` | Runs the agent's errands. Nothing that counts is changed. |
+//! | `decision` | Counts the seals, and adopts the draft or drops it. |
+//!
+//! The rules are in `rules/recovery.rs`. No owner takes part: to one, a node that stands still is only silent.
+
+mod agent;
+mod decision;
+mod merge;
+mod party;
+mod roll;
+
+use self::agent::Agent;
+pub(super) use self::decision::parts_open_to;
+pub(super) use self::party::{is_under_way, warm_up};
+use crate::replica::disk::Disk;
+use crate::replica::env::Env;
+use crate::replica::owner::Owner;
+use crate::types::{RecoveryOrder, Sender};
+use crate::wire::ToRecovery;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    agents: Vec<Agent>,
+    is_stirred: bool,
+}
+
+impl Recovery {
+    /// Returns whether it took the order.
+    pub fn obey(&mut self, env: &mut Env, order: RecoveryOrder) -> bool {
+        let is_taken = agent::may_begin(env, &order);
+        if is_taken && self.agents.iter().all(|agent| agent.span().overlap(order.span).is_none()) {
+            self.agents.push(Agent::new(env, order));
+            self.stir();
+        }
+        is_taken
+    }
+
+    pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToRecovery) {
+        self.stir();
+        decision::end_overtaken(env);
+        match message {
+            ToRecovery::Errand { span, nonce, errand } => {
+                party::run(env, owner, &from.contact, (span, nonce), errand)
+            }
+            ToRecovery::Done { span, nonce, done } => {
+                if let Some(agent) = self.agents.iter_mut().find(|agent| agent.nonce == nonce) {
+                    agent.handle(env, from, span, done);
+                }
+            }
+            ToRecovery::Tally { span, motion } => decision::handle_tally(env, &from.contact, span, motion),
+        }
+    }
+
+    /// For a timer or a sync.
+    pub fn stir(&mut self) {
+        self.is_stirred = true;
+    }
+
+    /// Does what the inputs have made possible. Returns whether there were any.
+    pub fn advance(&mut self, env: &mut Env) -> bool {
+        let is_stirred = std::mem::take(&mut self.is_stirred);
+        if is_stirred {
+            decision::end_overtaken(env);
+            self.agents.retain_mut(|agent| agent.pursue(env));
+            decision::pursue(env);
+        }
+        is_stirred
+    }
+
+    pub fn describe(&self, disk: &Disk) -> String {
+        let drafts = disk.drafts.all.iter().map(|draft| format!("  {draft:?}\n"));
+        self.agents.iter().map(|agent| format!("  {agent:?}\n")).chain(drafts).collect()
+    }
+}

@@ -1,0 +1,165 @@
+//! A node's part in a recovery that has yet to be decided. It stands still, shows what it has, and keeps the draft apart.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::pace::RealTime;
+use crate::replica::disk::{Disk, Draft};
+use crate::replica::env::Env;
+use crate::replica::owner::Owner;
+use crate::replica::transfer::Lead;
+use crate::rules::recovery::{Decision, Trace};
+use crate::rules::{Cell, Holding, Slot};
+use crate::types::{Contact, Id, Intake, Span, Stamp, Summary, codec, kept, secs};
+use crate::wire::{Done, Errand, Hold, Presence, ToRecovery};
+
+/// How long a node stands still with no word from the agent, unless it has pledged. After that it seals nothing.
+pub(super) const LEASE: Duration = secs(10);
+/// A span with more has only its summary sent.
+const LISTED_BUCKETS_MAX: u64 = 2;
+
+pub(super) fn run(
+    env: &mut Env,
+    owner: &mut Owner,
+    agent: &Contact,
+    (span, nonce): (Span, u64),
+    errand: Errand,
+) {
+    let now = env.cx.pace.real_now();
+    let done = match (errand, live_draft(env, span, nonce)) {
+        (Errand::Call, draft) => {
+            draft.into_iter().for_each(|draft| draft.lapses_at = now + LEASE);
+            let done = Done::Present(presence(env, span, nonce));
+            return env.send_synced(env.disk.run_barrier(), agent, ToRecovery::Done { span, nonce, done });
+        }
+        (Errand::CallOff, _) => {
+            let ended = env.disk.drafts.within(span).filter(|draft| draft.nonce() == nonce);
+            return Vec::from_iter(ended.map(|it| it.span))
+                .into_iter()
+                .for_each(|it| env.disk.end_drafts(it));
+        }
+        (Errand::Hold(hold), draft) => (draft.is_some() || stand_still(env, owner, span, *hold))
+            .then(|| Done::Held(presence(env, span, nonce))),
+        (_, None) => None,
+        (Errand::List, _) => list(env, span),
+        (Errand::Lend(keys), _) => lend(env, span, &keys),
+        (Errand::Draft(rows), _) => {
+            let has_room = env.cx.me.intake != Intake::Spent || env.disk.slots.held(span).next().is_some();
+            (has_room && !env.disk.is_congested()).then(|| {
+                let rows = rows.into_iter().filter(|(id, _)| span.contains(*id));
+                rows.for_each(|(id, record)| env.disk.put_draft_row(id, &(nonce, record)));
+                Done::Drafted
+            })
+        }
+        (Errand::Pledge, Some(draft)) => {
+            draft.is_pledged = true;
+            env.disk.save_pledges();
+            Some(Done::Pledged)
+        }
+    };
+    match done {
+        Some(done @ (Done::Listed(_, Some(_)) | Done::Lent(_))) => {
+            send_long(env, agent, ToRecovery::Done { span, nonce, done })
+        }
+        Some(done) => env.send_synced(env.disk.full_barrier(), agent, ToRecovery::Done { span, nonce, done }),
+        None => {}
+    }
+}
+
+/// The draft of that attempt, if this run has stood still for it without a break.
+pub(super) fn live_draft<'a>(env: &'a mut Env, span: Span, nonce: u64) -> Option<&'a mut Draft> {
+    let now = env.cx.pace.real_now();
+    let is_live =
+        |draft: &&mut Draft| draft.nonce() == nonce && draft.span.covers(span) && now < draft.lapses_at;
+    env.disk.drafts.all.iter_mut().find(is_live)
+}
+
+/// Whether a draft will come to an end without an operator.
+pub(crate) fn is_under_way(env: &Env, draft: &Draft) -> bool {
+    env.cx.pace.real_now() < draft.lapses_at || draft.motion.decision() == Some(Decision::Chosen)
+}
+
+/// Within the upload cap, and behind requests.
+pub(super) fn send_long(env: &mut Env, to: &Contact, message: ToRecovery) {
+    if to.id() != env.cx.me.id() {
+        let len = codec::encoded_len(&message);
+        env.cx.counters.copied_bytes_sent += len as u64;
+        env.pacer.charge(env.cx, len);
+    }
+    env.cx.send_bulk(to, message);
+}
+
+/// A copy that is pledged to another recovery has no vote, as that one may have been chosen.
+fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
+    let is_taken = |part| env.disk.drafts.within(part).any(|it| it.is_pledged && it.nonce() != nonce);
+    let shown = |(part, slot)| match slot {
+        Some(Slot::Held(held)) if is_taken(part) => Some((part, Slot::Held(Holding { blank: true, ..held }))),
+        slot => Some((part, slot?)),
+    };
+    let slots = env.disk.slots.parts(span).into_iter().filter_map(shown).collect();
+    Presence { peer: env.cx.me.clone(), clock: env.cx.pace.real_now().as_micros(), slots }
+}
+
+/// A request is good for less time than the lease that it begins, so a late copy can't hide that one has lapsed.
+/// Only a recovery that may lose writes takes the place of one whose seats can't decide.
+fn stand_still(env: &mut Env, owner: &mut Owner, span: Span, hold: Hold) -> bool {
+    let (Hold { seen: (boot, seen_at), motion, is_intact, unproven }, now) = (hold, env.cx.pace.real_now());
+    let gives_way =
+        |old: &Draft| !is_intact && !is_under_way(env, old) && old.motion.roster.epoch < motion.roster.epoch;
+    let may_hold = boot == env.cx.me.boot
+        && (now - RealTime::from_micros(seen_at) < LEASE || !kept("a-late-hold-is-refused"))
+        && motion.roster.is_well_formed()
+        && env.disk.slots.epoch_max(span) <= motion.epoch_read
+        && env.disk.drafts.within(span).all(gives_way);
+    if may_hold {
+        owner.relinquish(env, span);
+        // The earlier recovery may have been chosen, so its roster must never get these votes back.
+        for pledged in Vec::from_iter(
+            env.disk.drafts.within(span).filter(|it| it.is_pledged).filter_map(|it| it.span.overlap(span)),
+        ) {
+            env.disk.slots.update(pledged, |held| held.blank = true);
+        }
+        env.disk.end_drafts(span);
+        let (lapses_at, tell_at) = (now + LEASE, env.cx.now);
+        env.disk.drafts.all.push(Draft {
+            span,
+            motion,
+            unproven,
+            is_pledged: false,
+            lapses_at,
+            tell_at,
+            adopted_until: None,
+        });
+    }
+    may_hold
+}
+
+type Cells = BTreeMap<Id, (Cell, Option<Stamp>)>;
+
+/// A span's summary, and its cells if they are few. `None` while they are fetched.
+fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>)> {
+    let summary = disk.summary(span)?;
+    let with_tombstones = Summary { count: summary.count + disk.tombstones(span).count() as u64, ..summary };
+    let is_short = with_tombstones.buckets(disk.bucket_records_max()) <= LISTED_BUCKETS_MAX;
+    Some((summary, if is_short { Some(disk.dated_cells(span)?) } else { None }))
+}
+
+/// Reads what an errand will need.
+pub(crate) fn warm_up(disk: &mut Disk, span: Span, errand: &Errand) -> Option<()> {
+    if matches!(errand, Errand::List | Errand::Lend(_)) { read(disk, span).map(drop) } else { Some(()) }
+}
+
+fn list(env: &mut Env, span: Span) -> Option<Done> {
+    let (summary, cells) = read(env.disk, span)?;
+    let trace = |(id, (Cell { stamp, record }, date))| {
+        (id, Trace { stamp, date, record: record.map(|record| Summary::of(id, &record).digest as u64) })
+    };
+    Some(Done::Listed(summary, cells.map(|cells| cells.into_iter().map(trace).collect())))
+}
+
+/// All of the records, or none.
+fn lend(env: &mut Env, span: Span, keys: &[Id]) -> Option<Done> {
+    env.pacer.permits(env.cx, Lead::Repair).then_some(())?;
+    let mut cells = read(env.disk, span)?.1?;
+    keys.iter().map(|id| cells.remove(id)?.0.record).collect::<Option<_>>().map(Done::Lent)
+}

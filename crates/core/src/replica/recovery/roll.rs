@@ -1,0 +1,210 @@
+//! Who has answered a recovery's roll call, what that allows, and whom it would seat.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::party::LEASE;
+use crate::replica::env::Env;
+use crate::rules::recovery::{Motion, Survivors, Verdict};
+use crate::rules::{Holding, Slot};
+use crate::types::{
+    Contact, Features, Id, Intake, Peer, RECOVERY_LEAP, RecoveryOrder, Roster, RosterInfo, Span, TickBounds,
+    Time, excused, hosts_min, kept, secs,
+};
+use crate::wire::{Presence, Unproven};
+
+/// So many of the span's successors are called, each on its own host. Members that return are likely among them.
+const SUCCESSORS_CALLED: usize = 8;
+
+#[derive(Debug)]
+pub(super) struct Roll {
+    span: Span,
+    /// Each node's latest answer, and when it came.
+    answers: Vec<(Presence, Time)>,
+}
+
+fn holdings(node: &Presence) -> impl Iterator<Item = &Holding> {
+    node.slots.iter().filter_map(|(_, slot)| slot.holding())
+}
+
+fn is_listed(node: &Presence, order: &RecoveryOrder) -> bool {
+    order.plan.copies().any(|id| id == node.peer.id())
+}
+
+/// Adds a node unless its host has one there.
+fn add_host(nodes: &mut Vec<Peer>, node: &Peer) {
+    if nodes.iter().all(|other| other.id() != node.id() && !other.shares_host(node)) {
+        nodes.push(node.clone());
+    }
+}
+
+impl Roll {
+    pub fn new(span: Span) -> Roll {
+        Roll { span, answers: Vec::new() }
+    }
+
+    pub fn note(&mut self, presence: Presence, now: Time) {
+        match self.answers.iter_mut().find(|(known, _)| known.peer.id() == presence.peer.id()) {
+            _ if !holdings(&presence).all(|held| held.newest_roster().is_well_formed()) => {}
+            Some(known) => *known = (presence, now),
+            None => self.answers.push((presence, now)),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Presence> {
+        self.answers.iter().map(|(node, _)| node)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.iter().map(|node| &node.peer)
+    }
+
+    fn has(&self, id: Id) -> bool {
+        self.peers().any(|peer| peer.id() == id)
+    }
+
+    /// Whether that very run still answers.
+    pub fn hears(&self, run: &Peer, now: Time) -> bool {
+        let is_run = |node: &Presence| (node.peer.id(), node.peer.boot) == (run.id(), run.boot);
+        self.answers.iter().any(|(node, at)| is_run(node) && now - *at < LEASE / 2)
+    }
+
+    pub fn survivors_at<'a>(&'a self, id: Id) -> Survivors<'a> {
+        let slot =
+            |node: &'a Presence| node.slots.iter().find(|(part, _)| part.contains(id)).map(|(_, it)| it);
+        Survivors(self.iter().map(|node| (&*node.peer, slot(node))).collect())
+    }
+
+    /// One for each part of the span in which no node's slot changes.
+    fn survivors(&self) -> impl Iterator<Item = Survivors<'_>> {
+        let bounds =
+            self.iter().flat_map(|node| &node.slots).flat_map(|(part, _)| [part.first, part.last.next()]);
+        let firsts: BTreeSet<Id> =
+            bounds.chain([self.span.first]).filter(|id| self.span.contains(*id)).collect();
+        firsts.into_iter().map(|id| self.survivors_at(id))
+    }
+
+    /// The newest rosters of the span's parts.
+    fn rosters(&self) -> Vec<&Roster> {
+        let mut rosters: Vec<_> = self.survivors().filter_map(|part| part.roster()).collect();
+        rosters.dedup();
+        rosters
+    }
+
+    /// What a node holds under those.
+    fn seats_held<'a>(&'a self, node: &'a Presence) -> impl Iterator<Item = &'a Holding> {
+        let rosters = self.rosters();
+        holdings(node).filter(move |held| rosters.iter().any(|newest| newest.nonce == held.roster.nonce))
+    }
+
+    pub fn epoch_max(&self) -> u64 {
+        let epoch = |(_, slot): &(Span, Slot)| match slot {
+            Slot::Held(held) => held.epoch_max(),
+            Slot::Fence(epoch) => *epoch,
+        };
+        self.iter().flat_map(|node| &node.slots).map(epoch).max().unwrap_or(0)
+    }
+
+    pub fn whom_to_call(&self, env: &Env, order: &RecoveryOrder) -> Vec<Contact> {
+        let (mut successors, own) = (Vec::new(), env.ring.successors());
+        for peer in env.ring.clockwise(self.span.last).chain(&own) {
+            if successors.len() == SUCCESSORS_CALLED {
+                break;
+            } else if peer.intake == Intake::Open
+                && peer.supports(Features::DRAFTS)
+                && env.ring.dead_since(peer.id()).is_none()
+            {
+                add_host(&mut successors, peer);
+            }
+        }
+        let seats = self.rosters().into_iter().flat_map(|roster| &roster.seats);
+        let peers = seats.chain(&successors).chain([&env.cx.me]).map(|peer| env.latest_contact(peer));
+        let all = peers.chain(order.plan.others.iter().copied()).chain(self.peers().map(|peer| peer.contact));
+        BTreeMap::from_iter(all.map(|node| (node.id(), node))).into_values().collect()
+    }
+
+    /// Whether these nodes are all that the operator was shown, still need a recovery, and risk no more than was agreed.
+    pub fn permits(&self, order: &RecoveryOrder) -> bool {
+        let worst = if order.is_intact { Verdict::Intact } else { Verdict::MayLackWrites };
+        let verdict = self.survivors().map(|part| part.verdict()).max();
+        verdict.is_some_and(|verdict| (Verdict::Intact..=worst).contains(&verdict))
+            && !self.has_moved_on(order)
+            && (order.plan.copies().all(|id| self.has(id)) || !kept("a-roll-call-needs-every-listed-member"))
+    }
+
+    fn has_moved_on(&self, order: &RecoveryOrder) -> bool {
+        self.rosters().iter().any(|roster| roster.epoch > order.plan.epoch)
+    }
+
+    /// Whether a node has turned up that may have more than the parties. One of 0.3.0 answers no call, and is only heard.
+    pub fn shows_a_return(&self, env: &Env, parties: &Roll, order: &RecoveryOrder) -> bool {
+        let is_mute = |seat: &Peer| {
+            !self.has(seat.id())
+                && !env.latest(seat).supports(Features::DRAFTS)
+                && env.cx.links.heard_within(seat.id(), env.cx.now, secs(2)).is_some()
+        };
+        let mut unread = self.iter().filter(|node| !parties.has(node.peer.id()));
+        self.has_moved_on(order)
+            || unread.any(|node| self.seats_held(node).any(|held| !held.blank))
+            || self.rosters().iter().flat_map(|roster| &roster.seats).any(is_mute)
+    }
+
+    /// The parties, and the roster that they are to decide on. `None` unless it can be on hosts enough.
+    pub fn draw_up(&self, env: &mut Env, order: &RecoveryOrder, nonce: u64) -> Option<(Roll, Motion)> {
+        let seats = self.choose_seats(env, order).filter(|_| self.permits(order))?;
+        let is_party = |(node, _): &&(Presence, Time)| {
+            seats.contains(&node.peer) || is_listed(node, order) || self.seats_held(node).next().is_some()
+        };
+        let mut parties =
+            Roll { span: self.span, answers: self.answers.iter().filter(is_party).cloned().collect() };
+        parties.answers.sort_by_key(|(node, _)| !env.cx.is_me(&node.peer));
+        let epoch_read = Some(parties.epoch_max()).filter(|epoch| *epoch < RecoveryOrder::EPOCH_MAX)?;
+        // The missing members will not reach it, nor has an earlier recovery.
+        let epoch = order.epoch_min.max(epoch_read + RECOVERY_LEAP) + env.cx.rng.u64(..RECOVERY_LEAP / 2);
+        let anchor = self.rosters().last().map_or(env.cx.me.id(), |old| old.anchor);
+        let roster = RosterInfo { epoch, nonce, anchor, recovered_at: epoch, ..RosterInfo::first(seats) };
+        let ticks = parties.survivors().filter_map(|part| part.ticks()).reduce(TickBounds::highest);
+        Some((parties, Motion::new(Roster::new(roster.with_ticks(ticks)), epoch_read)))
+    }
+
+    /// This node, every full member, and then as few others as will do. The roster grows afterwards, as any other does.
+    fn choose_seats(&self, env: &Env, order: &RecoveryOrder) -> Option<Vec<Peer>> {
+        let needed = hosts_min(env.cx.config.replicas);
+        let mut seats = vec![self.peers().find(|peer| env.cx.is_me(peer))?.clone()];
+        for node in self.iter().filter(|node| self.seats_held(node).any(|held| !held.hollow)) {
+            add_host(&mut seats, &node.peer);
+        }
+        let is_open = |node: &Presence| node.peer.intake == Intake::Open;
+        let mut others = Vec::from_iter(self.iter().filter(|node| is_open(node) || is_listed(node, order)));
+        others.sort_by_key(|node| {
+            (!is_open(node), !is_listed(node, order), self.span.last.distance_to(node.peer.id()))
+        });
+        for node in others {
+            if seats.len() < needed {
+                add_host(&mut seats, &node.peer);
+            }
+        }
+        // Among three hosts, two members serve beside a third that is long dead.
+        let is_two_of_three = |old: &&Roster| {
+            old.serving && old.size() == 3 && seats.iter().all(|it| old.seat_of(it.id()).is_some())
+        };
+        if let Some(old) =
+            self.rosters().into_iter().find(is_two_of_three).filter(|_| (seats.len(), needed) == (2, 3))
+        {
+            old.seats.iter().for_each(|seat| add_host(&mut seats, &excused(seat)));
+        }
+        (seats.len() >= needed).then_some(seats)
+    }
+
+    /// Which of a party's records the draft may replace without knowing them to be older.
+    pub fn unproven_at(&self, party: &Presence, order: &RecoveryOrder) -> Unproven {
+        let is_half_recovered =
+            self.iter().flat_map(holdings).any(|held| held.seal_state.is_under_recovery());
+        match self.seats_held(party).next() {
+            Some(_) if !is_half_recovered && self.seats_held(party).count() == holdings(party).count() => {
+                Unproven::Uncounted
+            }
+            None if holdings(party).next().is_none() && !is_listed(party, order) => Unproven::Salvaged,
+            _ => Unproven::All,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The messages of a recovery. Its *agent* sends errands to its *parties*: the nodes that it reads, or would seat.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+
+use crate::rules::Slot;
+use crate::rules::recovery::{Motion, Trace};
+use crate::types::{Boot, Id, Peer, Record, Span, Summary};
+use crate::wire::Unproven;
+
+/// `nonce` names one attempt, and is that of the roster which it draws up.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum ToRecovery {
+    #[n(0)] Errand { #[n(0)] span: Span, #[n(1)] nonce: u64, #[n(2)] errand: Errand },
+    #[n(1)] Done { #[n(0)] span: Span, #[n(1)] nonce: u64, #[n(2)] done: Done },
+    /// What the sender knows of the seats' votes. A node that has pledged repeats it until they have decided.
+    #[n(2)] Tally { #[n(0)] span: Span, #[n(1)] motion: Motion },
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Errand {
+    /// Calls the roll. A party also takes it as word that the agent is still at work.
+    #[n(0)] Call,
+    #[n(1)] Hold(#[n(0)] Box<Hold>),
+    #[n(2)] List,
+    #[n(3)] Lend(#[n(0)] Vec<Id>),
+    /// The keys in which the draft differs from the receiver's own records.
+    #[n(4)] Draft(#[n(0)] Vec<(Id, Option<Record>)>),
+    /// Asks a party to stand still until the seats have decided, through restarts too.
+    #[n(5)] Pledge,
+    /// The agent has not sealed, and never will.
+    #[n(6)] CallOff,
+}
+
+/// Asks a party to stand still for as long as it hears the agent.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Hold {
+    /// The run that answered the roll call, and its clock then.
+    #[n(0)] pub seen: (Boot, u64),
+    #[n(1)] pub motion: Motion,
+    #[n(2)] pub is_intact: bool,
+    #[n(3)] pub unproven: Unproven,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Done {
+    #[n(0)] Present(#[n(0)] Presence),
+    #[n(1)] Held(#[n(0)] Presence),
+    /// Only a short span has its keys listed.
+    #[n(2)] Listed(#[n(0)] Summary, #[n(1)] Option<BTreeMap<Id, Trace>>),
+    #[n(3)] Lent(#[n(0)] Vec<Record>),
+    #[n(4)] Drafted,
+    #[n(5)] Pledged,
+}
+
+/// A node, and what it holds of a span.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Presence {
+    #[n(0)] pub peer: Peer,
+    /// In microseconds from any origin.
+    #[n(1)] pub clock: u64,
+    #[n(2)] pub slots: Vec<(Span, Slot)>,
+}
