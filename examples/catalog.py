@@ -13,6 +13,7 @@ import random
 import sys
 import time
 import uuid
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -44,31 +45,46 @@ def attempts() -> Iterator[None]:
     raise UnavailableError
 
 
+def verified(response: http.client.HTTPResponse, request_id: str) -> Reply | None:
+    """The node's answer to that request. A proxy can make up any status, and a cache can repeat one."""
+    body = response.read()
+    match response.headers.get("Ringkeep-Receipt", "").split():
+        case [asked, status, crc, *version]:
+            is_whole = (asked, int(crc, 16)) == (request_id, zlib.crc32(body))
+            return Reply(int(status), f'"{"".join(version[:1])}"', body) if is_whole else None
+        # A node of 0.3.0 gives no receipt. This tells its replies from pages, though not from a cache's.
+        case [] if response.headers.get("Content-Security-Policy") == "default-src 'none'; sandbox":
+            return Reply(response.status, response.headers.get("ETag", "").removeprefix("W/"), body)
+    return None
+
+
 class Archive:
     def __init__(self, nodes: list[str]) -> None:
         self.nodes = [urlsplit(node) for node in nodes]
         self.current = 0
 
-    def send(self, method: str, key: str, body: bytes | None = None, **headers: str) -> Reply | None:
+    def send(self, method: str, key: str, body: bytes | None = None, **condition: str) -> Reply | None:
         """One try. `None` means no answer, and the next try goes to the next node."""
         index = self.current
         node = self.nodes[index]
         kind = http.client.HTTPSConnection if node.scheme == "https" else http.client.HTTPConnection
         connection = kind(node.netloc, timeout=REPLY_SECONDS)
+        guarded = [method, *(f"{name.lower()}:{value}" for name, value in condition.items()), ""]
+        checksum = zlib.crc32("\n".join(guarded).encode() + (body or b""))
+        request_id = uuid.uuid4().hex
+        headers = {**condition, "Ringkeep-Request-Id": request_id, "Ringkeep-Checksum": f"{checksum:08x}"}
         if token := os.environ.get("RINGKEEP_TOKEN"):
             headers["Authorization"] = f"Bearer {token}"
         try:
             connection.request(
                 method, node.path.rstrip("/") + "/v1/keys/" + quote(key, safe=""), body, headers
             )
-            response = connection.getresponse()
-            reply = Reply(response.status, response.headers.get("ETag", ""), response.read())
-            # A proxy's 404 says nothing about the key.
-            is_absent = reply.status == 404 and b'"no_such_key"' in reply.body
-            if (reply.status == 200 or is_absent) if method == "GET" else reply.status in (201, 204, 412):
-                return reply
-            if reply.status < 500 and reply.status != 404:
-                raise ValueError(reply.body.decode())
+            if reply := verified(connection.getresponse(), request_id):
+                # The 404 of a wrong path says nothing about the key.
+                if reply.status in (200, 201, 204, 412) or b'"no_such_key"' in reply.body:
+                    return reply
+                if reply.status < 500 and reply.status != 404:
+                    raise ValueError(reply.body.decode())
         except (OSError, http.client.HTTPException):
             pass
         finally:
@@ -79,11 +95,14 @@ class Archive:
     def get(self, key: str) -> Reply:
         return next(reply for _ in attempts() if (reply := self.send("GET", key)))
 
-    def replace(self, key: str, old: Reply, value: bytes) -> bool | None:
-        """Writes only over `old`, so trying again is safe. After `None`, the write may yet have landed."""
+    def replace(self, key: str, old: Reply, value: bytes) -> bool:
+        """Writes only over `old`, so trying again is safe. After `False`, the write may yet have landed.
+
+        That is so even after a 412, as a proxy may have sent the write twice.
+        """
         condition = {"If-Match": old.etag} if old.status == 200 else {"If-None-Match": "*"}
         reply = self.send("PUT", key, value, **condition)
-        return None if reply is None else reply.status != 412
+        return reply is not None and reply.status != 412
 
 
 def look_up(archive: Archive, key: str) -> Book | None:
@@ -127,10 +146,9 @@ def edit(archive: Archive, key: str, fields: Book) -> Book:
             raise UnavailableError
         edits = [*book.get("edits", []), name][-EDITS_KEPT:]
         book = {**book, **fields, "revision": revision + 1, "edits": edits}
-        is_saved = archive.replace(key, old, json.dumps(book).encode())
-        if is_saved:
+        if archive.replace(key, old, json.dumps(book).encode()):
             break
-        if is_saved is None and doubted is None:
+        if doubted is None:
             doubted = revision
     return book
 

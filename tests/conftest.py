@@ -1,8 +1,10 @@
+import importlib
 import uuid
 from collections.abc import Iterator
+from types import ModuleType
 
 import pytest
-from harness import READ_TOKEN, WRITE_TOKEN, Node, Ring, dev_ring, wait_for
+from harness import READ_TOKEN, ROOT, WRITE_TOKEN, Node, Ring, dev_ring, wait_for
 
 
 @pytest.fixture(scope="session")
@@ -42,3 +44,9 @@ def locked(small_ring: Ring, token_flags: list[str]) -> Iterator[Node]:
     with small_ring.joined("locked", *token_flags) as (node, _):
         wait_for(node.is_ready, "the node with tokens")
         yield node
+
+
+@pytest.fixture
+def catalog(monkeypatch: pytest.MonkeyPatch) -> ModuleType:
+    monkeypatch.syspath_prepend(ROOT / "examples")
+    return importlib.import_module("catalog")

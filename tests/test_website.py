@@ -53,16 +53,16 @@ def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_pat
             assert site.http("GET", "/books/caf%E9").status == 400
 
 
-@pytest.fixture
-def catalog(monkeypatch: pytest.MonkeyPatch) -> ModuleType:
-    monkeypatch.syspath_prepend(ROOT / "examples")
-    return importlib.import_module("catalog")
-
-
-def test_the_example_does_not_repeat_an_unanswered_edit_whose_name_has_gone(catalog: ModuleType) -> None:
+@pytest.mark.parametrize("was_sent_twice", [False, True])
+def test_the_example_does_not_repeat_an_unanswered_edit_whose_name_has_gone(
+    catalog: ModuleType, was_sent_twice: bool
+) -> None:
+    answer = catalog.Reply(412, "", b"") if was_sent_twice else None
     archive = catalog.Archive([])
     later = catalog.Reply(200, "b", json.dumps({"revision": catalog.EDITS_KEPT + 1}).encode())
-    archive.send = Mock(side_effect=[catalog.Reply(404, "", b""), None, later, catalog.Reply(204, "c", b"")])
+    archive.send = Mock(
+        side_effect=[catalog.Reply(404, "", b""), answer, later, catalog.Reply(204, "c", b"")]
+    )
     with pytest.raises(catalog.UnavailableError):
         catalog.edit(archive, "/books/1", {"title": "Emma"})
 

@@ -10,8 +10,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-const PUT: &str = "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 4\r\n\r\nlate";
-const BATCH: &str = "POST /v1/batch/put HTTP/1.1\r\nContent-Length: 40\r\n\r\n\
+const PUT: &str = "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4\r\n\r\nlate";
+const BATCH: &str = "POST /v1/batch/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: 40\r\n\r\n\
                      {\"records\":[{\"key\":\"k\",\"value\":\"late\"}]}";
 
 /// Time passes and no task runs, as in a process that is stopped.
@@ -38,7 +38,7 @@ async fn what_arrived_during_a_pause_is_refused_on_old_connections_and_new() {
     let requests = [
         (ports.http, PUT, "HTTP/1.1 503"),
         (ports.http, BATCH, "HTTP/1.1 503"),
-        (ports.http, "DELETE /v1/keys/k HTTP/1.1\r\n\r\n", "HTTP/1.1 503"),
+        (ports.http, "DELETE /v1/keys/k HTTP/1.1\r\nHost: localhost\r\n\r\n", "HTTP/1.1 503"),
         (ports.resp, "SET k late\r\n", "-TRYAGAIN"),
     ];
     let connect = || requests.map(|(addr, ..)| std::net::TcpStream::connect(addr).unwrap());
@@ -220,7 +220,7 @@ async fn a_read_that_a_pause_made_fail_does_not_fail_the_next() {
 #[tokio::test]
 async fn an_http_write_behind_a_stuck_request_is_refused_and_one_after_it_is_not() {
     let ports = start(&[]);
-    let stuck = "DELETE /v1/keys/stuck HTTP/1.1\r\n\r\n";
+    let stuck = "DELETE /v1/keys/stuck HTTP/1.1\r\nHost: localhost\r\n\r\n";
     let pipelined = tokio::spawn(exchange(ports.http, format!("{stuck}{PUT}")));
     let mut patient = BufReader::new(TcpStream::connect(ports.http).await.unwrap());
     patient.write_all(stuck.as_bytes()).await.unwrap();
@@ -290,7 +290,7 @@ async fn what_a_full_socket_held_back_during_a_pause_is_refused_too() {
     let ports = start(&[]);
     let value = "v".repeat(500);
     let set = format!("SET k {value}\r\n");
-    let put = format!("PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 500\r\n\r\n{value}");
+    let put = format!("PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 500\r\n\r\n{value}");
     // Reads come first, so that no refusal gives the backlog away.
     let after_reads = "PING\r\n".repeat(40_000) + &set;
     let streams =
@@ -344,7 +344,10 @@ async fn answers_to_the_start_of_a_pipeline_give_the_rest_no_more_time() {
 #[tokio::test]
 async fn a_connection_that_is_never_empty_is_not_overdue() {
     let ports = start(&[]);
-    let put = format!("PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 2000\r\n\r\n{}", "v".repeat(2000));
+    let put = format!(
+        "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2000\r\n\r\n{}",
+        "v".repeat(2000)
+    );
     let (replies, mut requests) = TcpStream::connect(ports.http).await.unwrap().into_split();
     replies.as_ref().set_nodelay(true).unwrap();
     let mut replies = BufReader::new(replies).lines();
@@ -362,7 +365,7 @@ async fn a_connection_that_is_never_empty_is_not_overdue() {
 #[tokio::test]
 async fn a_write_is_begun_only_before_the_time_that_it_names_on_this_runs_clock() {
     let ports = start(&[]);
-    let probe = exchange(ports.http, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    let probe = exchange(ports.http, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
     let clock = probe.lines().find_map(|line| line.strip_prefix("ringkeep-clock: ")).unwrap();
     let (run, millis) = clock.split_once('.').unwrap();
     let later = millis.parse::<u64>().unwrap() + 60_000;
@@ -381,7 +384,7 @@ async fn a_write_is_begun_only_before_the_time_that_it_names_on_this_runs_clock(
 #[tokio::test]
 async fn a_second_copy_of_a_write_leaves_its_connection_open() {
     let ports = start(&[]);
-    let probe = exchange(ports.http, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    let probe = exchange(ports.http, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
     let clock = probe.lines().find_map(|line| line.strip_prefix("ringkeep-clock: ")).unwrap();
     let (run, millis) = clock.split_once('.').unwrap();
     let later = millis.parse::<u64>().unwrap() + 600_000;
@@ -393,7 +396,9 @@ async fn a_second_copy_of_a_write_leaves_its_connection_open() {
     stream.write_all(head.as_bytes()).await.unwrap();
     sleep(Duration::from_millis(200)).await;
     stream
-        .write_all(format!("{body}GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").as_bytes())
+        .write_all(
+            format!("{body}GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").as_bytes(),
+        )
         .await
         .unwrap();
     let read = stream.read_to_string(&mut replies);

@@ -276,8 +276,11 @@ async fn clients_that_never_read_hold_bounded_memory_and_stop_nobody() {
 #[tokio::test]
 async fn stalled_uploads_lose_their_memory_to_a_client_that_needs_it() {
     let (ports, value) = (start(&[]), "x".repeat(1 << 20));
-    let unfinished =
-        format!("PUT /v1/keys/k HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", value.len(), &value[1..]);
+    let unfinished = format!(
+        "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{}",
+        value.len(),
+        &value[1..]
+    );
     let mut stalled = Vec::new();
     for _ in 0..140 {
         let mut stream = TcpStream::connect(ports.http).await.unwrap();
@@ -297,7 +300,9 @@ async fn fill_memory_with_hogs(ports: &Ports) -> Vec<TcpStream> {
         let (shed_before, mut crowd) = (shed(ports).await, Vec::new());
         for _ in 0..200 {
             let mut hog = TcpStream::connect(ports.http).await.unwrap();
-            hog.write_all("GET /v1/keys/big HTTP/1.1\r\n\r\n".repeat(100).as_bytes()).await.unwrap();
+            hog.write_all("GET /v1/keys/big HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(100).as_bytes())
+                .await
+                .unwrap();
             crowd.push(hog);
         }
         let give_up_at = tokio::time::Instant::now() + Duration::from_secs(10);
@@ -345,7 +350,8 @@ async fn time_in_line_for_memory_counts_against_the_deadline() {
         tokio::time::advance(Duration::from_secs(seconds)).await;
         tokio::time::resume();
     };
-    let put = format!("PUT /v1/keys/stuck HTTP/1.1\r\nContent-Length: 1048576\r\n\r\n{value}");
+    let put =
+        format!("PUT /v1/keys/stuck HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1048576\r\n\r\n{value}");
     let set = format!("*3\r\n$3\r\nSET\r\n$5\r\nstuck\r\n$1048576\r\n{value}\r\n");
     // Each holds 16 KiB less than 1 MiB, so these leave no room in 88 MiB for another.
     for count in 1..=89 {
@@ -389,8 +395,8 @@ async fn half_a_request_is_not_waited_for_forever() {
     let ports = start(&[]);
     for (addr, start) in [
         (ports.resp, "*2\r\n$3\r\nGET\r\n"),
-        (ports.http, "GET /v1/status HTTP/1.1\r\n"),
-        (ports.http, "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 9\r\n\r\nhalf"),
+        (ports.http, "GET /v1/status HTTP/1.1\r\nHost: localhost\r\n"),
+        (ports.http, "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\nhalf"),
     ] {
         let mut stream = TcpStream::connect(addr).await.unwrap();
         stream.write_all(start.as_bytes()).await.unwrap();
@@ -404,7 +410,11 @@ async fn a_limit_is_enforced_before_the_bytes_arrive() {
     let ports = start(&[]);
     for (addr, start, reply) in [
         (ports.resp, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048577\r\n", "-ERR values are at most"),
-        (ports.http, "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 1048577\r\n\r\n", "HTTP/1.1 413"),
+        (
+            ports.http,
+            "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1048577\r\n\r\n",
+            "HTTP/1.1 413",
+        ),
     ] {
         let (mut stream, mut line) = (BufReader::new(TcpStream::connect(addr).await.unwrap()), String::new());
         stream.write_all(start.as_bytes()).await.unwrap();
@@ -426,7 +436,11 @@ async fn codings_and_queries_that_the_node_would_not_heed_are_refused() {
         ("Content-Encoding: identity, br", whole, 415),
         ("Content-Encoding: Identity\r\nTransfer-Encoding: Chunked", chunked, 201),
     ] {
-        let reply = exchange(ports.http, format!("PUT /v1/keys/a HTTP/1.1\r\n{headers}\r\n{body}")).await;
+        let reply = exchange(
+            ports.http,
+            format!("PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n{body}"),
+        )
+        .await;
         assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{headers}: {reply}");
     }
     for line in [
@@ -445,9 +459,9 @@ async fn codings_and_queries_that_the_node_would_not_heed_are_refused() {
 async fn a_fragment_in_a_target_reaches_no_other_key() {
     let ports = start(&[]);
     ports.archive.lock().unwrap().put("lang/C", "kept");
-    let sound = "GET /v1/keys/lang/C HTTP/1.1\r\n\r\n";
+    let sound = "GET /v1/keys/lang/C HTTP/1.1\r\nHost: localhost\r\n\r\n";
     for line in ["PUT /v1/keys/lang/C#", "DELETE /v1/keys/lang/C#7", "GET /v1/keys?prefix=lang#x"] {
-        let request = format!("{line} HTTP/1.1\r\nContent-Length: 0\r\n\r\n");
+        let request = format!("{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n");
         assert!(exchange(ports.http, request.clone()).await.starts_with("HTTP/1.1 400"));
         let replies = exchange(ports.http, format!("{sound}{request}")).await;
         assert!(replies.contains("HTTP/1.1 400") && replies.contains("connection: close"), "{replies}");
@@ -463,8 +477,10 @@ async fn a_batch_with_a_condition_in_its_head_is_refused() {
         ("delete", "If-Match: \"a\"", r#"{"key":"k"}"#),
     ] {
         let body = format!(r#"{{"records":[{item}]}}"#);
-        let head =
-            format!("POST /v1/batch/{route} HTTP/1.1\r\n{condition}\r\nContent-Length: {}", body.len());
+        let head = format!(
+            "POST /v1/batch/{route} HTTP/1.1\r\nHost: localhost\r\n{condition}\r\nContent-Length: {}",
+            body.len()
+        );
         assert!(exchange(ports.http, format!("{head}\r\n\r\n{body}")).await.starts_with("HTTP/1.1 400"));
     }
     assert_eq!(ports.archive.lock().unwrap().calls, 0);
@@ -473,14 +489,16 @@ async fn a_batch_with_a_condition_in_its_head_is_refused() {
 #[tokio::test]
 async fn a_body_that_would_go_unread_is_refused() {
     let ports = start(&[]);
-    for body in ["new", "", "DELETE /v1/keys/k HTTP/1.1\r\n\r\n"] {
-        let reply = exchange(ports.http, format!("PUT /v1/keys/k HTTP/1.1\r\n\r\n{body}")).await;
+    for body in ["new", "", "DELETE /v1/keys/k HTTP/1.1\r\nHost: localhost\r\n\r\n"] {
+        let reply =
+            exchange(ports.http, format!("PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\n\r\n{body}")).await;
         assert!(reply.starts_with("HTTP/1.1 411"), "{reply}");
     }
-    let delete = "DELETE /v1/keys/k HTTP/1.1\r\nContent-Length: 18\r\n\r\n{\"if_version\":\"a\"}";
+    let delete =
+        "DELETE /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 18\r\n\r\n{\"if_version\":\"a\"}";
     assert!(exchange(ports.http, delete).await.starts_with("HTTP/1.1 400"));
     assert_eq!(ports.archive.lock().unwrap().calls, 0);
-    let empty = "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+    let empty = "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
     assert!(exchange(ports.http, empty).await.starts_with("HTTP/1.1 201"));
 }
 
@@ -490,8 +508,8 @@ async fn a_token_that_is_withdrawn_during_an_upload_writes_nothing() {
     std::fs::write(&path, "kept\ngone\n").unwrap();
     let ports = start(&["--token-file", path.to_str().unwrap()]);
     let mut stream = TcpStream::connect(ports.http).await.unwrap();
-    let head =
-        "PUT /v1/keys/k HTTP/1.1\r\nAuthorization: Bearer gone\r\nExpect: 100-continue\r\nContent-Length: 1";
+    let head = "PUT /v1/keys/k HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer gone\r\n\
+        Expect: 100-continue\r\nContent-Length: 1";
     stream.write_all(format!("{head}\r\n\r\n").as_bytes()).await.unwrap();
     let mut go_on = [0; 25];
     stream.read_exact(&mut go_on).await.unwrap();

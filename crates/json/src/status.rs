@@ -105,8 +105,7 @@ pub struct Process {
     /// What reads through this node have found. `problems` says the same in words.
     #[serde(default)]
     pub outage: Option<Outage>,
-    /// True in the node's last moments, once its leave is on disk. Release 0.2.0 does not say.
-    #[serde(default)]
+    /// True in the node's last moments, once its leave is on disk.
     pub has_left: Option<bool>,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -153,7 +153,8 @@ async fn refuse_other_rings(port: &Port, meant: &HeaderValue, deadline: Deadline
 
 fn refuse_unclear_host(head: &Parts) -> Result<(), Refusal> {
     match head.headers.get_all(header::HOST).iter().count() {
-        0 | 1 => Ok(()),
+        1 => Ok(()),
+        0 if head.version < Version::HTTP_11 => Ok(()),
         _ => Err(Refusal::bad_request("send exactly one Host header")),
     }
 }

@@ -281,3 +281,20 @@ fn a_node_of_0_2_0_gets_no_write_and_its_upgrade_is_named() {
     }
     assert_eq!(node.world().puts, 0);
 }
+
+#[test]
+#[should_panic(expected = "undid the edit")]
+fn known_issue_an_import_that_gets_no_answer_undoes_an_edit() {
+    let ring = Ring::start(3);
+    let (node, writes) = (ring.http(0), Arc::new(AtomicUsize::new(0)));
+    let address = balancer(move |request| {
+        let reply = ask(&node, request);
+        if !is_write(request) || writes.fetch_add(1, Relaxed) > 0 {
+            return reply;
+        }
+        ask(&node, "PUT /v1/keys/k HTTP/1.0\r\ncontent-length: 6\r\n\r\nedited");
+        page(502, "")
+    });
+    ring.shell.run_with_input(&format!("import --node {address}"), "key,value\nk,draft\n");
+    assert_eq!(ring.shell.run("get k").text(), "edited", "undid the edit");
+}
