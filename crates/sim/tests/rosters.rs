@@ -136,7 +136,7 @@ fn a_quorum_in_which_nobody_has_the_records_shows_as_lost_and_is_recovered() -> 
     ring.run_for(3 * SECOND)?;
     assert_eq!(ring.range_at(newcomer, &key).unwrap().phase, RangePhase::Copying);
     ring.world.lift_snares();
-    for m in [3, 5] {
+    for m in [1, 3] {
         ring.world.replace_disk(m, Default::default());
         ring.world.start(m);
         ring.world.offer_seed(m, 0);
