@@ -17,6 +17,8 @@ use crate::pinned::Pinned;
 use crate::storage::{self, Engine, to_core};
 
 const FORMAT: u32 = 2;
+/// The same files, with rows that release 0.3.0 would misread. Until it has one, a node can go back to that.
+const FORMAT_WITH_TRAILS: u32 = 3;
 const STATE_FILE: &str = "state.json";
 const STATE_DRAFT: &str = "state.json.new";
 const REMOVALS_A_BATCH: usize = 10_000;
@@ -180,7 +182,19 @@ impl Folder {
 
     /// Follows [`storage::prepare_upgrade`]. From here on, earlier versions refuse the folder.
     pub(crate) fn finish_upgrade(&mut self) -> Result<(), StoreError> {
-        self.save(|state| state.format = FORMAT).map_err(|error| StoreError::Failed(error.to_string()))
+        self.raise_format(FORMAT)
+    }
+
+    /// Call it before the store takes such a row.
+    pub(crate) fn allow_trails(&mut self) -> Result<(), StoreError> {
+        self.raise_format(FORMAT_WITH_TRAILS)
+    }
+
+    fn raise_format(&mut self, format: u32) -> Result<(), StoreError> {
+        if self.state.format >= format {
+            return Ok(());
+        }
+        self.save(|state| state.format = format).map_err(|error| StoreError::Failed(error.to_string()))
     }
 
     pub(crate) fn identity_path(&self) -> PathBuf {
@@ -269,14 +283,26 @@ fn read_state_in(folder: &Path, given: &Path) -> Result<Option<State>, Error> {
         Error::at(&path)(io::Error::other(format!("damaged ({error}); join again with an empty folder")))
     };
     match serde_json::from_slice::<Header>(&bytes).map_err(damaged)?.format {
-        1..=FORMAT => serde_json::from_slice(&bytes).map_err(damaged),
-        found => Err(Error::Format { path: given.into(), found, known: FORMAT }),
+        1..=FORMAT_WITH_TRAILS => serde_json::from_slice(&bytes).map_err(damaged),
+        found => Err(Error::Format { path: given.into(), found, known: FORMAT_WITH_TRAILS }),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_format_rises_only_for_trails_and_needs_no_upgrade() {
+        let data = tempfile::tempdir().unwrap();
+        let saved = || read_state(&Pinned::open(data.path()).unwrap()).unwrap().unwrap().format;
+        let mut folder = Folder::open_or_create(data.path()).unwrap();
+        folder.save(|state| state.boots += 1).unwrap();
+        assert_eq!(saved(), 2);
+        folder.allow_trails().unwrap();
+        folder.save(|state| state.boots += 1).unwrap();
+        assert_eq!((saved(), folder.is_outdated()), (3, Ok(false)));
+    }
 
     #[test]
     fn an_upgrade_whose_save_seemed_to_fail_is_not_begun_again() {

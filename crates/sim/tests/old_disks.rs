@@ -466,7 +466,7 @@ fn with_two_copies_a_member_whose_copy_has_served_answers_nothing_beside_an_empt
 #[test]
 fn with_two_copies_a_blank_members_word_acknowledges_no_write() -> Checked {
     let (mut ring, key) = pair()?;
-    ring.world.snare([0], is!(Owner(Reply { reply: Swept(_), .. })));
+    ring.world.snare([0], is!(Owner(Reply { reply: Swept(..), .. })));
     empty_and_start(&mut ring, 1, 0);
     ring.run_for(SECOND)?;
     let swept = ring.world.lift_snares();

@@ -143,7 +143,7 @@ impl<'a> Stretch<'a> {
             let blank = is_excused(peer)
                 || !fresh && copy.is_none_or(|copy| copy.is(|it| it.is_blank))
                 || copy.is_some_and(|copy| copy.is(|it| it.is_half_recovered));
-            Some((peer.id(), Vote { seat, fresh, blank, has_excused }))
+            Some((peer.id(), Vote { fresh, blank, has_excused, ..Vote::fresh(seat) }))
         };
         let votes = seats.iter().zip(0..=u8::MAX).filter_map(vote).collect();
         let voters = Voters { size: seats.len() as u8, votes };

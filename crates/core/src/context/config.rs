@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Lineage, PeerInfo, SharedRing, Tuning};
+use crate::types::{Lineage, PeerInfo, SharedRing, TrailTuning, Tuning};
 
 pub const REPLICAS_DEFAULT: u8 = 7;
 pub const REPLICAS_MAX: u8 = 15;
@@ -22,6 +22,8 @@ pub struct Config {
     pub was_member: bool,
     /// Its clients' writes are refused at once. Owners would refuse them anyway.
     pub read_only: bool,
+    /// Whether the ranges that it owns begin to keep trails, once all their members can. That is never undone.
+    pub begins_trails: bool,
     /// Bytes a second for copying ranges, or `None` for no cap.
     pub copy_rate: Option<u64>,
     /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
@@ -33,6 +35,7 @@ pub struct Config {
     /// The most client requests in flight.
     pub requests_max: usize,
     pub tuning: Tuning,
+    pub trails: TrailTuning,
     /// Seeds every random choice.
     pub seed: u64,
 }
@@ -47,12 +50,14 @@ impl Config {
             has_seeds: false,
             was_member: false,
             read_only: false,
+            begins_trails: false,
             copy_rate: Some(1_000_000),
             table_capacity: 32_768,
             shared_ring: None,
             deadline: Duration::from_secs(10),
             requests_max: 16_384,
             tuning: Tuning::default(),
+            trails: TrailTuning::default(),
             seed,
         }
     }

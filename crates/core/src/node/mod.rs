@@ -420,4 +420,14 @@ impl Node {
         self.set_time(now);
         self.cx.config.replicas = replicas;
     }
+
+    /// Sets [`Config::begins_trails`], for a ring that has come to require a release which has them.
+    pub fn begin_trails(&mut self) {
+        self.cx.config.begins_trails = true;
+    }
+
+    /// If so, the driver must bar earlier releases from the store before it commits another batch.
+    pub fn has_trails(&self) -> bool {
+        self.replica.disk().has_trails()
+    }
 }

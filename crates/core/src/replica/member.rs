@@ -9,11 +9,11 @@ use crate::replica::names::Names;
 use crate::replica::{aside, recovery};
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
-    Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Version, Vote, kept,
+    Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, TickBounds, Version, Vote, kept,
 };
 use crate::wire::{
-    Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep, ToEntry,
-    ToMember, ToOwner, Unproven,
+    Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep, TickReport,
+    ToEntry, ToMember, ToOwner, Unproven,
 };
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
@@ -34,7 +34,7 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
 }
 
 pub(super) fn record_unless_had(cell: Cell, content: Content, have: Option<Version>) -> Option<Record> {
-    cell.record.filter(|record| content != Content::Unknown && Some(record.version) != have)
+    cell.record.filter(|record| content != Content::Unknown && Some(record.name()) != have)
 }
 
 /// This node's vote on a span under a ballot. If some part rules the ballot out, the sender is told why.
@@ -114,8 +114,14 @@ fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
     let seal_states =
         seal_states.into_iter().map(|(part, seal_state)| ((&part).into(), seal_state)).collect();
     let last_writer = env.marks.testify(&env.disk.slots, &env.cx.me, order.span);
-    let reply = Reply::Promised { vote, seal_states, last_writer };
+    let ticks = vote.keeps_trails.then(|| report_ticks(env, order.span));
+    let reply = Reply::Promised { vote, seal_states, last_writer, ticks };
     env.send_synced(env.disk.slots_barrier(), from, order.answer(reply));
+}
+
+fn report_ticks(env: &Env, span: Span) -> TickReport {
+    let bounds = env.disk.slots.held(span).filter_map(|(_, held)| held.ticks).reduce(TickBounds::highest);
+    TickReport { last: span.last, bounds: bounds.unwrap_or_default(), clock: env.cx.mark().into() }
 }
 
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
@@ -161,7 +167,7 @@ pub(crate) fn store_cell(
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal, unproven, .. } = sweep;
+    let Sweep { order, contents, seal, unproven, ticks, .. } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }
@@ -183,8 +189,12 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     }
     let is_spent = |own| own < stamp || !kept("a-sweep-keeps-newer-tombstones");
     env.disk.remove_tombstones(order.span, |own| is_spent(own) && kept("a-sweep-removes-tombstones"));
-    env.disk.slots.update(order.span, |holding| holding.sweep(stamp, seal.clone()));
-    env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote)));
+    env.disk.slots.update(order.span, |holding| {
+        holding.note_ticks(stamp, ticks);
+        holding.sweep(stamp, seal.clone())
+    });
+    let report = ticks.map(|_| report_ticks(env, order.span));
+    env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote, report)));
 }
 
 /// Makes the keys whose state is older than a sweep match it, or changes nothing and lists what is lacking.
@@ -202,7 +212,7 @@ fn match_records(
     own.extend(records.into_iter().map(|(id, stamp, record)| (id, (stamp, Some(record)))));
     let mut wanted: BTreeMap<Id, (Version, Option<Record>)> =
         named.into_iter().map(|(id, version)| (id, (version, None))).collect();
-    wanted.extend(full.into_iter().map(|record| (Id::of_key(&record.key), (record.version, Some(record)))));
+    wanted.extend(full.into_iter().map(|record| (Id::of_key(&record.key), (record.name(), Some(record)))));
 
     let is_older = |id: Id| {
         let own_stamp = own
@@ -218,7 +228,7 @@ fn match_records(
         own.keys().filter(|id| !wanted.contains_key(id) && is_older(**id)).map(|id| (*id, None)).collect();
     let mut lacking = Vec::new();
     for (id, (version, record)) in wanted {
-        if is_older(id) && own_record(id).is_none_or(|record| record.version != version) {
+        if is_older(id) && own_record(id).is_none_or(|record| record.name() != version) {
             match record {
                 Some(record) => changes.push((id, Some(record))),
                 None => lacking.push(id),

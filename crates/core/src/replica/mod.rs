@@ -22,6 +22,7 @@ mod recovery;
 mod rollback;
 mod strays;
 mod transfer;
+mod trimming;
 
 use self::cold::Cold;
 use self::disk::Disk;
@@ -34,6 +35,7 @@ use self::recovery::Recovery;
 use self::rollback::Rollback;
 use self::strays::Strays;
 use self::transfer::Transfer;
+use self::trimming::Trimming;
 use crate::context::Context;
 use crate::ring::Overlay;
 use crate::types::{
@@ -50,6 +52,7 @@ pub(crate) struct Replica {
     owner: Owner,
     election: Election,
     transfer: Transfer,
+    trimming: Trimming,
     recovery: Recovery,
     offers: Offers,
     departure: Option<Departure>,
@@ -69,6 +72,7 @@ impl Replica {
             owner: Owner::default(),
             election: Election::new(cx.now),
             transfer,
+            trimming: Trimming::default(),
             recovery: Recovery::default(),
             offers: Offers::default(),
             departure: None,
@@ -163,6 +167,7 @@ impl Replica {
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
         self.transfer.handle_timer(env);
+        self.trimming.pursue(env);
         self.recovery.stir();
         let is_needed = has_clients || !self.owner.is_idle();
         let stop = self.departure.as_mut().and_then(|going| going.advance(env, &self.offers, is_needed));

@@ -57,7 +57,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let range = RangeStatus {
             start: span.first.previous(),
             end: span.last,
-            keys: summary.count,
+            keys: summary.count.saturating_sub(summary.graves),
             bytes: summary.bytes,
             tombstones: env.disk.tombstones(span).count() as u64,
             digest: summary.digest,

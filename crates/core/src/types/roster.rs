@@ -114,8 +114,8 @@ impl RosterInfo {
     pub fn vote_of_run(&self, id: Id, boot: Boot) -> Option<Vote> {
         let seat = self.seat_of(id)?;
         let fresh = self.seats[usize::from(seat)].boot == boot;
-
-        Some(Vote { seat, fresh, blank: false, has_excused: self.seats.iter().any(is_excused) })
+        let (has_excused, keeps_trails) = (self.seats.iter().any(is_excused), self.keeps_trails());
+        Some(Vote { seat, fresh, blank: false, has_excused, keeps_trails })
     }
 
     /// The member that holds a ballot, and which run of it.
@@ -262,11 +262,14 @@ pub struct Vote {
     /// Whether some seat of its roster is [`excused`].
     #[cbor(n(3), default, skip_if = "codec::is_false")]
     pub has_excused: bool,
+    /// Whether its roster does, as the member knows it. One that has gone back to 0.3.0 doesn't.
+    #[cbor(n(4), default, skip_if = "codec::is_false")]
+    pub keeps_trails: bool,
 }
 
 impl Vote {
     /// That of the run which a roster names, where every seat votes.
     pub const fn fresh(seat: u8) -> Vote {
-        Vote { seat, fresh: true, blank: false, has_excused: false }
+        Vote { seat, fresh: true, blank: false, has_excused: false, keeps_trails: false }
     }
 }

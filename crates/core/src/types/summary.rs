@@ -11,8 +11,8 @@ pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
 /// So many buckets are read, and compared by one sketch, at a time.
 pub(crate) const SKETCH_BUCKETS: u64 = 8;
 
-/// Stands for a set of live records. Equal sets of keys and versions have equal summaries.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+/// Stands for a set of records. Equal sets of keys and names have equal summaries.
+#[derive(Clone, Copy, Default, Eq, Encode, Decode)]
 pub struct Summary {
     #[cbor(n(0), with = "crate::types::codec::wide")]
     pub digest: u128,
@@ -20,6 +20,22 @@ pub struct Summary {
     pub count: u64,
     #[n(2)]
     pub bytes: u64,
+    /// They are in the count too.
+    #[cbor(n(3), default, skip_if = "is_zero")]
+    pub graves: u64,
+    /// The records that have yet to be trimmed. Members differ in this, so it is not compared.
+    #[cbor(n(4), default, skip_if = "is_zero")]
+    pub long_trails: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
+impl PartialEq for Summary {
+    fn eq(&self, other: &Summary) -> bool {
+        (self.digest, self.count, self.bytes) == (other.digest, other.count, other.bytes)
+    }
 }
 
 impl Summary {
@@ -29,6 +45,8 @@ impl Summary {
             digest: xxhash_rust::xxh3::xxh3_128(name.as_flattened()),
             count: 1,
             bytes: record.len() as u64,
+            graves: record.is_grave().into(),
+            long_trails: record.needs_trimming().into(),
         }
     }
 
@@ -37,6 +55,8 @@ impl Summary {
             digest: self.digest.wrapping_add(other.digest),
             count: self.count.wrapping_add(other.count),
             bytes: self.bytes.wrapping_add(other.bytes),
+            graves: self.graves.wrapping_add(other.graves),
+            long_trails: self.long_trails.wrapping_add(other.long_trails),
         }
     }
 
@@ -45,6 +65,8 @@ impl Summary {
             digest: self.digest.wrapping_sub(other.digest),
             count: self.count.wrapping_sub(other.count),
             bytes: self.bytes.wrapping_sub(other.bytes),
+            graves: self.graves.wrapping_sub(other.graves),
+            long_trails: self.long_trails.wrapping_sub(other.long_trails),
         }
     }
 

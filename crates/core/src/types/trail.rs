@@ -1,5 +1,7 @@
 //! What a record remembers of the writes that led to it, so that any orderer can tell a resent one from a new one.
 
+use std::time::Duration;
+
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -9,6 +11,31 @@ use crate::types::{Tick, Version, codec};
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
 /// The longest name that fits beside the rest.
 pub const WRITER_LEN_MAX: usize = 20;
+
+/// How much is remembered, and for how long. No answer's rightness depends on these.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TrailTuning {
+    /// The most writes that a record's trail names.
+    pub notes_max: usize,
+    /// An older note goes at its key's next write.
+    pub note_life: Duration,
+    /// The longest that a deleted key's name stays, by the owners' ticks.
+    pub grave_life: Duration,
+    /// How far ahead of its ticks an owner sets the ceiling. The next owner's leap by up to this.
+    pub ceiling_lead: Duration,
+}
+
+impl Default for TrailTuning {
+    fn default() -> TrailTuning {
+        TrailTuning {
+            notes_max: 16,
+            note_life: Duration::from_secs(60),
+            // Under three days, though the ticks be an hour ahead.
+            grave_life: Duration::from_secs(71 * 3600),
+            ceiling_lead: Duration::from_secs(600),
+        }
+    }
+}
 
 /// Eight bytes of the hash of a client's name for its write, and four of the hash of the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]

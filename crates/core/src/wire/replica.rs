@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 
 use crate::types::{
     Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder, Roster,
-    Span, Stamp, Status, Summary, Version, VoidProof, Vote, Write, Written, codec,
+    Span, Stamp, Status, Summary, Tick, TickBounds, Version, VoidProof, Vote, Write, Written, codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -366,6 +366,20 @@ pub struct Sweep {
     #[n(2)] pub seal: Option<Roster>,
     #[n(3)] pub mark: Option<Mark>,
     #[n(4)] pub unproven: Option<Unproven>,
+    /// Where this roster or the next keeps trails.
+    #[n(5)] pub ticks: Option<TickBounds>,
+}
+
+/// What a member adds to a promise, or to its answer to a sweep, where trails are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct TickReport {
+    /// The end of the order's span.
+    #[n(0)] pub last: Id,
+    /// The highest in that span.
+    #[n(1)] pub bounds: TickBounds,
+    /// Its wall clock.
+    #[n(2)] pub clock: Tick,
 }
 
 /// Which of the receiver's records are not known to be older than a recovery's. It sets those aside before it replaces them.
@@ -398,6 +412,7 @@ pub enum Reply {
         #[n(0)] vote: Vote,
         #[n(1)] seal_states: Vec<(Span, SealState)>,
         #[n(2)] last_writer: Option<LastWriter>,
+        #[n(3)] ticks: Option<TickReport>,
     },
     /// A witness has no vote.
     #[n(2)] Fetched {
@@ -409,7 +424,7 @@ pub enum Reply {
         #[n(4)] #[cbor(default)] is_under_recovery: bool,
     },
     #[n(3)] Surveyed(#[n(0)] Surveyed),
-    #[n(4)] Swept(#[n(0)] Vote),
+    #[n(4)] Swept(#[n(0)] Vote, #[n(1)] Option<TickReport>),
     /// To a sweep by digest.
     #[n(5)] Differs(#[n(0)] Summary),
     /// To a sweep that only named these records.
@@ -421,7 +436,7 @@ pub enum Reply {
 impl Reply {
     pub fn vote(&self) -> Option<Vote> {
         match self {
-            Reply::Alive { vote, .. } | Reply::Promised { vote, .. } | Reply::Swept(vote) => Some(*vote),
+            Reply::Alive { vote, .. } | Reply::Promised { vote, .. } | Reply::Swept(vote, _) => Some(*vote),
             Reply::Fetched { vote, .. } | Reply::Surveyed(Surveyed { vote, .. }) => *vote,
             Reply::Differs(_) | Reply::Lacks(_) | Reply::Filling { .. } => None,
         }

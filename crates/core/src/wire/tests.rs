@@ -132,6 +132,7 @@ fn a_seal() {
     })];
     let next = RosterInfo { epoch: 4, nonce: 8, anchor: ID, recovered_at: 2, ..RosterInfo::first(seats) };
     let sweep = Sweep {
+        ticks: None,
         order: order(),
         contents: Contents::Digest(Summary::default()),
         seal: Some(Roster::new(next)),

@@ -109,7 +109,8 @@ impl Buckets {
         {
             *extent = hull(*extent, Span::point(id));
         }
-        if after != std::mem::replace(summary, after) {
+        let before = std::mem::replace(summary, after);
+        if after != before || after.long_trails != before.long_trails {
             self.changed.insert(first, Some(after));
         }
         if new.is_some() && after.buckets(self.records_max) > 1 {
@@ -235,10 +236,14 @@ impl Buckets {
 
     /// Skips leading buckets with no records. Scanning them is slow where many were just deleted.
     pub fn occupied(&self, span: Span) -> Option<Span> {
+        self.first(span, |summary| summary.count > 0).map(|bucket| Span::new(bucket.first, span.last))
+    }
+
+    /// The part of a span that is in the first bucket of some kind.
+    pub fn first(&self, span: Span, is_wanted: impl Fn(&Summary) -> bool) -> Option<Span> {
         let mut buckets = self.buckets.range(self.holding(span.first).0..=span.last);
-        buckets
-            .find(|(_, summary)| summary.count > 0)
-            .map(|(first, _)| Span::new(span.first.max(*first), span.last))
+        let (first, _) = buckets.find(|(_, summary)| is_wanted(summary))?;
+        Some(Span::new(span.first.max(*first), buckets.next().map_or(span.last, |(next, _)| next.previous())))
     }
 
     /// Joins small neighbours, so that the index follows the data and not its history.

@@ -77,6 +77,8 @@ pub(crate) enum Meta {
     SetAsideTurn = 15,
     /// Kept so that a restart moves no ranges.
     Position = 16,
+    /// Set with the first row that release 0.3.0 would misread.
+    HasTrails = 28,
     /// The recoveries whose decision this node waits for.
     Pledges = 25,
 }
@@ -103,6 +105,7 @@ pub(crate) struct Disk {
     /// Whether the last records that were to be set aside found no room.
     pub awaits_room: bool,
     set_aside_turn: u64,
+    has_trails: bool,
 }
 
 fn cache_cost(stored: &Option<Stored>) -> usize {
@@ -142,6 +145,7 @@ impl Disk {
             tuning: config.tuning.clone(),
             has_set_aside,
             awaits_room: false,
+            has_trails: rows.get(Table::Meta, Meta::HasTrails.row()).unwrap_or_default(),
             set_aside_turn: rows.get(Table::Meta, Meta::SetAsideTurn.row()).unwrap_or_default(),
             rows,
         }
@@ -209,6 +213,34 @@ impl Disk {
         self.replace_row(id, old, new);
     }
 
+    /// Leaves the rest of the row as it is. `None` while it is fetched.
+    pub fn drop_notes(&mut self, id: Id) -> Option<()> {
+        if let Some(old) = self.rows.record::<Stored>(Table::Records, id)? {
+            self.replace_row(
+                id,
+                Some(&old.record),
+                Some(Stored { record: old.record.without_notes(), ..old }),
+            );
+        }
+        Some(())
+    }
+
+    pub fn has_trails(&self) -> bool {
+        self.has_trails
+    }
+
+    fn note_trail_of(&mut self, record: Option<&Record>) {
+        if record.is_some_and(|record| record.trail.is_some()) {
+            self.note_trails();
+        }
+    }
+
+    fn note_trails(&mut self) {
+        if !std::mem::replace(&mut self.has_trails, true) {
+            self.set_meta(Meta::HasTrails, &true);
+        }
+    }
+
     fn row(&self, stamp: Stamp, record: Record) -> Stored {
         Stored { record, stamp, generation: self.generation, turn: None, copied_at: None }
     }
@@ -222,6 +254,7 @@ impl Disk {
             None if old.is_some() => self.rows.remove(Table::Records, id),
             None => {}
         }
+        self.note_trail_of(new.as_ref().map(|stored| &stored.record));
         self.cache.remove(&id, cache_cost);
         self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|stored| &stored.record));
     }
@@ -299,6 +332,10 @@ impl Disk {
         self.buckets.rough_summary(span)
     }
 
+    pub fn first_bucket(&self, span: Span, is_wanted: impl Fn(&Summary) -> bool) -> Option<Span> {
+        self.buckets.first(span, is_wanted)
+    }
+
     /// Roughly where in a span its records lie, with their counts.
     pub fn stretches(&self, span: Span) -> Vec<(Span, u64)> {
         self.buckets.stretches(span)
@@ -353,7 +390,9 @@ impl Disk {
         if !self.is_synced(barrier)
             && self.is_synced(self.cell_barrier(id))
             && let Some(synced) = self.slots.synced_holding(id)
-            && holding.is_some_and(|holding| *holding == Holding { floor: holding.floor, ..synced.clone() })
+            && holding.is_some_and(|holding| {
+                *holding == Holding { floor: holding.floor, ticks: holding.ticks, ..synced.clone() }
+            })
         {
             return (Some(synced), Barrier::default());
         }
@@ -390,6 +429,9 @@ impl Disk {
     pub fn take_batch(&mut self) -> Option<Batch> {
         if self.rows.is_syncing() {
             return None;
+        }
+        if !self.has_trails && self.slots.has_changed() && self.slots.has_trails() {
+            self.note_trails();
         }
         self.slots_barrier = self.slots_barrier();
         self.slots.write_changes(&mut self.rows);

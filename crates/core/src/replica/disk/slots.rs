@@ -77,6 +77,13 @@ impl Slots {
         })
     }
 
+    /// Whether some range here keeps trails, or is sealed into a roster that does.
+    pub(super) fn has_trails(&self) -> bool {
+        let mut rosters =
+            self.held(Span::ALL).flat_map(|(_, it)| it.seal_state.seal.iter().chain([&it.roster]));
+        rosters.any(|roster| roster.keeps_trails())
+    }
+
     pub fn holds_any(&self) -> bool {
         self.held(Span::ALL).next().is_some()
     }

@@ -101,7 +101,7 @@ impl Claim {
                 fetch.tries += 1;
                 let order = self.order(Span::new(id, self.span.last), fetch.tag);
                 let message =
-                    ToMember::Fetch { order, nonce, have: own.map(|record| record.version), borrows };
+                    ToMember::Fetch { order, nonce, have: own.map(|record| record.name()), borrows };
                 self.sources().for_each(|source| env.cx.send(source, message.clone()));
             }
         }
@@ -261,7 +261,7 @@ impl Claim {
                 member::sweep(
                     env,
                     &me,
-                    Sweep { order, contents, seal: Some(next.clone()), mark: None, unproven },
+                    Sweep { order, contents, seal: Some(next.clone()), mark: None, unproven, ticks: None },
                 );
             }
         }

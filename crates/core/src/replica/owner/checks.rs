@@ -105,7 +105,11 @@ impl Checks {
         let (gets, read_at) = (&mut self.open[at].gets, env.cx.next_serial());
         gets.reserve(ids.len());
         for (index, id) in (0..=u8::MAX).zip(ids) {
-            let record = claim.span.contains(id).then(|| Some(env.disk.cell(id)?.record)).flatten();
+            let record = claim
+                .span
+                .contains(id)
+                .then(|| Some(env.disk.cell(id)?.record.and_then(Record::for_readers)))
+                .flatten();
             match record.filter(|record| record.as_ref().is_none_or(|it| it.len() <= RECORD_LEN_MAX)) {
                 Some(record) => {
                     let held = Held { entry, batch, index, id, record, read_at };

@@ -10,6 +10,7 @@ use super::state::phase::Phase;
 use super::state::phase::Preparing;
 use super::state::phase::Seal;
 use super::state::sweeps::Sweeps;
+use super::ticker::Ticker;
 use crate::replica::env::Env;
 use crate::replica::marks::WriterPoll;
 use crate::replica::member;
@@ -41,6 +42,7 @@ pub(super) struct Claim {
     pub fills: Fills,
     pub beat: Beat,
     pub bearings: Bearings,
+    pub ticker: Ticker,
     /// When to sweep the whole span again.
     pub pass_at: Time,
 }
@@ -101,6 +103,7 @@ impl Claim {
         };
         Claim {
             followers: roster.seats.iter().map(follower).collect(),
+            ticker: Ticker::of(&roster, env.cx.pace.real_now()),
             span,
             roster,
             ballot,

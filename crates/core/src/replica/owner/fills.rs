@@ -31,6 +31,9 @@ impl Claim {
 
     /// Keeps a node pulling the span's records, and returns its latest word. Call it for as long as that is wanted.
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
+        if !self.roster.admits(peer) {
+            return None;
+        }
         let now = env.cx.now;
         let is_source = |(_, member): &(u8, &Follower)| {
             let is_full = member.in_step || !self.catch_up.is_done() && self.has_shown(member, true);

@@ -4,7 +4,7 @@ use super::Owner;
 use super::claim::Claim;
 use super::state::catch_up::CatchUp;
 use crate::replica::env::Env;
-use crate::types::{Ballot, Id, Roster, RosterInfo, Span, Time};
+use crate::types::{Ballot, Id, Roster, RosterInfo, Span, TickBounds, Time};
 
 impl Owner {
     /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
@@ -28,13 +28,16 @@ impl Owner {
             *left = left.restricted(Span::new(left.span.first, gone.last));
             left.catch_up = CatchUp::done(left.span);
             left.fills = Default::default();
+            left.ticker.join(&right.ticker);
             left.pass_at = env.cx.now;
             self.claims.remove(&gone.first);
         } else {
             let later = if left.roster.epoch > right.roster.epoch { &*left } else { &*right };
             let seats = later.followers.iter().map(|follower| follower.peer.clone()).collect();
             let recovered_at = left.roster.recovered_at.max(right.roster.recovered_at);
-            let next = Roster::new(RosterInfo { recovered_at, ..later.draw_up(env, seats) });
+            let next = RosterInfo { recovered_at, ..later.draw_up(env, seats) };
+            let ticks = [next.ticks, left.ticks_for_seal(), right.ticks_for_seal()];
+            let next = Roster::new(next.with_ticks(ticks.into_iter().flatten().reduce(TickBounds::highest)));
             left.seal_into(env, next.clone());
             right.seal_into(env, next);
         }
@@ -65,6 +68,7 @@ impl Claim {
             && self.span.last != self.roster.anchor
             && self.roster.anchor == next.roster.anchor
             && self.roster.has_same_members(&next.roster)
+            && self.roster.keeps_trails() == next.roster.keeps_trails()
             && is_idle(self)
             && is_idle(next)
     }

@@ -12,6 +12,7 @@ mod claim;
 mod client;
 mod expiry;
 mod fills;
+mod graves;
 mod merge;
 mod pages;
 mod phase;
@@ -26,6 +27,8 @@ mod steer;
 mod sweeps;
 #[cfg(test)]
 mod tests;
+mod ticker;
+mod ticks;
 mod withdrawal;
 mod writes;
 
@@ -43,7 +46,7 @@ use self::withdrawal::Withdrawals;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span, kept};
 use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -187,7 +190,15 @@ impl Owner {
 
     fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
-        if matches!(reply, Reply::Alive { .. } | Reply::Swept(_)) {
+        // A member that has gone back to 0.3.0 holds records without their trails.
+        if claim.roster.keeps_trails()
+            && reply.vote().is_some_and(|vote| !vote.keeps_trails)
+            && kept("a-vote-knows-of-trails")
+        {
+            return;
+        }
+        claim.hear_ticks(env, from, (at, tag), &reply);
+        if matches!(reply, Reply::Alive { .. } | Reply::Swept(..)) {
             claim.note_answer(env, from);
         }
         if let Reply::Alive { vote, .. } = reply
@@ -231,7 +242,7 @@ impl Owner {
             Reply::Filling { is_done, fence } => {
                 claim.fills.handle_progress(from, tag, is_done, fence, env.cx.now)
             }
-            Reply::Swept(_) | Reply::Differs(_) | Reply::Lacks(_) => {
+            Reply::Swept(..) | Reply::Differs(_) | Reply::Lacks(_) => {
                 claim.handle_swept(env, from, (at, tag), reply)
             }
         }

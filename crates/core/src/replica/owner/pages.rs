@@ -164,7 +164,7 @@ fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
         let Some(&(last, ..)) = found.last() else { break span.last };
         for (id, _, record) in found {
             (read_len, read_count) = (read_len + record.len(), read_count + 1);
-            if sieve.passes(id, &record) {
+            if let Some(record) = record.for_readers().filter(|record| sieve.passes(id, record)) {
                 let record = if keys_only { without_value(record) } else { record };
                 len += record.len();
                 records.push(record);

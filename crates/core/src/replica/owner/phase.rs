@@ -93,7 +93,9 @@ impl Claim {
             }
             _ => {}
         }
+        self.raise_bounds(env);
         self.pursue_sweeps(env);
+        self.purge_graves(env, common.requests);
         if self.is_ready_to_install(env) {
             common.requests.note_sealed(env, self.span, self.ballot);
             return Some(self.install(env).into_iter().collect());

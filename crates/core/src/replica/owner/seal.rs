@@ -26,11 +26,11 @@ impl Claim {
         // A run that is known only by hearsay may not be on its own disk yet, so its seat stays the last run's.
         for (follower, old) in self.followers.iter().zip(&self.roster.seats) {
             let is_unheard = !follower.in_step && follower.unanswered_since.is_some();
-            if is_unheard
+            let is_hearsay = is_unheard
                 && follower.peer.boot != old.boot
                 && !env.cx.is_me(old)
-                && kept("a-seat-waits-for-its-run")
-            {
+                && kept("a-seat-waits-for-its-run");
+            if is_hearsay || !self.roster.admits(&follower.peer) {
                 seats.iter_mut().filter(|seat| seat.id() == old.id()).for_each(|seat| *seat = old.clone());
             }
         }
@@ -38,7 +38,7 @@ impl Claim {
             seats[dead] = excused(&seats[dead]);
         }
         let fences = self.followers.iter().filter_map(|follower| follower.fenced);
-        RosterInfo {
+        let next = RosterInfo {
             epoch: fences
                 .fold(self.roster.epoch.max(self.fills.fence_of(&seats)), u64::max)
                 .saturating_add(1),
@@ -46,7 +46,8 @@ impl Claim {
             lead: seats.iter().position(|seat| env.cx.is_me(seat)).expect("an owner keeps its seat") as u8,
             seats,
             ..*self.roster
-        }
+        };
+        self.pass_ticks_to(env, next)
     }
 
     pub fn seal_into(&mut self, env: &Env, next: Roster) {
@@ -106,6 +107,7 @@ impl Claim {
                 follower.unanswered_since = old.unanswered_since;
             }
         }
+        claim.ticker.inherit(&claim.roster, &self.ticker);
         claim.bearings.inherit(&self.bearings);
         claim.fills = self.fills.without_seated(&claim.roster);
         Some(claim)

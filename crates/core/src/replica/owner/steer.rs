@@ -154,7 +154,8 @@ impl Claim {
         let is_willing = |peer: &Peer| {
             peer.intake == Intake::Open || peer.intake == Intake::Full && self.fills.is_under_way(peer.id())
         };
-        let is_available = |peer: &Peer| is_willing(peer) && !candidates.is_shunned(peer.id());
+        let is_available =
+            |peer: &Peer| is_willing(peer) && self.roster.admits(peer) && !candidates.is_shunned(peer.id());
         let Goals { due, best } = situation.goals(self.span.first, &around.successors, is_available);
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         self.bearings.is_at_rest = false;
@@ -205,8 +206,8 @@ impl Claim {
         let serving = self.roster.serving || count_hosts(ready) >= hosts_min(situation.replicas);
         let is_whole = is_placed && members.iter().all(|member| member.is_ready);
         let anchor = around.successors[0].id();
-        let is_outdated =
-            self.has_stale_seat(env, incarnation_due) || anchor != self.roster.anchor && is_whole;
+        let is_outdated = self.has_stale_seat(env, incarnation_due)
+            || (anchor != self.roster.anchor || self.should_begin_trails(env)) && is_whole;
         let same_seats = || members.iter().map(|member| member.peer.clone()).collect();
         let next_seats = match serving == self.roster.serving {
             true => situation.next_seats(wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
@@ -292,7 +293,7 @@ impl Claim {
         if is_at_leisure && progress.is_some_and(|progress| !progress.is_done) {
             return None;
         }
-        let peer = candidates.volunteer(env, peer)?;
+        let peer = candidates.volunteer(env, peer).filter(|peer| self.roster.admits(peer))?;
         let progress = progress.filter(|progress| progress.boot == peer.boot && !peer.intake.is_closed())?;
         Some(Volunteer { peer, is_filled: progress.is_done })
     }

@@ -90,7 +90,11 @@ impl Claim {
         };
         let Some(summary) = env.disk.summary(span) else { return self.owe_pass(env.cx.now) };
         let (order, contents) = (self.order(span, tag), Contents::Digest(summary));
-        member::sweep(env, &me, Sweep { order, contents, seal: None, mark: None, unproven: None });
+        member::sweep(
+            env,
+            &me,
+            Sweep { order, contents, seal: None, mark: None, unproven: None, ticks: self.ticks_for_sweep() },
+        );
     }
 
     /// Keeps a member pulling, and returns whether its sweeps must wait for that.
@@ -131,7 +135,8 @@ impl Claim {
         let accept = |(id, record)| {
             ToMember::Accept(Accept { order: write_order, id, record, receipts: Vec::new(), mark }.into())
         };
-        let sweep = ToMember::Sweep(Sweep { order, contents, seal, mark, unproven });
+        let sweep =
+            ToMember::Sweep(Sweep { order, contents, seal, mark, unproven, ticks: self.ticks_for_sweep() });
         writes.into_iter().map(accept).chain([sweep]).collect()
     }
 
@@ -171,7 +176,7 @@ impl Claim {
         let Some(Flight { span, means, .. }) = sweeps.land((at, tag), env.cx.now) else { return };
         follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
-        sweeps.needed_repair |= !matches!(reply, Reply::Swept(_));
+        sweeps.needed_repair |= !matches!(reply, Reply::Swept(..));
         match reply {
             Reply::Differs(theirs) => {
                 let (own, records_max) =

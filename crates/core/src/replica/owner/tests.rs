@@ -83,7 +83,12 @@ impl Case {
                     let state = SealState { ballot: Ballot::first(order.ballot.epoch), seal: seal.clone() };
                     (
                         order,
-                        Reply::Promised { vote, seal_states: vec![(order.span, state)], last_writer: None },
+                        Reply::Promised {
+                            vote,
+                            seal_states: vec![(order.span, state)],
+                            last_writer: None,
+                            ticks: None,
+                        },
                     )
                 }
                 Message::Member(ToMember::Survey { order, .. }) => {
@@ -101,7 +106,7 @@ impl Case {
                         }),
                     )
                 }
-                Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote)),
+                Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote, None)),
                 Message::Election(ToElection::Beat { order, .. }) => {
                     (order, Reply::Alive { vote, peer: None })
                 }

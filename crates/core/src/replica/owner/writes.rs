@@ -11,7 +11,8 @@ use super::requests::{Job, Requests};
 use crate::context::parcels::Parcel;
 use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
 use crate::replica::env::Env;
-use crate::types::{Change, Peer, Record, Version, Written, kept, majority, ms};
+use crate::rules::apply::{Applied, Declined, Origin, apply, apply_without_trail};
+use crate::types::{Change, Id, Peer, Record, Sender, Version, Written, kept, majority, ms};
 use crate::wire::{Accept, Class, Command, Outcome, ReceiptOrder};
 
 /// A write that has been applied may wait to be sent for one part in so many of the time that it has left.
@@ -28,6 +29,7 @@ impl Requests {
     pub fn has_room_for(&self, env: &Env, claim: &Claim, job: &Job, tip: Option<&Record>) -> bool {
         let (sender, old_len) = (job.client.sender, tip.map_or(0, Record::len));
         let write = if let Command::Write(write) = &job.command { Some(write) } else { None };
+        let tip = tip.filter(|tip| !tip.is_grave());
         let is_change = write.is_some_and(|write| write.applies_to(tip));
         let sent_len = Parcel::message_len(env.cx, if is_change { job.len - OVERHEAD } else { old_len });
         let returned_len = write.map_or(tip, |write| write.previous(tip)).map_or(0, Record::len);
@@ -46,6 +48,16 @@ impl Requests {
             && self.proposals.next_turn(job.id) - env.cx.now <= time_max.min(TURN_WAIT_MAX)
     }
 
+    /// Deletes a grave, as a write whose client is this node.
+    pub fn purge(&mut self, env: &mut Env, claim: &mut Claim, id: Id) {
+        let client =
+            Client { sender: Sender::new(env.cx.me.contact, env.cx.me.boot), serial: env.cx.next_serial() };
+        let (order, mark) = (claim.order(claim.span, client.serial), Some(claim.mark(env)));
+        claim.owe_pass(env.cx.now);
+        let accept = Accept { order, id, record: None, receipts: Vec::new(), mark };
+        self.proposals.add(env, claim, accept, (client, as_read(None)));
+    }
+
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
     pub fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
         let Job { client, id, command, postmark, .. } = job;
@@ -56,7 +68,9 @@ impl Requests {
         }
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
-        let (record, written) = apply(command, client, tip);
+        let Ok((record, written)) = next_tip(env, claim, &command, client, tip) else {
+            return self.answer(env, client, Outcome::Lost);
+        };
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
         }
@@ -81,23 +95,21 @@ impl Requests {
     }
 }
 
-/// A key's next tip, and what the client is told.
-fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Record>, Written) {
-    let existed = Some(tip.is_some());
-    let (applied, previous, next) = match command {
-        Command::Write(write) => {
-            let previous = write.previous(tip.as_ref()).cloned();
-            let applied = write.applies_to(tip.as_ref());
-            let version = Version { boot: client.sender.boot, serial: client.serial };
-            let next = match write.change {
-                _ if !applied => tip,
-                Change::Put(value) => Some(Record::new(write.key, value, version)),
-                Change::Delete => None,
-            };
-            (applied, previous, next)
-        }
-        Command::Get(_) | Command::Scan { .. } => (false, tip.clone(), tip),
-    };
-    let version = next.as_ref().map(|record| record.version);
-    (next, Written { applied, version, existed, previous })
+fn next_tip(
+    env: &mut Env,
+    claim: &mut Claim,
+    command: &Command,
+    client: Client,
+    tip: Option<Record>,
+) -> Result<Applied, Declined> {
+    let Command::Write(write) = command else { return Ok((tip.clone(), as_read(tip))) };
+    let id = Version { boot: client.sender.boot, serial: client.serial };
+    let Some(turn) = claim.take_turn(env) else { return Ok(apply_without_trail(write, id, tip)) };
+    apply(write, Origin::sent_once(id), tip, turn)
+}
+
+fn as_read(tip: Option<Record>) -> Written {
+    let previous = tip.and_then(Record::for_readers);
+    let (version, existed) = (previous.as_ref().map(|record| record.version), Some(previous.is_some()));
+    Written { applied: false, version, existed, previous }
 }

@@ -49,6 +49,11 @@ pub struct Seal {
 impl Seal {
     /// One that an earlier owner began.
     pub fn found(next: Roster) -> Seal {
+        // A member that went back to 0.3.0 may have sealed the first roster with trails again. Its bounds were zero.
+        let next = match next.has_lost_its_ticks() {
+            true => Roster::new((*next).clone().with_ticks(Some(Default::default()))),
+            false => next,
+        };
         Seal { next, drawn_at: None, chosen_at: None }
     }
 }

@@ -1,0 +1,69 @@
+//! Purging graves: the owner raises the horizon over them, and once that is synced it deletes each outright.
+
+use std::time::Duration;
+
+use super::claim::Claim;
+use super::requests::Requests;
+use crate::replica::env::Env;
+use crate::rules::apply::may_purge;
+use crate::types::{Id, Span, Tick, ms, secs};
+use crate::wire::Class;
+
+/// Long enough for a resend, and for a follower that is keeping up.
+const LIFE_WITHOUT_ROOM: Duration = secs(60);
+/// Each rise of the horizon has every bucket with a grave read, so it rises by this part of their life.
+const RISES_A_LIFE: u32 = 24;
+const RISE_MIN: Duration = secs(5);
+const STEP_GRAVES: usize = 32;
+const STEP_GAP: Duration = ms(50);
+
+impl Claim {
+    /// A higher horizon, if some grave might outstay its time under the present one.
+    pub fn horizon_due(&self, env: &Env) -> Option<Tick> {
+        let (ticks, life) = (self.ticker.ticks, env.cx.config.trails.grave_life);
+        let life = if self.lacks_room(env) { life.min(LIFE_WITHOUT_ROOM) } else { life };
+        let rise = (life / RISES_A_LIFE).max(RISE_MIN);
+        (ticks.offered().horizon < ticks.now() - life && env.disk.rough_summary(self.span).graves > 0)
+            .then(|| ticks.now() - life.saturating_sub(rise))
+    }
+
+    /// Purges a few, once the last few have their quorum.
+    pub fn purge_graves(&mut self, env: &mut Env, requests: &mut Requests) {
+        let (purging, horizon) = (&mut self.ticker.purging, self.ticker.ticks.purgeable());
+        if purging.next.is_none() && purging.horizon < horizon {
+            (purging.horizon, purging.next) = (horizon, Some(self.span.first));
+        }
+        let Some(next) = purging.next.filter(|_| env.cx.is_due(purging.step_at)) else { return };
+        let rest = self.span.overlap(Span::new(next, Id::MAX));
+        let Some(bucket) = rest.and_then(|rest| env.disk.first_bucket(rest, |it| it.graves > 0)) else {
+            purging.next = None;
+            return;
+        };
+        purging.step_at = env.cx.wake_after(STEP_GAP);
+        let is_busy = purging.last_seq.is_some_and(|seq| requests.proposals.has_unchosen(self.span, seq))
+            || !env.cx.budget.has_room(Class::Request)
+            || env.disk.is_congested();
+        if is_busy || !self.takes_requests() {
+            return;
+        }
+        let Some(records) = env.disk.records(bucket) else { return };
+        let due = records.iter().filter(|(.., record)| may_purge(record, horizon)).map(|(id, ..)| *id);
+        let due: Vec<Id> = due.collect();
+        // Rule 21: put back with its memory and unheard, an owner would stamp absences above the puts that it forgot.
+        if !due.is_empty() && !self.has_just_heard_quorum(env) {
+            return;
+        }
+        let mut put_off = due.get(STEP_GRAVES).copied();
+        for &id in due.iter().take(STEP_GRAVES).rev() {
+            // A write to a cold row would be missing from the owner's own copy.
+            if env.disk.cell(id).is_some() {
+                requests.purge(env, self, id);
+            } else {
+                put_off = Some(id);
+            }
+        }
+        let beyond = (bucket.last < self.span.last).then(|| bucket.last.next());
+        self.ticker.purging.next = put_off.or(beyond);
+        self.ticker.purging.last_seq = (!due.is_empty()).then(|| env.cx.next_serial());
+    }
+}

@@ -1,0 +1,129 @@
+//! What a claim's ticks follow, and who has synced its bounds.
+
+use std::collections::BTreeMap;
+
+use rangemap::RangeInclusiveSet;
+use smallvec::SmallVec;
+
+use crate::context::pace::RealTime;
+use crate::rules::{Ticks, Votes};
+use crate::types::{Boot, Id, Roster, Span, Tick, TickBounds, Time, Vote, majority};
+
+#[derive(Clone, Debug, Default)]
+pub struct Ticker {
+    pub ticks: Ticks,
+    /// When they were last brought up to date.
+    wound_at: RealTime,
+    /// How far each member's wall clock is ahead of this node's own clock, in microseconds.
+    leads: BTreeMap<Id, i64>,
+    /// The most that a majority of them reach.
+    median_lead: Option<i64>,
+    pub raise: Option<Raise>,
+    pub review_at: Time,
+    pub purging: Purging,
+}
+
+/// Higher bounds on their way to a quorum.
+#[derive(Clone, Debug)]
+pub struct Raise {
+    pub bounds: TickBounds,
+    /// Sweeps with higher tags carry them.
+    pub tag: u64,
+    pub swept: BTreeMap<Boot, (Vote, RangeInclusiveSet<Id>)>,
+    pub retry_at: Time,
+}
+
+/// How far the purge of graves has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Purging {
+    pub horizon: Tick,
+    /// `None` once no grave is left under that horizon.
+    pub next: Option<Id>,
+    pub step_at: Time,
+    /// Above the sequence numbers of the last step's purges.
+    pub last_seq: Option<u64>,
+}
+
+impl Ticker {
+    pub fn of(roster: &Roster, now: RealTime) -> Ticker {
+        Ticker {
+            ticks: Ticks::of_epoch(roster.ticks.unwrap_or_default()),
+            wound_at: now,
+            ..Ticker::default()
+        }
+    }
+
+    /// From the same run's claim under the roster before.
+    pub fn inherit(&mut self, roster: &Roster, earlier: &Ticker) {
+        (self.leads, self.median_lead, self.purging) =
+            (earlier.leads.clone(), earlier.median_lead, earlier.purging);
+        self.leads.retain(|member, _| roster.seat_of(*member).is_some());
+    }
+
+    pub fn join(&mut self, other: &Ticker) {
+        (self.ticks, self.raise, self.purging) = (self.ticks.joined(other.ticks), None, Purging::default());
+    }
+
+    /// Ticks never go back, so one clock that is years ahead must not set them.
+    pub fn note_clock(&mut self, roster: &Roster, member: Id, clock: Tick, now: RealTime) {
+        self.leads.insert(member, clock.0.wrapping_sub(now.as_micros()) as i64);
+        let mut leads: SmallVec<[i64; 8]> = self.leads.values().copied().collect();
+        leads.sort_unstable();
+        self.median_lead = leads.into_iter().nth_back(majority(roster.seats.len()) - 1).or(self.median_lead);
+    }
+
+    pub fn median_clock(&self) -> Tick {
+        self.median_lead.map_or(Tick(0), |lead| Tick(self.wound_at.as_micros().saturating_add_signed(lead)))
+    }
+
+    /// Ticks that are ahead of the members' clocks run at half speed.
+    pub fn wind(&mut self, now: RealTime) {
+        let elapsed = now - std::mem::replace(&mut self.wound_at, now);
+        self.ticks.advance_to(self.median_clock().max(self.ticks.now() + elapsed / 2));
+    }
+
+    pub fn note_swept(&mut self, (run, vote): (Boot, Vote), tag: u64, part: Span) {
+        if let Some(raise) = self.raise.as_mut().filter(|raise| raise.tag < tag) {
+            let (weakest, parts) = raise.swept.entry(run).or_insert((vote, RangeInclusiveSet::new()));
+            weakest.blank |= vote.blank;
+            parts.insert(part.range());
+        }
+    }
+}
+
+impl Raise {
+    pub fn votes_for(&self, span: Span) -> Votes {
+        let whole = self.swept.values().filter(|(_, parts)| parts.gaps(&span.range()).next().is_none());
+        whole.map(|(vote, _)| *vote).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{RosterInfo, test_peer};
+
+    fn ticks_after_100(ceiling: u64, clocks: &[u64]) -> u64 {
+        let seats = Vec::from_iter((0..3).map(|key| test_peer(key, "a")));
+        let bounds = TickBounds { ceiling: Tick(ceiling), horizon: Tick(0) };
+        let roster = Roster::new(RosterInfo::first(seats).with_ticks(Some(bounds)));
+        let mut ticker = Ticker::of(&roster, RealTime::from_micros(7_000));
+        for (seat, clock) in roster.seats.iter().zip(clocks) {
+            ticker.note_clock(&roster, seat.id(), Tick(*clock), RealTime::from_micros(7_000));
+        }
+        ticker.wind(RealTime::from_micros(7_100));
+        ticker.ticks.now().0
+    }
+
+    #[test]
+    fn ticks_follow_the_median_clock_and_never_a_minority_that_is_ahead() {
+        assert_eq!(ticks_after_100(0, &[9_000_000, 1, 5_000]), 5_100);
+        assert_eq!(ticks_after_100(0, &[9_000_000, 5_000]), 5_100);
+        assert_eq!(ticks_after_100(0, &[9_000_000]), 50);
+    }
+
+    #[test]
+    fn ticks_that_are_ahead_run_at_half_speed() {
+        assert_eq!(ticks_after_100(8_000, &[5_000; 3]), 8_050);
+    }
+}

@@ -1,0 +1,99 @@
+//! When a range begins to keep trails, and how its owner then keeps the ceiling ahead and the horizon behind.
+
+use std::time::Duration;
+
+use super::claim::Claim;
+use super::state::phase::Phase;
+use super::ticker::Raise;
+use crate::replica::env::Env;
+use crate::rules::apply::Turn;
+use crate::types::{Features, Id, RosterInfo, Sender, Span, TickBounds, secs};
+use crate::wire::Reply;
+
+const REVIEW_GAP: Duration = secs(1);
+/// A member that is busy with an earlier pass sits the next one out.
+const RAISE_TIME_MAX: Duration = secs(5);
+
+impl Claim {
+    /// Those that leave with this seal are asked to take it too, so they must be new as well.
+    pub fn should_begin_trails(&self, env: &Env) -> bool {
+        !self.roster.keeps_trails()
+            && (env.cx.config.begins_trails || env.disk.has_trails())
+            && self.followers.iter().all(|follower| follower.peer.supports(Features::TRAILS))
+    }
+
+    pub fn pass_ticks_to(&self, env: &Env, next: RosterInfo) -> RosterInfo {
+        let begins = self.should_begin_trails(env) && next.could_keep_trails();
+        next.with_ticks(self.ticks_for_seal().or(begins.then(TickBounds::default)))
+    }
+
+    pub fn ticks_for_seal(&self) -> Option<TickBounds> {
+        self.roster.keeps_trails().then(|| self.ticker.ticks.for_seal())
+    }
+
+    /// The answers to the seal that begins trails bring the clocks that the first write needs.
+    pub fn ticks_for_sweep(&self) -> Option<TickBounds> {
+        self.sealed_into().unwrap_or(&self.roster).keeps_trails().then(|| self.ticker.ticks.offered())
+    }
+
+    /// For a write, if it is to leave a trail.
+    pub fn take_turn(&mut self, env: &Env) -> Option<Turn> {
+        let (ticker, tuning) =
+            (self.roster.keeps_trails().then_some(&mut self.ticker)?, &env.cx.config.trails);
+        ticker.wind(env.cx.pace.real_now());
+        Some(Turn {
+            tick: ticker.ticks.take(),
+            horizon: ticker.ticks.offered().horizon,
+            // Ticks leap when the owner changes, which is just when the notes are needed.
+            notes_from: ticker.median_clock() - tuning.note_life,
+            notes_max: tuning.notes_max,
+        })
+    }
+
+    /// Call it before the reply is counted.
+    pub fn hear_ticks(&mut self, env: &Env, from: &Sender, (at, tag): (Id, u64), reply: &Reply) {
+        let (Reply::Promised { vote, ticks: Some(report), .. } | Reply::Swept(vote, Some(report))) = *reply
+        else {
+            return;
+        };
+        self.ticker.note_clock(&self.roster, from.id(), report.clock, env.cx.pace.real_now());
+        if matches!(self.phase, Phase::Preparing(_)) {
+            self.ticker.ticks.note_promise(report.bounds);
+        } else if matches!(reply, Reply::Swept(..)) && at <= report.last {
+            self.ticker.note_swept((from.boot, vote), tag, Span::new(at, report.last));
+            let is_synced = |raise: &mut Raise| raise.votes_for(self.span).is_quorum(self.roster.size());
+            if let Some(raise) = self.ticker.raise.take_if(is_synced) {
+                self.ticker.ticks.note_synced(raise.bounds);
+            }
+        }
+    }
+
+    /// Call it ahead of the sweeps, which carry what it offers.
+    pub fn raise_bounds(&mut self, env: &mut Env) {
+        let (now, is_pass_due) = (env.cx.now, self.pass_at <= env.cx.now);
+        if !self.roster.keeps_trails()
+            || !self.takes_requests()
+            || now < self.ticker.review_at && !is_pass_due
+        {
+            return;
+        }
+        self.ticker.review_at = now + REVIEW_GAP;
+        self.ticker.wind(env.cx.pace.real_now());
+        if self.ticker.raise.is_none() {
+            let (ticks, lead) = (self.ticker.ticks, env.cx.config.trails.ceiling_lead);
+            let horizon = self.horizon_due(env);
+            // An idle range's own passes come often enough to carry the ceiling.
+            let is_low =
+                ticks.offered().ceiling - ticks.now() < if is_pass_due { lead * 3 / 4 } else { lead / 4 };
+            if is_low || horizon.is_some() || !ticks.is_synced() {
+                let bounds = TickBounds { ceiling: ticks.now() + lead, horizon: horizon.unwrap_or_default() };
+                self.ticker.ticks.offer(bounds);
+                let (bounds, tag) = (self.ticker.ticks.offered(), env.cx.next_serial());
+                self.ticker.raise = Some(Raise { bounds, tag, swept: Default::default(), retry_at: now });
+            }
+        }
+        if let Some(raise) = self.ticker.raise.as_mut().filter(|raise| raise.retry_at <= now) {
+            (raise.retry_at, self.pass_at) = (now + RAISE_TIME_MAX, now);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A key's notes go at its next write. Where none comes, each member drops those of a long trail by itself.
+
+use std::time::Duration;
+
+use crate::replica::env::Env;
+use crate::types::{Id, Intake, Record, Span, Tick, Time, ms};
+
+/// In notes' lives. A member goes by its own wall clock, which may be a few minutes out.
+const REST_MIN: u32 = 5;
+const STEP_GAP: Duration = ms(50);
+
+#[derive(Default)]
+pub(super) struct Trimming {
+    next: Id,
+    step_at: Time,
+}
+
+impl Trimming {
+    /// Looks at one bucket.
+    pub fn pursue(&mut self, env: &mut Env) {
+        if env.cx.now < self.step_at || env.disk.is_congested() || env.cx.me.intake == Intake::Spent {
+            return;
+        }
+        let rest = env.cx.config.trails.note_life * REST_MIN;
+        let Some(bucket) = env.disk.first_bucket(Span::new(self.next, Id::MAX), |it| it.long_trails > 0)
+        else {
+            (self.next, self.step_at) = (Id::MIN, env.cx.now + rest);
+            return;
+        };
+        let Some(records) = env.disk.records(bucket) else { return };
+        let rested_by = Tick::from(env.cx.mark()) - rest;
+        let has_rested =
+            |record: &Record| record.trail.as_ref().is_some_and(|trail| trail.last_tick() <= rested_by);
+        let due = records.iter().filter(|(.., record)| record.needs_trimming() && has_rested(record));
+        let cold = due.filter(|(id, ..)| env.disk.drop_notes(*id).is_none()).count();
+        if cold > 0 {
+            return;
+        }
+        self.next = bucket.last.next();
+        self.step_at = if self.next == Id::MIN { env.cx.now + rest } else { env.cx.wake_after(STEP_GAP) };
+    }
+}
