@@ -1,7 +1,22 @@
-# A write that is sent as its node wakes is refused
+# A write that was sent as its node woke was refused
 
-- **Found by:** The fault suite's [`late-writes`](a-short-backlog-stopped-a-connection.md).
-- **How it shows:** A write that comes after a pause, but before the node has run, is refused as overdue. It is not applied.
-- **Cause:** The node dates bytes by its last look at the socket, so it can't tell this write from one that waited out the pause.
-- **Fix:** The kernel's own timestamps might tell them apart. There was no time to try them. The bug is open.
-- **Test:** `known_issue_a_write_that_is_sent_as_its_node_wakes_is_dated_before_the_pause`, in crates/api/src/arrival.rs, marked as expected to fail. It shows the date, and not the refusal that follows.
+**Found by** the fault suite's [`late-writes`](a-short-backlog-stopped-a-connection.md), in 4 of 48 runs. Its judge then excused such writes, and no longer does.
+
+**Cause.** The node dated bytes by its last look at their socket. So a write that came after a pause, but before the node had run, counted as one that had waited the pause out.
+
+| option | verdict |
+| --- | --- |
+| `SO_TIMESTAMP` | The kernel merges segments and gives them the latest time, so an old write would pass for new. |
+| A second process that marks the sockets | A frozen cgroup, a suspend and a swap storm stop it too. It would help only under `SIGSTOP`. |
+| A program in the kernel that logs segments | It takes privileges that a node doesn't have. |
+| **`TCP_INFO`**: the age of the last segment, and their count | Chosen |
+
+**Fix.** After a pause, a backlog that is too short to have held its sender back is dated by its last segment: all of it if there was only one, and otherwise
+its last byte, and so the last request. That age is on a clock that stands still in a suspend, so any time asleep is taken to have followed the segment.
+It costs one system call at each mark of a socket that has been read since the last.
+
+**What stays.** A pipelined write is still refused if more followed it on its connection before the node ran, unless all that waits came in one segment.
+The socket then holds the same bytes, count and age as if that write had come when the pause began, and such a write must be refused.
+So is one that comes between the end of a suspend and the node's next look.
+
+**Tests.** `a_write_that_is_sent_as_its_node_wakes_is_begun_and_none_that_waited_before_it` and `a_waking_node_refuses_a_write_that_a_later_segment_follows`, in crates/api/tests/deadlines.rs.

@@ -38,9 +38,6 @@ pub struct Timeline {
     pub faults: Vec<Micros>,
     /// Entry nodes, by HTTP port, that were paused or not running, and so owed no answer.
     pub silences: Vec<(u16, Range<Micros>)>,
-    /// From the signal that ends a pause until the node has run. It can't tell a write of that time from one that
-    /// waited out the pause, and so may refuse it.
-    pub wakings: Vec<(u16, Range<Micros>)>,
 }
 
 impl Timeline {
@@ -65,14 +62,6 @@ impl Timeline {
 
     /// A request is held to the weakest service in force while it was in flight.
     fn may_fail(&self, record: &Record) -> bool {
-        let met_waking =
-            |(port, time): &(u16, Range<_>)| *port == record.entry && time.contains(&record.sent);
-        if !record.is_get()
-            && record.failure() == Some(Failure::Refused)
-            && self.wakings.iter().any(met_waking)
-        {
-            return true;
-        }
         let met_takeover = !record.is_get()
             && record.failure() == Some(Failure::Unknown)
             && self.faults.iter().any(|&fault| overlaps(record, &(fault..fault + TAKEOVER)));
@@ -109,7 +98,6 @@ mod tests {
             ],
             faults: vec![100 * SECOND],
             silences: vec![(7, 50 * SECOND..60 * SECOND)],
-            wakings: vec![(7, 60 * SECOND..62 * SECOND)],
         };
         let [refused, unknown] = [Failure::Refused, Failure::Unknown].map(Outcome::Failed);
         let cases = [
@@ -117,7 +105,7 @@ mod tests {
             (10, 1, 0, Action::Delete, unknown, Some("promise 9")),
             (10, 12, 0, Action::Get, Outcome::Absent, Some("promise 4")),
             (55, 12, 0, Action::Get, refused, None),
-            (61, 1, 0, Action::Delete, refused, None),
+            (60, 1, 0, Action::Delete, refused, Some("promise 9")),
             (61, 1, 0, Action::Delete, unknown, Some("promise 9")),
             (61, 1, 0, Action::Get, refused, Some("promise 9")),
             (61, 12, 0, Action::Delete, refused, Some("promise 4")),

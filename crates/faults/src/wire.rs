@@ -34,15 +34,6 @@ fn read_reply(stream: &mut TcpStream) -> Result<(u16, Vec<u8>)> {
     ))
 }
 
-/// Waits, for a second at most, until a port has said anything. Both protocols answer this line.
-pub fn await_any_reply(addr: SocketAddr) {
-    let _ = TcpStream::connect(addr).and_then(|mut stream| {
-        stream.set_read_timeout(Some(Duration::from_secs(1)))?;
-        stream.write_all(b"PING\r\n\r\n")?;
-        stream.read(&mut [0])
-    });
-}
-
 /// A request that stays out of the history.
 pub fn exchange_bytes(addr: SocketAddr, method: &str, key: &str, value: &[u8]) -> Result<(u16, Vec<u8>)> {
     let mut stream = TcpStream::connect(addr)?;

@@ -184,6 +184,9 @@ impl Clock {
     /// When the clock will first show `time`.
     pub fn when(&self, time: Time) -> Micros {
         let ahead = time.0.saturating_sub(self.reading.0);
-        self.since.saturating_add(ahead.saturating_mul(100).div_ceil(self.percent))
+        match self.percent {
+            0 => Micros::MAX,
+            percent => self.since.saturating_add(ahead.saturating_mul(100).div_ceil(percent)),
+        }
     }
 }

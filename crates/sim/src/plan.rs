@@ -28,8 +28,10 @@ pub enum FaultKind {
     PairCut,
     /// A node's line gets a long queue, loses much, or is throttled
     BadLine,
-    /// A node freezes, and later wakes with its inputs waiting
+    /// A node is stopped, and later wakes with its inputs waiting
     Pause,
+    /// The same for a whole machine, whose clocks stand still meanwhile
+    Freeze,
     /// A node or a host gets a processor only a few times a second
     Starve,
     /// A node or a host crashes, and its unsynced batch is lost or kept
@@ -50,6 +52,8 @@ pub enum FaultKind {
     Relabel,
     /// A node's clock runs at a tenth to ten times the true rate, or its wall clock leaps
     Clock,
+    /// A node's clock is slewed by a twelfth, as a time daemon may do
+    Slew,
     /// A node or a gateway joins
     Join,
     /// Several nodes join at once through one seed

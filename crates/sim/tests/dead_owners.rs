@@ -1,7 +1,7 @@
 //! Requests that meet the death of their key's owner.
 
 use ringkeep_core::{Failure, Id, RangePhase, Response, Span};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, is};
 
 const OWNER: usize = 2;
 /// Holds none of the owner's keys, knows its clock, and trusts its table that the owner is alive.
@@ -126,6 +126,9 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
     let mut ring = Ring::formed(1, settings, 0..7)?;
     ring.clear_away()?;
     let key = ring.keys_of(OWNER).next().unwrap();
+    // An entry node that is not sure of the ring's time sends an owner no write before it has read that one's clock.
+    ring.world.screen([ENTRY], is!(Time(_)));
+    ring.run_for(10 * SECOND)?;
     assert!(ring.put(ENTRY, &key)?.is_ok());
     let before = ring.version(ENTRY, &key)?;
     ring.world.snare([OWNER], is!(Owner(Submit(_))));
@@ -133,9 +136,11 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
     let attempt = ring.await_snared(OWNER)?;
     ring.world.cuts = vec![Cut::Apart(vec![OWNER])];
     ring.world.deliver(attempt);
+    ring.world.screen([ENTRY], is!(Time(_)));
     // The next owner is never heard to say what its clock reads.
     ring.world.snare([ENTRY], is!(Entry(Outcome { .. })));
-    ring.world.screen([0, 1, 5, 6], is!(Member(Invite)));
+    // A copy from that owner would outrank the attempt.
+    ring.world.screen([0, 1, 5, 6], is!(Member(Invite) | Transfer(Fill(_))));
     let answer = ring.wait_for(&[put])?.remove(0);
     ring.world.crash(OWNER);
     (OWNER + 1..OWNER + 3).for_each(|m| ring.world.destroy(m));
@@ -146,14 +151,24 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
     Ok(())
 }
 
-/// The owner has only handed over, and its refusal is a moment behind the proof that the attempt is void.
-#[test]
-fn a_condition_that_fails_after_a_handover_is_reported_as_failed() -> Checked {
+/// Gives a conditional put's tag, and its first attempt, which is held back while the owner hands over.
+fn put_beside_a_leaver() -> Checked<(Ring, u64, Vec<Snared>)> {
     let (mut ring, key) = ring(0, Settings::default())?;
+    // The owner beats as it leaves, and only an attempt with a higher mark can be shown void.
+    ring.world.set_wall_clock(ENTRY, 500 * MS);
     ring.world.snare([OWNER], is!(Owner(Submit(_))));
     ring.world.leave(OWNER);
     let put = ring.begin_put_if_absent(ENTRY, &key);
     let attempt = ring.await_snared(OWNER)?;
+    // Nor can an heir show that if it has read from the leaver.
+    ring.world.screen([OWNER], is!(Member(Prepare { .. } | Survey { .. })));
+    Ok((ring, put, attempt))
+}
+
+/// The owner has only handed over, and its refusal is a moment behind the proof that the attempt is void.
+#[test]
+fn a_condition_that_fails_after_a_handover_is_reported_as_failed() -> Checked {
+    let (mut ring, put, attempt) = put_beside_a_leaver()?;
     ring.world.screen([OWNER], is!(Owner(Submit(_))));
     ring.world.snare([ENTRY], is!(Entry(Report(report)) if report.void_proof.is_some()));
     let proof = ring.await_snared(ENTRY)?;
@@ -167,11 +182,7 @@ fn a_condition_that_fails_after_a_handover_is_reported_as_failed() -> Checked {
 #[test]
 fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checked {
     for (delay, is_lost) in [(1_500 * MS, false), (1_500 * MS, true), (0, true)] {
-        let (mut ring, key) = ring(0, Settings::default())?;
-        ring.world.snare([OWNER], is!(Owner(Submit(_))));
-        ring.world.leave(OWNER);
-        let put = ring.begin_put_if_absent(ENTRY, &key);
-        let attempt = ring.await_snared(OWNER)?;
+        let (mut ring, put, attempt) = put_beside_a_leaver()?;
         ring.world.screen([OWNER], is!(Owner(Submit(_) | Withdraw(_))));
         ring.world.snare([ENTRY], is!(Entry(Report(report)) if report.void_proof.is_some()));
         let proof = ring.await_snared(ENTRY)?;

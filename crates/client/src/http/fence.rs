@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
+use ringkeep_core::{least_elsewhere, most_elsewhere};
 use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading};
 
 /// How long readings serve without a new one, and how long any is kept.
@@ -13,8 +14,6 @@ const FRESH_TIME: Duration = Duration::from_secs(10);
 const KEPT_TIME: Duration = Duration::from_secs(60);
 /// A load balancer may have this many nodes behind one address.
 pub const RUNS_MAX: usize = 64;
-/// Covers the rates of two clocks while a reading is kept.
-const DRIFT: Duration = Duration::from_millis(100);
 
 /// What is known of the clocks behind one address.
 #[derive(Default)]
@@ -91,15 +90,36 @@ impl Clocks {
         self.lock().deadline
     }
 
-    /// One that ends at `until`, for `only_run` or for all that are known. Any other run refuses it.
+    /// One that has ended by `until`, for `only_run` or for all that are known. Any other run refuses it.
     pub fn fence(&self, until: Instant, only_run: Option<u64>) -> Fence {
         let known = self.lock();
         let named = known.readings.iter().filter(|(run, _)| only_run.is_none_or(|only| only == **run));
         let limit = |(&run, &(time, at)): (&u64, &(Duration, Instant))| {
-            (run, Reading { run, time: (time + (until - at)).saturating_sub(at - until) }.to_string())
+            (
+                run,
+                Reading {
+                    run,
+                    time: (time + least_elsewhere(until - at)).saturating_sub(most_elsewhere(at - until)),
+                }
+                .to_string(),
+            )
         };
         let (runs, limits): (_, Vec<_>) = named.map(limit).unzip();
         let header = limits.join(",").try_into().expect("readings are printable");
-        Fence { header, write_id: fastrand::u64(..), until: until + DRIFT, runs }
+        Fence { header, write_id: fastrand::u64(..), until, runs }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fence_ends_in_time_though_the_nodes_clock_is_slewed_one_way_and_this_one_the_other() {
+        let (clocks, at) = (Clocks::default(), Instant::now());
+        clocks.lock().readings.insert(7, (Duration::from_secs(100), at));
+        // Twelve seconds really pass.
+        let fence = clocks.fence(at + Duration::from_secs(13), None);
+        assert_eq!(fence.header, "0000000000000007.111000");
     }
 }

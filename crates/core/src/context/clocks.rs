@@ -1,4 +1,4 @@
-//! Readings of owners' clocks, by which a write carries its deadline.
+//! Readings of owners' clocks, by which a write carries its deadline while the [ring's](super::ring_clock) is in doubt.
 //!
 //! An owner can't tell how long a write was on its way, so it begins one only by a time on its own clock. It read that
 //! clock before the reading came here, so a deadline that is reckoned from it is never later than the true one.
@@ -7,12 +7,10 @@ use std::time::Duration;
 
 use super::pace::RealTime;
 
-use crate::types::{Boot, Id, Recent, secs};
+use crate::types::{Boot, Id, Recent, least_elsewhere, secs};
 
-/// An owner's clock may run slower than this node's by one part in so many.
-const DRIFT_PARTS: u32 = 64;
 /// After this, the allowance for drift would take too much of a write's time.
-const READING_LIFE: Duration = secs(60);
+const READING_LIFE: Duration = secs(6);
 const RUNS_MAX: usize = 4096;
 
 /// One run of one node. Each has a clock of its own.
@@ -40,7 +38,7 @@ impl Clocks {
     /// A time that the run's clock will have reached by `deadline`.
     pub fn translate(&self, run: Run, deadline: RealTime, now: RealTime) -> Option<RealTime> {
         let (shown, at) = self.0.peek(&run)?.reading.filter(|(_, at)| now - *at < READING_LIFE)?;
-        Some(shown + ((deadline - at) - (deadline - at) / DRIFT_PARTS))
+        Some(shown + least_elsewhere(deadline - at))
     }
 
     /// Whether to ask for a reading now. If so, no other is due for `patience`.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::pace::RealTime;
-use crate::types::{Mark, least_elsewhere, ms, secs};
+use crate::types::{Mark, kept, least_elsewhere, ms, secs};
 use crate::wire::{Date, RingTime};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
@@ -58,7 +58,7 @@ impl RingClock {
 
     /// Puts it forward by so many microseconds, or back.
     pub fn correct(&mut self, by: i64, now: RealTime) {
-        if self.is_set {
+        if self.is_set && kept("missed-time-counts-against-writes") {
             self.missed += Duration::from_micros(by.max(0) as u64);
             if self.error(now).is_some_and(|error| Duration::from_micros(by.unsigned_abs()) > error) {
                 self.probation_ends = now + PROBATION;

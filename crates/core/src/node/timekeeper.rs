@@ -23,6 +23,8 @@ const UNSURE_INTERVAL: Duration = secs(1);
 const WANTED_INTERVAL: Duration = ms(250);
 /// How long a silent peer holds a poll up.
 const PATIENCE: Duration = secs(1);
+/// Nodes that all start together must agree for so long, or the first pairs to meet would each set a time of their own.
+const SETTING_TIME: Duration = secs(2);
 const HOSTS_ASKED: usize = 5;
 /// Clocks that may be this close agree.
 const TOLERANCE_MICROS: i64 = 100_000;
@@ -81,6 +83,7 @@ pub(super) struct Timekeeper {
     /// The size of the table then.
     ring_len: usize,
     random_due: RealTime,
+    agreed_since: Option<RealTime>,
 }
 
 impl Timekeeper {
@@ -94,6 +97,7 @@ impl Timekeeper {
             began: None,
             ring_len: 0,
             random_due: RealTime::default(),
+            agreed_since: None,
         }
     }
 
@@ -202,8 +206,10 @@ impl Timekeeper {
         let votes: Vec<Lead> = voices().filter(|(_, is_set)| *is_set == is_any_set).map(|it| it.0).collect();
         let correction = if self.is_wide { Lead::median(&votes).correction() } else { 0 };
         clock.correct(correction, now);
-        // Nodes that start together go on voting until two agree, or each might set a time of its own.
-        clock.is_set = is_any_set || correction == 0 && self.leads().any(|it| it.error_after(0).is_some());
+        let is_agreed =
+            correction.abs() <= TOLERANCE_MICROS && self.leads().any(|it| it.error_after(0).is_some());
+        self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
+        clock.is_set |= is_any_set || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME);
         let dissenters = self.witnesses.iter().filter(|it| it.is_set).filter_map(|it| it.lead);
         let dissenters = dissenters.filter(|lead| lead.error_after(correction).is_none()).count();
         match self.leads().filter_map(|lead| lead.error_after(correction)).min() {

@@ -20,7 +20,8 @@ impl Features {
     pub const DRAFTS: Features = Features(1 << 25);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[Features::DRAFTS, Features::SINCE_0_3]);
+    pub const CURRENT: Features =
+        Features::all_of(&[Features::DRAFTS, Features::RING_CLOCK, Features::SINCE_0_3]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

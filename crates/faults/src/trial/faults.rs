@@ -12,7 +12,6 @@ use ringkeep_load::ring::{Signal, Wan};
 use super::{HEALING, Trial};
 use crate::audit::Service;
 use crate::system::copy_folder;
-use crate::wire::await_any_reply;
 
 /// Long enough for every node to have read the emulation file.
 const EMULATION_LAG: Duration = Duration::from_millis(250);
@@ -112,10 +111,7 @@ impl Trial {
     pub fn resume(&mut self, node: usize) {
         self.fault(format!("resume {node}"));
         self.ring.resume(node);
-        let (signalled, endpoint) = (clock::now(), self.spec(node).endpoint);
         self.end_silence(node);
-        [endpoint.resp, endpoint.http].into_iter().for_each(await_any_reply);
-        self.timeline.wakings.push((self.port(node), signalled..clock::now()));
     }
 
     /// The node owes no answers until [`Trial::end_silence`].

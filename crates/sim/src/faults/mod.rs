@@ -165,6 +165,15 @@ impl<'a> Faults<'a> {
                 world.pause(m);
                 self.later(Undo::Pause(m));
             }
+            FaultKind::Freeze => {
+                let end = self.draw_end();
+                for m in self.node_or_host(m) {
+                    if self.ring.world.may_freeze(m) {
+                        self.ring.world.freeze(m);
+                        self.undos.push(end, Undo::Pause(m));
+                    }
+                }
+            }
             FaultKind::Starve => {
                 let end = self.draw_end();
                 self.node_or_host(m).into_iter().for_each(|m| self.starve(m, end));
@@ -195,6 +204,11 @@ impl<'a> Faults<'a> {
             }
             FaultKind::Clock => {
                 let percent = pick(&mut world.rng, &[10, 50, 90, 110, 200, 1_000]);
+                world.set_clock_rate(m, percent);
+                self.later(Undo::Clock(m));
+            }
+            FaultKind::Slew => {
+                let percent = pick(&mut world.rng, &[92, 108]);
                 world.set_clock_rate(m, percent);
                 self.later(Undo::Clock(m));
             }

@@ -147,6 +147,13 @@ impl World {
     }
 
     pub(super) fn apply(&mut self, m: usize, input: Input) {
+        match &input {
+            Input::Packet(from, packet) => {
+                packet.messages.iter().for_each(|it| self.note_received(m, from.boot, it))
+            }
+            Input::Request(_, request) => self.note_sent(request),
+            _ => {}
+        }
         let is_from_copy = matches!(&input, Input::Packet(from, _) if self.is_copy(from, m));
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
@@ -203,6 +210,7 @@ impl World {
                 continue;
             }
             self.check_submits(m, &transmit.packet);
+            transmit.packet.messages.iter().for_each(|message| self.check_proposal(message));
             self.transmit(m, from, transmit);
         }
         let mut stop = None;

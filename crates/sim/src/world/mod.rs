@@ -2,6 +2,7 @@
 
 mod census;
 mod drive;
+mod lateness;
 mod ledger;
 mod processors;
 mod snapshot;
@@ -139,6 +140,7 @@ pub struct World {
     pub(crate) outbound: Vec<(Micros, Flight)>,
     pub(crate) snared: Vec<Snared>,
     snares: Vec<Snare>,
+    lateness: lateness::Lateness,
     addresses: FxHashMap<SocketAddr, usize>,
     addresses_drawn: u32,
     events_this_second: (u64, u64),
@@ -176,6 +178,7 @@ impl World {
             outbound: Vec::new(),
             snared: Vec::new(),
             snares: Vec::new(),
+            lateness: Default::default(),
             addresses: FxHashMap::default(),
             addresses_drawn: 0,
             events_this_second: (0, 0),
@@ -329,6 +332,7 @@ impl World {
 
     /// Ends the process at once. The batch that was being synced is kept or lost, at random.
     pub fn crash(&mut self, m: usize) {
+        self.thaw(m);
         let Some(mut process) = self.machines[m].process.take() else { return };
         let kept = self.rng.bool();
         let machine = &self.machines[m];
@@ -409,6 +413,7 @@ impl World {
     }
 
     pub fn resume(&mut self, m: usize) {
+        self.thaw(m);
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
         let Some(mut inputs) = process.paused.take() else { return };
@@ -425,6 +430,10 @@ impl World {
     }
 
     pub fn set_clock_rate(&mut self, m: usize, percent: u64) {
+        if self.is_frozen(m) {
+            return;
+        }
+        self.lateness.has_wild_clock |= percent.abs_diff(100) > 100 / 12;
         trace!(self, "{:?} CLOCK runs at {percent}%", self.machines[m].id());
         self.machines[m].clock.set_rate(self.now, percent);
         self.flush(m);
@@ -488,6 +497,9 @@ impl World {
     /// [`World::next_answer`] gives the answer with the same tag, even if the node dies first.
     pub fn request(&mut self, m: usize, tag: u64, request: Request) {
         self.totals.requests += 1;
+        if self.is_frozen(m) {
+            self.note_sent(&request);
+        }
         self.give(m, Input::Request(tag, request));
     }
 

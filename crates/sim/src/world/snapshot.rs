@@ -38,6 +38,8 @@ impl World {
     /// The snapshot must be of a running node, at the address that it has now.
     pub fn revert(&mut self, Snapshot { m, machine: old, taken_at }: Snapshot, clocks: Clocks) {
         self.replace_disk(m, old.disk.copy());
+        self.lateness.has_wild_clock = true;
+        self.thaw(m);
         trace!(self, "{:?} REVERTED to {:.6}, clocks {clocks:?}", old.id(), crate::seconds(taken_at));
         let mut process = old.process.expect("a snapshot is of a running node");
         process.open.values_mut().for_each(|open| *open = (ABANDONED, Time(Micros::MAX / 2)));

@@ -6,6 +6,7 @@
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
+use crate::types::kept;
 use crate::wire::Expiry;
 
 /// The time from which a request must not be begun.
@@ -16,7 +17,8 @@ pub(super) fn expires_at(cx: &mut Context, expiry: Option<Expiry>) -> RealTime {
             let by_reading = RealTime::from_micros(owners_clock);
             let Some(date) = date else { return by_reading };
             let (likely, certain) = cx.ring_clock.time_until(date, now);
-            by_reading.clamp(now + certain, now + likely)
+            let latest = by_reading.max(now + certain);
+            if kept("a-date-binds-beside-a-reading") { latest.min(now + likely) } else { latest }
         }
         Some(Expiry::Estimated { .. }) => RealTime::default(),
         None => now + cx.config.deadline,

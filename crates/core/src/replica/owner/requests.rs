@@ -108,7 +108,9 @@ impl Requests {
 
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
     /// Returns false if the claim has more to do for it.
-    pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, job: Job) -> bool {
+    pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, mut job: Job) -> bool {
+        // The ring clock may have been put forward while it waited.
+        job.expires_at = job.expires_at.min(expires_at(env.cx, job.expiry));
         let now = env.cx.pace.real_now();
         if now >= job.expires_at && kept("no-write-begins-after-its-deadline") {
             match job.expiry {

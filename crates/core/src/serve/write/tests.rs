@@ -158,6 +158,8 @@ fn a_busy_owner_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
         assert_eq!(case.bench.sent(), []);
         gaps.push(case.forwards.next_timer() - case.bench.cx.now);
         case.bench.go_to(case.forwards.next_timer());
+        let now = case.bench.cx.pace.real_now();
+        case.bench.cx.clocks.note((node(0).id(), node(0).boot), now, now);
         case.forwards.handle_timer(&mut case.bench.env());
         submit = case.submit().unwrap();
     };
@@ -205,7 +207,7 @@ fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time(
     case.hear(node(0), &first, Outcome::Expired { clock: 500 });
     let second = case.submit().unwrap();
     assert!(second.serial > first.serial);
-    assert_eq!(second.expiry, Some(Expiry::At { owners_clock: 500 + 6_000_000 * 63 / 64, date: None }));
+    assert_eq!(second.expiry, Some(Expiry::At { owners_clock: 500 + 6_000_000 * 11 / 13, date: None }));
     case.bench.go_to(Time(0) + secs(10));
     assert_eq!(case.hear(node(0), &second, Outcome::Expired { clock: 900 }), failed(Failure::Unavailable));
     assert_eq!(case.submit(), None);
@@ -255,7 +257,7 @@ fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
     let begin_by = case.bench.cx.ring_clock.due(begin_by);
     case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, deadline);
     let submit = case.submit().unwrap();
-    assert_eq!(submit.expiry, Some(Expiry::At { owners_clock: 9_000_000 * 63 / 64, date: None }));
+    assert_eq!(submit.expiry, Some(Expiry::At { owners_clock: 9_000_000 * 11 / 13, date: None }));
     case.bench.go_to(Time(0) + ms(9200));
     assert_eq!(
         case.hear(node(0), &submit, Outcome::Expired { clock: 9_200_000 }),

@@ -1,0 +1,97 @@
+//! Machines whose clocks stand still, and the judge of promise 4 that goes by the true time.
+//!
+//! An attempt at a put that first reaches its owner after the deadline must never be proposed.
+
+use bytes::Bytes;
+use ringkeep_core::wire::{Command, Submit, ToMember, ToOwner};
+use ringkeep_core::{Boot, Change, Message, Request, Version, Write};
+use rustc_hash::FxHashMap;
+
+use super::{World, trace};
+use crate::{Micros, SECOND};
+
+/// The ports begin no write in its last second, which covers what ring clocks differ by. The simulator has no ports.
+const PORTS_MARGIN: Micros = SECOND;
+/// An owner's clock may have been read so long before a write was sent.
+const READING_LIFE: Micros = 6 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    /// When each value reached its entry node, or that node's frozen machine. Other waits are for the ports to count.
+    sent_at: FxHashMap<Bytes, Micros>,
+    /// How long after its deadline each attempt reached its owner.
+    attempts: FxHashMap<Version, Micros>,
+    /// By machine. One that is still frozen has `Micros::MAX`.
+    thawed_at: FxHashMap<usize, Micros>,
+    /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
+    pub has_wild_clock: bool,
+}
+
+impl World {
+    /// Pauses a whole machine, as a hypervisor does: its clocks stand still until [`World::resume`].
+    pub fn freeze(&mut self, m: usize) {
+        trace!(self, "{:?} FROZEN", self.machines[m].id());
+        self.pause(m);
+        self.machines[m].clock.set_rate(self.now, 0);
+        self.lateness.thawed_at.insert(m, Micros::MAX);
+    }
+
+    pub(super) fn thaw(&mut self, m: usize) {
+        if self.is_frozen(m) {
+            self.lateness.thawed_at.insert(m, self.now);
+            self.machines[m].clock.set_rate(self.now, 100);
+        }
+    }
+
+    pub(super) fn is_frozen(&self, m: usize) -> bool {
+        self.lateness.thawed_at.get(&m) == Some(&Micros::MAX)
+    }
+
+    /// Peers can show a freeze only if they have set the machine's clock, and most hosts have not been frozen too.
+    pub(crate) fn may_freeze(&self, m: usize) -> bool {
+        let machine = &self.machines[m];
+        machine.process.as_ref().is_some_and(|process| process.node.ring_time().is_some())
+            && self.lateness.thawed_at.keys().all(|&other| self.machines[other].host == machine.host)
+    }
+
+    pub(super) fn note_sent(&mut self, request: &Request) {
+        if let (Request::Write(Write { change: Change::Put(value), .. }), Some(_)) = (request, &self.ledger) {
+            self.lateness.sent_at.entry(value.clone()).or_insert(self.now);
+        }
+    }
+
+    pub(super) fn note_received(&mut self, m: usize, from: Boot, message: &Message) {
+        match message {
+            _ if self.lateness.sent_at.is_empty() => {}
+            Message::Relayed { from, message } => {
+                ringkeep_core::codec::decode(message).inspect(|it| self.note_received(m, from.boot, it));
+            }
+            Message::Owner(ToOwner::Submit(Submit {
+                serial,
+                owner,
+                command: Command::Write(Write { change: Change::Put(value), .. }),
+                ..
+            })) if self.machines[m].runs.last() == Some(&owner.0) => {
+                let Some(&sent_at) = self.lateness.sent_at.get(value) else { return };
+                // To a frozen owner, this is a write that it began just before the freeze.
+                let was_frozen =
+                    self.lateness.thawed_at.get(&m) > Some(&sent_at.saturating_sub(READING_LIFE));
+                let deadline = sent_at + self.settings.deadline.as_micros() as Micros + PORTS_MARGIN;
+                let late_by = if was_frozen { 0 } else { self.now.saturating_sub(deadline) };
+                self.lateness.attempts.entry(Version { boot: from, serial: *serial }).or_insert(late_by);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn check_proposal(&mut self, message: &Message) {
+        if let Message::Member(ToMember::Accept(accept)) = message
+            && let Some(record) = &accept.record
+            && let Some(late_by @ 1..) = self.lateness.attempts.get(&record.version)
+            && !self.lateness.has_wild_clock
+        {
+            let detail = format!("{record:?}, by {:.3} s", crate::seconds(*late_by));
+            self.fail("promise 4: a write began after its deadline", detail);
+        }
+    }
+}

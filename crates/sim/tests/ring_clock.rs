@@ -1,0 +1,126 @@
+//! Writes are dated on a clock that peers keep, so a machine whose own stands still or is slewed begins none late.
+
+use ringkeep_core::{Failure, wire};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
+
+const ENTRY: usize = 0;
+const OWNER: usize = 2;
+
+/// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
+fn ring(seed: u64, hosts: impl IntoIterator<Item = usize>) -> Checked<(Ring, String)> {
+    let settings = Settings {
+        table_capacity: 100,
+        latency: Latency::Flat(80 * MS),
+        wall_clock_error: 600 * SECOND,
+        ..Settings::default()
+    };
+    let mut ring = Ring::formed(seed, settings, hosts)?;
+    ring.run_for(20 * SECOND + seed * 370 * MS)?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    Ok((ring, key))
+}
+
+/// Whether a put is saved with no reading of its owner's clock.
+fn is_put_direct(ring: &mut Ring, entry: usize, owner: usize) -> Checked<bool> {
+    let key = ring.keys_of(owner).next().unwrap();
+    ring.world.screen([entry], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })));
+    let is_saved = ring.put(entry, &key)?.is_ok();
+    Ok(ring.world.lift_snares().is_empty() && is_saved)
+}
+
+#[test]
+fn a_first_write_to_a_stranger_asks_nothing_whoever_has_died() -> Checked {
+    for dead in 0..9 {
+        let (mut ring, _) = ring(dead as u64, 0..9)?;
+        ring.world.destroy(dead);
+        ring.run_for(5 * SECOND)?;
+        assert!(is_put_direct(&mut ring, (dead + 8) % 9, (dead + 3) % 9)?, "without {dead}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_waited_at_a_frozen_machine_is_refused() -> Checked {
+    for seed in 0..12 {
+        // The entry node's host may have most of the ring's nodes.
+        let housemates = if seed % 3 == 0 { 7 } else { 0 };
+        let (mut ring, key) = ring(seed, (0..6).chain(vec![ENTRY; housemates]))?;
+        if seed % 2 == 0 {
+            assert!(ring.put(ENTRY, &key)?.is_ok());
+        }
+        let frozen = ring.world.select(|machine| machine.host == ENTRY);
+        frozen.iter().for_each(|&m| ring.world.freeze(m));
+        let late = ring.begin_write(ENTRY, &key, true);
+        ring.run_for(12 * SECOND)?;
+        assert!(ring.put(OWNER, &key)?.is_ok());
+        let newer = ring.version(OWNER, &key)?;
+        frozen.iter().for_each(|&m| ring.world.resume(m));
+        assert!(ring.wait_for(&[late])?[0].is_err(), "seed {seed}");
+        ring.run_for(15 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// The write arrives a second after its client was told that its time was up, which is the margin that the ports leave.
+#[test]
+fn a_held_write_is_not_begun_between_two_slewed_clocks() -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let rates = [[108, 92], [92, 108], [92, 92]][seed as usize % 3];
+        [ENTRY, OWNER].into_iter().zip(rates).for_each(|(m, percent)| ring.world.set_clock_rate(m, percent));
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        ring.run_for(25 * SECOND)?;
+        assert!(is_put_direct(&mut ring, ENTRY, OWNER)?, "seed {seed}");
+        let before = ring.version(OWNER, &key)?;
+        ring.world.snare([OWNER], is!(Owner(Submit(_))));
+        let (sent_at, put) = (ring.world.now, ring.begin_write(ENTRY, &key, true));
+        assert_eq!(ring.wait_for(&[put])?, [Err(Failure::OutcomeUnknown)]);
+        ring.run_for(SECOND.min(sent_at + 11 * SECOND - ring.world.now))?;
+        let held = ring.world.lift_snares();
+        ring.world.deliver(held);
+        ring.run_for(SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, before, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn each_side_of_a_cut_keeps_a_time_and_they_settle_on_one() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, _) = ring(seed, 0..12)?;
+        ring.world.cuts.push(Cut::Apart((0..6).collect()));
+        (0..6).for_each(|m| ring.world.set_clock_rate(m, [92, 108][seed as usize % 2]));
+        ring.run_for(200 * SECOND)?;
+        assert!(is_put_direct(&mut ring, 0, 2)? && is_put_direct(&mut ring, 6, 8)?, "seed {seed}");
+        ring.stop_faults();
+        (0..12).for_each(|m| ring.introduce(m));
+        // Some of these writes are held up for longer than their deadline, and the two times are 16 s apart.
+        ring.start_clients(24);
+        ring.world.snare([2, 8], is!(Owner(Submit(_))));
+        ring.run_for(15 * SECOND)?;
+        let held = ring.world.lift_snares();
+        ring.world.deliver(held);
+        ring.run_for(15 * SECOND)?;
+        ring.finish()?;
+        assert!(is_put_direct(&mut ring, 0, 8)? && is_put_direct(&mut ring, 6, 2)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_wild_clock_hurries_no_other_nodes_writes() -> Checked {
+    for wild in [1, 5, 6] {
+        let (mut ring, key) = ring(wild as u64, 0..7)?;
+        let its_key = ring.keys_of(wild).next().unwrap();
+        ring.world.set_clock_rate(wild, 300);
+        for _ in 0..10 {
+            ring.run_for(7 * SECOND)?;
+            assert!(is_put_direct(&mut ring, ENTRY, OWNER)?, "beside {wild}");
+            assert_eq!([ring.put(wild, &key)?.err(), ring.put(ENTRY, &its_key)?.err()], [None; 2], "{wild}");
+        }
+    }
+    Ok(())
+}
