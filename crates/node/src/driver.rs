@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use crate::allowance::{self, Allowance};
 use crate::courier::Courier;
-use crate::folder::{Folder, State};
+use crate::folder::{Folder, SavedPeer, State};
 use crate::handle::{Command, Inbox, OrderError};
 use crate::lost_time::{Detector, Loss};
 use crate::moment::Moment;
@@ -131,6 +131,11 @@ impl<'a> Driver<'a> {
             self.core.resume_ring_time(RingTime(time.0.wrapping_add((self.origin - at).as_micros() as u64)));
         }
         self.read_wall_clock();
+        if self.core.seeds().is_empty() {
+            for peer in &self.around.folder.state.peers {
+                self.core.handle_seed(self.now(), peer.contact());
+            }
+        }
         self.set_put_out(self.around.transport.is_put_out());
         self.around.transport.ask_if_put_out(self.core.remembered_peers());
         let waker = self.sleeper.waker();
@@ -391,6 +396,9 @@ impl<'a> Driver<'a> {
                 tracing::warn!("{notice}");
             }
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
+            Notice::Remembered(peers) => {
+                self.remember(|state| state.peers = peers.iter().map(SavedPeer::of).collect())
+            }
             Notice::Slept => {
                 self.around.transport.ask_if_put_out(self.core.remembered_peers());
                 tracing::info!("{notice}");

@@ -2,13 +2,15 @@
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::ControlFlow;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use ringkeep_core::{Id, Lineage, Record, Row, Span, Store, StoreError, Table, decode_set_aside};
+use ringkeep_core::{
+    Contact, Id, Lineage, NodeKey, Record, Row, Span, Store, StoreError, Table, decode_set_aside,
+};
 use ringkeep_net::{Authority, Identity};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,26 @@ pub(crate) struct State {
     pub lineage: Option<u64>,
     /// Where peers last saw the node, to start from when no seed answers.
     pub public_ip: Option<IpAddr>,
+    /// Through which it finds its ring again, should its store be emptied and its seeds be gone.
+    #[serde(default)]
+    pub peers: Vec<SavedPeer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedPeer {
+    #[serde(with = "hex")]
+    key: [u8; 32],
+    addr: SocketAddr,
+}
+
+impl SavedPeer {
+    pub fn of(contact: &Contact) -> SavedPeer {
+        SavedPeer { key: contact.key.0, addr: contact.addr }
+    }
+
+    pub fn contact(&self) -> Contact {
+        Contact { key: NodeKey(self.key), addr: self.addr }
+    }
 }
 
 /// An open data folder. No other process can open it meanwhile.
@@ -241,7 +263,14 @@ impl Folder {
             TryLockError::WouldBlock => Error::Locked(path.into()),
             TryLockError::Error(cause) => Error::at(path)(cause),
         })?;
-        let state = State { format: FORMAT, stage: Stage::Joining, boots: 0, lineage: None, public_ip: None };
+        let state = State {
+            format: FORMAT,
+            stage: Stage::Joining,
+            boots: 0,
+            lineage: None,
+            public_ip: None,
+            peers: Vec::new(),
+        };
         Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default() })
     }
 

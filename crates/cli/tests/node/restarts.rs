@@ -165,3 +165,28 @@ fn a_node_for_a_container_idles_once_it_has_left_and_after_a_reboot() {
     place.until("it idles again", || place.read("second.log").contains("waits to be stopped"));
     assert!(rebooted.terminate().success());
 }
+
+#[test]
+fn an_emptied_node_rejoins_at_a_new_address_after_its_seed_has_left() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(5);
+    let records = place.load(1, 200);
+    place.ok(&format!("leave {}", place.at(0)));
+    assert!(ring[0].wait().success());
+    place.settle(1..5);
+    assert!(ring[4].terminate().success());
+    fs::remove_dir_all(place.path("node4/store")).unwrap();
+    ring[4] = place.spawn(&place.node_line(4, 6), "moved");
+    place.settle([1, 2, 3, 6]);
+    assert_eq!(place.records(6), records);
+}
+
+#[test]
+fn a_member_that_finds_nobody_says_that_its_seeds_are_silent() {
+    let place = Place::founded(3);
+    drop(place.ring(3));
+    fs::remove_dir_all(place.path("node2/store")).unwrap();
+    let _alone = place.node(2);
+    let says_so = |problem: &String| problem.contains("no seed answers");
+    place.until("it says so", || place.status(2).is_some_and(|it| it.problems.iter().any(says_so)));
+}

@@ -251,6 +251,7 @@ impl Node {
         }
         if let Some(peers) = self.ring.poll_remembered() {
             self.replica.disk_mut().set_meta(Meta::RememberedPeers, &peers);
+            self.cx.notify(Notice::Remembered(peers));
         }
         self.serve(Entry::handle_tick);
         self.replica.handle_timer(&mut self.cx, &mut self.ring, !self.entry.is_idle());

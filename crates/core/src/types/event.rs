@@ -17,6 +17,9 @@ pub enum Event {
 pub enum Notice {
     #[error("joined the ring")]
     Joined,
+    /// The store has them too. A driver keeps them apart from it, for the day when it is emptied.
+    #[error("will look for {} peers after a restart", .0.len())]
+    Remembered(Vec<Contact>),
     /// Synced by now. Later invitations should carry it.
     #[error("this node belongs to archive {0}")]
     LineageKnown(Lineage),
