@@ -357,6 +357,7 @@ async fn read_body(
             waited = waited.max(arrived.elapsed());
             bytes.extend_from_slice(data);
         }
+        let waited = if arrival.ends_backlog() { Duration::ZERO } else { waited };
         Ok((bytes.into_boxed_slice().into(), (Moment::now() - waited).min(arrival.of_latest_read())))
     };
     timeout(PATIENCE, read).await.unwrap_or_else(|_| {
