@@ -4,7 +4,8 @@ use anyhow::ensure;
 use ringkeep_client::{Request, WALK_TIME_MAX};
 use ringkeep_core::Release;
 use ringkeep_json::Ring;
-use ringkeep_net::Decree;
+use ringkeep_net::{Decree, Notice};
+use ringkeep_node::NOTICE_LOG_SINCE;
 
 use crate::process::say;
 use crate::signer::{Signer, SignerArgs};
@@ -34,10 +35,7 @@ pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
         Release::CURRENT
     );
     let signer = Signer::new(&signer)?;
-    let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/ring") };
-    let Ring { nodes, versions, .. } = signer.client.send(&request).await?.json()?;
-    let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);
-    let older: u64 = versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum();
+    let (older, nodes) = count_older(&signer, release).await?;
     ensure!(
         now || 3 * older <= nodes,
         "{older} of {nodes} nodes are older; wait for their upgrades, or pass --now"
@@ -45,4 +43,25 @@ pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
     signer.decree(Decree::RequireRelease(release)).await?;
     say!("The ring requires {release} or later from now on. {older} of {nodes} nodes are older.");
     Ok(())
+}
+
+/// How many nodes are older, and how many there are.
+async fn count_older(signer: &Signer, release: Release) -> anyhow::Result<(u64, u64)> {
+    let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/ring") };
+    let Ring { nodes, versions, .. } = signer.client.send(&request).await?.json()?;
+    let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);
+    Ok((versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum(), nodes))
+}
+
+/// Has the ring begin to store revocations, unless that would take some node's ranges. Returns whether it did.
+pub async fn begin_notice_log(signer: &Signer) -> anyhow::Result<bool> {
+    let begins_it = |notice: &Notice| matches!(notice.decree(), Some(Decree::RequireRelease(it)) if it >= NOTICE_LOG_SINCE);
+    if signer.notices().await?.iter().any(begins_it) || count_older(signer, NOTICE_LOG_SINCE).await?.0 > 0 {
+        return Ok(false);
+    }
+    signer.decree(Decree::RequireRelease(NOTICE_LOG_SINCE)).await?;
+    say!(
+        "From now on the ring stores its revocations, and so gives no ranges to nodes before {NOTICE_LOG_SINCE}."
+    );
+    Ok(true)
 }

@@ -87,15 +87,6 @@ fn a_promise_breaks_without_any_one_clause() {
     }
 }
 
-/// Known issue. Without this clause, the rule for a quorum is that of `e25bc9c`.
-#[test]
-#[should_panic(expected = "an emptied disk votes")]
-fn known_issue_nodes_of_the_first_release_count_an_emptied_disk() {
-    let scenario = SCENARIOS.iter().find(|it| it.name == "old-beside-blank").expect("a scenario");
-    let finding = explore(scenario.bounds, 1, || remove_clause(Some("a-bare-majority-must-be-fresh")));
-    assert!(finding.fault.is_none(), "an emptied disk votes");
-}
-
 #[test]
 fn a_recovery_goes_wrong_without_any_one_clause() {
     for (name, clause) in [

@@ -85,7 +85,7 @@ pub enum OrderError {
     )]
     NoticesDiffer,
     #[error(
-        "some nodes run 0.3.0, under which a revocation is not stored in the ring, and could be undone; upgrade them first"
+        "revocations could be undone, as the ring stores none until it requires 0.4.0; upgrade its nodes, or run `ringkeep require-version 0.4.0`"
     )]
     MixedRing,
     #[error(transparent)]

@@ -21,7 +21,7 @@ use crate::moment::Moment;
 /// A page this long is never changed again. It leaves room for the longest notice.
 const FULL_LEN: usize = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// An earlier release would show the log's pages to its clients, and adds no revocation to them.
+/// There is no log until the ring requires this release. An earlier owner would show the pages to its clients.
 pub const NOTICE_LOG_SINCE: Release = Release(4 << 8);
 
 /// One visit to the log.
@@ -40,6 +40,10 @@ fn notices_in(page: Option<&Record>) -> Vec<Notice> {
     page.and_then(|page| codec::decode(&page.value)).unwrap_or_default()
 }
 
+fn may_exist(ledger: &Ledger) -> bool {
+    ledger.release_min() >= Some(NOTICE_LOG_SINCE)
+}
+
 impl<'a> NoticeLog<'a> {
     pub fn new(node: &'a Handle, deadline: Deadline) -> NoticeLog<'a> {
         // That leaves time to say what has failed.
@@ -54,7 +58,7 @@ impl<'a> NoticeLog<'a> {
             // Fails if the log has just shown its signer to be retired.
             ledger.insert(revocation.clone())?;
             // While there can be no log, the read has at least reached a quorum, which gossip then tells.
-            if self.held.contains(revocation) || !self.may_exist().await? {
+            if self.held.contains(revocation) || !may_exist(&ledger) {
                 return Ok(());
             }
             self.try_to_append(&ledger).await?;
@@ -73,7 +77,7 @@ impl<'a> NoticeLog<'a> {
             let count = ledger.notices().len();
             if ledger.insert(retirement.clone())? && ledger.notices().len() <= count {
                 return Err(OrderError::NoticesDiffer);
-            } else if !self.may_exist().await? {
+            } else if !may_exist(&ledger) {
                 return Err(OrderError::MixedRing);
             }
             self.try_to_append(&ledger).await?;
@@ -87,20 +91,6 @@ impl<'a> NoticeLog<'a> {
         let live: FxHashSet<Id> = self.node.known_peers().await.iter().map(|peer| peer.id()).collect();
         let mut met = self.node.acquaintances().await?.into_iter();
         Ok(met.any(|peer| live.contains(&peer.id) && !peer.has_same_notices && !peer.is_revoked))
-    }
-
-    async fn may_exist(&self) -> Result<bool, Failure> {
-        if !self.held.is_empty() {
-            return Ok(true);
-        }
-        // The table may be capped, or not yet whole.
-        let holders = Request::Locate { id: Id::of_key(&reserved_key(0)), by_fingers: false };
-        loop {
-            if let Some(Response::Located(located)) = self.call(holders.clone()).await? {
-                let mut peers = self.node.known_peers().await.into_iter().chain(located.replicas);
-                return Ok(peers.all(|peer| peer.release() >= NOTICE_LOG_SINCE));
-            }
-        }
     }
 
     /// Reads to the end, and puts it all in force on this node. Returns the node's notices.

@@ -7,11 +7,16 @@ use anyhow::{Context, ensure};
 use ringkeep_client::HttpError;
 use ringkeep_net::Decree;
 
+use crate::require_version::begin_notice_log;
 use crate::signer::{Signer, SignerArgs};
+
+const UNSTORED: &str = "run this again once the ring takes writes";
 
 pub struct Revoker {
     signer: Signer,
-    /// Why the last was not stored. A node that stores one stores the earlier ones with it.
+    /// A node that stores one stores the earlier ones with it.
+    last: Cell<Option<Decree>>,
+    /// Why the last was not stored.
     unstored: Cell<Option<HttpError>>,
 }
 
@@ -25,10 +30,11 @@ impl Deref for Revoker {
 
 impl Revoker {
     pub fn new(args: &SignerArgs) -> anyhow::Result<Revoker> {
-        Ok(Revoker { signer: Signer::new(args)?, unstored: Cell::new(None) })
+        Ok(Revoker { signer: Signer::new(args)?, last: Cell::new(None), unstored: Cell::new(None) })
     }
 
     pub async fn revoke(&self, decree: Decree) -> Result<(), HttpError> {
+        self.last.set(Some(decree));
         match self.signer.decree(decree).await {
             Err(error) if !error.has_code("not_stored") => return Err(error),
             stored => self.unstored.set(stored.err()),
@@ -38,12 +44,17 @@ impl Revoker {
 
     /// Fails unless the ring has stored them all.
     pub async fn finish(self) -> anyhow::Result<()> {
-        self.unstored.take().map_or(Ok(()), Err).context("run this again once the ring takes writes")?;
+        self.unstored.take().map_or(Ok(()), Err).context(UNSTORED)?;
         ensure!(
             self.signer.stores_revocations().await?,
             "the revocation is in force, but the node at --node runs 0.3.0, and does not store it in the ring; \
              run this again through an upgraded node"
         );
+        if begin_notice_log(&self.signer).await.context(UNSTORED)?
+            && let Some(last) = self.last.get()
+        {
+            self.signer.decree(last).await.context(UNSTORED)?;
+        }
         Ok(())
     }
 }
