@@ -1,6 +1,6 @@
 # `authority retire` trusted two nodes that lagged alike
 
-**Partly open.**
+This guard was replaced by [a log in the ring](revocations-in-the-ring.md).
 
 **Found by** reading [the earlier fix](a-retirement-dropped-a-revocation.md), and shown by tests on real processes. They put the revocation into a killed node's key file, in place of a cut.
 

@@ -1,6 +1,6 @@
 # `authority retire` waits for a node that is shut out
 
-**Open.** It came with [the guard for lost nodes](a-retirement-trusted-two-nodes-that-lagged.md).
+**Mended** by [a log in the ring](revocations-in-the-ring.md). It came with [the guard for lost nodes](a-retirement-trusted-two-nodes-that-lagged.md).
 
 **Found by** a test of that change on real processes, which followed the documented steps after a theft. It showed in 3 of 3 runs.
 
