@@ -124,6 +124,8 @@ pub(crate) struct Links {
     samples: (u32, Time),
     busy_until: Time,
     flooded_until: Time,
+    /// Whether any packet has come since this was last taken.
+    pub has_heard: bool,
     detours: FxHashMap<Id, (Contact, Time)>,
     vouchings: Recent<Id, Vouching>,
 }
@@ -151,6 +153,7 @@ impl Links {
     }
 
     pub fn note_heard_directly(&mut self, from: &Sender, now: Time) {
+        self.has_heard = true;
         self.note_heard(from, now).heard_directly = Some(now);
     }
 

@@ -42,7 +42,9 @@ impl Node {
         self.cx.uplink.note_taken();
         let crosses_uplink = self.cx.links.policy().meters_uplink;
         self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
-        let ping = if crosses_uplink && self.cx.budget.wants_ping() { self.ping() } else { None };
+        // A node that hears nothing is cut off. Its lost pings would pass for a slow line, long after the cut has ended.
+        let is_due = crosses_uplink && self.cx.budget.wants_ping();
+        let ping = if is_due && std::mem::take(&mut self.cx.links.has_heard) { self.ping() } else { None };
         if let Some(Departure::Lingering { stop: Stop::Left, .. }) = self.replica.departure() {
             // Whoever hears from this node would otherwise trust it with a write just after it has stopped.
             let farewell = Message::Overlay(self.ring.farewell());
