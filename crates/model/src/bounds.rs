@@ -14,6 +14,8 @@ pub struct Bounds {
     /// At most one, as an absent key doesn't say which delete it is.
     pub deletes: u8,
     pub sweeps: u8,
+    /// Sweeps or seals that a write of the same state goes ahead of.
+    pub rewrites: u8,
     /// New owners' bids.
     pub bids: u8,
     /// Whether bids wait until every disk has been wiped or put back, which leaves far fewer states.
@@ -71,6 +73,7 @@ const ONE_PUT: Bounds = Bounds {
     puts: 1,
     deletes: 0,
     sweeps: 0,
+    rewrites: 0,
     bids: 0,
     bids_come_last: false,
     moves: 0,
@@ -158,6 +161,11 @@ pub const SCENARIOS: &[Scenario] = &[
     long("closed-tick-and-old-disk", Bounds { old_disks: 1, ..CLOSED_AND_BID }),
     long("closed-tick-move-and-bid", Bounds { spares: 1, moves: 1, ..CLOSED_AND_BID }),
     long("closed-tick-and-withdrawn-seal", Bounds { moves: 1, withdrawals: 1, ..CLOSED_AND_BID }),
+    quick("rewrite-and-bid", Bounds { bids: 1, rewrites: 1, ..ONE_PUT }),
+    long("rewrite-and-slow-get", Bounds { deletes: 1, rewrites: 1, slow_gets: 1, ..ONE_PUT }),
+    long("rewrite-move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, rewrites: 1, ..ONE_PUT }),
+    long("rewrite-and-withdrawn-seal", Bounds { rewrites: 1, ..WITHDRAWN }),
+    long("rewrite-and-reverted-owner", Bounds { rewrites: 1, ..REVERTED }),
     long("reverted-owner-and-move", Bounds { moves: 1, ..REVERTED }),
     long("reverted-owner-and-rival", Bounds { bids: 2, ..REVERTED }),
     long("reverted-owner-of-five", REVERTED_OF_FIVE),

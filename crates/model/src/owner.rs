@@ -169,6 +169,17 @@ impl Owner {
         self.propose(clients, tip, Kind::Sweep { seal, ticks })
     }
 
+    /// Writes the tip again, ahead of a sweep or of its own seal. Acknowledgements of the seal go on counting.
+    pub fn rewrite(&mut self, clients: &Clients) -> Option<[Proposal; 2]> {
+        let (phase, votes) = (self.phase.clone(), self.votes);
+        let (Phase::Leading(tip) | Phase::Sealing { tip, is_own: true, .. }) = phase else { return None };
+        let write = self.propose(clients, tip, Kind::Write);
+        let Phase::Sealing { next, .. } = phase else { return Some([write, self.sweep(clients, tip, None)]) };
+        let seal = self.seal(clients, tip, next, true);
+        self.votes = votes;
+        Some([write, seal])
+    }
+
     /// What it stamps next, long after. A real owner's sequence numbers also run on while it proposes nothing.
     pub fn run_on(mut self, clients: &Clients, seal: Option<Roster>) -> Option<Proposal> {
         self.seq += 100;

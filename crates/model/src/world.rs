@@ -41,6 +41,7 @@ pub enum Event {
     Trim(Node),
     CloseTick(Node),
     Sweep(Node),
+    Rewrite(Node),
     /// `seats` has a bit for each node of the next roster.
     Move {
         owner: Node,
@@ -145,6 +146,7 @@ impl World {
                 offer(true, Event::Attempt { owner: node, write, is_ahead: false });
                 offer(may_be_ahead, Event::Attempt { owner: node, write, is_ahead: true });
             }
+            offer(self.owners[node].is_some() && left.rewrites > 0, Event::Rewrite(node));
             offer(is_asking, Event::Conclude(node));
             offer(self.owners[node].is_some() && left.withdrawals > 0, Event::Withdraw(node));
             offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
@@ -252,6 +254,11 @@ impl World {
                 }
                 let proposal = owner.sweep(&self.clients, owner.tip()?, None);
                 self.send(proposal);
+            }
+            Event::Rewrite(node) => {
+                spend(&mut self.left.rewrites)?;
+                let proposals = self.owners[node].as_mut()?.rewrite(&self.clients)?;
+                proposals.into_iter().for_each(|proposal| self.send(proposal));
             }
             Event::Move { owner, seats, excused } => self.seal(owner, seats, excused)?,
             Event::Withdraw(node) => {
@@ -408,7 +415,7 @@ impl World {
     pub fn is_complete(&self) -> bool {
         let Bounds { puts, deletes, sweeps, bids, moves, restarts, wipes, old_disks, relabellings, .. } =
             self.left;
-        let is_spent = self.left.excuses + self.left.withdrawals == 0
+        let is_spent = self.left.excuses + self.left.withdrawals + self.left.rewrites == 0
             && self.left.attempts + self.left.purges + self.left.trims + self.left.closings == 0
             && [puts, deletes, sweeps, bids, moves, restarts, old_disks, relabellings, wipes] == [0; 9];
         let newest = self.installed.last().map(|roster| roster.epoch);
