@@ -28,3 +28,16 @@ pub(super) struct ConditionParams {
     #[param(nullable = false)]
     if_none_match: Option<String>,
 }
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, rename_all = "kebab-case")]
+#[expect(dead_code, reason = "only described")]
+pub(super) struct ReceiptParams {
+    /// A word that is new for each try. The reply's `Ringkeep-Receipt` repeats it, and adds the status, the body's
+    /// CRC-32 and any version.
+    #[param(nullable = false, min_length = 1, max_length = 64)]
+    ringkeep_request_id: Option<String>,
+    /// The request's CRC-32, as docs/proxies.md defines it. One that a proxy has changed gets 400.
+    #[param(nullable = false)]
+    ringkeep_checksum: Option<String>,
+}

@@ -6,11 +6,12 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 use ringkeep_json::Problem;
-use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
+use utoipa::{IntoParams, OpenApi};
 
+use super::described::ReceiptParams;
 use super::{admin, batch, keys, listing, refusal, site};
 use crate::service::Service;
 
@@ -56,12 +57,13 @@ fn describe() -> utoipa::openapi::OpenApi {
         [&mut path.get, &mut path.put, &mut path.post, &mut path.delete]
             .into_iter()
             .flatten()
-            .for_each(add_errors);
+            .for_each(add_common_parts);
     }
     api
 }
 
-fn add_errors(operation: &mut Operation) {
+fn add_common_parts(operation: &mut Operation) {
+    operation.parameters.get_or_insert_default().extend(ReceiptParams::into_params(|| None));
     let responses = &mut operation.responses.responses;
     for (status, meaning) in COMMON_ERRORS {
         responses.entry(status.to_owned()).or_insert_with(|| Response::new(meaning).into());
