@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Boot, Contact, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
+    Boot, Contact, Features, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
 };
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,8 @@ pub struct Machine {
     pub gateway: bool,
     /// What its next run says that it is.
     pub release: Release,
+    /// The features that its next run doesn't claim.
+    pub lacks: Features,
     pub disk: Disk,
     pub fate: Fate,
     /// No sync ends before this.
@@ -60,6 +62,7 @@ impl Machine {
             host,
             gateway: false,
             release: Release::CURRENT,
+            lacks: Features(0),
             disk: Disk::default(),
             fate: Fate::Present,
             stalled_until: 0,

@@ -122,6 +122,8 @@ pub struct Plan {
     pub is_crushed: bool,
     /// Whether most of a roster's disks, or all, may be emptied or damaged at once.
     pub is_ruinous: bool,
+    /// How long after the faults begin the ring takes to trails.
+    pub trails_after: Option<Micros>,
 }
 
 impl Plan {
@@ -172,6 +174,7 @@ impl Plan {
             length: rng.u64(10..=30) * SECOND,
             rough_start: rng.u8(..8) == 0,
             is_crushed: false,
+            trails_after: None,
             lingers: rng.u8(..8) == 0,
             is_ruinous: rng.u8(..4) == 0,
         };
@@ -193,7 +196,24 @@ impl Plan {
         if plan.value_len_max > 0 {
             plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));
         }
+        // From a copy, so that the rest of a seed's story is the same with trails and without.
+        plan.draw_trails(&mut rng.clone());
         plan
+    }
+
+    /// A third of the rings keep trails from the start, and a third begin to while they suffer.
+    fn draw_trails(&mut self, rng: &mut fastrand::Rng) {
+        match rng.u8(..3) {
+            0 => return,
+            1 => self.settings.trails_from = Some(0),
+            _ => self.trails_after = Some(rng.u64(..self.length)),
+        }
+        let tuning = &mut self.settings.trails;
+        let grave_lives: &[u64] = if self.lingers { &[0, 8, 20] } else { &[0, 8, 20, 250_000] };
+        tuning.grave_life = Duration::from_secs(pick(rng, grave_lives));
+        tuning.note_life = Duration::from_millis(pick(rng, &[200, 60_000]));
+        tuning.notes_max = pick(rng, &[1, 3, 16]);
+        tuning.ceiling_lead = Duration::from_secs(pick(rng, &[10, 600]));
     }
 
     pub fn is_graceful(&self) -> bool {

@@ -178,6 +178,9 @@ impl Story {
             self.form_and_suffer(&mut ring, Some(fault)).expect("a seed replays exactly");
             ring.world
         };
+        if let Some(wait) = plan.trails_after {
+            ring.world.settings.trails_from = Some(ring.world.now + wait);
+        }
         let mut faults = Faults::new(ring, plan, &replay);
         faults.run(halt_at)?;
         Ok(faults.may_be_strangers)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Record, Span, Tick, Time, ms};
+use crate::types::{Id, Intake, Mode, Record, Span, Tick, Time, ms};
 
 /// In notes' lives. A member goes by its own wall clock, which may be a few minutes out.
 const REST_MIN: u32 = 5;
@@ -32,8 +32,12 @@ impl Trimming {
         let has_rested =
             |record: &Record| record.trail.as_ref().is_some_and(|trail| trail.last_tick() <= rested_by);
         let due = records.iter().filter(|(.., record)| record.needs_trimming() && has_rested(record));
-        let cold = due.filter(|(id, ..)| env.disk.drop_notes(*id).is_none()).count();
-        if cold > 0 {
+        let mut is_done = true;
+        for (id, ..) in due {
+            env.cx.modes.note(Mode::TrailTrimmed);
+            is_done &= env.disk.drop_notes(*id).is_some();
+        }
+        if !is_done {
             return;
         }
         self.next = bucket.last.next();

@@ -18,10 +18,12 @@ impl Features {
     pub const RING_CLOCK: Features = Features(1 << 24);
     /// It takes part in a recovery that drafts before it decides.
     pub const DRAFTS: Features = Features(1 << 25);
+    /// It may have a seat in a roster that keeps trails.
+    pub const TRAILS: Features = Features(1 << 28);
 
     /// All that this version has.
     pub const CURRENT: Features =
-        Features::all_of(&[Features::DRAFTS, Features::RING_CLOCK, Features::SINCE_0_3]);
+        Features::all_of(&[Features::DRAFTS, Features::RING_CLOCK, Features::SINCE_0_3, Features::TRAILS]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

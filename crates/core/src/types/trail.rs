@@ -147,8 +147,3 @@ impl Trail {
         Trail { floor: self.last_tick(), notes: Vec::new(), writer: self.writer.clone(), ..*self }
     }
 }
-
-impl crate::types::Features {
-    /// It may have a seat in a roster that keeps trails.
-    pub const TRAILS: Self = Self(1 << 28);
-}

@@ -144,6 +144,9 @@ pub enum Mode {
     WithheldFull,
     SlowLine,
     UnfitLine,
+    TrailLeft,
+    TrailTrimmed,
+    GravePurged,
 }
 
 impl Mode {
@@ -165,6 +168,9 @@ impl Mode {
         Mode::WithheldFull,
         Mode::SlowLine,
         Mode::UnfitLine,
+        Mode::TrailLeft,
+        Mode::TrailTrimmed,
+        Mode::GravePurged,
     ];
 }
 

@@ -202,6 +202,9 @@ impl World {
     pub(super) fn flush(&mut self, m: usize) {
         let machine = &mut self.machines[m];
         let Some(process) = machine.process.as_mut().filter(|p| p.paused.is_none()) else { return };
+        if self.settings.trails_from.is_some_and(|from| self.now >= from + from.min(m as u64 % 4 * SECOND)) {
+            process.node.begin_trails();
+        }
         process.node.flush(machine.clock.read(self.now));
         let from = Sender::new(machine.contact, process.boot);
         let hears_copy = std::mem::take(&mut process.hears_copy);

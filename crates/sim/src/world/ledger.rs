@@ -52,6 +52,7 @@ impl World {
             batch.iter().filter_map(|(row, value)| holding_in(row, value.as_ref()?))
         {
             self.check_copies_kept(span, &roster);
+            self.check_ticks_kept(span, &roster);
             self.ledger.iter_mut().for_each(|ledger| ledger.enter(span, &roster));
             if roster.seats.iter().any(|seat| self.is_voteless(seat)) {
                 self.totals.plights.note(Plight::SeatExcused);
@@ -62,6 +63,19 @@ impl World {
                     format!("{span:?} {roster:?}"),
                 );
             }
+        }
+    }
+
+    /// A recovery may have only copies from before the switch.
+    fn check_ticks_kept(&mut self, span: Span, next: &Roster) {
+        let newest = self.ledger.iter().flat_map(|ledger| ledger.newest.overlapping(span.range()));
+        let is_undone = |last: &&Roster| {
+            let is_kept = |bounds| next.ticks.is_some_and(|ticks| ticks.highest(bounds) == ticks);
+            last.epoch < next.epoch && next.recovered_at == 0 && !last.ticks.is_none_or(is_kept)
+        };
+        if let Some(last) = newest.map(|(_, last)| last).find(is_undone) {
+            let detail = format!("{span:?}, from {last:?} {:?} to {next:?} {:?}", last.ticks, next.ticks);
+            self.fail("a roster ends trails, or lowers their bounds", detail);
         }
     }
 

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position, Profile,
-    Request, SharedRing, Table, Time, Tuning,
+    Answer, Boot, Config, Contact, Failure, Features, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position,
+    Profile, Request, SharedRing, Table, Time, TrailTuning, Tuning,
 };
 use ringkeep_wan::Wan;
 use rustc_hash::FxHashMap;
@@ -53,6 +53,7 @@ pub struct Settings {
     pub table_capacity: usize,
     pub copy_rate: Option<u64>,
     pub tuning: Tuning,
+    pub trails: TrailTuning,
     pub deadline: Duration,
     pub latency: Latency,
     /// Where addresses are drawn, and how far apart they are under [`Latency::Wan`].
@@ -75,6 +76,8 @@ pub struct Settings {
     pub zones: usize,
     /// How often a node starts with a made-up position.
     pub wrong_position_percent: u8,
+    /// When the first node hears that ranges are to keep trails. The rest do within 3 s.
+    pub trails_from: Option<Micros>,
 }
 
 impl Default for Settings {
@@ -96,6 +99,8 @@ impl Default for Settings {
             names_hosts: true,
             zones: 0,
             wrong_position_percent: 0,
+            trails: TrailTuning::default(),
+            trails_from: None,
         }
     }
 }
@@ -232,7 +237,11 @@ impl World {
             host: format!("h{}", machine.host),
             machine: (!settings.names_hosts).then_some(machine.host as u64),
             intake: Intake::Open,
-            profile: Some(Profile { release: machine.release, ..Profile::default() }),
+            profile: Some(Profile {
+                release: machine.release,
+                features: Features(Features::CURRENT.0 & !machine.lacks.0),
+                ..Profile::default()
+            }),
         };
         if let Some(profile) = &mut me.profile
             && settings.zones > 0
@@ -253,6 +262,7 @@ impl World {
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
             tuning: settings.tuning.clone(),
+            trails: settings.trails.clone(),
             ..Config::new(me, settings.replicas, self.rng.u64(..))
         }
     }

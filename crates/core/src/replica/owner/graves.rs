@@ -6,7 +6,7 @@ use super::claim::Claim;
 use super::requests::Requests;
 use crate::replica::env::Env;
 use crate::rules::apply::may_purge;
-use crate::types::{Id, Span, Tick, ms, secs};
+use crate::types::{Id, Mode, Span, Tick, ms, secs};
 use crate::wire::Class;
 
 /// Long enough for a resend, and for a follower that is keeping up.
@@ -57,6 +57,7 @@ impl Claim {
         for &id in due.iter().take(STEP_GRAVES).rev() {
             // A write to a cold row would be missing from the owner's own copy.
             if env.disk.cell(id).is_some() {
+                env.cx.modes.note(Mode::GravePurged);
                 requests.purge(env, self, id);
             } else {
                 put_off = Some(id);

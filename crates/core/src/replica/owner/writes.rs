@@ -12,7 +12,7 @@ use crate::context::parcels::Parcel;
 use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
 use crate::replica::env::Env;
 use crate::rules::apply::{Applied, Declined, Origin, apply, apply_without_trail};
-use crate::types::{Change, Id, Peer, Record, Sender, Version, Written, kept, majority, ms};
+use crate::types::{Change, Id, Mode, Peer, Record, Sender, Version, Written, kept, majority, ms};
 use crate::wire::{Accept, Class, Command, Outcome, ReceiptOrder};
 
 /// A write that has been applied may wait to be sent for one part in so many of the time that it has left.
@@ -105,6 +105,7 @@ fn next_tip(
     let Command::Write(write) = command else { return Ok((tip.clone(), as_read(tip))) };
     let id = Version { boot: client.sender.boot, serial: client.serial };
     let Some(turn) = claim.take_turn(env) else { return Ok(apply_without_trail(write, id, tip)) };
+    env.cx.modes.note(Mode::TrailLeft);
     apply(write, Origin::sent_once(id), tip, turn)
 }
 
