@@ -107,6 +107,10 @@ fn advice(lost: &[LostRange]) -> String {
             "Bring back the nodes that are waited for.",
         ),
         (
+            lost.iter().any(|range| !range.outdated.is_empty()),
+            "Before any recovery, upgrade the nodes that are named for it, and check again.",
+        ),
+        (
             lost.iter().any(is_intact),
             "If no disk was put back to an older copy, `ringkeep recover --intact` brings back every range that \
              has an intact majority.",
@@ -146,7 +150,7 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     lines.extend(range.survivors.iter().map(|survivor| {
         let is_among = |peers: &[Peer]| peers.iter().any(|peer| peer.id == survivor.node.id);
         let standing = match (is_among(&range.blank), is_among(&range.restarted)) {
-            _ if is_among(&range.half_recovered) => "; sealed by a recovery that has not ended",
+            _ if is_among(&range.half_recovered) => "; bound to a recovery that has not ended",
             (true, _) => "; no vote, after a lost disk or a long absence",
             (false, true) => "; restarted",
             (false, false) => "",
@@ -160,6 +164,12 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     if range.survivors.is_empty() && range.loose.is_empty() {
         lines.push("    no node that answers has a copy".into());
     }
+    lines.extend(
+        range
+            .outdated
+            .iter()
+            .map(|peer| format!("    upgrade    {}, which runs an earlier release", words::peer(peer))),
+    );
     let recovery = match range.recovery_risk {
         _ if range.is_recovering => "is under way",
         RecoveryRisk::AllRecords if !range.loose.is_empty() => {

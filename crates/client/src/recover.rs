@@ -84,7 +84,12 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     }
     listed.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
     let mut tasks = Vec::new();
-    for range in listed.iter().filter(|range| is_intact(range) || !args.intact) {
+    let is_wanted = |range: &&LostRange| is_intact(range) || !args.intact;
+    for range in listed
+        .iter()
+        .filter(is_wanted)
+        .filter(|range| range.outdated.is_empty() && can_be_seated(&check, range))
+    {
         tasks.push(Task { range, agreed: plan_of(range)?, is_over: false });
     }
     if !tasks.is_empty() {
@@ -139,6 +144,15 @@ fn overlaps(range: &LostRange, bounds: Bounds) -> bool {
 fn serves(check: &Check, range: &LostRange) -> bool {
     let mut unserved = check.no_quorum.iter().map(bounds_of).chain(check.awaiting_hosts.iter().copied());
     !unserved.any(|bounds| overlaps(range, bounds))
+}
+
+fn has_hosts(check: &Check) -> bool {
+    check.hosts >= hosts_min(check.replicas) as u64
+}
+
+/// Two members of three need no third host.
+fn can_be_seated(check: &Check, range: &LostRange) -> bool {
+    has_hosts(check) || check.hosts == 2 && range.survivors.len() >= 2 && range.waiting_for.len() == 1
 }
 
 fn plan_of(range: &LostRange) -> anyhow::Result<RecoveryPlan> {
@@ -204,18 +218,21 @@ async fn carry_out(client: &Client, authority: &Authority, tasks: &mut [Task<'_>
             }
             check => check?,
         };
-        let has_hosts = check.hosts >= hosts_min(check.replicas) as u64;
         let (mut orders, mut left) = (Vec::new(), 0);
         for task in &mut *tasks {
             let lost: Vec<_> =
                 check.no_quorum.iter().filter(|it| overlaps(task.range, bounds_of(it))).collect();
-            let is_filling = has_hosts && check.awaiting_hosts.iter().any(|it| overlaps(task.range, *it));
+            let is_filling =
+                has_hosts(&check) && check.awaiting_hosts.iter().any(|it| overlaps(task.range, *it));
             task.is_over |= lost.is_empty();
             left += u64::from(is_filling || !lost.is_empty());
             if is_filling || lost.iter().any(|range| range.is_recovering) {
                 moved_at = Instant::now();
             }
-            for range in lost.into_iter().filter(|range| !task.is_over && !range.is_recovering) {
+            for range in lost
+                .into_iter()
+                .filter(|range| !task.is_over && !range.is_recovering && range.outdated.is_empty())
+            {
                 let (plan, now) = (plan_of(range)?, UNIX_EPOCH.elapsed().unwrap_or_default());
                 let spans = shared(task.range, bounds_of(range)).into_iter();
                 orders.extend(spans.filter_map(|span| plan.order(span, &task.agreed, now)));
@@ -261,16 +278,18 @@ fn outcome(recovered: usize, check: &Check) -> Vec<String> {
     if !check.no_quorum.is_empty() {
         lines.push(format!(
             "{summary}, but not the {} above. It leaves a range alone if more is at risk than was agreed to, a \
-             listed copy has gone, or a node must be upgraded first.",
+             listed copy has gone, too few hosts have room, or a node must be upgraded first.",
             check.no_quorum.len()
         ));
     }
     if check.no_quorum.iter().any(|range| !range.half_recovered.is_empty()) {
         lines.push(
-            "A recovery that has sealed a copy may yet be finished by members that return. They then set their later \
-             writes aside."
+            "A recovery that has not ended may yet be finished by nodes that return. Later writes are then set aside."
                 .into(),
         );
+    }
+    if check.no_quorum.iter().any(|range| !can_be_seated(check, range)) {
+        lines.push("A range is recovered onto three hosts. Add nodes that have room, on other hosts, and run this again.".into());
     }
     if !check.awaiting_hosts.is_empty() {
         lines.push(format!(

@@ -136,9 +136,12 @@ pub struct LostRange {
     /// Members that have restarted. Their disks look intact, but so would an older copy.
     #[serde(default)]
     pub restarted: Vec<Peer>,
-    /// Members that an unfinished recovery has sealed. What it gave them would replace later writes.
+    /// Members that have no vote until a recovery which they took part in is decided.
     #[serde(default)]
     pub half_recovered: Vec<Peer>,
+    /// Nodes of release 0.3.0 to upgrade before a recovery.
+    #[serde(default)]
+    pub outdated: Vec<Peer>,
     #[serde(default)]
     pub recovery_risk: RecoveryRisk,
     /// Whether some members have yet to find that they are no quorum. Until then the risk may be overstated.
@@ -146,7 +149,7 @@ pub struct LostRange {
     pub is_newly_lost: bool,
     #[serde(default)]
     pub is_recovering: bool,
-    /// What `ringkeep recover` makes its order of. Null if no node of the ring answers.
+    /// What `ringkeep recover` makes its order of. Null if no node of the ring answers, or some are `outdated`.
     #[serde(default)]
     pub plan: Option<Blob>,
 }

@@ -308,6 +308,23 @@ async fn walk_with_copies(alter: impl Fn(usize, &mut RangeStatus) -> bool) -> Ar
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_of_the_last_release_is_named_where_it_holds_a_recovery_back() {
+    let mut ring = settled_ring(5, 5, 3);
+    ring.values_mut()
+        .flat_map(|status| &mut status.ranges)
+        .for_each(|range| range.phase = RangePhase::NoQuorum);
+    for (place, status) in ring.values_mut().enumerate() {
+        status.me =
+            Peer::new(PeerInfo { profile: (place > 0).then(Default::default), ..(*status.me).clone() });
+    }
+    let found = walk_while(ring, |_, _| ()).await;
+    let mut lost =
+        Vec::from_iter(found.check.no_quorum.iter().map(|it| (it.outdated.len(), it.plan.is_some())));
+    lost.sort();
+    assert_eq!(lost, [(0, true), (0, true), (1, false), (1, false), (1, false)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_span_is_served_only_on_proof() {
     let hollow = |_, range: &mut RangeStatus| {
         range.standing = Standing { is_hollow: true, ..Standing::default() };

@@ -207,7 +207,7 @@ fn recover_does_not_do_without_a_copy_that_it_listed() {
 }
 
 #[test]
-fn a_recovery_on_two_hosts_says_that_it_serves_nothing() {
+fn a_recovery_on_two_hosts_changes_nothing_and_asks_for_a_third() {
     let place = Place::founded(5);
     let mut ring = place.ring(5);
     let (records, at) = (place.load(0, 20), place.at(0));
@@ -215,8 +215,11 @@ fn a_recovery_on_two_hosts_says_that_it_serves_nothing() {
     for line in ["check --quorum-only", "recover --data node0 --yes", "check --quorum-only", "ring"] {
         assert_eq!(place.run(&format!("{line} {at}")).status.code(), Some(4), "{line}");
     }
-    assert_eq!(check(&place).unwrap().no_quorum, []);
+    let recover = format!("recover --data node0 --yes {at}");
+    assert!(String::from_utf8_lossy(&place.run(&recover).stdout).contains("recovered onto three hosts"));
     let _third = place.node(5);
+    place.until("it has joined", || check(&place).is_some_and(|check| check.nodes == 3));
+    place.ok(&recover);
     place.settle([0, 1, 5]);
     assert_eq!(place.records(5), records);
 }

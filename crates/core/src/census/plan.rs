@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{Census, Held, Stretch};
-use crate::types::{Peer, RecoveryPlan, Risk, Status, kept};
+use crate::rules::succession::may_write;
+use crate::types::{Features, Id, Peer, RecoveryPlan, Risk, Status, kept};
 
 impl Stretch<'_> {
     fn has_full_member(&self) -> bool {
@@ -49,8 +50,28 @@ impl<'a> Census<'a> {
         self.nodes.values().filter_map(count).collect()
     }
 
-    /// `None` if no node has answered.
+    /// The nodes of release 0.3.0 that a recovery would need: to read them, or for want of other hosts.
+    pub fn outdated(&self, stretch: &Stretch<'a>) -> Vec<&'a Peer> {
+        let Some(plan) = self.plan_for_any_release(stretch) else { return Vec::new() };
+        let nodes = |drafts| {
+            self.nodes.values().map(|it| &it.me).filter(move |it| it.supports(Features::DRAFTS) == drafts)
+        };
+        let has_hosts = may_write(nodes(true), self.nodes[&plan.agent.id()].replicas);
+        let is_needed = |id: Id| {
+            plan.copies()
+                .chain([plan.agent.id()])
+                .chain(stretch.seats.iter().map(|seat| seat.id()))
+                .any(|it| it == id)
+        };
+        nodes(false).filter(|node| !has_hosts || is_needed(node.id())).collect()
+    }
+
+    /// `None` if no node has answered, or some must be upgraded first.
     pub fn plan(&self, stretch: &Stretch<'a>) -> Option<RecoveryPlan> {
+        self.plan_for_any_release(stretch).filter(|_| self.outdated(stretch).is_empty())
+    }
+
+    fn plan_for_any_release(&self, stretch: &Stretch<'a>) -> Option<RecoveryPlan> {
         let merges = stretch.merges() && kept("a-recovery-reads-every-copy");
         let members: Vec<_> = stretch.members.iter().map(|member| member.node.id()).collect();
         let older =

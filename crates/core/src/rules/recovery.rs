@@ -193,3 +193,24 @@ impl Motion {
         installed.epoch > self.epoch_read || !kept("a-pledge-outlasts-a-known-seal")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{Tick, test_peer};
+
+    #[test]
+    fn a_recovery_keeps_trails_if_any_survivor_does_and_starts_with_their_highest_ticks() {
+        let bounds = |ceiling, horizon| Some(TickBounds { ceiling: Tick(ceiling), horizon: Tick(horizon) });
+        let node = test_peer(1, "a");
+        let slot = |first, ticks| {
+            let roster = Roster::new(RosterInfo::first(vec![node.clone()]).with_ticks(first));
+            Slot::Held(Holding { ticks, ..Holding::new(roster, false) })
+        };
+        let slots = [slot(None, None), slot(bounds(5, 4), None), slot(bounds(1, 1), bounds(9, 2))];
+        let ticks = |count: usize| {
+            Survivors(slots[..count].iter().map(|slot| (&*node, Some(slot))).collect()).ticks()
+        };
+        assert_eq!([1, 2, 3].map(ticks), [None, bounds(5, 4), bounds(9, 4)]);
+    }
+}
