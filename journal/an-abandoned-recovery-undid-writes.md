@@ -28,3 +28,5 @@ To count it as a hollow member's vote would be wrong, as it may be the one membe
 Their later writes are then set aside. No format changes. An agent of 0.2.0 takes no orders.
 
 **Tests.** crates/sim/tests/long_shots/abandoned.rs.
+
+**Since then** [recovery has been rebuilt](draft-then-decide.md), and seals no survivor.

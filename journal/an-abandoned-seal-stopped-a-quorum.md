@@ -21,3 +21,5 @@ The agent may have installed the seal and served, and the survivor's disk would 
 **Tests.** In crates/sim/tests/long_shots/abandoned.rs, `members_that_return_serve_their_writes_beside_an_agent_whose_other_survivor_went_off`, and for what stays
 `known_issue_a_recovery_whose_agent_goes_off_stops_the_members_that_return`.
 If the returning members have a higher ballot than the seal, [another `recover` finds nothing to do](an-outranked-seal-stops-a-range-unseen.md).
+
+**Since then** [recovery has been rebuilt](draft-then-decide.md), and seals no survivor.

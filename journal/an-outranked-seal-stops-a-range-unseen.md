@@ -1,6 +1,6 @@
 # An outranked seal stops a range that looks served
 
-**Found by** an independent test of [an earlier fix](an-abandoned-seal-stopped-a-quorum.md), on real processes. It is open.
+**Found by** an independent test of [an earlier fix](an-abandoned-seal-stopped-a-quorum.md), on real processes. It ended when [recovery was rebuilt](draft-then-decide.md), and its tests went with the old one.
 
 **How it showed.** With five copies, the agent of a recovery was killed while it copied to the other survivor. The three missing members restarted, intact.
 Some keys were refused for as long as the test ran. The range showed as `moving`, `check --quorum-only` passed, and `recover` found nothing to do. No wrong answer was seen.
