@@ -190,8 +190,14 @@ fn clients_neither_see_nor_change_the_stored_revocations() {
     let place = Place::founded(3);
     let mut ring = place.ring(3);
     let (records, retire) = (place.load(0, 20), add_second_key(&place));
+    let totals = || {
+        let check: Check =
+            serde_json::from_str(&place.ok(&format!("check --json --wait 60 {}", place.at(1)))).unwrap();
+        (check.keys, check.bytes)
+    };
+    let before = totals();
     place.ok(&format!("revoke invitation invite --data node0 {}", place.at(0)));
-    assert_eq!(place.records(1), records);
+    assert_eq!((totals(), &place.records(1)), (before, &records));
 
     let key = Blob(reserved_key(0));
     for (verb, body) in [
@@ -206,7 +212,7 @@ fn clients_neither_see_nor_change_the_stored_revocations() {
     }
 
     unhear(&place, &mut ring, Decree::is_revocation);
-    assert_eq!(place.records(2), records);
+    assert_eq!((totals(), &place.records(2)), (before, &records));
     place.ok(&retire);
     assert!(has_revocation(&place, 0));
 }

@@ -40,6 +40,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             _ => RangePhase::Settled,
         };
         let summary = summary.unwrap_or_else(|| env.disk.rough_summary(span));
+        let reserved = env.disk.reserved(span);
         let parts = || env.disk.slots.held(span).map(|(_, part)| part);
         let standing = Standing {
             is_hollow: holding.hollow,
@@ -57,8 +58,8 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let range = RangeStatus {
             start: span.first.previous(),
             end: span.last,
-            keys: summary.count.saturating_sub(summary.graves),
-            bytes: summary.bytes,
+            keys: summary.count.saturating_sub(summary.graves + reserved.count),
+            bytes: summary.bytes.saturating_sub(reserved.bytes),
             tombstones: env.disk.tombstones(span).count() as u64,
             digest: summary.digest,
             settled: phase == RangePhase::Settled,

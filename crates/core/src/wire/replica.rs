@@ -60,7 +60,7 @@ pub enum ToElection {
     #[n(3)] Announce { #[n(0)] route: Route, #[n(1)] held_epoch: u64 },
     /// The owner has finished its writes, and asks the receiver to claim.
     #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot },
-    /// An operator's order. Release 0.2.0 sends kinds 5 and 9, which name only a span, and are skipped.
+    /// An operator's order.
     #[n(10)] Recover { #[n(0)] tag: u64, #[n(1)] order: Box<RecoveryOrder> },
     /// Answers an announcement with a fence that is a recovery ahead of it, for want of the later roster.
     #[n(11)] Recovered { #[n(0)] span: Span, #[n(1)] fence: u64 },
@@ -92,17 +92,13 @@ pub enum ToEntry {
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
     /// The answer to a [`ToElection::Recover`].
     #[n(27)] Ordered { #[n(0)] tag: u64, #[n(1)] is_taken: bool },
-    /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds. Release 0.2.0 needs `wants_ack` set.
-    /// `want` is a version that the hub has named, whose bytes were lost.
-    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool, #[n(4)] want: Option<Version> },
+    /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds.
+    /// `want` is a version that the hub has named, whose bytes were lost. Release 0.3.0 can't read a gap in place of `unused`.
+    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] unused: bool, #[n(4)] want: Option<Version> },
     /// `direct` is as in the members' [`Grant`].
     #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool, #[n(3)] direct: Option<u8> },
-    /// How a node of 0.2.0 looks for a hub. It also sends kinds 9, 11 and 12, which are skipped.
-    #[n(7)] Hail { #[n(0)] tag: u64 },
-    /// Release 0.2.0 needs `acks` set.
-    #[n(8)] Hailed { #[n(0)] tag: u64, #[n(1)] acks: bool },
-    /// The hub has not taken the question, and wants no more for a while. 0.2.0 names none, and answers anyway.
-    #[n(10)] HubFull { #[n(0)] tag: Option<u64> },
+    /// The hub has not taken the question, and wants no more for a while.
+    #[n(10)] HubFull { #[n(0)] tag: u64 },
     /// Word that a key is hot, for the receiver to pass on to the other nodes in the span.
     #[n(32)] Hot { #[n(0)] id: Id, #[n(1)] direct: u8, #[n(2)] span: Span },
     /// The answer to one get of a [`ToOwner::GetMany`].
@@ -213,7 +209,7 @@ pub struct Report {
     #[n(5)] pub void_proof: Option<VoidProof>,
     /// Why a member has reported no state, for an asker that counts who is left.
     #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub is_blank: bool,
-    /// It comes with `is_hot`, but not from 0.2.0.
+    /// It comes with `is_hot`.
     #[n(7)] pub grant: Option<Grant>,
     /// The member has no state because this epoch is sealed. It reports again, unasked, once that has ended.
     #[n(8)] pub sealed: Option<u64>,
@@ -285,8 +281,6 @@ pub struct Submit {
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Expiry {
-    /// How release 0.2.0 dates a first attempt. It is refused, with a reading of the owner's clock.
-    #[n(0)] Estimated { #[n(0)] left_ms: u32, #[n(1)] wall_clock: Mark },
     /// `owners_clock` is reckoned from the reading in an [`Outcome::Expired`], and is zero without one.
     #[n(1)] At { #[n(0)] owners_clock: u64, #[n(1)] date: Option<super::Date> },
 }

@@ -178,13 +178,18 @@ fn a_record_that_the_first_release_has_passed_on_lacks_only_its_profile() {
 }
 
 #[test]
-fn a_hubs_refusal_means_the_same_to_release_0_2_and_its_enlisting_is_skipped() {
+fn a_question_to_a_hub_and_its_refusal_mean_the_same_to_release_0_3() {
     #[derive(Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
     #[rustfmt::skip]
-    enum Earlier { #[n(9)] Enlist, #[n(10)] HubFull }
-    let refusal = crate::types::codec::encode(&ToEntry::HubFull { tag: Some(7) });
-    assert_eq!(minicbor::decode::<Earlier>(&refusal).unwrap(), Earlier::HubFull);
-    let read = |message| minicbor::decode::<ToEntry>(&crate::types::codec::encode(&message));
-    assert_eq!(read(Earlier::HubFull).unwrap(), ToEntry::HubFull { tag: None });
-    assert!(read(Earlier::Enlist).unwrap_err().is_unknown_variant());
+    enum Earlier {
+        #[n(5)] Ask(#[n(0)] u64, #[n(1)] Id, #[n(2)] Option<Version>, #[cbor(n(3), default)] bool, #[n(4)] Option<Version>),
+        #[n(10)] HubFull(#[n(0)] Option<u64>),
+    }
+    use crate::types::codec::{decode, encode};
+    let want = Some(Version { boot: Boot(1), serial: 2 });
+    let (ask, full) =
+        (ToEntry::Ask { tag: 7, id: ID, have: None, unused: true, want }, ToEntry::HubFull { tag: 7 });
+    assert_eq!(decode(&encode(&ask)), Some(Earlier::Ask(7, ID, None, true, want)));
+    assert_eq!(decode(&encode(&Earlier::Ask(7, ID, None, true, want))), Some(ask));
+    assert_eq!(encode(&full), encode(&Earlier::HubFull(Some(7))));
 }

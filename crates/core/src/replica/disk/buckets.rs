@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 
 use super::Stored;
 use super::rows::Rows;
-use crate::types::{BUCKET_LEN_MAX, Fetch, Id, Record, Span, Summary, Table};
+use crate::types::{
+    BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Summary, Table, is_reserved, reserved_key,
+};
 
 const STRETCHES_MAX: usize = 8;
 /// One read ends after this many buckets' worth of records, or this many bytes, which is more than any one record.
@@ -30,6 +32,8 @@ pub(super) struct Buckets {
     records_max: u64,
     /// Of all the buckets. The driver asks whenever it has written some more, and adding them up grows with the store.
     total: Summary,
+    /// The records under reserved keys, which the sums include.
+    reserved: BTreeMap<Id, Summary>,
 }
 
 /// The ID after `low`, up to `high`, with the most trailing zeros. Nodes with like records pick the same.
@@ -50,7 +54,11 @@ impl Buckets {
     pub fn load(rows: &mut Rows, records_max: u64) -> Buckets {
         let (buckets, (extents, unfinished, changed, total)) =
             (rows.load(Table::Buckets), Default::default());
-        let mut index = Buckets { buckets, extents, unfinished, changed, records_max, total };
+        let reserved = (0..RESERVED_KEYS).map(|index| Id::of_key(&reserved_key(index)));
+        let reserved = reserved
+            .filter_map(|id| Some((id, Summary::of(id, &rows.get::<Stored>(Table::Records, id)?.record))))
+            .collect();
+        let mut index = Buckets { buckets, extents, unfinished, changed, records_max, total, reserved };
         if index.buckets.is_empty() {
             index.rebuild(rows);
         }
@@ -98,6 +106,9 @@ impl Buckets {
     pub fn note_write(&mut self, rows: &mut Rows, id: Id, old: Option<&Record>, new: Option<&Record>) {
         let summary_of =
             |record: Option<&Record>| record.map(|record| Summary::of(id, record)).unwrap_or_default();
+        if old.or(new).is_some_and(|record| is_reserved(&record.key)) {
+            self.reserved.insert(id, summary_of(new));
+        }
         let (&first, summary) =
             self.buckets.range_mut(..=id).next_back().expect("the buckets cover the ring");
         let after = summary.minus(summary_of(old)).plus(summary_of(new));
@@ -227,6 +238,10 @@ impl Buckets {
             (Span::new(*first, last), run.iter().map(|((_, summary), _)| summary.count).sum())
         };
         filled.chunks(filled.len() / STRETCHES_MAX + 1).map(stretch).collect()
+    }
+
+    pub fn reserved(&self, span: Span) -> Summary {
+        self.reserved.range(span.range()).map(|(_, one)| *one).fold(Summary::default(), Summary::plus)
     }
 
     pub fn total(&self) -> Summary {

@@ -327,6 +327,11 @@ impl Disk {
         self.buckets.summary(&mut self.rows, span)
     }
 
+    /// The part of a span's summary that no client has written.
+    pub fn reserved(&self, span: Span) -> Summary {
+        self.buckets.reserved(span)
+    }
+
     /// It may be off by a bucket at each end.
     pub fn rough_summary(&self, span: Span) -> Summary {
         self.buckets.rough_summary(span)

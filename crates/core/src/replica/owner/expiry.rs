@@ -20,7 +20,6 @@ pub(super) fn expires_at(cx: &mut Context, expiry: Option<Expiry>) -> RealTime {
             let latest = by_reading.max(now + certain);
             if kept("a-date-binds-beside-a-reading") { latest.min(now + likely) } else { latest }
         }
-        Some(Expiry::Estimated { .. }) => RealTime::default(),
         None => now + cx.config.deadline,
     }
 }

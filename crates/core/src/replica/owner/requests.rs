@@ -44,7 +44,7 @@ impl Requests {
     /// Returns the job, unless this node has seen it before.
     pub fn receive(&mut self, env: &mut Env, from: &Sender, submit: Submit) -> Option<Job> {
         let serial = submit.serial;
-        if from.is_read_only && matches!(submit.command, Command::Write(_)) {
+        if (from.is_read_only || submit.expiry.is_none()) && matches!(submit.command, Command::Write(_)) {
             env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: Outcome::Refused(None) });
             return None;
         }

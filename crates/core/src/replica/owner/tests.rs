@@ -205,11 +205,14 @@ fn an_owner_that_hears_no_quorum_makes_way() {
 }
 
 #[test]
-fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
+fn a_write_from_a_read_only_node_or_with_no_deadline_is_refused() {
     use crate::types::{Change, Write};
     use crate::wire::{Command, Outcome, Submit, ToEntry};
 
-    for is_read_only in [true, false] {
+    let in_time = Some(crate::wire::Expiry::At { owners_clock: u64::MAX / 2, date: None });
+    for (is_read_only, expiry, is_taken) in
+        [(true, in_time, false), (false, None, false), (false, in_time, true)]
+    {
         let mut case = Case::leading();
         let write = Write {
             key: "k".into(),
@@ -225,7 +228,7 @@ fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
             owner: (me.boot, me.incarnation),
             command,
             postmark: None,
-            expiry: None,
+            expiry,
         };
         let from = Sender { is_read_only, ..Sender::new(Bench::contact(2), Boot(1)) };
         case.owner.handle(&mut case.bench.env(), &from, ToOwner::Submit(submit));
@@ -233,7 +236,7 @@ fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
         let is_proposed = case.sent.iter().any(|sent| matches!(sent, Message::Member(ToMember::Accept(_))));
         let is_refused =
             case.sent.contains(&ToEntry::Outcome { serial: 1, outcome: Outcome::Refused(None) }.into());
-        assert_eq!((is_proposed, is_refused), (!is_read_only, is_read_only));
+        assert_eq!((is_proposed, is_refused), (is_taken, !is_taken));
     }
 }
 

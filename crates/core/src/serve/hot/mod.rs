@@ -173,7 +173,7 @@ impl Gets {
             }
             ToEntry::HubFull { tag } => {
                 self.choice.note_busy(from.id(), env.cx.now);
-                tag.and_then(|tag| self.questions.update(tag, |question| question.handle_refusal(env, from)));
+                self.questions.update(tag, |question| question.handle_refusal(env, from));
             }
             ToEntry::Hot { id, direct, span } => {
                 self.note_hot(env, id, direct);
@@ -191,7 +191,7 @@ impl Gets {
             self.answers.acknowledge(env, asker, memory);
         } else {
             env.cx.modes.note(Mode::HubFull);
-            env.cx.send(&asker.contact, ToEntry::HubFull { tag: Some(asker.tag) });
+            env.cx.send(&asker.contact, ToEntry::HubFull { tag: asker.tag });
         }
         takes
     }

@@ -162,6 +162,6 @@ impl Question {
 
     fn ask(&self, env: &mut Env, hub: &Contact, want: Option<Version>) {
         let have = self.cached.as_ref().map(|record| record.version);
-        env.cx.send(hub, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true, want });
+        env.cx.send(hub, ToEntry::Ask { tag: self.tag, id: self.id, have, unused: true, want });
     }
 }
