@@ -61,6 +61,11 @@ pub struct Location {
     pub hops: u32,
 }
 
+#[derive(Deserialize)]
+pub struct Check {
+    pub awaiting_better_place: u64,
+}
+
 pub fn id_of_key(key: &str) -> Id {
     format!("{:032x}", u128::from_be_bytes(*Sha256::digest(key).first_chunk().expect("16 of 32 bytes")))
 }

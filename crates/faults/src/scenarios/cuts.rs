@@ -22,11 +22,7 @@ fn question(trial: &mut Trial, node: usize) -> Result<()> {
 
 /// A key must stay available through the side that has a majority of its replicas.
 fn expect_majorities(trial: &mut Trial, side: &[usize]) -> Result<()> {
-    let survey = trial.within(HEALING, "no range is on its way to a better place", |trial| {
-        let survey = trial.survey()?;
-        survey.check_placement().map(|()| survey)
-    })?;
-    let dataset = trial.history.dataset;
+    let (survey, dataset) = (trial.survey_at_rest()?, trial.history.dataset);
     let ids: HashSet<_> = trial.survey_of(side)?.nodes.into_iter().map(|node| node.id).collect();
     let ports: Vec<_> = side.iter().map(|&node| trial.port(node)).collect();
     trial.expect(Service::AvailableTo(Box::new(move |record| {
@@ -111,6 +107,7 @@ pub fn one_way(trial: &mut Trial) -> Result<()> {
 
 pub fn neighbours(trial: &mut Trial) -> Result<()> {
     trial.begin(8)?;
+    trial.await_best_places()?;
     let order = trial.ring_order_from_longest()?;
     trial.cut(&order[..1], &order[1..2])?;
     trial.run_for(10);

@@ -93,6 +93,7 @@ pub fn kill_all(trial: &mut Trial) -> Result<()> {
 /// A few keys are written while the node is away.
 pub fn reboot(trial: &mut Trial) -> Result<()> {
     trial.begin(10)?;
+    trial.await_best_places()?;
     trial.stop_traffic();
     trial.await_in_step()?;
     let node = trial.ring_order_from_longest()?[0];

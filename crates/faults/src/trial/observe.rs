@@ -1,5 +1,6 @@
 //! Asking the nodes about themselves, and waiting for what they promise.
 
+use std::net::SocketAddr;
 use std::process::Output;
 use std::time::{Duration, Instant};
 
@@ -9,12 +10,26 @@ use ringkeep_load::ring::Process;
 
 use super::Trial;
 use crate::audit::Service;
-use crate::survey::{Counters, Location, Status, Survey, id_of_key, short};
+use crate::survey::{Check, Counters, Location, Status, Survey, id_of_key, short};
 
 /// Promises 7 and 8. Copying is uncapped on loopback, so it gets no time of its own.
 pub const HEALING: Duration = Duration::from_secs(30);
 const POLL_EVERY: Duration = Duration::from_millis(200);
+const POSITIONING_SECONDS: u64 = 90;
 const LOOKUPS_PER_NODE: usize = 4;
+
+/// Of a few lookups through one node, each of which must be right.
+fn count_hops(node: usize, addr: SocketAddr, survey: &Survey) -> Result<u32> {
+    let look_up = |lookup| {
+        // The same keys at every poll, so that a wrong route can't be dodged by luck.
+        let key = format!("route-{node}-{lookup}");
+        let location: Location = http::get_json(addr, &format!("/v1/locate/{key}?route=fingers"))?;
+        ensure!(location.key_id == id_of_key(&key), "{key} has the ID {}", short(&location.key_id));
+        survey.check_location(&location).with_context(|| format!("through node {node}"))?;
+        Ok(location.hops)
+    };
+    (0..LOOKUPS_PER_NODE).map(look_up).sum()
+}
 
 impl Trial {
     pub fn status(&mut self, node: usize) -> Result<Status> {
@@ -32,6 +47,27 @@ impl Trial {
 
     pub fn survey(&mut self) -> Result<Survey> {
         self.survey_of(&self.members())
+    }
+
+    /// Across an internet, a range may set out for a better place at any time.
+    pub fn survey_at_rest(&mut self) -> Result<Survey> {
+        self.within(HEALING, "no range is moving (promise 8)", |trial| {
+            let survey = trial.survey()?;
+            survey.check_placement().map(|()| survey)
+        })
+    }
+
+    /// For scenarios that count moves. A young ring on an internet is still learning where its nodes are.
+    pub fn await_best_places(&mut self) -> Result<()> {
+        if !self.is_on_internet {
+            return Ok(());
+        }
+        self.run_for(POSITIONING_SECONDS);
+        self.within(HEALING, "every range in its best place", |trial| {
+            let check: Check = http::get_json(trial.spec(0).endpoint.http, "/v1/check")?;
+            ensure!(check.awaiting_better_place == 0, "{} wait to move", check.awaiting_better_place);
+            trial.survey()?.check_placement()
+        })
     }
 
     /// The members in the order of their IDs.
@@ -165,18 +201,18 @@ impl Trial {
     }
 
     fn check_routes(&self, nodes: &[usize], survey: &Survey) -> Result<()> {
-        let mut hops = 0;
-        for &node in nodes {
-            for lookup in 0..LOOKUPS_PER_NODE {
-                // The same keys at every poll, so that a wrong route can't be dodged by luck.
-                let key = format!("route-{node}-{lookup}");
-                let path = format!("/v1/locate/{key}?route=fingers");
-                let location: Location = http::get_json(self.ring.nodes[node].spec.endpoint.http, &path)?;
-                ensure!(location.key_id == id_of_key(&key), "{key} has the ID {}", short(&location.key_id));
-                survey.check_location(&location).with_context(|| format!("through node {node}"))?;
-                hops += location.hops;
-            }
-        }
+        // All at once, as the time that this takes counts toward the ring's time to heal.
+        let hops = std::thread::scope(|scope| {
+            let ask = |&node: &usize| {
+                let addr = self.ring.nodes[node].spec.endpoint.http;
+                scope.spawn(move || count_hops(node, addr, survey))
+            };
+            let askers: Vec<_> = nodes.iter().map(ask).collect();
+            askers
+                .into_iter()
+                .map(|asker| asker.join().expect("a lookup does not panic"))
+                .sum::<Result<u32>>()
+        })?;
         let mean = f64::from(hops) / (nodes.len() * LOOKUPS_PER_NODE) as f64;
         ensure!(
             mean <= (nodes.len() as f64).log2().ceil(),
