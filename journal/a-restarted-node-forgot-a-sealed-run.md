@@ -16,4 +16,4 @@
 
 The last is a cost of that fix, which is kept: the old bug brought deleted keys back.
 
-**Test.** `a_restarted_node_keeps_the_run_that_a_seal_names`, in crates/sim/tests/seeds.rs. Each of its seeds fails without the fix. They are pinned, so a later change of the protocol may make them tell other stories.
+**Tests.** `a_restarted_node_keeps_the_run_*`, in crates/sim/tests/long_shots/restarts.rs. Each fails without its clause. They replaced five pinned seeds.

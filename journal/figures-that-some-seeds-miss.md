@@ -11,8 +11,7 @@ Open. Found by running the simulated stories of bad lines and of large rings on 
 | An ordeal of 60 nodes | Not measured | 1 of 40 seeds | 0.117% fail or take over 1 s, where the limit is 0.1%. |
 | Gets while members stop | Not measured | One of its own six seeds | A p99 of 519 ms, where the limit is 500. |
 
-None was traced, and no fix was tried. Each now has two tests. One is expected to fail: it holds seed after seed to the old limits. The other must pass: it judges the history and the healing of
-several seeds, and demands the old limits of most of them. For the flash crowd it demands instead that 99.9% be served on one seed.
+None was traced, and no fix was tried. [Tests that hung on their seeds](tests-that-hung-on-their-seeds.md) has finer rates, and how each is tested now.
 
 Two stories are unchanged. A key with 250 writes a second was served on all 7 seeds, in both versions. The one node with writes, among lines that are all alike, was blamed in 1 of 41 runs, and then
 in none of some dozens more, so no test shows that.

@@ -34,8 +34,8 @@ No other gave a wrong answer. In the judge's three, a pair's old disk was found 
 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
 
-Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays five that fail today. Any change of the protocol
-makes a seed tell another story, so its mark is not strict, and a seed that passes shows no fix. 3839, 424824, 005181, 009758 and 046784 pass on b0075f4, with no fix aimed at them.
+Of the open ones only 615920 has a staged test. Any change of the protocol
+makes a seed tell another story, so none is pinned in a test, and a seed that passes shows no fix. 3839, 424824, 005181, 009758 and 046784 pass on b0075f4, with no fix aimed at them.
 
 ## Traced on b0075f4
 

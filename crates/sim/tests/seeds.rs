@@ -22,12 +22,3 @@ fn a_seed_replays_exactly() {
         assert_eq!(totals(), totals());
     }
 }
-
-/// The sealed roster doesn't serve yet. In the last, it is far from the node.
-#[test]
-fn a_restarted_node_keeps_the_run_that_a_seal_names() {
-    for seed in [20270112010002, 20270112038872, 20270112043031, 20270112067049, 20270113002634] {
-        let summary = campaign(seed..seed + 1, &[], 1, false, &Options::default());
-        assert!(summary.failures.is_empty(), "{summary}");
-    }
-}

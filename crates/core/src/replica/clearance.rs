@@ -11,7 +11,7 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
-use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Span, Time, Vote, secs};
+use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Span, Time, Vote, kept, secs};
 use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
@@ -60,7 +60,8 @@ impl Clearance {
     /// A span that was `offered` is asked about however far it is, as its owner may have passed over many nodes.
     pub fn of(env: &mut Env, offered: &[Span], and_all_near: bool) -> Clearance {
         let me = env.cx.me.id();
-        let offered = offered.iter().map(|span| (u8::MAX, span.first.previous(), span.last));
+        let reach = if kept("a-far-offer-is-followed-up") { u8::MAX } else { 0 };
+        let offered = offered.iter().map(|span| (reach, span.first.previous(), span.last));
         let arcs = offered.chain(and_all_near.then_some((0, me, me)));
         Clearance(arcs.map(|(reach, start, at)| Walk::begin(env, reach, start, at, None)).collect())
     }
@@ -214,7 +215,8 @@ impl Walk {
         self.ask(env, &roster.seats);
         // A sealed member reports no state. Neither does one whose roster doesn't serve yet, but that names its seal.
         let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch)
-            || !roster.serving && report.sealed.is_none();
+            || !roster.serving
+                && (report.sealed.is_none() || !kept("a-seal-counts-before-its-roster-serves"));
         let vote = roster.vote_of_run(from.id(), from.boot).filter(|_| is_unsealed);
         if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer.id() == from.id()) {
             asked.word = vote.map(|vote| (route.clone(), Vote { blank: report.is_blank, ..vote }));

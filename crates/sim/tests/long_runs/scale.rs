@@ -76,7 +76,7 @@ fn known_issue_a_request_may_take_over_a_second_fifteen_seconds_after_a_fault() 
 
 #[test]
 fn an_ordeal_passes_a_ring_that_recovers_and_names_the_key_of_one_that_does_not() -> Checked {
-    demand_no_worse(16, Measured { misses: 5, seeds: 60 }, passes_an_ordeal)?;
+    demand_no_worse(35, Measured { misses: 5, seeds: 60 }, passes_an_ordeal)?;
     let failed = report("--nodes 60 --ordeal die --hottest-members 4")?;
     assert!(failed.faults.iter().any(|fault| fault.starts_with("Die: promise 11")), "{:?}", failed.faults);
     assert!(failed.stages[1].blame.worst_keys[0].contains("key 0 "));

@@ -1,6 +1,6 @@
 //! Two runs of one node, one after the other or side by side, must be told apart.
 
-use ringkeep_core::{Intake, OverlayMessage, Request, Span};
+use ringkeep_core::{Id, Intake, OverlayMessage, Request, Span};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, is};
 
 #[test]
@@ -229,4 +229,63 @@ fn a_gateway_does_not_keep_a_lone_member_from_starting_the_ring() -> Checked {
     assert!((0..3).all(|m| ring.world.machines[m].is_ready()));
     assert!(ring.recover(1, Span::ALL)?);
     ring.finish()
+}
+
+/// Restarts a node that has missed a seal that names it, and keeps the news from it while it asks the ring.
+fn assert_that_it_keeps_its_sealed_run(mut ring: Ring, m: usize) -> Checked {
+    ring.world.crash(m);
+    ring.world.start(m);
+    ring.run_for(15 * SECOND)?;
+    ring.world.lift_snares();
+    for _ in 0..1_000 {
+        assert!(
+            ring.world.machines[m].disk.holdings().iter().all(|(_, held)| !held.blank),
+            "a sound disk is blank"
+        );
+        ring.run_for(10 * MS)?;
+    }
+    ring.finish()
+}
+
+#[test]
+fn a_restarted_node_keeps_the_run_that_was_sealed_before_its_ring_served() -> Checked {
+    (0..4).try_for_each(|seed| {
+        let mut ring = Ring::new(seed, Settings::default());
+        let id = |m: usize| Id((m as u128 + 1) << 125);
+        // The third node dies as it is seated, so the first roster never serves.
+        ring.world.snare([2], is!(Member(Installed { .. })));
+        (0..3).for_each(|m| _ = ring.join_at(id(m), m));
+        ring.await_snared(2)?;
+        ring.world.destroy(2);
+        let newcomer = id(3);
+        ring.world.snare(
+            [1],
+            is!(Member(Sweep(it)) if it.seal.iter().any(|next| next.seat_of(newcomer).is_some())),
+        );
+        ring.join_at(newcomer, 3);
+        let seal = ring.await_snared(1)?;
+        ring.world.screen([0, 1], is!(Owner(Reply { reply: Swept(..), .. })));
+        ring.world.deliver(seal);
+        assert_that_it_keeps_its_sealed_run(ring, 3)
+    })
+}
+
+/// The range's owner has passed over many nodes, so the newcomer would not expect a seat there.
+#[test]
+fn a_restarted_node_keeps_the_run_that_a_far_seal_names() -> Checked {
+    (0..4).try_for_each(|seed| {
+        let mut ring = Ring::formed(seed, Settings { table_capacity: 100, ..Settings::default() }, 0..14)?;
+        let (far, id) = (12, ring.world.machines[0].id());
+        (3..far).for_each(|m| ring.world.set_intake(m, Intake::Full));
+        ring.run_for(10 * SECOND)?;
+        let news = || is!(Member(Installed { span, .. }) if span.contains(id));
+        ring.world.snare([far], news());
+        ring.world.destroy(2);
+        ring.await_snared(far)?;
+        ring.world.screen([far], news());
+        // No later seal may seat its next run.
+        ring.world.screen([1], is!(Member(Sweep(it)) if it.order.span.contains(id)));
+        (3..far).for_each(|m| ring.world.set_intake(m, Intake::Open));
+        assert_that_it_keeps_its_sealed_run(ring, far)
+    })
 }
