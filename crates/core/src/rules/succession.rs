@@ -111,7 +111,7 @@ pub fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{PeerInfo, test_peer};
+    use crate::types::{PeerInfo, Roster, test_peer};
 
     #[test]
     fn hosts_are_counted_as_by_comparing_every_pair() {
@@ -155,6 +155,30 @@ mod tests {
     fn three_copies_stay_three_even_on_one_host() {
         assert_eq!(follow("aAb", "ab", "aAb"), Err(Breach::TooFewSeats));
         assert_eq!(follow("aAbc", "abc", "aAbc"), Ok(()));
+    }
+
+    fn with_old_seat(mut roster: RosterInfo) -> RosterInfo {
+        roster.seats[2] = Peer::new(PeerInfo { profile: None, ..(*roster.seats[2]).clone() });
+        roster
+    }
+
+    #[test]
+    fn trails_begin_only_among_new_nodes_and_never_end() {
+        let with_trails = |epoch| roster(epoch, "abc").with_ticks(Some(Default::default()));
+        let follow = |old, next| check(&old, &next, 3, |_| true);
+        assert_eq!(follow(roster(1, "abc"), with_trails(2)), Ok(()));
+        assert_eq!(follow(roster(1, "abc"), with_old_seat(with_trails(2))), Err(Breach::SeatLacksTrails));
+        assert_eq!(follow(with_trails(1), roster(2, "abc")), Err(Breach::TrailsEnded));
+    }
+
+    #[test]
+    fn a_roster_whose_ticks_an_old_node_has_dropped_is_not_adopted() {
+        let is_adopted =
+            |info| crate::rules::adopt(None, &Roster::new(info), &test_peer(b'a', "a"), &[]).is_some();
+        let drawn = |ticks| RosterInfo { nonce: u64::MAX, ..roster(2, "abc") }.with_ticks(ticks);
+        let passed_on = RosterInfo { ticks: None, ..drawn(Some(Default::default())) };
+        assert!(is_adopted(drawn(None)) && is_adopted(drawn(Some(Default::default()))));
+        assert!(is_adopted(with_old_seat(passed_on.clone())) && !is_adopted(passed_on));
     }
 
     #[test]

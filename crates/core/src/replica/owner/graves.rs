@@ -22,6 +22,8 @@ impl Claim {
     pub fn horizon_due(&self, env: &Env) -> Option<Tick> {
         let (ticks, life) = (self.ticker.ticks, env.cx.config.trails.grave_life);
         let life = if self.lacks_room(env) { life.min(LIFE_WITHOUT_ROOM) } else { life };
+        // Ticks that are ahead run slow.
+        let life = life - self.ticker.ahead_by().min(life / 2);
         let rise = (life / RISES_A_LIFE).max(RISE_MIN);
         (ticks.offered().horizon < ticks.now() - life && env.disk.rough_summary(self.span).graves > 0)
             .then(|| ticks.now() - life.saturating_sub(rise))

@@ -1,6 +1,7 @@
 //! What a claim's ticks follow, and who has synced its bounds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 use smallvec::SmallVec;
@@ -74,6 +75,10 @@ impl Ticker {
 
     pub fn median_clock(&self) -> Tick {
         self.median_lead.map_or(Tick(0), |lead| Tick(self.wound_at.as_micros().saturating_add_signed(lead)))
+    }
+
+    pub fn ahead_by(&self) -> Duration {
+        self.ticks.now() - self.median_clock()
     }
 
     /// Ticks that are ahead of the members' clocks run at half speed.

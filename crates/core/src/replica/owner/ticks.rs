@@ -11,6 +11,7 @@ use crate::types::{Features, Id, RosterInfo, Sender, Span, TickBounds, secs};
 use crate::wire::Reply;
 
 const REVIEW_GAP: Duration = secs(1);
+const LEAD_MIN: Duration = secs(30);
 /// A member that is busy with an earlier pass sits the next one out.
 const RAISE_TIME_MAX: Duration = secs(5);
 
@@ -81,6 +82,8 @@ impl Claim {
         self.ticker.wind(env.cx.pace.real_now());
         if self.ticker.raise.is_none() {
             let (ticks, lead) = (self.ticker.ticks, env.cx.config.trails.ceiling_lead);
+            // Otherwise each change of owner would put the ticks a whole lead further ahead.
+            let lead = lead.saturating_sub(self.ticker.ahead_by()).max(lead.min(LEAD_MIN));
             let horizon = self.horizon_due(env);
             // An idle range's own passes come often enough to carry the ceiling.
             let is_low =

@@ -1,0 +1,238 @@
+//! Rings whose records keep trails: the switch, old nodes, graves and ticks.
+
+use std::time::Duration;
+
+use ringkeep_core::rules::Holding;
+use ringkeep_core::{
+    Failure, Features, Id, Intake, Record, Row, Table, Tick, TickBounds, TrailTuning, decode_set_aside,
+};
+use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+
+const LIFE: Duration = Duration::from_secs(60);
+
+fn on_some_seeds(story: impl Fn(u64) -> Checked) -> Checked {
+    (0..8).try_for_each(story)
+}
+
+fn settings(grave_life: Duration) -> Settings {
+    Settings {
+        trails: TrailTuning { grave_life, ..TrailTuning::default() },
+        cold_reads: true,
+        ..Settings::default()
+    }
+}
+
+fn with_trails(seed: u64, nodes: usize, grave_life: Duration) -> Checked<Ring> {
+    Ring::formed(seed, Settings { trails_from: Some(0), ..settings(grave_life) }, 0..nodes)
+}
+
+fn stored(ring: &Ring, m: usize, key: &str) -> Option<Record> {
+    let row = Row { table: Table::Records, id: Id::of_key(key.as_bytes()) };
+    Some(decode_set_aside(&ring.world.machines[m].disk.synced(row)?).unwrap().1)
+}
+
+fn holdings(ring: &Ring) -> impl Iterator<Item = Holding> {
+    let disks = ring.running().into_iter().map(|m| &ring.world.machines[m].disk);
+    disks.flat_map(|disk| disk.holdings()).map(|(_, holding)| holding)
+}
+
+fn rows_of_records(ring: &Ring) -> Vec<usize> {
+    ring.world.machines.iter().map(|machine| machine.disk.ids(Table::Records).len()).collect()
+}
+
+fn restart_lacking(ring: &mut Ring, m: usize, features: Features) {
+    ring.world.crash(m);
+    ring.world.machines[m].lacks = features;
+    ring.world.start(m);
+    ring.introduce(m);
+}
+
+fn delete_all(ring: &mut Ring, keys: usize) -> Checked {
+    let tags = Vec::from_iter((0..keys).map(|n| ring.begin_write(0, &format!("k{n}"), false)));
+    assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+    ring.run_for(10 * SECOND)
+}
+
+#[test]
+fn a_grave_is_absent_to_all_but_members_and_goes_within_its_life() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        ring.fill(100)?;
+        delete_all(&mut ring, 100)?;
+        assert_eq!((ring.version(1, "k0")?, ring.range_at(1, "k0").unwrap().keys), (None, 0));
+        let create = ring.begin_put_if_absent(1, "k1");
+        ring.wait_for(&[create])?;
+        ring.run_for(30 * SECOND)?;
+        assert_eq!(rows_of_records(&ring), [100; 3]);
+        ring.run_for(25 * SECOND)?;
+        assert_eq!(rows_of_records(&ring), [1; 3]);
+        ring.finish()
+    })
+}
+
+#[test]
+fn full_disks_take_deletes_and_soon_drop_their_graves() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, TrailTuning::default().grave_life)?;
+        ring.fill(50)?;
+        delete_all(&mut ring, 20)?;
+        ring.run_for(200 * SECOND)?;
+        assert_eq!(rows_of_records(&ring), [50; 3]);
+        (0..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
+        ring.run_for(20 * SECOND)?;
+        assert_eq!((ring.put(0, "k0")?, rows_of_records(&ring)), (Err(Failure::NoRoom), vec![30; 3]));
+        delete_all(&mut ring, 50)?;
+        ring.run_for(60 * SECOND)?;
+        assert_eq!(rows_of_records(&ring), [0; 3]);
+        ring.stop_faults();
+        ring.settle()?;
+        ring.read_back()
+    })
+}
+
+#[test]
+fn the_switch_waits_for_the_last_old_seat_and_rewrites_no_record() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = Ring::formed(seed, settings(LIFE), 0..3)?;
+        restart_lacking(&mut ring, 2, Features::TRAILS);
+        ring.settle()?;
+        ring.world.settings.trails_from = Some(0);
+        ring.fill(30)?;
+        ring.run_for(30 * SECOND)?;
+        assert!(holdings(&ring).all(|held| !held.roster.keeps_trails() && held.ticks.is_none()));
+        let rows = |ring: &Ring| {
+            let all = ring.world.machines[0].disk.copy().into_iter();
+            Vec::from_iter(all.filter(|(row, _)| row.table == Table::Records))
+        };
+        let range =
+            |ring: &mut Ring| ring.range_at(0, "k0").map(|it| (it.start, it.end, it.phase, it.digest));
+        ring.settle()?;
+        let before = (rows(&ring), range(&mut ring));
+        restart_lacking(&mut ring, 2, Features(0));
+        ring.run_for(30 * SECOND)?;
+        assert!(holdings(&ring).all(|held| held.roster.keeps_trails()));
+        assert!(rows(&ring) == before.0);
+        assert_eq!(range(&mut ring), before.1);
+        ring.finish()
+    })
+}
+
+#[test]
+fn after_the_switch_an_old_node_gets_no_seat_and_no_record() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        ring.fill(30)?;
+        let old = ring.join();
+        restart_lacking(&mut ring, old, Features::TRAILS);
+        ring.run_for(30 * SECOND)?;
+        ring.world.crash(2);
+        ring.run_for(40 * SECOND)?;
+        assert!(ring.delete(old, "k0")?.is_ok());
+        assert!(ring.version(old, "k0")?.is_none() && ring.version(old, "k1")?.is_some());
+        assert!(ring.world.machines[old].disk.holdings().is_empty() && rows_of_records(&ring)[old] == 0);
+        restart_lacking(&mut ring, old, Features(0));
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_disk_from_before_the_switch_takes_the_graves_that_it_missed() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = Ring::formed(seed, settings(TrailTuning::default().grave_life), 0..3)?;
+        ring.fill(10)?;
+        ring.run_for(SECOND)?;
+        let backup = ring.world.machines[1].disk.copy();
+        ring.world.settings.trails_from = Some(0);
+        ring.run_for(20 * SECOND)?;
+        delete_all(&mut ring, 10)?;
+        ring.world.crash(1);
+        ring.world.replace_disk(1, backup);
+        ring.world.settings.trails_from = None;
+        ring.world.start(1);
+        ring.settle()?;
+        assert!((0..10).all(|n| stored(&ring, 1, &format!("k{n}")).unwrap().is_grave()));
+        assert!(holdings(&ring).all(|held| held.roster.keeps_trails()));
+        ring.read_back()
+    })
+}
+
+#[test]
+fn a_busy_keys_notes_go_once_it_rests_though_the_member_restart() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        for _ in 0..20 {
+            assert!(ring.put(0, "k0")?.is_ok());
+        }
+        ring.run_for(200 * SECOND)?;
+        let busy = stored(&ring, 1, "k0").unwrap();
+        assert_eq!(busy.notes().count(), 16);
+        restart_lacking(&mut ring, 1, Features(0));
+        ring.run_for(1200 * SECOND)?;
+        assert!((0..3).all(|m| stored(&ring, m, "k0") == Some(busy.without_notes())));
+        ring.finish()
+    })
+}
+
+/// The bounds on a running member's disk.
+fn bounds_at(ring: &Ring, m: usize, key: &str) -> TickBounds {
+    let mut all = ring.world.machines[m].disk.holdings().into_iter();
+    all.find(|(span, _)| span.contains(Id::of_key(key.as_bytes()))).unwrap().1.ticks.unwrap()
+}
+
+/// The tick and the floor that a new record gets.
+fn put_anew(ring: &mut Ring, member: usize, key: &str) -> Checked<(Tick, Tick)> {
+    assert!(stored(ring, member, key).is_none() && ring.put(0, key)?.is_ok());
+    ring.run_for(SECOND)?;
+    Ok(stored(ring, member, key).unwrap().trail.map(|trail| (trail.tick, trail.floor)).unwrap())
+}
+
+#[test]
+fn the_bounds_outlast_an_owner_a_merge_and_a_split() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 5, LIFE)?;
+        let keys = Vec::from_iter(ring.keys_of(1).take(3));
+        assert!(ring.delete(0, &keys[0])?.is_ok());
+        let buried_at = stored(&ring, 1, &keys[0]).unwrap().trail.unwrap().last_tick();
+        ring.run_for(70 * SECOND)?;
+        let TickBounds { ceiling, horizon } = bounds_at(&ring, 2, &keys[0]);
+        assert!(buried_at <= horizon && Tick(ring.world.now) < ceiling);
+        ring.world.destroy(1);
+        ring.run_for(4 * SECOND)?;
+        let after_the_death = put_anew(&mut ring, 2, &keys[0])?;
+        ring.run_for(90 * SECOND)?;
+        let after_the_merge = put_anew(&mut ring, 2, &keys[1])?;
+        let heir = ring.join_at(ring.world.machines[1].id().next(), 9);
+        ring.settle()?;
+        for (tick, floor) in [after_the_death, after_the_merge, put_anew(&mut ring, heir, &keys[2])?] {
+            assert!(tick > ceiling && floor == horizon, "{tick:?} {floor:?}, after {ceiling:?} {horizon:?}");
+        }
+        ring.finish()
+    })
+}
+
+#[test]
+fn an_owner_whose_clock_is_years_ahead_goes_by_its_members() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = Ring::formed(seed, settings(LIFE), 0..3)?;
+        ring.world.set_wall_clock(1, 100_000_000 * SECOND);
+        ring.world.settings.trails_from = Some(0);
+        ring.run_for(20 * SECOND)?;
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(put_anew(&mut ring, 1, &key)?.0.0.abs_diff(ring.world.now) < 2 * SECOND);
+        ring.finish()
+    })
+}
+
+#[test]
+fn ten_changes_of_owner_put_the_ticks_little_further_ahead_than_one() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        for _ in 0..10 {
+            restart_lacking(&mut ring, 1, Features(0));
+            ring.settle()?;
+        }
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(put_anew(&mut ring, 1, &key)?.0.0 < ring.world.now + 1200 * SECOND);
+        ring.finish()
+    })
+}
