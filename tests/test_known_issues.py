@@ -179,35 +179,6 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
         wait_for(nodes[2].is_ready, "the damaged node", 5)
 
 
-def test_a_new_founder_serves_though_the_nodes_that_it_is_told_to_join_are_dead(
-    tmp_path: Path, stack: ExitStack
-) -> None:
-    founder = Lab(tmp_path, stack, replicas=1).add(f"--join=127.0.0.1:{free_ports(1)}")
-    with the_bug():
-        wait_for(founder.is_ready, "the founder to serve", 3)
-
-
-def test_a_ring_of_one_node_goes_on_after_it_meets_its_founders_first_backup(
-    tmp_path: Path, stack: ExitStack
-) -> None:
-    lab, backup = Lab(tmp_path, stack, replicas=1), tmp_path / "backup"
-    shutil.copytree(lab.founder, backup)
-    founder, last = lab.form(2, "--deadline=2s")
-    run(RINGKEEP, "leave", f"--node={founder.url}")
-    lab.stop(0)
-    shutil.rmtree(lab.founder)
-    backup.rename(lab.founder)
-    assert last.http("PUT", "/v1/keys/k", b"v").status == 201
-    # With no seeds, it founds a second archive.
-    lab.processes[0] = lab.start(0)
-    wait_for(founder.is_ready, "the backup", 20)
-    lab.stop(0)
-    lab.start(0, f"--join={last.peer_addr}")
-    wait_for(lambda: "it belongs to archive" in (tmp_path / "n1.log").read_text(), "the two to meet", 20)
-    with the_bug():
-        assert last.http("GET", "/v1/keys/k").status == 200
-
-
 def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
     lab.emulate(wan=internet(50, 10))
     for node in 5 * lab.form(4):

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ringkeep_client::{Request, WALK_TIME_MAX};
+use ringkeep_core::REPLICAS_MIN;
 use ringkeep_json::Check;
 use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
@@ -29,17 +30,28 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     let signer = Signer::new(&args.signer)?;
     let current = signer.client.status().await?.replicas;
     ensure!(args.replicas >= current, "the ring keeps {current} copies, and that cannot be lowered");
-    if current < 3 && args.replicas >= 3 {
+    // A raise makes the only copy of a range pass for an old disk, unless this release has seated it.
+    if args.replicas >= REPLICAS_MIN && signed_replicas(&signer).await? < REPLICAS_MIN {
         let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/check") };
-        let hosts = signer.client.send(&request).await?.json::<Check>()?.hosts;
         ensure!(
-            hosts >= 3,
-            "nothing was changed: with three copies or more, writes need three hosts, and {hosts} answered; add the hosts first"
+            signer.client.send(&request).await?.json::<Check>()?.no_quorum.is_empty(),
+            "nothing was changed: some ranges are not served, and may have only one copy; see `ringkeep check`"
         );
     }
     signer.decree(Decree::RaiseReplicas(args.replicas)).await?;
     say!("The ring keeps {} copies from now on. `ringkeep check` passes once they are made.", args.replicas);
+    if current < REPLICAS_MIN && args.replicas >= REPLICAS_MIN {
+        say!("It admits new members, and takes no writes until its records are on three hosts.");
+    }
     Ok(())
+}
+
+async fn signed_replicas(signer: &Signer) -> anyhow::Result<u8> {
+    let counts = signer.notices().await?.into_iter().filter_map(|notice| match notice.decree() {
+        Some(Decree::RaiseReplicas(count)) => Some(count),
+        _ => None,
+    });
+    Ok(counts.fold(signer.authority.replicas(), u8::max))
 }
 
 #[derive(Debug, clap::Subcommand)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ringkeep_client::Client;
-use ringkeep_core::REPLICAS_DEFAULT;
+use ringkeep_core::{REPLICAS_DEFAULT, REPLICAS_MIN};
 use ringkeep_json::Status;
 use ringkeep_net::Identity;
 use ringkeep_node::Folder;
@@ -94,10 +94,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         advertise_ip: None,
     };
     let (founder, invitation) = (Layout::data(&args.dir, 0), args.dir.join("ring.invite"));
-    let nodes = count_nodes(&args);
+    let nodes = args.nodes.max(count_folders(&args.dir)).unwrap_or(NODES_DEFAULT);
     let settings = Settings::load(&args)?;
     let hosts = settings.hosts.map_or(nodes, NonZero::get).min(nodes);
-    let replicas = choose_replicas(&args, hosts, &invitation)?;
+    let replicas = choose_replicas(&args, nodes, hosts, &invitation)?;
     let members = members(&args, &layout, nodes, hosts, &invitation)?;
     let ports = crate::node::client_ports(&members.first().context("every node has left this ring")?.flags)?;
     let token_file = ports.token_file.as_deref().or(ports.read_token_file.as_deref());
@@ -155,15 +155,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     result
 }
 
-fn count_nodes(args: &Args) -> u16 {
-    let folders = std::fs::read_dir(&args.dir).into_iter().flatten().flatten();
+/// Up to the last that exists.
+fn count_folders(dir: &Path) -> Option<u16> {
+    let folders = std::fs::read_dir(dir).into_iter().flatten().flatten();
     let indexes =
         folders.filter_map(|folder| folder.file_name().to_str()?.strip_prefix("node")?.parse().ok());
-    let existing = indexes.max().map(|last: u16| last.saturating_add(1));
-    args.nodes.max(existing).unwrap_or(NODES_DEFAULT)
+    indexes.max().map(|last: u16| last.saturating_add(1))
 }
 
-fn choose_replicas(args: &Args, hosts: u16, invitation: &Path) -> anyhow::Result<u8> {
+fn choose_replicas(args: &Args, nodes: u16, hosts: u16, invitation: &Path) -> anyhow::Result<u8> {
     let mut replicas = args.replicas.unwrap_or(REPLICAS_DEFAULT);
     if invitation.exists() {
         let founder = Identity::load(&Layout::data(&args.dir, 0).join(Identity::FILE));
@@ -176,9 +176,12 @@ fn choose_replicas(args: &Args, hosts: u16, invitation: &Path) -> anyhow::Result
         );
     }
     ensure!(
-        hosts >= 3 || replicas < 3,
-        "with --replicas {replicas} a ring takes no writes until it has three hosts; \
-         raise --nodes and --hosts, or use --replicas {hosts}"
+        replicas >= REPLICAS_MIN || nodes == 1 || count_folders(&args.dir) > Some(1),
+        "one copy is for a lone node; use --nodes 1, or three copies, which `ringkeep raise-replicas 3` gives a running node"
+    );
+    ensure!(
+        hosts >= 3 || replicas < REPLICAS_MIN && nodes == 1,
+        "a ring takes no writes until it has three hosts; raise --nodes and --hosts, or use --nodes 1 --replicas 1"
     );
     Ok(replicas)
 }

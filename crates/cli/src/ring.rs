@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
+use clap::builder::TypedValueParser;
 use ringkeep_client::{Client, ConnectOptions};
-use ringkeep_core::{Lineage, REPLICAS_DEFAULT, REPLICAS_MAX};
+use ringkeep_core::{Lineage, REPLICAS_DEFAULT, REPLICAS_MAX, REPLICAS_MIN};
 use ringkeep_net::{Authority, Decree, Identity, Invitation, Terms};
 use ringkeep_node::Folder;
 
@@ -14,8 +15,11 @@ use crate::process::say;
 use crate::signer::Signer;
 use crate::{account, issued};
 
-pub fn replicas_parser() -> impl clap::builder::TypedValueParser<Value = u8> {
-    clap::value_parser!(u8).range(1..=i64::from(REPLICAS_MAX))
+pub fn replicas_parser() -> impl TypedValueParser<Value = u8> {
+    clap::value_parser!(u8).range(1..=i64::from(REPLICAS_MAX)).try_map(|count| match count {
+        2 => Err("two copies survive no loss; use 3 or more, or 1 for a lone node"),
+        _ => Ok(count),
+    })
 }
 
 #[derive(Debug, clap::Args)]
@@ -26,7 +30,7 @@ pub struct InitArgs {
     /// A new or empty folder for the first node
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
     pub data: PathBuf,
-    /// Copies of each record, each on another host. It can be raised later, but not lowered
+    /// Copies of each record, each on another host: 3 or more, or 1 for a lone node. It can be raised later, but not lowered
     #[arg(long, env = "RINGKEEP_REPLICAS", value_name = "R", default_value_t = REPLICAS_DEFAULT,
           value_parser = replicas_parser())]
     replicas: u8,
@@ -37,8 +41,10 @@ pub fn init(args: &InitArgs) -> anyhow::Result<()> {
     let data = args.data.display();
     say!("Founded ring {}, with --replicas {}.", authority.ring(), args.replicas);
     say!("Back up {}: without it nobody new can be invited.", args.data.join(Authority::FILE).display());
-    if args.replicas >= 3 {
+    if args.replicas >= REPLICAS_MIN {
         say!("The ring takes writes once it has nodes on three hosts.");
+    } else {
+        say!("This node serves alone. It admits no other member until `ringkeep raise-replicas 3`.");
     }
     say!("\nNext:\n  ringkeep invite --data {data} --out ring.invite\n  ringkeep node --data {data}");
     Ok(())

@@ -27,7 +27,7 @@ mod serve;
 mod types;
 pub mod wire;
 
-pub use context::config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX};
+pub use context::config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX, REPLICAS_MIN};
 pub use context::uplink::{Outflow, Queue, Unsent, Uplink, Way};
 pub use node::Node;
 pub use replica::disk::decode_set_aside;

@@ -305,19 +305,18 @@ pub const NOT_READY: &str =
 pub const AWAITS_ROOM: &str = "A recovery passed over records of this node, which may be their last copy. It can't drop their \
     ranges, or leave, until it has room to set them aside. Keep its data folder, and raise --max-disk or free some space.";
 
+const AWAITS_A_NEIGHBOUR: &str = "The only copy of a range serves after a restart once it reaches another node. Start one, \
+    or let a new one join. Start a lone node without --join.";
+
 pub const LACKS_HEIRS: &str = "This node can't finish leaving, while too few other hosts are up and have room. \
     If that lasts, add nodes on other hosts.";
 
 impl Phase {
     /// What a range that doesn't serve yet is waiting for, and what to do about it.
     pub fn founding_awaits(status: &core::Status) -> &'static str {
-        match (status.replicas, status.lineage) {
-            (3.., _) => "the records are on three hosts. If the ring has fewer, add nodes on other hosts",
-            (_, None) => {
-                "another node is in the ring, as the founder was given --join and may have a ring already. \
-             Start a node that --join names, or let a new one join"
-            }
-            (_, Some(_)) => "each copy has a host. If the ring has too few, add nodes on other hosts",
+        match status.replicas {
+            1 => "this node reaches a ring, as it was given --join. Start a lone node without that flag",
+            _ => "the records are on three hosts. If the ring has fewer, add nodes on other hosts",
         }
     }
 }
@@ -329,6 +328,9 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     let founding = in_phase(RangePhase::Founding);
     let unfounded = format!("Some ranges take no reads or writes until {}.", Phase::founding_awaits(status));
     let stalls = describe_stalls(status);
+    let is_alone = status.successors.iter().all(|peer| peer.id() == status.me.id());
+    let is_stopped_sole_copy =
+        |range: &core::RangeStatus| range.phase == RangePhase::NoQuorum && range.members.len() == 1;
     let hosts_needed = core::hosts_min(status.replicas);
     let lacks_heirs = |range: &core::RangeStatus| {
         let is_member = |peer: &core::Peer| range.members.iter().any(|member| member.id() == peer.id());
@@ -345,6 +347,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
             "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts.",
         ),
         (!status.ready && !founding && !status.leaving, NOT_READY),
+        (is_alone && status.ranges.iter().any(is_stopped_sole_copy), AWAITS_A_NEIGHBOUR),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
         (status.leaving && status.ranges.iter().any(lacks_heirs), LACKS_HEIRS),
         (

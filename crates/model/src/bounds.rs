@@ -6,8 +6,10 @@ use crate::trails::Resent::{self, Create, Delete, Put};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Bounds {
     pub replicas: u8,
-    /// Whether the first roster has one seat, as a founder's or a lone survivor's has.
-    pub starts_alone: bool,
+    /// For a range that was stored with one or two copies. It takes writes while it grows.
+    pub first_seats: Option<u8>,
+    /// Whether the ring gives an only copy its vote back after a restart. No old disk may be among them.
+    pub vouches: bool,
     /// Nodes beyond that many.
     pub spares: u8,
     pub puts: u8,
@@ -68,7 +70,8 @@ pub struct Scenario {
 
 const ONE_PUT: Bounds = Bounds {
     replicas: 3,
-    starts_alone: false,
+    first_seats: None,
+    vouches: false,
     spares: 0,
     puts: 1,
     deletes: 0,
@@ -104,8 +107,10 @@ const WITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, bids: 1, ..ONE_PUT 
 const REVERTED: Bounds = Bounds { bids: 1, old_disks: 1, old_disks_run_on: true, ..ONE_PUT };
 const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..REVERTED };
 
-const PAIR: Bounds = Bounds { replicas: 2, ..ONE_PUT };
-const LONE_DISK: Bounds = Bounds { starts_alone: true, moves: 1, bids: 1, old_disks: 1, ..PAIR };
+const PAIR: Bounds = Bounds { first_seats: Some(2), ..ONE_PUT };
+const LONE_DISK: Bounds =
+    Bounds { first_seats: Some(1), spares: 1, moves: 1, bids: 1, old_disks: 1, ..ONE_PUT };
+const GROWS: Bounds = Bounds { vouches: true, spares: 2, moves: 2, restarts: 1, old_disks: 0, ..LONE_DISK };
 
 const RESENT: Bounds = Bounds { puts: 0, resent: &[Delete, Create, Put], attempts: 3, ..ONE_PUT };
 const PURGED: Bounds = Bounds { resent: &[Delete], attempts: 2, sweeps: 1, purges: 1, ..RESENT };
@@ -139,6 +144,11 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("two-of-five-on-one-host", Bounds { replicas: 5, relabellings: 1, ..ONE_PUT }),
     quick("lone-disk", LONE_DISK),
     quick("lone-disk-restarts", Bounds { moves: 2, restarts: 1, bids_come_last: true, ..LONE_DISK }),
+    quick("lone-node-grows", GROWS),
+    long(
+        "lone-node-grows-and-restarts",
+        Bounds { spares: 1, moves: 1, puts: 2, bids: 2, restarts: 2, ..GROWS },
+    ),
     quick("pair-old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..PAIR }),
     quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
     quick("withdrawn-seal", Bounds { spares: 1, ..WITHDRAWN }),
@@ -173,7 +183,7 @@ pub const SCENARIOS: &[Scenario] = &[
     long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
     long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
     long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),
-    long("withdrawn-seal-of-a-pair", Bounds { replicas: 2, bids: 2, old_disks: 1, ..WITHDRAWN }),
+    long("withdrawn-seal-of-a-pair", Bounds { first_seats: Some(2), bids: 2, old_disks: 1, ..WITHDRAWN }),
     long("own-read-move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, own_reads: 1, ..ONE_PUT }),
     long("own-read-move-and-restart", Bounds { spares: 1, moves: 1, restarts: 1, own_reads: 1, ..ONE_PUT }),
     long("own-read-and-old-disk", Bounds { bids: 1, old_disks: 1, own_reads: 1, ..ONE_PUT }),

@@ -56,16 +56,23 @@ impl Member {
         Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() }, withdrawn: None }
     }
 
-    pub fn restart(&mut self, host: String, replicas: u8) {
+    pub fn restart(&mut self, host: String) {
         self.me = Peer::new(PeerInfo { boot: Boot(self.me.boot.0 + 1), host, ..(*self.me).clone() });
         self.disk.boots.push(self.me.boot);
         self.withdrawn = None;
-        self.reopen(replicas);
+        self.reopen();
     }
 
-    fn reopen(&mut self, replicas: u8) {
+    fn reopen(&mut self) {
         if let Some(Slot::Held(holding)) = &mut self.disk.slot {
-            holding.reopen(&self.me, replicas);
+            holding.reopen(&self.me);
+        }
+    }
+
+    /// Its neighbours on the ring have not given its disk away.
+    pub fn hear_the_ring(&mut self) {
+        if let Some(Slot::Held(holding)) = &mut self.disk.slot {
+            holding.note_ring_heard(false);
         }
     }
 
@@ -136,14 +143,14 @@ impl Member {
         Some(vote)
     }
 
-    pub fn learn(&mut self, roster: &Roster, replicas: u8) {
+    pub fn learn(&mut self, roster: &Roster) {
         match (rules::adopt(self.disk.slot.as_ref(), roster, &self.me, &self.disk.boots), &mut self.disk.slot)
         {
             (Some(holding), slot) => *slot = Some(Slot::Held(holding)),
             (None, Some(Slot::Held(old))) if roster.seat_of(self.me.id()).is_none() => old.supersede(roster),
             _ => {}
         }
-        self.reopen(replicas);
+        self.reopen();
     }
 
     pub fn retire(&mut self, roster: &Roster) -> Option<()> {

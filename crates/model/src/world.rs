@@ -102,8 +102,9 @@ fn spend(left: &mut u8) -> Option<()> {
 impl World {
     /// The key has a value, and node 0 owns it.
     pub fn new(bounds: Bounds) -> World {
-        let mut members: Vec<Member> = (0..bounds.replicas + bounds.spares).map(Member::new).collect();
-        let size = if bounds.starts_alone { 1 } else { bounds.replicas.into() };
+        let size = bounds.first_seats.unwrap_or(bounds.replicas);
+        let mut members: Vec<Member> = (0..size + bounds.spares).map(Member::new).collect();
+        let size = size.into();
         let seats = members.iter().take(size).map(|member| member.me.clone()).collect();
         let ticks = (!bounds.resent.is_empty()).then(TickBounds::default);
         let first = RosterInfo::first(seats).with_ticks(ticks);
@@ -158,8 +159,7 @@ impl World {
                 offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
             }
             for seats in (0..1u8 << nodes.len()).filter(|_| is_leading && left.moves > 0) {
-                // A roster of two grows before it shrinks.
-                let is_sound = seats >> node & 1 == 1 && seats.count_ones() <= left.replicas.max(3).into();
+                let is_sound = seats >> node & 1 == 1 && seats.count_ones() <= left.replicas.into();
                 let others =
                     nodes.clone().filter(|it| left.excuses > 0 && *it != node && seats >> it & 1 == 1);
                 for excused in others.map(Some).chain([None]) {
@@ -208,10 +208,11 @@ impl World {
                 spend(if is_delete { &mut self.left.deletes } else { &mut self.left.puts })?;
                 let nodes = self.members.iter().map(|member| &member.me);
                 let seated: Vec<&Peer> = nodes.filter(|me| owner.roster.seat_of(me.id()).is_some()).collect();
-                let may_write = succession::may_write(seated.iter().copied(), self.left.replicas);
+                let may_write = succession::may_write(seated.iter().copied(), self.left.replicas)
+                    || self.left.first_seats.is_some();
                 (may_write && !succession::seats_a_host_twice(&seated)).then_some(())?;
                 let hosts: BTreeSet<_> = seated.iter().map(|me| &me.host).collect();
-                if self.left.replicas >= HOSTS_MIN && hosts.len() < HOSTS_MIN.into() {
+                if self.left.first_seats.is_none() && hosts.len() < HOSTS_MIN.into() {
                     self.clients.broken = Some("a write is taken on fewer than three hosts");
                 } else if hosts.len() > 1 && hosts.len() < seated.len() {
                     self.clients.broken = Some("one of several hosts could acknowledge a write twice");
@@ -266,9 +267,7 @@ impl World {
                 self.members[node].withdraw(self.owners[node].take()?.withdrawal()?);
             }
             Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
-            Event::Learn { roster, member } => {
-                self.members[member].learn(&self.installed[roster], self.left.replicas)
-            }
+            Event::Learn { roster, member } => self.members[member].learn(&self.installed[roster]),
             Event::Retire { roster, member } => {
                 spend(&mut self.left.retirements)?;
                 self.members[member].retire(&self.installed[roster])?;
@@ -290,6 +289,9 @@ impl World {
             Event::Restart(node) => {
                 spend(&mut self.left.restarts)?;
                 self.restart(node, node);
+                if self.left.vouches {
+                    self.members[node].hear_the_ring();
+                }
             }
             Event::Wipe(node) => {
                 spend(&mut self.left.wipes)?;
@@ -331,7 +333,7 @@ impl World {
 
     fn restart(&mut self, node: Node, on_host_of: Node) {
         let host = self.members[on_host_of].me.host.clone();
-        self.members[node].restart(host, self.left.replicas);
+        self.members[node].restart(host);
         self.owners[node] = None;
     }
 
@@ -402,7 +404,7 @@ impl World {
 
     fn install(&mut self, roster: Roster) {
         match self.installed.iter().find(|other| other.epoch == roster.epoch) {
-            None if roster.size() < HOSTS_MIN.min(self.left.replicas) && !self.left.starts_alone => {
+            None if roster.size() < HOSTS_MIN.min(self.installed[self.installed.len() - 1].size()) => {
                 self.clients.broken = Some("a range has too few copies")
             }
             None => self.installed.push(roster),

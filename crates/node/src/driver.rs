@@ -85,6 +85,8 @@ pub struct Driver<'a> {
     /// It hears nothing from the ring, which may have recovered its ranges.
     is_put_out: bool,
     is_unreachable: bool,
+    /// What the transport was last told.
+    is_ring_lone: Option<bool>,
     /// When a node of another archive, or of an outdated release, was last refused.
     refused_at: BTreeMap<Topic, Time>,
     next_status: Time,
@@ -112,6 +114,7 @@ impl<'a> Driver<'a> {
             is_revoked: false,
             is_put_out: false,
             is_unreachable: false,
+            is_ring_lone: None,
             refused_at: BTreeMap::new(),
             next_status: Time(0),
             stop_by: Time::NEVER,
@@ -282,6 +285,9 @@ impl<'a> Driver<'a> {
         self.round_time = self.rest.note_round(now, (self.replies.len(), answers.len()), queued);
         self.around.courier.send(answers);
         self.around.inbox.board.set_line(self.core.waiting_line());
+        if std::mem::replace(&mut self.is_ring_lone, self.core.is_ring_lone()) != self.is_ring_lone {
+            self.around.transport.set_ring_lone(self.is_ring_lone);
+        }
         self.around.inbox.set_ready(self.core.is_ready());
         if self.core.is_ready() {
             self.around.inbox.release();

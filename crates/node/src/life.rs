@@ -96,6 +96,7 @@ impl Life {
         let is_read_only = identity.is_read_only();
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
         let config = TransportConfig {
+            is_gateway: self.args.gateway,
             advertise,
             remembered_ip: self.folder.state.public_ip,
             bulk_rate: upload_cap,

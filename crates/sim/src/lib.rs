@@ -10,6 +10,7 @@ mod clients;
 mod crush;
 mod disk;
 mod faults;
+mod few_copies;
 mod heal;
 mod history;
 mod last_copies;

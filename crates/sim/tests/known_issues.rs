@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
 use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span};
-use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, Stream, is};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
 fn tell(story: impl Fn(u64) -> Checked) {
@@ -202,20 +202,6 @@ fn known_issue_a_full_disk_stops_puts_during_a_copy() {
         (1..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
         await_copying(&mut ring, 3, &key)?;
         assert!(ring.put(0, &key)?.is_ok(), "the put waits for the copy");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the join holds a put")]
-fn known_issue_with_two_copies_a_join_on_a_members_host_stops_writes() {
-    tell(|seed| {
-        let (mut ring, _) =
-            filled(seed, 4, 3_000, Settings { replicas: 2, copy_rate: Some(1_000), ..Settings::default() })?;
-        let keys = Vec::from_iter(ring.keys_of(0).take(700));
-        ring.join_at(ring.world.machines[1].id().previous(), 1);
-        let puts = ring.stream(&Stream::of_puts(&[3], &keys, 20 * MS), 90 * SECOND)?;
-        assert!(ring.waits(&puts)?.longest() < 3 * SECOND, "the join holds a put");
         Ok(())
     });
 }

@@ -150,97 +150,6 @@ fn a_newcomer_that_hears_late_of_its_seat_still_has_its_vote() -> Checked {
     ring.finish()
 }
 
-/// The founder is backed up while it is alone. The ring grows and writes a key. The founder is then restored, and
-/// starts again and again with no network.
-fn founder_restored_offline(replicas: u8) -> Checked<(Ring, String)> {
-    let mut ring = Ring::new(1, Settings { replicas, ..Settings::default() });
-    ring.join_at(Id(1), 0);
-    ring.run_for(SECOND)?;
-    ring.fill(20)?;
-    let backup = ring.world.machines[0].disk.copy();
-    (1..4).for_each(|m| _ = ring.join_at(Id(u128::MAX / 4 * m as u128), m));
-    ring.settle()?;
-    let key = ring.keys_of(2).nth(20).unwrap();
-    assert!(ring.put(2, &key)?.is_ok());
-    ring.world.replace_disk(0, backup);
-    ring.world.cuts = vec![Cut::Apart(vec![0])];
-    for _ in 0..20 {
-        ring.world.crash(0);
-        ring.world.start(0);
-        ring.run_for(2 * SECOND)?;
-    }
-    Ok((ring, key))
-}
-
-#[test]
-fn with_two_copies_the_founders_first_backup_answers_nothing() -> Checked {
-    let (mut ring, key) = founder_restored_offline(2)?;
-    let answer = ring.get(0, &key)?;
-    ring.world.offer_seed(0, 1);
-    ring.refuse_until_recovered()?;
-    ring.finish()?;
-    assert!(answer.is_err());
-    Ok(())
-}
-
-#[test]
-fn with_one_copy_the_founders_first_backup_outranks_no_range_and_keeps_its_records() -> Checked {
-    let (mut ring, key) = founder_restored_offline(1)?;
-    ring.world.cuts.clear();
-    ring.world.offer_seed(0, 1);
-    ring.run_for(30 * SECOND)?;
-    assert!(ring.version(2, &key)?.is_some());
-    assert!(ring.world.machines[0].status().unwrap().has_set_aside);
-    Ok(())
-}
-
-/// Known issue. It knows of no other node and reaches none, so it can't be told from the only node of a ring.
-#[test]
-#[should_panic(expected = "the old disk answered")]
-fn known_issue_with_one_copy_the_founders_first_backup_answers_while_it_has_no_network() {
-    let (mut ring, key) = founder_restored_offline(1).unwrap();
-    assert!(matches!(ring.get(0, &key), Ok(Err(_))), "the old disk answered");
-}
-
-/// Known issue. No other node has heard of the write, so the disk can't be told from one that never took it.
-#[test]
-#[should_panic(expected = "a write is undone")]
-fn known_issue_with_one_copy_a_snapshot_from_just_before_a_crash_is_served() {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3).unwrap();
-    let key = ring.keys_of(1).next().unwrap();
-    let snapshot = ring.world.machines[1].disk.copy();
-    assert!(ring.put(1, &key).unwrap().is_ok());
-    ring.world.replace_disk(1, snapshot);
-    ring.world.start(1);
-    ring.world.offer_seed(1, 0);
-    ring.run_for(10 * SECOND).unwrap();
-    assert_ne!(ring.get(0, &key).unwrap(), Ok(Response::Value(None)), "a write is undone");
-}
-
-#[test]
-fn the_only_copy_of_a_range_waits_for_its_ring_after_a_restart() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
-    let key = ring.keys_of(1).next().unwrap();
-    assert!(ring.put(1, &key)?.is_ok());
-    ring.run_for(60 * SECOND)?;
-    ring.world.crash(1);
-    ring.world.cuts = vec![Cut::Apart(vec![1])];
-    ring.world.start(1);
-    assert_eq!(ring.get(1, &key)?, Err(Failure::Unavailable));
-    ring.finish()
-}
-
-#[test]
-fn the_last_node_of_a_ring_with_one_copy_waits_for_none_that_has_left() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..2)?;
-    ring.fill(10)?;
-    ring.run_for(60 * SECOND)?;
-    ring.world.leave(1);
-    ring.run_for(120 * SECOND)?;
-    ring.world.crash(0);
-    ring.finish()
-}
-
 #[test]
 fn a_backup_of_a_lone_survivor_does_not_outrank_the_ring_that_grew_from_it() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
@@ -265,22 +174,6 @@ fn a_backup_of_a_lone_survivor_does_not_outrank_the_ring_that_grew_from_it() -> 
         ring.run_for(2 * SECOND)?;
     }
     ring.world.offer_seed(0, newcomers[0]);
-    ring.finish()
-}
-
-#[test]
-fn with_two_copies_an_old_disk_beside_an_emptied_one_answers_nothing() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 2, ..Settings::default() }, 0..2)?;
-    let backup = ring.world.machines[0].disk.copy();
-    assert!(ring.put(0, "k0")?.is_ok());
-    ring.world.replace_disk(0, backup);
-    ring.world.replace_disk(1, Rows::new());
-    (0..2).for_each(|m| ring.world.start(m));
-    ring.world.offer_seed(1, 0);
-    ring.run_for(20 * SECOND)?;
-    assert_eq!(ring.get(0, "k0")?, Err(Failure::Unavailable));
-    ring.allow_loss();
-    ring.refuse_until_recovered()?;
     ring.finish()
 }
 
@@ -431,58 +324,4 @@ fn a_recovery_that_looks_intact_sets_a_blank_members_last_copy_aside() -> Checke
     let mut options = Options::default();
     options.faults.retain(|kind| mix.contains(kind));
     ringkeep_sim::run(6845, &options).verdict
-}
-
-fn pair() -> Checked<(Ring, String)> {
-    let mut ring = Ring::formed(1, Settings { replicas: 2, ..Settings::default() }, 0..2)?;
-    let key = ring.keys_of(0).next().unwrap();
-    assert!(ring.put(0, &key)?.is_ok());
-    Ok((ring, key))
-}
-
-fn empty_and_start(ring: &mut Ring, m: usize, seed: usize) {
-    ring.world.replace_disk(m, Rows::new());
-    ring.world.start(m);
-    ring.world.offer_seed(m, seed);
-}
-
-/// Machine 0 is still the run that the roster names, and can't tell that its copy took a write with machine 1.
-#[test]
-fn with_two_copies_a_member_whose_copy_has_served_answers_nothing_beside_an_emptied_disk() -> Checked {
-    let (mut ring, key) = pair()?;
-    ring.world.cuts = vec![Cut::Apart(vec![0])];
-    let twin = ring.world.copy_folder(0);
-    ring.world.start(twin);
-    ring.run_for(5 * SECOND)?;
-    assert!(ring.put(twin, &key)?.is_ok());
-    ring.world.cuts = vec![Cut::Apart(vec![twin])];
-    empty_and_start(&mut ring, 1, 0);
-    ring.run_for(10 * SECOND)?;
-    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
-    Ok(())
-}
-
-/// The other member has been swept and has said that it is blank. It gets neither the next write nor a seal.
-#[test]
-fn with_two_copies_a_blank_members_word_acknowledges_no_write() -> Checked {
-    let (mut ring, key) = pair()?;
-    ring.world.snare([0], is!(Owner(Reply { reply: Swept(..), .. })));
-    empty_and_start(&mut ring, 1, 0);
-    ring.run_for(SECOND)?;
-    let swept = ring.world.lift_snares();
-    ring.world.screen([1], is!(Member(Accept(_) | Sweep(_))));
-    let put = ring.begin_write(0, &key, true);
-    ring.run_for(10 * MS)?;
-    ring.world.deliver(swept);
-    assert!(ring.wait_for(&[put])?[0].is_err());
-    Ok(())
-}
-
-#[test]
-fn with_two_copies_an_emptied_disk_waits_for_a_recovery_that_loses_nothing() -> Checked {
-    let (mut ring, _) = pair()?;
-    ring.fill(20)?;
-    empty_and_start(&mut ring, 1, 0);
-    ring.refuse_until_recovered()?;
-    ring.finish()
 }

@@ -6,18 +6,22 @@ use crate::harness::{Place, Process};
 
 fn founder_put_back(replicas: u8) -> (Place, Vec<Process>) {
     let place = Place::founded(replicas);
-    let first_day = place.read("node0/state.json");
+    let first_day = ["node0/state.json", "node0/node.key"].map(|name| (name, place.read(name)));
+    if replicas == 1 {
+        let _lone = place.ring(1);
+        place.ok(&format!("raise-replicas 3 --data node0 {}", place.at(0)));
+    }
     let mut ring = place.ring(3);
     place.load(0, 50);
     drop(ring.remove(0));
     fs::remove_dir_all(place.path("node0/store")).unwrap();
-    fs::write(place.path("node0/state.json"), first_day).unwrap();
+    first_day.into_iter().for_each(|(name, text)| fs::write(place.path(name), text).unwrap());
     (place, ring)
 }
 
 #[test]
 fn it_joins_the_archive_of_its_seeds() {
-    let (place, _ring) = founder_put_back(2);
+    let (place, _ring) = founder_put_back(1);
     let ours = place.status(1).unwrap();
     let _founder = place.spawn(&format!("{} --join {}", place.node_line(0, 0), ours.addr), "node0");
     place.until("it has a lineage", || place.status(0).is_some_and(|status| status.lineage.is_some()));
@@ -37,7 +41,7 @@ fn one_whose_seeds_are_dead_says_that_it_waits_for_them() {
 
 #[test]
 fn with_no_seeds_it_stops_serving_once_it_meets_the_first_archive() {
-    let (place, _ring) = founder_put_back(2);
+    let (place, _ring) = founder_put_back(1);
     let _founder = place.spawn(place.node_line(0, 0).split(" --join").next().unwrap(), "node0");
     place.until("it meets the ring", || {
         place.status(0).is_some_and(|status| status.problems.concat().contains("it belongs to archive"))

@@ -46,7 +46,8 @@ fn dev_becomes_ready_when_its_nodes_need_a_token() {
 #[test]
 fn dev_says_why_it_cannot_start() {
     let place = Place::new();
-    place.fails("dev --nodes 2", "use --replicas 2");
+    place.fails("dev --nodes 2", "use --nodes 1 --replicas 1");
+    place.fails("dev --nodes 3 --replicas 1", "one copy is for a lone node");
     place.fails("dev --base-port 65530", "lower --base-port");
     let _taken = std::net::TcpListener::bind(("127.0.0.1", place.base_port + 5)).unwrap();
     place.fails(&format!("dev --nodes 3 --base-port {}", place.base_port), "node 1 failed: cannot listen");

@@ -1,7 +1,5 @@
 //! Data folders that earlier versions left. `fixtures/make-folder.sh` made them; their keys are for tests only.
 
-use std::process::Command;
-
 use crate::harness::Place;
 
 #[test]
@@ -15,11 +13,7 @@ fn a_folder_of_disk_format_2_keeps_its_records_versions_and_notices() {
 }
 
 fn check_fixture(name: &str) {
-    let place = Place::new();
-    let fixture = &format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    assert!(
-        Command::new("tar").args(["-xzf", fixture]).current_dir(place.path("")).status().unwrap().success()
-    );
+    let place = Place::unpacked(name);
     // The second start is on whatever the first made of the folder.
     drop(place.ring(1));
     let _founder = place.ring(1);
@@ -31,8 +25,8 @@ fn check_fixture(name: &str) {
     assert_eq!(place.status(0).unwrap().problems, [""; 0]);
 
     place.fails(&place.node_line(1, 1).replace("--invite invite", "--invite revoked"), "revoked");
-    let _newcomer = place.node(1);
-    place.ok(&format!("raise-replicas 2 --data node0 {at}"));
-    place.settle(0..2);
+    place.ok(&format!("raise-replicas 3 --data node0 {at}"));
+    let _newcomers = [1, 2].map(|node| place.node(node));
+    place.settle(0..3);
     assert_eq!(place.ok(&format!("export {}", place.at(1))), export);
 }

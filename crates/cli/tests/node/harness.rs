@@ -46,6 +46,21 @@ impl Place {
         place
     }
 
+    /// With the contents of an archive in `fixtures`.
+    pub fn unpacked(name: &str) -> Place {
+        let place = Place::new();
+        let fixture = format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        assert!(
+            Command::new("tar")
+                .args(["-xzf", &fixture])
+                .current_dir(&place.folder)
+                .status()
+                .unwrap()
+                .success()
+        );
+        place
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

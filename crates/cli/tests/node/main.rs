@@ -1,6 +1,7 @@
 //! The commands that run and govern nodes, tried on real processes.
 
 mod authority;
+mod few_copies;
 mod first_day;
 mod fleets;
 mod folders;

@@ -5,12 +5,15 @@ use std::time::Duration;
 use crate::types::{Lineage, PeerInfo, SharedRing, TrailTuning, Tuning};
 
 pub const REPLICAS_DEFAULT: u8 = 7;
+/// For a ring of several members. Fewer copies have no minority to lose.
+pub const REPLICAS_MIN: u8 = 3;
 pub const REPLICAS_MAX: u8 = 15;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The boot must be new. The incarnation is a first guess, and is raised if the ring knows a higher one.
     pub me: PeerInfo,
+    /// Under [`REPLICAS_MIN`], a lone node keeps one copy and any other ring three.
     pub replicas: u8,
     /// From the invitation, if it names one. What the disk says comes first.
     pub lineage: Option<Lineage>,

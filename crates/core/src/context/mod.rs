@@ -41,6 +41,8 @@ pub(crate) struct Context {
     /// This node as it is now. Only the overlay replaces it.
     pub me: Peer,
     pub config: Config,
+    /// The count that the driver gave. That in `config` is what the ring keeps.
+    pub signed_replicas: u8,
     pub rng: fastrand::Rng,
     pub links: Links,
     pub clocks: Clocks,
@@ -65,7 +67,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: Config, now: Time) -> Context {
+    pub fn new(mut config: Config, now: Time) -> Context {
+        let signed_replicas = config.replicas;
+        if signed_replicas < config::REPLICAS_MIN {
+            config.replicas = 1;
+        }
         let mut rng = fastrand::Rng::with_seed(config.seed);
         Context {
             now,
@@ -78,6 +84,7 @@ impl Context {
             clocks: Clocks::default(),
             ring_clock: RingClock::default(),
             config,
+            signed_replicas,
             modes: Modes::default(),
             counters: Counters::default(),
             activity: Activity::new(Pace::new(now).real_now()),
@@ -153,6 +160,15 @@ impl Context {
             *retry_at = self.wake_after(wait);
         }
         wait <= RESEND_WAIT_MAX
+    }
+
+    /// Whether the ring is one node with one copy, as far as this node knows.
+    pub fn is_lone(&self) -> bool {
+        self.config.replicas == 1
+    }
+
+    pub fn has_signed_for_three(&self) -> bool {
+        self.signed_replicas >= config::REPLICAS_MIN
     }
 
     pub fn is_me(&self, peer: &Peer) -> bool {

@@ -1,5 +1,6 @@
 //! One node's protocol state, and the calls that drive it.
 
+mod copies;
 mod dispatch;
 mod sending;
 mod stall;
@@ -81,6 +82,9 @@ impl Node {
             if !is_known && remembered.len() < REMEMBERED_MIN {
                 remembered.push(seat.contact);
             }
+        }
+        if !disk.slots.holds_all_alone() {
+            copies::note_members(&mut cx, remembered.len());
         }
         let mut ring = Overlay::new(&mut cx, remembered, disk.slots.holds_any());
         let replica = Replica::new(&mut cx, &mut ring, disk);
@@ -261,6 +265,7 @@ impl Node {
     pub fn flush(&mut self, now: Time) {
         self.set_time(now);
         self.timekeeper.advance(&mut self.cx, &self.ring);
+        self.count_members();
         let me = Sender::new(self.cx.me.contact, self.cx.me.boot);
         while self.replica.disk().fault().is_none() {
             self.replica.follow_disk(&mut self.cx, &mut self.ring);
@@ -415,11 +420,6 @@ impl Node {
     /// For the node's status, which any peer may ask for.
     pub fn set_host_condition(&mut self, condition: HostCondition) {
         self.cx.activity.host = condition;
-    }
-
-    pub fn set_replicas(&mut self, now: Time, replicas: u8) {
-        self.set_time(now);
-        self.cx.config.replicas = replicas;
     }
 
     /// Sets [`Config::begins_trails`], for a ring that has come to require a release which has them.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
-use crate::context::config::Config;
+use crate::context::config::{Config, REPLICAS_MIN};
 use crate::replica::disk::{Disk, Meta};
 use crate::rules::{Holding, Slot};
 use crate::types::{
@@ -38,10 +38,10 @@ pub struct PlacedRange<'a> {
 
 /// The rows that make an empty store the first node of a new ring.
 ///
-/// With three replicas or more, it serves nothing and has no lineage until it has three hosts. With fewer it waits
+/// With three replicas or more, it serves nothing and has no lineage until it has three hosts. A lone node waits
 /// only if it has seeds, which may be the ring that this very folder has founded before.
 pub fn found_ring(config: &Config) -> Batch {
-    let lineage = (config.replicas < 3 && !config.has_seeds)
+    let lineage = (config.replicas < REPLICAS_MIN && !config.has_seeds)
         .then(|| Lineage(fastrand::Rng::with_seed(config.seed).u64(..)));
     let members = &[Peer::new(config.me.clone())];
     found_ranges(config, lineage, &[PlacedRange { span: Span::ALL, members, records: &[] }])

@@ -334,7 +334,7 @@ fn take_in(env: &mut Env, span: Span, roster: &Roster) {
         let Some(mut new) = rules::adopt(slot.as_ref(), roster, &env.cx.me, env.disk.history.boots()) else {
             continue;
         };
-        new.reopen(&env.cx.me, env.cx.config.replicas);
+        new.reopen(&env.cx.me);
         let part = match slot {
             Some(Slot::Held(old)) => vacate(env, part, &old, roster, !new.hollow),
             _ => Some(part),

@@ -84,7 +84,7 @@ impl Replica {
         if let Message::Pulse(pulse) = message {
             return self.rollback.handle_pulse(env, from, pulse);
         }
-        let Some(message) = self.rollback.defer(env.cx, from, message) else { return };
+        let Some(message) = self.rollback.defer(env, from, message) else { return };
         let Some(message) = self.cold.defer(env.cx, env.disk, from, message) else { return };
         message.mark().into_iter().for_each(|mark| env.marks.note_heard(from.boot, mark));
         match message {

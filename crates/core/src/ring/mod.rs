@@ -123,8 +123,7 @@ impl Overlay {
     /// The only node of a ring that has lost its store has nobody to join, so it could never be recovered.
     pub fn stand_alone_if_only_node(&mut self, cx: &mut Context) {
         let chord = &self.view.chord;
-        if !chord.has_joined && !chord.is_gateway && cx.config.replicas == 1 && !self.parts.merge.has_seeds()
-        {
+        if !chord.has_joined && !chord.is_gateway && cx.is_lone() && !self.parts.merge.has_seeds() {
             self.view.stand_alone(cx);
         }
     }

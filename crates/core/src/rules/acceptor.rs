@@ -6,7 +6,8 @@
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Ballot, Boot, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp, TickBounds, Vote, codec, kept,
+    Ballot, Boot, Features, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp, TickBounds, Vote, codec,
+    kept,
 };
 use crate::wire::{Content, KeyState, Refusal, Route, SealState};
 
@@ -198,11 +199,11 @@ impl Holding {
     }
 
     /// Rule 1, for a roster of one that a new run finds on its disk: nothing there can show that it has not ended.
-    /// With one replica that is the usual state, so the seat waits only until the ring has been heard.
+    /// One that serves has never had another copy, so its seat waits only until the ring has been heard.
     ///
     /// One that is sealed into a larger roster can only finish that seal. A founder's first roster that
     /// doesn't serve has nothing to lose, and no other node takes it in.
-    pub fn reopen(&mut self, me: &PeerInfo, replicas: u8) {
+    pub fn reopen(&mut self, me: &PeerInfo) {
         let is_growing = self.seal_state.seal.as_ref().is_some_and(|next| next.size() > 1);
         if self.roster.size() == 1
             && self.roster.vote_of(me).is_some_and(|vote| !vote.fresh)
@@ -211,7 +212,7 @@ impl Holding {
             && kept("a-restarted-disk-is-no-quorum")
         {
             self.in_doubt = true;
-            self.blank |= replicas > 1;
+            self.blank |= !self.roster.serving;
         }
     }
 
@@ -219,18 +220,20 @@ impl Holding {
         self.in_doubt && !self.blank
     }
 
-    /// A node that knows of no other takes its seat again within the epoch, which nobody else can tell. By a seal, an
-    /// old disk would gain an epoch with each start, until it outranked the ring.
+    /// A lone node takes its seat again within the epoch, which nobody else can tell. By a seal, an old disk would gain
+    /// an epoch with each start, until it outranked the ring.
     pub fn resume_alone(&mut self, me: &Peer) {
         if self.awaits_the_ring() && kept("a-lone-node-gains-no-epochs") {
             self.roster = Roster::new(RosterInfo { seats: vec![me.clone()], ..*self.roster });
         }
+        self.note_ring_heard(false);
     }
 
-    /// A ring that now keeps more copies may have made them without this disk.
-    pub fn note_ring_heard(&mut self, replicas: u8) {
+    /// An only copy that 0.3.0 seated is seated again before the count is raised, so afterwards it is on an old disk.
+    pub fn note_ring_heard(&mut self, is_raised: bool) {
+        let is_outdated = is_raised && !self.roster.seats[0].supports(Features::GROWS_TO_THREE);
         match self.awaits_the_ring() {
-            true if replicas > 1 => self.blank = true,
+            true if is_outdated && kept("a-raise-ends-a-migration") => self.blank = true,
             true => self.in_doubt = false,
             false => {}
         }

@@ -51,9 +51,14 @@ pub enum Notice {
     OldDisk(Contact),
     #[error(
         "this node has the only copy of a range, and serves it once it has reached another node of its ring, which \
-         could tell if this disk is old; if none is left, run `ringkeep recover`"
+         could tell if this disk is old; start one, or let a new one join. Start a lone node without --join"
     )]
     AwaitsTheRing,
+    #[error(
+        "this ring has several members and was stored with under three copies, so it keeps three from now on, and \
+         takes writes only on three hosts; once `ringkeep check` passes, run `ringkeep raise-replicas 3`"
+    )]
+    KeepsThreeCopies,
     #[error("this process has not run for some seconds, so it asks its ring what it has missed")]
     Slept,
     #[error("{0}")]

@@ -18,12 +18,19 @@ impl Features {
     pub const RING_CLOCK: Features = Features(1 << 24);
     /// It takes part in a recovery that drafts before it decides.
     pub const DRAFTS: Features = Features(1 << 25);
+    /// Seated alone, it grows its range as soon as there are hosts, whatever count of copies is signed.
+    pub const GROWS_TO_THREE: Features = Features(1 << 26);
     /// It may have a seat in a roster that keeps trails.
     pub const TRAILS: Features = Features(1 << 28);
 
     /// All that this version has.
-    pub const CURRENT: Features =
-        Features::all_of(&[Features::DRAFTS, Features::RING_CLOCK, Features::SINCE_0_3, Features::TRAILS]);
+    pub const CURRENT: Features = Features::all_of(&[
+        Features::DRAFTS,
+        Features::GROWS_TO_THREE,
+        Features::RING_CLOCK,
+        Features::SINCE_0_3,
+        Features::TRAILS,
+    ]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

@@ -56,6 +56,12 @@ pub enum Refusal {
         #[n(1)]
         invitation: u8,
     },
+    #[n(8)]
+    #[error(
+        "the ring is a lone node with one copy, which admits only gateways; run `ringkeep raise-replicas 3`, \
+         and then join from two other hosts"
+    )]
+    LoneNode,
 }
 
 /// A node whose credential has been seen.

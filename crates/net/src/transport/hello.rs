@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use minicbor::bytes::{ByteArray, ByteVec};
 use minicbor::{Decode, Encode};
-use ringkeep_core::{Contact, codec};
+use ringkeep_core::{Contact, REPLICAS_MIN, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -72,6 +72,9 @@ struct Hello {
     /// For a seed that has not heard of the key that invited the caller.
     #[n(5)]
     pedigree: Option<Vec<Notice>>,
+    /// Release 0.3.0 does not say.
+    #[n(6)]
+    is_gateway: Option<bool>,
 }
 
 #[derive(Encode, Decode)]
@@ -192,10 +195,17 @@ impl Shared {
         let request = {
             let membership = &mut self.state.lock().sessions.membership;
             let (ring, credential) = (membership.identity().ring(), own_credential(membership));
-            let digest = Some(membership.digest());
+            let (digest, is_gateway) = (Some(membership.digest()), Some(self.is_gateway));
             let pedigree = membership.pedigree().rchunks(PEDIGREE_MAX).next().map(<[Notice]>::to_vec);
-            let hello =
-                codec::encode(&Hello { ring, credential, nonce: random().into(), probe, digest, pedigree });
+            let hello = codec::encode(&Hello {
+                ring,
+                credential,
+                nonce: random().into(),
+                probe,
+                digest,
+                pedigree,
+                is_gateway,
+            });
             let mac = membership.ring_mac().map(|key| key.mac(Purpose::Admitted, &[&hello]).into());
             Request { hello: hello.into(), mac }
         };
@@ -320,6 +330,14 @@ impl Shared {
             state.inbox.push(Incoming::Outdated(ip));
             // Of the refusals that it can read, this one tells it to upgrade.
             return Ok(Reply::Refused(Refusal::IncompatibleVersion { ours: 1, theirs: 2 }, None));
+        }
+        let would_hold = !is_member && hello.is_gateway != Some(true);
+        if would_hold
+            && membership.identity().replicas() < REPLICAS_MIN
+            && state.is_ring_lone.ok_or_else(|| io::Error::other("this node has yet to find its ring"))?
+        {
+            tracing::warn!("refused a new member at {ip}: {}", Refusal::LoneNode);
+            return Ok(Reply::Refused(Refusal::LoneNode, None));
         }
 
         let secret =

@@ -57,6 +57,8 @@ const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
 pub struct TransportConfig {
     pub identity: Identity,
     pub boot: Boot,
+    /// It will hold no records, so a lone node admits it too.
+    pub is_gateway: bool,
     /// One port number for UDP and TCP. Port 0 picks a free one.
     pub listen: SocketAddr,
     /// Without it, the address is `listen` until seeds and peers see the node elsewhere.
@@ -81,6 +83,7 @@ impl TransportConfig {
         TransportConfig {
             identity,
             boot,
+            is_gateway: false,
             listen,
             advertise: None,
             remembered_ip: None,
@@ -115,6 +118,7 @@ pub struct Transport {
 
 struct Shared {
     boot: Boot,
+    is_gateway: bool,
     sockets: Sockets,
     emulator: Option<Emulator>,
     started: Instant,
@@ -142,6 +146,7 @@ struct State {
     trains: line::Trains,
     streams_seen: Recent<()>,
     repairs: notices::Repairs,
+    is_ring_lone: Option<bool>,
     tidy_due: Tick,
     batch: udp::Batch,
     /// Whether the last read left the socket empty, which spares the next.
@@ -203,6 +208,7 @@ impl Transport {
             trains: line::Trains::default(),
             streams_seen: Recent::new(streams::REMEMBERED_MAX),
             repairs: notices::Repairs::default(),
+            is_ring_lone: None,
             tidy_due: 0,
             batch: udp::Batch::default(),
             is_drained: false,
@@ -210,6 +216,7 @@ impl Transport {
         };
         let shared = Arc::new(Shared {
             boot: config.boot,
+            is_gateway: config.is_gateway,
             sockets,
             emulator,
             started: Instant::now(),
@@ -254,6 +261,11 @@ impl Transport {
     /// Replaces the advertised address, as when a DNS name has moved. Peers then need no proof of it.
     pub fn advertise(&self, addr: SocketAddr) {
         self.shared.announce(&mut self.shared.state.lock(), addr);
+    }
+
+    /// Under three signed copies, a new member is admitted only if the ring has several already.
+    pub fn set_ring_lone(&self, is_lone: Option<bool>) {
+        self.shared.state.lock().is_ring_lone = is_lone;
     }
 
     /// Never waits. What can't be sent is dropped and counted.

@@ -77,7 +77,7 @@ pub struct Options {
     /// The most peers in a node's table. With 0, every lookup goes by fingers
     #[arg(long, default_value_t = 32_768)]
     pub table: usize,
-    #[arg(long, default_value_t = 7, value_parser = value_parser!(u8).range(1..=7))]
+    #[arg(long, default_value_t = 7, value_parser = value_parser!(u8).range(3..=7))]
     pub replicas: u8,
     /// Kill this many nodes at once, a third of the way through, and probe their ranges
     #[arg(long, default_value_t = 0)]

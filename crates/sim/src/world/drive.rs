@@ -189,7 +189,7 @@ impl World {
                 process.intake = intake;
                 node.set_intake(now, intake);
             }
-            Input::Replicas => node.set_replicas(now, self.settings.replicas),
+            Input::Replicas => node.set_replicas(now, self.signed_replicas.unwrap_or(self.settings.replicas)),
             Input::Moved => node.set_address(now, machine.contact.addr),
         }
     }

@@ -79,6 +79,14 @@ impl World {
         }
     }
 
+    /// For a script that has rewritten the disks' rosters.
+    pub(crate) fn begin_ledger_anew(&mut self) {
+        let ledger = self.ledger.insert(Ledger::default());
+        for (span, holding) in self.machines.iter().flat_map(|machine| machine.disk.holdings()) {
+            ledger.enter(span, &holding.roster);
+        }
+    }
+
     fn check_copies_kept(&mut self, span: Span, next: &Roster) {
         let loses_a_copy = |&&id: &&Id| {
             let row = Row { table: Table::Records, id };

@@ -111,6 +111,8 @@ pub struct World {
     pub settings: Settings,
     /// The count that the ring was founded with. It may have been raised since.
     pub(crate) first_replicas: u8,
+    /// What nodes are told in place of the count in the settings, while a ring of fewer copies migrates.
+    pub(crate) signed_replicas: Option<u8>,
     pub noise: Noise,
     pub cuts: Vec<Cut>,
     pub machines: Vec<Machine>,
@@ -160,6 +162,7 @@ impl World {
             now: 0,
             rng: fastrand::Rng::with_seed(crate::luck::reshuffled(seed)),
             first_replicas: settings.replicas,
+            signed_replicas: None,
             settings,
             noise: Noise::default(),
             cuts: Vec::new(),
@@ -263,7 +266,7 @@ impl World {
             deadline: settings.deadline,
             tuning: settings.tuning.clone(),
             trails: settings.trails.clone(),
-            ..Config::new(me, settings.replicas, self.rng.u64(..))
+            ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
     }
 

@@ -301,6 +301,8 @@ fn a_pulse_never_waits() {
         batches_at_open: 0,
         doubts_clock: false,
         has_slept: false,
+        epoch_max: None,
+        has_lost_seats: false,
     };
     let mut outbox = Outbox::default();
     let flood = (0..20_000).map(|_| Message::Relay { to, message: vec![0; 900] });

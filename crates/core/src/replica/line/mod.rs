@@ -89,7 +89,7 @@ impl LineJudge {
 
     /// Some work of this node's is late. A machine that is short of processor time is late for that.
     pub fn suspect(&mut self, cx: &mut Context) {
-        let may_try = cx.now >= self.rest_until && cx.config.replicas > 1 && !cx.pace.is_slowed();
+        let may_try = cx.now >= self.rest_until && !cx.pace.is_slowed();
         if matches!(self.stage, Stage::Idle) && may_try {
             self.stage = Stage::Due(cx.wake_after(Duration::ZERO));
         }

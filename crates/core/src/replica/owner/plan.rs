@@ -52,8 +52,8 @@ impl Situation<'_> {
     /// neither a restart nor a poor view of the ring costs a copy.
     pub fn goals(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Goals {
         let stays = |member: &&Member| !member.is_lost && !member.peer.intake.is_closed();
-        // Of two members on one host, the one that has the records keeps its seat. A smaller roster may have grown
-        // on purpose, to move to the other.
+        // Of two members on one host, the one that has the records keeps its seat. A roster of three may have
+        // grown from a pair on purpose, to move to the other.
         let gives_way = |member: &Member| {
             let is_whole_twin = |it: &Member| it.is_ready && it.peer.shares_host(&member.peer);
             self.members.len() > 3 && !member.is_ready && self.members.iter().filter(stays).any(is_whole_twin)
@@ -150,10 +150,10 @@ impl Situation<'_> {
         }
     }
 
-    /// One or two members are too few to swap one out, so the roster grows first and shrinks later.
+    /// One or two members are too few to swap one out, so the roster grows first.
     fn must_grow_for(&self, volunteer: &Volunteer) -> bool {
         self.serving
-            && self.members.len() <= usize::from(self.replicas).min(2)
+            && self.members.len() <= 2
             && self.members.iter().all(|member| member.is_ready)
             && (volunteer.is_filled || self.members.iter().any(|member| member.is_broken))
     }
@@ -231,10 +231,10 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_member_grows_before_it_gives_way() {
-        assert_eq!(step(1, "a10", "x1"), None);
-        assert_eq!(step(1, "a10", "x1+").unwrap(), "a10 x1");
-        assert_eq!(step(1, "x1 a10", "").unwrap(), "x1");
+    fn a_lone_member_grows_by_one_full_copy_at_a_time() {
+        assert_eq!(step(3, "a10", "x1 y2"), None);
+        assert_eq!(step(3, "a10", "x1+ y2+").unwrap(), "a10 x1");
+        assert_eq!(step(3, "a10 x1", "y2+").unwrap(), "a10 x1 y2");
     }
 
     #[test]

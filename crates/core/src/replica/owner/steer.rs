@@ -80,12 +80,13 @@ impl Claim {
             .any(|follower| follower.peer.intake == Intake::Spent && !follower.is_silent(env))
     }
 
-    /// Whether the members are on too few hosts to take writes. A raised replica count binds a roster of one or
-    /// two only once there are no more hosts to grow onto.
+    /// Whether the members are on too few hosts to take writes. A range that 0.3.0 stored with one or two copies goes on
+    /// taking them while it grows, if there are hosts to grow onto.
     pub fn lacks_hosts(&self, env: &Env) -> bool {
         let members = || self.followers.iter().map(|follower| &follower.peer);
+        let is_migrating = !env.cx.has_signed_for_three() && !self.bearings.is_ring_short_of_hosts;
         !succession::may_write(members(), env.cx.config.replicas)
-            && (count_hosts(members()) < self.followers.len() || self.bearings.is_ring_short_of_hosts)
+            && (!is_migrating || count_hosts(members()) < self.followers.len())
     }
 
     /// Writes wait while it does, which is only until the roster has shrunk.
@@ -256,8 +257,7 @@ impl Claim {
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds.
     fn seal_with(&mut self, env: &mut Env, mut seats: Vec<Peer>, anchor: Id, serving: bool) {
         if env.archive.lineage().is_none() {
-            let awaits_seeds =
-                env.cx.config.has_seeds && env.ring.successors().iter().all(|it| env.cx.is_me(it));
+            let awaits_seeds = env.cx.config.has_seeds && env.cx.is_lone();
             if seats.len() < hosts_min(env.cx.config.replicas) || awaits_seeds {
                 return;
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::sole::neighbours_to_ask;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Votes};
 use crate::types::{Contact, Id, Peer, Sender, Span, Time, Vote, kept, majority, secs};
@@ -42,12 +43,6 @@ pub(super) fn note_once(nodes: &mut Vec<Id>, node: Id) {
     if !nodes.contains(&node) {
         nodes.push(node);
     }
-}
-
-/// A roster of one has no fellows, so its member asks its neighbours on the ring.
-fn neighbours_to_ask(env: &Env) -> Vec<Contact> {
-    let neighbours = super::awaits_the_ring(env).then(|| env.ring.successors());
-    neighbours.iter().flatten().filter(|peer| !env.cx.is_me(peer)).map(|peer| peer.contact).collect()
 }
 
 pub(super) fn addressees(env: &Env) -> FxHashMap<Id, Contact> {

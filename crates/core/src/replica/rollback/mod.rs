@@ -9,6 +9,7 @@ mod fellow;
 mod former;
 mod inquiry;
 mod offers;
+mod sole;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
 use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
 use self::offers::Offers;
+use self::sole::SoleCopies;
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::clearance::Clearance;
@@ -35,13 +37,13 @@ const SAVE_INTERVAL: Duration = secs(2);
 /// A clock that is further behind what a peer expects has lost time.
 const LAG_MAX_S: u32 = 3;
 const INQUIRY_RESEND: Duration = ms(250);
-const SEEDS_WAIT: Duration = secs(5);
 const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
     fellows: FxHashMap<Id, Fellow>,
     former: FormerFellows,
     offers: Offers,
+    sole: SoleCopies,
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
@@ -56,8 +58,6 @@ pub(super) struct Rollback {
     has_news: bool,
     save_at: Time,
     follow_at: Time,
-    opened_at: Time,
-    has_complained: bool,
 }
 
 impl super::Replica {
@@ -99,16 +99,6 @@ fn has_sealed_an_earlier_run(env: &Env) -> bool {
     seals.any(|next| next.vote_of(&env.cx.me).is_some_and(|vote| !vote.fresh))
 }
 
-fn awaits_the_ring(env: &Env) -> bool {
-    env.disk.slots.held(Span::ALL).any(|(_, holding)| holding.awaits_the_ring())
-}
-
-/// Whether every other node has left or been given up, so that those it remembers may be silent for good. A node that
-/// is told to join a ring may be a backup of such a time.
-fn is_last_node(env: &Env) -> bool {
-    !env.cx.config.has_seeds && env.disk.slots.holds_all_alone()
-}
-
 fn nonce(cx: &Context) -> u32 {
     run_of(cx.me.boot) ^ cx.now.0 as u32
 }
@@ -119,13 +109,13 @@ impl Rollback {
         for (id, life) in env.disk.meta::<Vec<(Id, Farthest)>>(Meta::Fellows).unwrap_or_default() {
             fellows.entry(id).or_default().lives.push(life);
         }
-        let (me, replicas) = (&env.cx.me, env.cx.config.replicas);
-        env.disk.slots.update(Span::ALL, |holding| holding.reopen(me, replicas));
+        let sole = SoleCopies::open(env);
         let has_restarted = unseated(env).next().is_some();
         let mut rollback = Rollback {
             fellows,
             former: FormerFellows::load(env.disk),
             offers: Offers::load(env),
+            sole,
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
             may_be_old: unseated(env).any(|holding| !holding.roster.is_founders_first()),
@@ -135,8 +125,6 @@ impl Rollback {
             has_news: false,
             save_at: env.cx.now,
             follow_at: env.cx.now,
-            opened_at: env.cx.now,
-            has_complained: false,
         };
         rollback.follow_rosters(env);
         rollback.unheard.extend(rollback.fellows.keys());
@@ -144,7 +132,9 @@ impl Rollback {
     }
 
     pub fn follow_rosters(&mut self, env: &mut Env) {
-        self.ask_the_ring(env);
+        if self.inquiry.is_none() && self.sole.pursue(env) {
+            self.inquiry = Some(Inquiry::new(env.cx.now, nonce(env.cx)));
+        }
         self.offers.pursue(env);
         if env.cx.now < self.follow_at {
             return;
@@ -187,26 +177,6 @@ impl Rollback {
         }
     }
 
-    /// The only copy of a range has its vote back once the ring has been asked, or if there may be no ring to ask.
-    fn ask_the_ring(&mut self, env: &mut Env) {
-        if self.inquiry.is_some() || !awaits_the_ring(env) {
-            return;
-        }
-        // A ring that remembers this node may yet find it, and its seeds may yet answer.
-        let has_seeds = env.ring.has_seeds() || env.cx.config.has_seeds;
-        let has_waited =
-            env.cx.is_due(self.opened_at + if has_seeds { SEEDS_WAIT } else { INQUIRY_TIME_MAX });
-        if env.ring.successors().iter().any(|peer| !env.cx.is_me(peer)) {
-            self.inquiry = Some(Inquiry::new(env.cx.now, nonce(env.cx)));
-        } else if has_waited && (!has_seeds || is_last_node(env)) {
-            let me = &env.cx.me;
-            env.disk.slots.update(Span::ALL, |holding| holding.resume_alone(me));
-            restore_sole_votes(env);
-        } else if has_waited && !std::mem::replace(&mut self.has_complained, true) {
-            env.cx.notify(Notice::AwaitsTheRing);
-        }
-    }
-
     fn recollection(&self, of: Id, life: Option<u32>, now: RealTime) -> Option<Recollection> {
         match self.fellows.get(&of) {
             Some(fellow) => fellow.recollection(life, now),
@@ -229,6 +199,8 @@ impl Rollback {
             batches_at_open: env.disk.history.progress_at_open().batches,
             doubts_clock: self.doubts_clock(),
             has_slept: self.inquiry.as_ref().is_some_and(|inquiry| inquiry.has_slept),
+            epoch_max: None,
+            has_lost_seats: false,
         }
     }
 
@@ -269,6 +241,11 @@ impl Rollback {
         let is_answered = self.answer(env, from, &pulse);
         let is_answer = !pulse.is_question
             && self.inquiry.as_mut().is_some_and(|inquiry| inquiry.note_answer(from.id(), &pulse));
+        if sole::is_overtaken(env, &pulse) {
+            self.take_disk_for_old(env, from);
+        } else if is_answer {
+            self.sole.note_answer(from.id(), &pulse);
+        }
         let Some(fellow) = self.fellows.get_mut(&from.id()) else {
             // An old disk may not know of the rosters that it went on to share.
             let of_past_run = pulse.yours.filter(|recollection| recollection.run != run_of(env.cx.me.boot));
@@ -316,7 +293,11 @@ impl Rollback {
         let is_answered = pulse.is_question || self.fellows.get(&from.id()).is_some_and(must_be_told);
         if is_answered {
             let nonce = pulse.nonce.filter(|_| pulse.is_question);
-            env.cx.send(&from.contact, Message::Pulse(Pulse { nonce, ..self.pulse(env, from.id(), life) }));
+            let mut answer = Pulse { nonce, ..self.pulse(env, from.id(), life) };
+            if !self.fellows.contains_key(&from.id()) {
+                answer = sole::testify(env, answer);
+            }
+            env.cx.send(&from.contact, Message::Pulse(answer));
         }
         is_answered
     }
@@ -387,12 +368,15 @@ impl Rollback {
     }
 
     /// Gives a message back, unless it must wait for an inquiry.
-    pub fn defer(&mut self, cx: &Context, from: &Sender, message: Message) -> Option<Message> {
-        self.note_heard(cx, from);
+    pub fn defer(&mut self, env: &mut Env, from: &Sender, message: Message) -> Option<Message> {
+        if sole::has_ended_unsealed(env, &message) {
+            self.take_disk_for_old(env, from);
+        }
+        self.note_heard(env.cx, from);
         if let Message::Transfer(ToTransfer::Fill(fill)) = &message
-            && fill.route.roster.seat_of(cx.me.id()).is_none()
+            && fill.route.roster.seat_of(env.cx.me.id()).is_none()
         {
-            self.offers.note(&fill.route, cx.now);
+            self.offers.note(&fill.route, env.cx.now);
         }
         let Some(inquiry) = &mut self.inquiry else { return self.ends_after.is_none().then_some(message) };
         // Word of a recovery must be taken in before any request is answered under the earlier.
@@ -441,9 +425,7 @@ impl Rollback {
             self.inquiry = Some(inquiry);
             return self.pursue_inquiry(env);
         }
-        if env.ring.successors().iter().any(|peer| inquiry.answered.contains(&peer.id())) {
-            restore_sole_votes(env);
-        }
+        self.sole.conclude(env);
         self.outvoted = (inquiry.accusers, env.cx.now + INQUIRY_RESEND);
         Some(inquiry.deferred)
     }
@@ -458,12 +440,6 @@ impl Rollback {
             (self.has_news, self.save_at) = (false, now + SAVE_INTERVAL);
         }
     }
-}
-
-/// A ring that has come to keep more copies may have moved on from them.
-fn restore_sole_votes(env: &mut Env) {
-    let replicas = env.cx.config.replicas;
-    env.disk.slots.update(Span::ALL, |holding| holding.note_ring_heard(replicas));
 }
 
 #[cfg(test)]

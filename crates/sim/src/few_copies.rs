@@ -1,0 +1,55 @@
+//! Rings that have yet to reach three copies: a lone node, and those that 0.3.0 stored with one or two.
+
+use ringkeep_core::rules::{Holding, Slot};
+use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, codec};
+
+use crate::disk::holding_in;
+use crate::{Checked, Disk, Micros, Ring};
+
+/// What a node would have in place of a holding, had 0.3.0 kept fewer copies.
+fn thinned(holding: Holding, copies: u8, me: Id) -> Slot {
+    let as_of_then = |seat: &Peer| {
+        let mut seat = PeerInfo::clone(seat);
+        seat.profile.iter_mut().for_each(|profile| profile.features.0 &= !Features::GROWS_TO_THREE.0);
+        Peer::new(seat)
+    };
+    let seats = holding.roster.seats.iter().take(copies.into()).map(as_of_then).collect();
+    let roster = Roster::new(RosterInfo { seats, lead: 0, ..RosterInfo::clone(&holding.roster) });
+    match roster.seat_of(me) {
+        Some(_) => Slot::Held(Holding { roster, ..holding }),
+        None => Slot::Fence(roster.epoch),
+    }
+}
+
+impl Ring {
+    /// Stops a settled ring of three copies, and leaves its disks as 0.3.0 would have with fewer.
+    pub fn store_with_copies(&mut self, copies: u8) {
+        (self.world.first_replicas, self.world.signed_replicas) = (copies, Some(copies));
+        for m in self.present() {
+            self.world.crash(m);
+            let machine = &mut self.world.machines[m];
+            let mut rows = machine.disk.copy();
+            for (row, value) in &mut rows {
+                if let Some((span, holding)) = holding_in(row, value) {
+                    *value = codec::encode(&(span.last, thinned(holding, copies, machine.id()))).into();
+                }
+            }
+            machine.disk = Disk::holding(rows);
+        }
+        self.world.begin_ledger_anew();
+    }
+
+    /// As `ringkeep raise-replicas` does.
+    pub fn raise_copies(&mut self, replicas: u8) {
+        (self.world.settings.replicas, self.world.signed_replicas) = (replicas, None);
+        self.running().into_iter().for_each(|m| self.world.tell_replicas(m));
+    }
+
+    /// Runs until so many batches have changed a roster, a promise or a floor. Returns who wrote the last.
+    pub fn run_for_changes(&mut self, changes: u32, time_max: Micros) -> Checked<Option<usize>> {
+        self.world.tripwire = Some(changes);
+        self.run_for(time_max)?;
+        self.world.tripwire = None;
+        Ok(self.world.tripped.take())
+    }
+}

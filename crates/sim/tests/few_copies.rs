@@ -1,0 +1,352 @@
+//! A lone node, and rings that 0.3.0 stored with one or two copies, on their way to three.
+
+use rayon::prelude::*;
+use ringkeep_core::rules::Slot;
+use ringkeep_core::{Failure, Roster, RosterInfo, Row, Span, Table, codec};
+use ringkeep_sim::{Checked, Cut, Disk, Latency, MS, Ring, Rows, SECOND, Settings, Violation, is};
+
+const KEYS: usize = 30;
+
+fn on_seeds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
+    let on = |seed, Violation { kind, detail }| Violation::new(kind, format!("seed {seed}: {detail}"));
+    (0..seeds).into_par_iter().try_for_each(|seed| story(seed).map_err(|violation| on(seed, violation)))
+}
+
+fn settings(seed: u64, replicas: u8) -> Settings {
+    let latency = Latency::Flat([100, 20 * MS, 80 * MS][seed as usize % 3]);
+    Settings { replicas, latency, sync: [MS, 30 * MS][seed as usize / 3 % 2], ..Settings::default() }
+}
+
+fn lone_node(seed: u64) -> Checked<Ring> {
+    let mut ring = Ring::formed(seed, settings(seed, 1), [0])?;
+    ring.fill(KEYS)?;
+    Ok(ring)
+}
+
+/// Its nodes are off.
+fn stored_ring(seed: u64, copies: u8, hosts: impl IntoIterator<Item = usize>) -> Checked<Ring> {
+    let mut ring = Ring::formed(seed, settings(seed, 3), hosts)?;
+    ring.fill(KEYS)?;
+    ring.clear_away()?;
+    ring.store_with_copies(copies);
+    Ok(ring)
+}
+
+fn start_all(ring: &mut Ring) {
+    (0..ring.world.machines.len()).for_each(|m| ring.world.start(m));
+}
+
+/// In the middle of some change of members, crashes its writer, any one node, or all of them.
+fn crash_and_restart(ring: &mut Ring) -> Checked {
+    let (changes, all) = (ring.world.rng.u32(1..25), 0..ring.world.machines.len());
+    let writer = ring.run_for_changes(changes, 8 * SECOND)?;
+    match ring.world.rng.u8(..3) {
+        0 => writer.into_iter().for_each(|m| ring.world.crash(m)),
+        1 => ring.world.rng.choice(all).into_iter().for_each(|m| ring.world.crash(m)),
+        _ => all.for_each(|m| ring.world.crash(m)),
+    }
+    let absence = [10 * MS, SECOND, 10 * SECOND][ring.world.rng.usize(..3)];
+    ring.run_for(absence)?;
+    start_all(ring);
+    Ok(())
+}
+
+fn assert_answers_nothing(ring: &mut Ring, m: usize, keys: impl IntoIterator<Item = String>) -> Checked {
+    ring.run_for(20 * SECOND)?;
+    let gets: Vec<u64> = keys.into_iter().map(|key| ring.begin_get(m, &key)).collect();
+    assert!(ring.wait_for(&gets)?.iter().all(Result::is_err), "an old disk answered");
+    Ok(())
+}
+
+fn all_keys() -> impl Iterator<Item = String> {
+    (0..KEYS).map(|n| format!("k{n}"))
+}
+
+#[test]
+fn a_lone_node_serves_after_each_crash() -> Checked {
+    on_seeds(12, |seed| {
+        let mut ring = lone_node(seed)?;
+        ring.start_clients(KEYS);
+        (0..4).try_for_each(|_| crash_and_restart(&mut ring))?;
+        ring.finish()
+    })
+}
+
+/// The seal names a run that is gone. The next takes its seat within the epoch, and then finds that seal.
+#[test]
+fn a_lone_node_keeps_its_vote_in_a_seal_that_an_earlier_run_left() -> Checked {
+    on_seeds(6, |seed| {
+        let mut ring = lone_node(seed)?;
+        ring.world.crash(0);
+        let disk = &mut ring.world.machines[0].disk;
+        let mut rows = disk.copy();
+        for (span, mut held) in disk.holdings() {
+            let next =
+                RosterInfo { epoch: held.roster.epoch + 1, nonce: 1, ..RosterInfo::clone(&held.roster) };
+            held.seal_state.seal = Some(Roster::new(next));
+            let value = codec::encode(&(span.last, Slot::Held(held)));
+            rows.insert(Row { table: Table::Slots, id: span.first }, value.into());
+        }
+        *disk = Disk::holding(rows);
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_lone_node_that_was_recovered_serves_after_a_crash() -> Checked {
+    let mut ring = lone_node(1)?;
+    ring.world.replace_disk(0, ring.world.machines[0].disk.salvage());
+    ring.world.start(0);
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.world.crash(0);
+    ring.finish()
+}
+
+/// It may be a backup of the founder of the ring that it is told to join.
+#[test]
+fn a_lone_node_refuses_for_as_long_as_it_is_told_to_join() -> Checked {
+    let mut ring = lone_node(1)?;
+    ring.world.crash(0);
+    ring.world.start_with_silent_seeds(0);
+    assert_answers_nothing(&mut ring, 0, all_keys())?;
+    ring.world.crash(0);
+    ring.finish()
+}
+
+#[test]
+fn a_lone_node_that_is_raised_grows_to_three_hosts_whenever_it_crashes() -> Checked {
+    on_seeds(120, |seed| {
+        let mut ring = lone_node(seed)?;
+        ring.start_clients(KEYS);
+        ring.raise_copies(3);
+        for step in 0..6 {
+            if (1..3 + seed % 2).contains(&step) {
+                ring.join();
+            }
+            if ring.world.rng.bool() {
+                crash_and_restart(&mut ring)?;
+            }
+        }
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_lone_node_that_is_raised_answers_gets_and_takes_no_write_until_it_has_three_hosts() -> Checked {
+    on_seeds(6, |seed| {
+        let mut ring = lone_node(seed)?;
+        ring.raise_copies(3);
+        for _ in 0..2 {
+            assert_eq!(ring.put(0, "k0")?, Err(Failure::TooFewHosts));
+            assert!(ring.version(0, "k0")?.is_some());
+            ring.join();
+            ring.run_for(10 * SECOND)?;
+        }
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_stored_ring_of_one_or_two_copies_grows_to_three_whenever_it_crashes() -> Checked {
+    on_seeds(120, |seed| {
+        let hosts = (0..3 + seed as usize % 5).map(|n| n % 5);
+        let mut ring = stored_ring(seed, 1 + (seed / 6 % 2) as u8, hosts)?;
+        ring.start_clients(KEYS);
+        for m in 0..ring.world.machines.len() {
+            ring.world.start(m);
+            let gap = [1, 100 * MS, 7 * SECOND][ring.world.rng.usize(..3)];
+            ring.run_for(gap)?;
+        }
+        (0..ring.world.rng.u8(..4)).try_for_each(|_| crash_and_restart(&mut ring))?;
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_stored_ring_fails_no_request_while_it_grows() -> Checked {
+    on_seeds(24, |seed| {
+        let mut ring = stored_ring(seed, 1 + (seed / 6 % 2) as u8, 0..5)?;
+        ring.world.settings.copy_rate = Some(50);
+        start_all(&mut ring);
+        ring.run_for(5 * SECOND)?;
+        ring.start_clients(KEYS);
+        ring.forbid_failures(true);
+        ring.run_for(20 * SECOND)?;
+        ring.finish()
+    })
+}
+
+#[test]
+fn an_only_copy_that_is_off_or_cut_off_while_its_ring_migrates_follows_later() -> Checked {
+    on_seeds(6, |seed| {
+        let mut ring = stored_ring(seed, 1, 0..5)?;
+        (1..5).for_each(|m| ring.world.start(m));
+        ring.run_for(60 * SECOND)?;
+        ring.world.cuts = vec![Cut::Apart(vec![0])];
+        ring.world.start(0);
+        assert_answers_nothing(&mut ring, 0, all_keys())?;
+        ring.finish()
+    })
+}
+
+/// The lone node is backed up just after its raise. The ring grows and writes every key again.
+fn grown_ring_and_backup(seed: u64) -> Checked<(Ring, Rows)> {
+    let mut ring = lone_node(seed)?;
+    ring.raise_copies(3);
+    let backup = ring.world.machines[0].disk.copy();
+    (0..2).for_each(|_| _ = ring.join());
+    ring.settle()?;
+    ring.fill(KEYS)?;
+    Ok((ring, backup))
+}
+
+/// Puts machine 0 back, in reach of just one node, with which it has never shared a roster.
+fn restore_beside_a_stranger(ring: &mut Ring, backup: Rows, stranger: usize) {
+    ring.world.cuts = vec![Cut::Apart(vec![0, stranger])];
+    ring.world.replace_disk(0, backup);
+    ring.world.start(0);
+    ring.world.offer_seed(0, stranger);
+}
+
+#[test]
+fn a_lone_nodes_backup_answers_nothing_beside_emptied_disks() -> Checked {
+    on_seeds(6, |seed| {
+        let (mut ring, backup) = grown_ring_and_backup(seed)?;
+        ring.world.replace_disk(0, backup);
+        (1..3).for_each(|m| ring.world.replace_disk(m, Rows::new()));
+        start_all(&mut ring);
+        (1..3).for_each(|m| ring.world.offer_seed(m, 0));
+        assert_answers_nothing(&mut ring, 0, all_keys())
+    })
+}
+
+#[test]
+fn a_lone_nodes_backup_answers_nothing_beside_a_member_that_never_met_it() -> Checked {
+    on_seeds(6, |seed| {
+        let (mut ring, backup) = grown_ring_and_backup(seed)?;
+        ring.world.crash(0);
+        let newcomers = [(); 5].map(|()| ring.join());
+        ring.run_for(40 * SECOND)?;
+        restore_beside_a_stranger(&mut ring, backup, newcomers[0]);
+        assert_answers_nothing(&mut ring, 0, all_keys())?;
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_backup_from_before_the_migration_answers_nothing_once_the_count_is_raised() -> Checked {
+    on_seeds(6, |seed| {
+        let mut ring = stored_ring(seed, 1, 0..8)?;
+        let backup = ring.world.machines[0].disk.copy();
+        ring.finish()?;
+        let keys: Vec<String> = ring.keys_of(0).take(3).collect();
+        ring.raise_copies(3);
+        restore_beside_a_stranger(&mut ring, backup, 4);
+        assert_answers_nothing(&mut ring, 0, keys)?;
+        ring.finish()
+    })
+}
+
+/// With no network it can't be told from a lone node, and so serves. That must not outlast the cut.
+#[test]
+fn a_backup_from_before_the_raise_outranks_no_range_and_keeps_its_records() -> Checked {
+    on_seeds(6, |seed| {
+        let (mut ring, backup) = grown_ring_and_backup(seed)?;
+        ring.world.replace_disk(0, backup);
+        ring.world.cuts = vec![Cut::Apart(vec![0])];
+        ring.world.settings.replicas = 1;
+        for _ in 0..20 {
+            ring.world.crash(0);
+            ring.world.start(0);
+            ring.run_for(2 * SECOND)?;
+        }
+        ring.raise_copies(3);
+        ring.world.cuts.clear();
+        ring.world.offer_seed(0, 1);
+        ring.run_for(30 * SECOND)?;
+        assert!(ring.world.machines[0].status().unwrap().has_set_aside);
+        ring.finish()
+    })
+}
+
+fn hold_copies_back(ring: &mut Ring) {
+    ring.world.screen(0..4, is!(Transfer(Fill(fill)) if fill.route.roster.size() == 2));
+}
+
+/// A ring of two copies whose third copies are held back, and a key of machines 0 and 1.
+fn pair() -> Checked<(Ring, String)> {
+    let mut ring = stored_ring(1, 2, 0..3)?;
+    hold_copies_back(&mut ring);
+    start_all(&mut ring);
+    ring.run_for(10 * SECOND)?;
+    let key = ring.keys_of(0).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    assert_eq!(ring.range_at(0, &key).unwrap().members.len(), 2);
+    Ok((ring, key))
+}
+
+fn empty_and_start(ring: &mut Ring, m: usize, seed: usize) {
+    ring.world.replace_disk(m, Rows::new());
+    ring.world.start(m);
+    ring.world.offer_seed(m, seed);
+}
+
+#[test]
+fn in_a_pair_an_old_disk_beside_an_emptied_one_answers_nothing() -> Checked {
+    let (mut ring, key) = pair()?;
+    let backup = ring.world.machines[0].disk.copy();
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.world.replace_disk(0, backup);
+    ring.world.replace_disk(1, Rows::new());
+    (0..2).for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(1, 0);
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    ring.allow_loss();
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
+/// Machine 0 is still the run that the roster names, and can't tell that its copy took a write with machine 1.
+#[test]
+fn in_a_pair_a_member_whose_copy_has_served_answers_nothing_beside_an_emptied_disk() -> Checked {
+    let (mut ring, key) = pair()?;
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    let twin = ring.world.copy_folder(0);
+    ring.world.start(twin);
+    ring.run_for(5 * SECOND)?;
+    assert!(ring.put(twin, &key)?.is_ok());
+    ring.world.cuts = vec![Cut::Apart(vec![twin])];
+    empty_and_start(&mut ring, 1, 0);
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    Ok(())
+}
+
+/// The other member has been swept and has said that it is blank. It gets neither the next write nor a seal.
+#[test]
+fn in_a_pair_a_blank_members_word_acknowledges_no_write() -> Checked {
+    let (mut ring, key) = pair()?;
+    ring.world.snare([0], is!(Owner(Reply { reply: Swept(..), .. })));
+    empty_and_start(&mut ring, 1, 0);
+    ring.run_for(SECOND)?;
+    let mut swept = ring.world.lift_snares();
+    swept.retain(|it| is!(Owner(_))(it.message()));
+    hold_copies_back(&mut ring);
+    ring.world.screen([1], is!(Member(Accept(_) | Sweep(_))));
+    let put = ring.begin_write(0, &key, true);
+    ring.run_for(10 * MS)?;
+    ring.world.deliver(swept);
+    assert!(ring.wait_for(&[put])?[0].is_err());
+    Ok(())
+}
+
+#[test]
+fn in_a_pair_an_emptied_disk_waits_for_a_recovery_that_loses_nothing() -> Checked {
+    let (mut ring, _) = pair()?;
+    ring.fill(20)?;
+    empty_and_start(&mut ring, 1, 0);
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
