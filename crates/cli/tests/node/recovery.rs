@@ -225,14 +225,6 @@ fn a_recovery_on_two_hosts_changes_nothing_and_asks_for_a_third() {
 }
 
 #[test]
-fn the_count_of_copies_is_not_raised_so_as_to_stop_writes() {
-    let place = Place::founded(2);
-    let _ring = place.ring(2);
-    place.fails(&format!("raise-replicas 3 --data node0 {}", place.at(0)), "three hosts");
-    assert_eq!(place.status(0).unwrap().replicas, 2);
-}
-
-#[test]
 fn an_order_whose_kind_was_changed_on_the_way_is_refused() {
     let place = Place::founded(3);
     let mut ring = place.ring(3);

@@ -95,8 +95,8 @@ fn network(name: &str, shares: &str) -> String {
 }
 
 #[test]
-fn a_cut_region_takes_its_share_of_lone_copies_with_it() -> Checked {
-    let common = format!("--nodes 60 --replicas 1 --seconds 13 {}", network("three.json", "0.6, 0.4, 0"));
+fn a_cut_region_takes_its_share_of_quorums_with_it() -> Checked {
+    let common = format!("--nodes 60 --replicas 3 --seconds 13 {}", network("three.json", "0.6, 0.4, 0"));
     let empty = run(&format!("{common} --cut-region moon"))?;
     assert_eq!(empty.served_percent, Some(100.0));
     assert!(empty.gets.ms.p50 < 70.0 && empty.bytes_sent_per_s_copying_aside.mean > 0.0);
