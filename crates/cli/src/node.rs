@@ -51,11 +51,13 @@ pub struct Args {
 
 /// The client ports that a node with these flags would have, in this environment.
 pub fn client_ports(flags: &[OsString]) -> anyhow::Result<ringkeep_api::Args> {
-    let line = ["ringkeep".into(), "node".into()].into_iter().chain(flags.iter().cloned()).collect();
-    match crate::Command::parse_from(crate::config_file::expand(crate::Command::command(), line)?) {
-        crate::Command::Node(args) => Ok(args.clients),
-        _ => unreachable!("the line names `node`"),
+    #[derive(Parser)]
+    enum Line {
+        Node(Args),
     }
+    let line = ["ringkeep".into(), "node".into()].into_iter().chain(flags.iter().cloned()).collect();
+    let Line::Node(args) = Line::parse_from(crate::config_file::expand(Line::command(), line)?);
+    Ok(args.clients)
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {

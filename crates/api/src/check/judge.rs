@@ -10,6 +10,7 @@ use ringkeep_json::{self as json, Check, Finding, FindingKind, InvitationUse, Ri
 
 use super::copies::{self, Bounds, Replica, newest};
 use super::lost;
+use super::naming::{distinct, name, names};
 use super::survival::worst_losses;
 use super::walk::{Seen, Walk};
 
@@ -297,19 +298,4 @@ fn disagreement(replicas: &[Replica]) -> Option<String> {
     let advice =
         if all_changed { "; writes kept changing it, so check again when they are fewer" } else { "" };
     Some(format!("differs between {} and {}{advice}", name(first.node()), names(&apart)))
-}
-
-pub(super) fn distinct<'a>(peers: impl Iterator<Item = &'a Peer>) -> Vec<&'a Peer> {
-    peers.map(|peer| (peer.id(), peer)).collect::<BTreeMap<_, _>>().into_values().collect()
-}
-
-fn name(peer: &Peer) -> String {
-    format!("{:?} ({:?}, {})", peer.id(), peer.host, peer.contact.addr)
-}
-
-pub(super) fn names(peers: &[&Peer]) -> String {
-    match peers {
-        [] => "nobody".to_owned(),
-        _ => peers.iter().map(|peer| name(peer)).collect::<Vec<_>>().join(", "),
-    }
 }

@@ -4,7 +4,7 @@ use ringkeep_core::census::{Census, Stretch};
 use ringkeep_core::{Peer, codec};
 use ringkeep_json::{self as json, Blob, LostRange, RecoveryRisk, RingId, Survivor};
 
-use super::judge::{distinct, names};
+use super::naming::{distinct, names};
 
 /// For programs, and in words.
 pub(super) fn describe<'a>(census: &Census<'a>, stretch: &Stretch<'a>) -> (LostRange, String) {

@@ -3,6 +3,7 @@
 mod copies;
 mod judge;
 mod lost;
+mod naming;
 mod summary;
 mod survival;
 #[cfg(test)]

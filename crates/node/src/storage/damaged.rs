@@ -9,8 +9,8 @@ use ringkeep_store::{DiskFolder, Error};
 
 use super::Result;
 use super::filling::Filling;
+use super::folders::{STORE, is_folder, remove_if_present, rename};
 use super::format1::{self, OldStore};
-use super::opening::{STORE, is_folder, remove_if_present, rename};
 
 /// The last one. Earlier ones have a number after this.
 pub const DAMAGED: &str = "store.damaged";

@@ -4,6 +4,7 @@ mod damaged;
 mod engine;
 mod fetcher;
 mod filling;
+mod folders;
 mod format1;
 mod meter;
 mod opening;

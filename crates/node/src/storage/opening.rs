@@ -1,8 +1,7 @@
 //! Gets a whole store ready in a data folder: the one that is there, a new one, or one made from an older or a
 //! damaged one. A store appears under its name only when whole, so a crash here just starts the work again.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -14,11 +13,11 @@ use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
 use super::Result;
 use super::damaged::{self, DAMAGED, set_aside};
 use super::filling::{Filling, room_to_fill};
+use super::folders::{STORE, is_folder, remove_if_present, rename};
 use super::format1::OldStore;
 use super::meter::reserve_in;
 use super::space::{Space, blocks_used};
 
-pub(super) const STORE: &str = "store";
 const DRAFT: &str = "store.new";
 /// A copy in the present format. It is the store from the moment that `state.json` names that format.
 const UPGRADED: &str = "store.upgraded";
@@ -114,11 +113,6 @@ pub fn exists(data: &Path) -> io::Result<bool> {
         .try_fold(false, |found, name| Ok(found || data.join(name).try_exists()?))
 }
 
-/// A failed look is no answer.
-pub(super) fn is_folder(path: &Path) -> io::Result<bool> {
-    Ok(path.try_exists()? && path.metadata()?.is_dir())
-}
-
 fn create(data: &Path) -> Result<()> {
     [data.join(DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
     let purpose = "rescue the records of its damaged store";
@@ -156,16 +150,4 @@ fn rereading<T>(attempt: impl Fn(bool) -> Result<T>) -> Result<T> {
             (outcome, _) => return outcome,
         }
     }
-}
-
-pub fn remove_if_present(path: &Path) -> io::Result<()> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
-}
-
-pub(super) fn rename(data: &Path, from: &str, to: &str) -> io::Result<()> {
-    fs::rename(data.join(from), data.join(to))?;
-    File::open(data)?.sync_all()
 }
