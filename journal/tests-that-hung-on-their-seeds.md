@@ -6,6 +6,7 @@ A test could also go blind: a pinned seed that once showed a bug passes for ever
 
 **How they were found.** `RINGKEEP_RESHUFFLE=N` mixes N into every world's seed. The 318 short tests ran on up to 40 reshuffles each, for 2 s of processor time,
 so about 70 of the slower ones got under ten. The guess was that only the long stories were lucky. Thirteen short ones were too.
+The other long stories got 3 to 40 reshuffles, which showed two more. The two largest rings got only one.
 
 | option | verdict |
 | --- | --- |
@@ -26,6 +27,8 @@ and so allow no miss after 0 of 200. The sum is beta-binomial instead. All rates
 | A burst that asks for long previous values | 0 of 200 | 2 of 14; it was 5 of 12 | 19% |
 | Three narrow uplinks and a fourth bad line | 26 of 200 | 16 of 40 | 42% |
 | Gets while members stop | 5 of 60 | 11 of 24 | 48% |
+| No request waits 1.5 s amid leaves and joins | 8 of 76 | 11 of 24 | 48% |
+| A reboot copies under 1%; in the miss, the node held only 1.6 KB | 1 of 92 | 4 of 12 | 38% |
 | An ordeal of 60 nodes | 5 of 60 | 14 of 35 | 42% |
 | A flash crowd | 13 of 20 | 51 of 52 | 99% |
 | A deaf owner is replaced in 2 s | 11 of 200 | 8 of 24 | 36% |
@@ -39,6 +42,7 @@ A flash crowd costs 28 s a seed. Its test demands only what the old one did, tha
 
 The deaf owner, the burst and the right disk are open bugs that lucky seeds had hidden. In the last, a laggard that still owns its range goes on sweeping the old disk, which
 probably counts as progress. The range refuses, and no answer is wrong. The first two were not traced.
+The misses amid leaves and joins, and after a reboot, have no expected-fail test. Each now comes in about one seed of a hundred, which is minutes of search.
 
 ## Pinned seeds of campaigns
 

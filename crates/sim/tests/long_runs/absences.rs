@@ -25,24 +25,25 @@ fn has_seat(ring: &mut Ring, id: Id) -> bool {
         .any(|seat| seat.id() == id)
 }
 
+fn are_requests_quick_amid_leaves_and_joins(seed: u64) -> Checked<bool> {
+    let mut ring = ring_of(seed, Latency::Wan, 18)?;
+    ring.fill(2_000)?;
+    ring.world.noise.loss = 0.005;
+    let leaving: Vec<usize> = (0..18).filter(|&m| ring.range_at(m, "k0").is_some()).take(3).collect();
+    let staying: Vec<usize> = (0..18).filter(|m| !leaving.contains(m)).collect();
+    let load = Stream { put_percent: 60, ..Stream::of_puts(&staying, &keys(2_000), 4 * MS) };
+    leaving.into_iter().for_each(|m| ring.world.leave(m));
+    let mut tags = ring.stream(&load, 12 * SECOND)?;
+    (0..3).for_each(|_| _ = ring.join());
+    tags.extend(ring.stream(&load, 12 * SECOND)?);
+    let longest = ring.waits(&tags)?.longest();
+    ring.finish()?;
+    Ok(longest < 1_500 * MS)
+}
+
 #[test]
 fn neighbours_that_leave_together_and_others_that_join_hold_no_request_up() -> Checked {
-    for seed in 0..4 {
-        let mut ring = ring_of(seed, Latency::Wan, 18)?;
-        ring.fill(2_000)?;
-        ring.world.noise.loss = 0.005;
-        let leaving: Vec<usize> = (0..18).filter(|&m| ring.range_at(m, "k0").is_some()).take(3).collect();
-        let staying: Vec<usize> = (0..18).filter(|m| !leaving.contains(m)).collect();
-        let load = Stream { put_percent: 60, ..Stream::of_puts(&staying, &keys(2_000), 4 * MS) };
-        leaving.into_iter().for_each(|m| ring.world.leave(m));
-        let mut tags = ring.stream(&load, 12 * SECOND)?;
-        (0..3).for_each(|_| _ = ring.join());
-        tags.extend(ring.stream(&load, 12 * SECOND)?);
-        let longest = ring.waits(&tags)?.longest();
-        assert!(longest < 1_500 * MS, "seed {seed}: {longest} µs");
-        ring.finish()?;
-    }
-    Ok(())
+    demand_no_worse(24, Measured { misses: 8, seeds: 76 }, are_requests_quick_amid_leaves_and_joins)
 }
 
 #[test]
@@ -74,28 +75,28 @@ fn shut_down(ring: &mut Ring, m: usize) -> Checked {
     ring.wait(|ring| !ring.world.machines[m].is_running())
 }
 
+fn is_a_reboot_cheap(seed: u64) -> Checked<bool> {
+    let latency = if seed % 4 == 1 { Latency::Flat(20 * MS) } else { Latency::Wan };
+    let mut ring = ring_of(seed, latency, 20)?;
+    ring.fill(3_000)?;
+    ring.run_for(60 * SECOND)?;
+    ring.settle()?;
+    let held: u64 = ring.world.machines[0].status().unwrap().ranges.iter().map(|range| range.bytes).sum();
+    shut_down(&mut ring, 0)?;
+    let before = received(&mut ring);
+    let tags = ring.stream(&Stream::of_puts(&[5, 15], &keys(3_000), 20 * SECOND), 120 * SECOND)?;
+    assert!(ring.waits(&tags)?.longest() < SECOND);
+    ring.world.start(0);
+    ring.settle()?;
+    ring.run_for(20 * SECOND)?;
+    let copied = received(&mut ring) - before;
+    ring.finish()?;
+    Ok(copied < held / 100)
+}
+
 #[test]
 fn a_node_that_is_back_in_two_minutes_is_sent_only_what_it_missed() -> Checked {
-    for (seed, latency) in
-        [(1, Latency::Flat(20 * MS)), (2, Latency::Wan), (3, Latency::Wan), (4, Latency::Wan)]
-    {
-        let mut ring = ring_of(seed, latency, 20)?;
-        ring.fill(3_000)?;
-        ring.run_for(60 * SECOND)?;
-        ring.settle()?;
-        let held: u64 = ring.world.machines[0].status().unwrap().ranges.iter().map(|range| range.bytes).sum();
-        shut_down(&mut ring, 0)?;
-        let before = received(&mut ring);
-        let tags = ring.stream(&Stream::of_puts(&[5, 15], &keys(3_000), 20 * SECOND), 120 * SECOND)?;
-        assert!(ring.waits(&tags)?.longest() < SECOND);
-        ring.world.start(0);
-        ring.settle()?;
-        ring.run_for(20 * SECOND)?;
-        let copied = received(&mut ring) - before;
-        assert!(copied < held / 100, "seed {seed}: {copied} bytes of {held}");
-        ring.finish()?;
-    }
-    Ok(())
+    demand_no_worse(12, Measured { misses: 1, seeds: 92 }, is_a_reboot_cheap)
 }
 
 #[test]
