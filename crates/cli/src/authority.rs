@@ -12,8 +12,8 @@ use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::ring::{load_authority, replicas_parser};
-use crate::signer::{Signer, SignerArgs};
+use crate::ring::replicas_parser;
+use crate::signer::{Signer, SignerArgs, load_authority};
 use crate::{account, retire};
 
 #[derive(Debug, clap::Args)]

@@ -109,7 +109,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if !founder.exists() {
             Folder::init(&founder, replicas)?;
         }
-        let authority = ring::load_authority(&founder)?;
+        let authority = crate::signer::load_authority(&founder)?;
         authority.invite(ring::terms_of(&authority, &founder, None)?).save(&invitation)?;
     }
 

@@ -12,7 +12,7 @@ use ringkeep_net::{Authority, Decree, Identity, Invitation, Terms};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::signer::Signer;
+use crate::signer::{Signer, load_authority};
 use crate::{account, issued};
 
 pub fn replicas_parser() -> impl TypedValueParser<Value = u8> {
@@ -136,10 +136,4 @@ async fn learn_lineage(signer: &Signer, data: &Path) -> anyhow::Result<Lineage> 
         account::give_to_owner_of(data, &data.join("state.json"));
     }
     Ok(lineage)
-}
-
-pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {
-    Authority::load(&data.join(Authority::FILE)).context(
-        "--data must name the folder that `ringkeep init` made, or one with a copy of its authority key",
-    )
 }

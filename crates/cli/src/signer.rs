@@ -1,13 +1,12 @@
 //! Signs decrees, and hands them to a running ring.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use ringkeep_client::{Client, ConnectOptions, HttpError, Request};
 use ringkeep_json::{Announced, Blob, Order};
 use ringkeep_net::{Authority, Decree, Notice};
 use ringkeep_node::NOTICE_LOG_SINCE;
-
-use crate::ring::load_authority;
 
 #[derive(Debug, clap::Args)]
 pub struct SignerArgs {
@@ -51,4 +50,10 @@ impl Signer {
             .json()
             .map(|_: Announced| ())
     }
+}
+
+pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {
+    Authority::load(&data.join(Authority::FILE)).context(
+        "--data must name the folder that `ringkeep init` made, or one with a copy of its authority key",
+    )
 }
