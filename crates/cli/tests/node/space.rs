@@ -23,7 +23,8 @@ fn a_node_at_its_cap_refuses_puts_until_another_has_room() {
     place.ok(&format!("delete key0 {at}"));
     assert_eq!(place.records(0), records[1..]);
 
-    let _newcomer = place.node(1);
+    place.ok(&format!("raise-replicas 3 --data node0 {at}"));
+    let _newcomers = [1, 2, 3].map(|node| place.node(node));
     place.until("puts are taken", || place.run(&put).status.success());
     place.until("it has shed its ranges", || place.status(0).is_some_and(|status| status.ranges.is_empty()));
     assert_eq!(place.records(0).len(), 10);
