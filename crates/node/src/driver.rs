@@ -518,6 +518,7 @@ impl<'a> Driver<'a> {
         self.read_wall_clock();
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
+        self.core.set_room(self.around.policy.room_for_copies(space));
         let intake = intake.max(self.review_release());
         let intake = if self.is_unreachable { intake.max(Intake::Closed) } else { intake };
         let board = &self.around.inbox.board;

@@ -108,6 +108,11 @@ impl Machine {
         self.fate == Fate::Present && !self.gateway && !self.is_leaving()
     }
 
+    /// It lasts for this run, and nothing that the node stores takes from it.
+    pub fn set_room(&mut self, for_copies: u64) {
+        self.process.iter_mut().for_each(|process| process.node.set_room(for_copies));
+    }
+
     pub fn status(&mut self) -> Option<Status> {
         self.process.as_mut().map(|process| process.node.status())
     }

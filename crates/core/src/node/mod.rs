@@ -49,6 +49,7 @@ pub struct Node {
     grants: Grants,
     /// What the driver has asked for. Leaving, or a stalled disk, overrides it.
     intake: Intake,
+    has_declined: bool,
     saved_position: Option<Position>,
     stall: Stall,
     timekeeper: Timekeeper,
@@ -100,6 +101,7 @@ impl Node {
             hints: Routes::default(),
             grants: Grants::default(),
             intake,
+            has_declined: false,
             saved_position,
             stall: Stall::default(),
             has_stopped: false,
@@ -249,6 +251,7 @@ impl Node {
             }
         }
         self.review_stall();
+        self.review_room();
         if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
             self.saved_position = Some(position);
             self.replica.disk_mut().set_meta(Meta::Position, &position);
@@ -389,7 +392,21 @@ impl Node {
     pub fn set_intake(&mut self, now: Time, intake: Intake) {
         self.set_time(now);
         self.intake = intake;
+        self.replica.disk_mut().room.set_spent(intake == Intake::Spent, self.cx.config.tuning.spent_reserve);
         self.publish_intake();
+    }
+
+    /// The bytes that copies of ranges may add to the disk. A node that has had to decline one counts as full.
+    pub fn set_room(&mut self, for_copies: u64) {
+        self.replica.disk_mut().room.for_copies = Some(for_copies);
+    }
+
+    fn review_room(&mut self) {
+        let shortfall = self.replica.disk().room.shortfall(self.cx.now);
+        if std::mem::replace(&mut self.has_declined, shortfall.is_some()) != self.has_declined {
+            shortfall.into_iter().for_each(|len| self.cx.notify(Notice::RangeDeclined(len)));
+            self.publish_intake();
+        }
     }
 
     fn publish_intake(&mut self) {
@@ -397,6 +414,7 @@ impl Node {
         self.replica.set_resigning(self.stall.is_reported || is_leaving == Some(false));
         let is_closing = self.stall.is_reported || is_leaving == Some(true);
         let intake = if is_closing { self.intake.max(Intake::Closed) } else { self.intake };
+        let intake = if self.has_declined { intake.max(Intake::Full) } else { intake };
         let addr = self.cx.me.contact.addr;
         if intake != self.cx.me.intake {
             self.ring.republish(&mut self.cx, addr, intake);

@@ -19,6 +19,9 @@ use crate::wire::{
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
     match message {
         ToMember::Accept(_) | ToMember::Sweep(_) if env.disk.is_congested() => {}
+        ToMember::Accept(request) if !env.disk.has_room_for(&request.record) => {}
+        ToMember::Sweep(Sweep { contents: Contents::Records { full, .. }, .. })
+            if !env.disk.has_room_for(&full) => {}
         ToMember::Accept(request) => accept(env, from, *request),
         ToMember::Sweep(request) => sweep(env, from, request),
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),

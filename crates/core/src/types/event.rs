@@ -31,6 +31,8 @@ pub enum Notice {
     Outdated(IpAddr),
     #[error("the disk has stopped answering; this node hands its ranges over until it recovers")]
     DiskStalled,
+    #[error("a copy of {} MB would not fit, so this node takes no new ranges; free some space or raise --max-disk", .0.div_ceil(1_000_000))]
+    RangeDeclined(u64),
     #[error("the disk answers again")]
     DiskRecovered,
     #[error("recovered {}..={} from its surviving members, on an operator's word", .0.first, .0.last)]

@@ -71,6 +71,8 @@ pub struct Tuning {
     pub disk_cache_budget: usize,
     /// With this many bytes waiting for the disk, the node takes no more writes.
     pub disk_backlog_max: usize,
+    /// The bytes of records that a spent node still takes.
+    pub spent_reserve: u64,
     /// The most replies that wait for a sync.
     pub withheld_max: usize,
 }
@@ -119,6 +121,7 @@ impl Default for Tuning {
             bucket_records_max: 128,
             disk_cache_budget: 16 << 20,
             disk_backlog_max: 32 << 20,
+            spent_reserve: 16 << 20,
             withheld_max: 1 << 15,
         }
     }

@@ -47,12 +47,17 @@ impl Space {
         (self.total / 40).min(MARGIN_MAX)
     }
 
-    fn is_past_share(self, cap: u64, percent: u64) -> bool {
-        self.used - self.held + self.reserved > cap / 100 * percent
+    fn left_of_share(self, cap: u64, percent: u64) -> Option<u64> {
+        (cap / 100 * percent).checked_sub(self.used - self.held + self.reserved)
     }
 
-    fn has_fewer_margins(self, margins: u64) -> bool {
-        self.lacks_files || self.free < self.reserved.saturating_sub(self.held) + self.margin() * margins
+    fn left_over_margins(self, margins: u64) -> Option<u64> {
+        let kept = self.reserved.saturating_sub(self.held) + self.margin() * margins;
+        self.free.checked_sub(kept).filter(|_| !self.lacks_files)
+    }
+
+    fn is_past(self, cap: u64, percent: u64, margins: u64) -> bool {
+        self.left_of_share(cap, percent).and(self.left_over_margins(margins)).is_none()
     }
 
     /// What the data folder could come to, whatever it holds now.
@@ -62,7 +67,7 @@ impl Space {
 
     /// Whether a node that refuses puts would go on doing so.
     pub fn is_cramped(self, cap: u64) -> bool {
-        self.is_past_share(cap, 90) || self.has_fewer_margins(2)
+        self.is_past(cap, 90, 2)
     }
 }
 
@@ -100,8 +105,7 @@ impl IntakePolicy {
     }
 
     pub fn decide(&mut self, now: Instant, space: Space) -> Intake {
-        let is_past =
-            |percent, margins| space.is_past_share(self.cap, percent) || space.has_fewer_margins(margins);
+        let is_past = |percent, margins| space.is_past(self.cap, percent, margins);
         if space.room(self.cap) > self.room_at_closing.saturating_add(self.room_at_closing / 10) {
             self.hold = HOLD_MIN;
         }
@@ -126,6 +130,12 @@ impl IntakePolicy {
         }
         self.intake = intake;
         intake
+    }
+
+    /// What would make the node close, less what journals and merges take as that is written.
+    pub fn room_for_copies(&self, space: Space) -> u64 {
+        let left = space.left_of_share(self.cap, 90).min(space.left_over_margins(2)).unwrap_or(0);
+        left - (left / 3).min(DISK_CAP_MIN / 2 + left / 32)
     }
 
     pub fn problem(&self, space: Space) -> Option<String> {

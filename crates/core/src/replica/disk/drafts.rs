@@ -113,6 +113,7 @@ impl Disk {
 
     pub fn put_draft_row(&mut self, id: Id, row: &DraftRow) {
         self.note_trail_of(row.1.as_ref());
+        self.room.note_growth(super::growth(None, row.1.as_ref()));
         self.rows.put(Table::Drafts, id, row);
     }
 

@@ -7,6 +7,7 @@ mod buckets;
 mod drafts;
 mod fetches;
 mod history;
+mod room;
 mod rows;
 mod slots;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub(crate) use self::drafts::Draft;
 use self::drafts::Drafts;
 use self::fetches::Fetches;
 use self::history::History;
+pub(crate) use self::room::Room;
 pub(crate) use self::rows::Barrier;
 use self::rows::Rows;
 pub(crate) use self::slots::Slots;
@@ -93,6 +95,7 @@ pub(crate) struct Disk {
     rows: Rows,
     pub slots: Slots,
     pub history: History,
+    pub room: Room,
     pub drafts: Drafts,
     /// The batch that took the latest change to the slots.
     slots_barrier: Barrier,
@@ -110,6 +113,11 @@ pub(crate) struct Disk {
 
 fn cache_cost(stored: &Option<Stored>) -> usize {
     CACHE_ENTRY_COST + stored.as_ref().map_or(0, |stored| stored.record.len())
+}
+
+/// A delete is never refused for want of room.
+fn growth(old: Option<&Record>, new: Option<&Record>) -> u64 {
+    new.filter(|new| !new.is_grave()).map_or(0, Record::len).saturating_sub(old.map_or(0, Record::len)) as u64
 }
 
 /// Reads a row of [`Table::SetAside`], with what sorts it after those that were set aside before it.
@@ -138,6 +146,7 @@ impl Disk {
             drafts: Drafts::load(&mut rows, buckets.was_rebuilt()),
             generation: rows.get(Table::Meta, row).unwrap_or_default(),
             slots,
+            room: Room::default(),
             slots_barrier: Barrier::default(),
             buckets,
             tombstones: rows.load(Table::Tombstones),
@@ -176,6 +185,15 @@ impl Disk {
     /// As [`Disk::cell`], for a caller that will read it later.
     pub fn warm_cell(&mut self, id: Id) -> Option<()> {
         if self.cache.is_fresh(&id) { Some(()) } else { self.cell(id).map(drop) }
+    }
+
+    pub fn has_room_for<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>) -> bool {
+        if self.room.may_grow_by(u64::MAX) {
+            return true;
+        }
+        let mut old = |new: &Record| self.cell(Id::of_key(&new.key)).and_then(|cell| cell.record);
+        let len = records.into_iter().map(|new| growth(old(new).as_ref(), Some(new))).sum();
+        self.room.may_grow_by(len)
     }
 
     /// Stores a record or a tombstone. `old` is the record that the key has now.
@@ -255,6 +273,7 @@ impl Disk {
             None => {}
         }
         self.note_trail_of(new.as_ref().map(|stored| &stored.record));
+        self.room.note_growth(growth(old, new.as_ref().map(|stored| &stored.record)));
         self.cache.remove(&id, cache_cost);
         self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|stored| &stored.record));
     }

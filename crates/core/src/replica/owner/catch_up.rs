@@ -47,6 +47,7 @@ impl Claim {
         let round_len = self.sources().count() * SHORT_MESSAGE_LEN;
         while catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
             && may_add_request(env, catch_up.fetches.len())
+            && env.disk.room.may_grow_by(1)
             && let Some(id) = catch_up.disputed.pop()
         {
             if !catch_up.knows(id) {

@@ -13,7 +13,7 @@ use super::state::sweeps::{Flight, Means, Pulling, Step, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Id, Record, Sender, Span, Time, codec, kept, ms, secs};
+use crate::types::{Id, Intake, Record, Sender, Span, Time, codec, kept, ms, secs};
 use crate::wire::{Accept, Contents, Reply, SHORT_MESSAGE_LEN, Sweep, ToMember};
 
 /// How long records may take to arrive, behind others on a slow uplink.
@@ -21,6 +21,7 @@ const RECORDS_TIMEOUT: Duration = secs(5);
 const LISTING_TIMEOUT: Duration = secs(1);
 /// What surely fits one datagram. In several, a digest might overtake the writes that it follows.
 const SHORT_LEN: usize = 1_100;
+const LONG_REPAIRS_MAX: usize = 3;
 const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
@@ -114,6 +115,18 @@ impl Claim {
         !is_done
     }
 
+    /// A replacement waits for a majority that has every record, so long repairs end a few at a time. A spent member
+    /// would only drop what its reserve can't take.
+    fn awaits_turn(&self, env: &Env, index: usize) -> bool {
+        let reserve = env.cx.config.tuning.spent_reserve;
+        let lacks_room =
+            |it: &Follower| it.peer.intake == Intake::Spent && it.sweeps.sent_len as u64 > 2 * reserve;
+        let is_long = |it: &Follower| it.sweeps.is_long() && !it.sweeps.is_done() && !it.is_silent(env);
+        let ahead = self.followers[..index].iter().filter(|it| is_long(it) && !lacks_room(it));
+        lacks_room(&self.followers[index])
+            || is_long(&self.followers[index]) && ahead.count() >= LONG_REPAIRS_MAX
+    }
+
     /// A write would void a seal that this owner has found.
     fn may_rewrite(&self) -> bool {
         !matches!(&self.phase, Phase::Sealing(seal) if seal.drawn_at.is_none())
@@ -149,7 +162,7 @@ impl Claim {
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         for index in 0..self.followers.len() {
-            if self.awaits_pull(env, index) {
+            if self.awaits_pull(env, index) || self.awaits_turn(env, index) {
                 continue;
             }
             let Follower { in_step, sweeps, .. } = &self.followers[index];

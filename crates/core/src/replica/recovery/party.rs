@@ -45,6 +45,7 @@ pub(super) fn run(
         (Errand::Lend(keys), _) => lend(env, span, &keys),
         (Errand::Draft(rows), _) => {
             let has_room = env.cx.me.intake != Intake::Spent || env.disk.slots.held(span).next().is_some();
+            let has_room = has_room && env.disk.has_room_for(rows.iter().flat_map(|(_, record)| record));
             (has_room && !env.disk.is_congested()).then(|| {
                 let rows = rows.into_iter().filter(|(id, _)| span.contains(*id));
                 rows.for_each(|(id, record)| env.disk.put_draft_row(id, &(nonce, record)));

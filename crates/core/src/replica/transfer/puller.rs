@@ -9,6 +9,7 @@ use super::pacer::{Lead, Pacer};
 use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
 use super::window::Window;
 use super::{loose, packing};
+use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
@@ -49,6 +50,8 @@ struct Job {
     chunk_bits: u32,
     /// What a chunk should hold, as keys are spread evenly.
     chunk_len: usize,
+    /// What it had yet to add to the disk, when it was last asked for.
+    needed_len: u64,
     is_reported_done: bool,
     expires_at: Time,
 }
@@ -128,6 +131,12 @@ impl Puller {
         if !is_willing || !roster.is_well_formed() || self.jobs.len() >= JOBS_MAX && !is_under_way {
             return;
         }
+        let needed_len = Room::needed(summary, own);
+        if !is_seated && !is_under_way && !env.disk.room.admits_copy(needed_len, env.cx.now) {
+            // The node now says that it is full, and the owner turns to another.
+            env.cx.wake_after(Duration::ZERO);
+            return;
+        }
         // Requests come here already, from those who go by the ring.
         env.announced.learn(&route, env.cx.now);
         if !is_seated && env.disk.slots.held(span).next().is_some() {
@@ -157,6 +166,7 @@ impl Puller {
             is_seated,
             chunk_bits,
             chunk_len: (chunk_len as usize).min(CHUNK_LEN_MAX),
+            needed_len,
             is_reported_done: false,
             expires_at: env.cx.now + JOB_LIFE,
         };
@@ -264,6 +274,8 @@ impl Puller {
                 if flight.chunks.is_empty() { Step::Pull } else { Step::Compare },
             );
         }
+        let unfinished = self.jobs.iter().filter(|job| self.missing.overlaps(&job.span.range()));
+        env.disk.room.promised = unfinished.map(|job| job.needed_len).fold(0, u64::saturating_add);
         if self.jobs.is_empty() {
             self.windows = FxHashMap::default();
         } else if env.cx.now < self.joining_until {
@@ -285,9 +297,8 @@ impl Puller {
 
     fn may_ask(&self, env: &mut Env, job: &Job) -> bool {
         let ahead = || self.flights.iter().filter(|flight| flight.priority <= job.priority);
-        // Set-aside records have taken the room that the node's seats had.
-        let lacks_room = env.disk.has_set_aside && env.cx.me.intake == Intake::Spent;
-        !lacks_room
+        (job.is_seated || !env.cx.me.intake.is_closed())
+            && env.disk.room.may_grow_by(job.needed_len)
             && env.disk.backlog() < DISK_BACKLOG_MAX
             && self.flights.len() < FLIGHTS_MAX
             && ahead().map(|flight| flight.len).sum::<usize>() < ON_ORDER_MAX
