@@ -15,7 +15,8 @@ node that could write. No later release can mend those. Their branches were in a
 gets no blank vote, no write to one is taken as void, and an owner ignores a fence that is a recovery ahead. All else that went only saved time or traffic.
 Every reader of stored folders, exports and invitations stays.
 
-**A wrong guess.** I expected owners to replace a refused member as they do a silent one. They did not, since the ring holds it alive. An owner now counts it as lost.
+**A wrong guess.** I expected owners to replace a refused member as they do a silent one. They did not, since the ring holds it alive. An owner now counts it as lost, and entry nodes pass it over.
+I also took an unused field of `Ask` for removable. A test showed that 0.3.0 can't read the gap.
 
 **Three releases in one ring.** On real processes at R = 7 under load, three nodes of `a18be24` joined eight of 0.3.0. The eight were upgraded by crashes, with five more crashes, and the three last.
 Two runs of about 29,000 requests had no wrong answer and lost no record. 15 and 19% failed, and the ring healed within 1 s of the last upgrade. CI builds no 0.2.0, so that script is not kept.

@@ -62,7 +62,9 @@ pub(super) struct Search {
 }
 
 pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
-    placement::replicas(&around.successors, env.cx.config.replicas.into(), |peer| !peer.intake.is_closed())
+    placement::replicas(&around.successors, env.cx.config.replicas.into(), |peer| {
+        !peer.intake.is_closed() && !peer.is_outdated()
+    })
 }
 
 impl Search {

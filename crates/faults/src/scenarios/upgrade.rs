@@ -44,6 +44,70 @@ pub fn under_load(trial: &mut Trial) -> Result<()> {
         .try_for_each(|(turn, &node)| upgrade(trial, node, turn))
 }
 
+/// No client of either release may see the record in which the ring stores revocations.
+pub fn with_revocations(trial: &mut Trial) -> Result<()> {
+    let old = trial.ring.options.binary.clone();
+    trial.begin(4)?;
+    let [key, second] = ["", "-second"].map(|suffix| format!("{}{suffix}", trial.spec(0).data.display()));
+    let key_id = trial.ring.run(&["authority", "id", "--data", &key])?;
+    let revoke = |id| ["revoke", "invitation", id, "--unseen", "--data", &key];
+    let retire = ["authority", "retire", key_id.trim(), "--data", &second];
+    order(trial, 0, &["authority", "add", "--data", &key, "--out", &second], None)?;
+    order(trial, 0, &revoke("0000000000000001"), None)?;
+
+    trial.ring.options.binary = trial.binary.clone();
+    (0..2).try_for_each(|node| upgrade(trial, node, node))?;
+    order(trial, 0, &revoke("0000000000000002"), None)?;
+    order(trial, 3, &revoke("0000000000000003"), Some("through an upgraded node"))?;
+    order(trial, 0, &retire, Some("upgrade its nodes"))?;
+    order(trial, 3, &retire, Some("upgrade it first"))?;
+    ensure_export_matches_count(trial, 3)?;
+
+    (2..4).try_for_each(|node| upgrade(trial, node, 0))?;
+    order(trial, 2, &revoke("0000000000000004"), None)?;
+    let latecomer = trial.create()?;
+    trial.spec(latecomer).binary = old;
+    trial.start_and_question(latecomer, &trial.sample_keys())?;
+    trial.await_complaint(latecomer, Duration::from_secs(30), &["requires Ringkeep 0.4.0"])?;
+    trial.run_for(2);
+    ensure!(trial.status(latecomer)?.ranges.is_empty(), "a node of the earlier release took ranges");
+    trial.stop_traffic();
+    ensure!(
+        count_exported(trial, latecomer)? == count_exported(trial, 0)?,
+        "the releases export different records"
+    );
+    trial.start_traffic();
+    upgrade(trial, latecomer, 0)?;
+
+    order(trial, 3, &retire, None)?;
+    let notices: Vec<serde_json::Value> =
+        ringkeep_load::http::get_json(trial.spec(3).endpoint.http, "/v1/notices")?;
+    // With the count of copies, the second key, the least version and the retirement.
+    ensure!(notices.len() == 4 + 4, "a revocation was undone: {notices:?}");
+    ensure_export_matches_count(trial, latecomer)
+}
+
+/// Runs a command that must succeed, or else fail with those words.
+fn order(trial: &mut Trial, via: usize, args: &[&str], refusal: Option<&str>) -> Result<()> {
+    let output = trial.command(via, args)?;
+    let is_explained = refusal.is_none_or(|words| String::from_utf8_lossy(&output.stderr).contains(words));
+    ensure!(output.status.success() == refusal.is_none() && is_explained, "{args:?} ended with {output:?}");
+    Ok(())
+}
+
+fn count_exported(trial: &Trial, via: usize) -> Result<u64> {
+    Ok(trial.ring.run(&["export", "--node", &trial.ring.url(via)])?.lines().count() as u64)
+}
+
+fn ensure_export_matches_count(trial: &mut Trial, via: usize) -> Result<()> {
+    trial.await_in_step()?;
+    let exported = count_exported(trial, via)?;
+    let counted = trial.survey()?.keys();
+    ensure!(exported == counted, "{exported} records were exported, and {counted} are counted");
+    trial.start_traffic();
+    Ok(())
+}
+
 /// By turns: after a clean stop; after a crash; with a crash in its first moments; with another node's crash.
 fn upgrade(trial: &mut Trial, node: usize, turn: usize) -> Result<()> {
     match turn % 4 {

@@ -64,7 +64,9 @@ impl Follower {
     fn assess(&self, env: &Env, may_wait: bool) -> Member {
         let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
         let is_awaited = may_wait && is_expected_back(env, &self.peer);
-        let is_lost = !is_awaited && self.is_dead_for(env, GRACE);
+        // The ring holds it alive, but its votes are refused.
+        let is_refused = self.is_silent(env) && env.latest(&self.peer).is_outdated();
+        let is_lost = is_refused || !is_awaited && self.is_dead_for(env, GRACE);
         // A node that is leaving is closed too, but goes on syncing.
         let is_stalled = intake.is_closed() && (self.sweeps.is_overdue() || self.is_silent(env));
         let is_broken = is_lost || is_stalled || intake == Intake::Spent;

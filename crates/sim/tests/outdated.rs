@@ -1,0 +1,27 @@
+//! A node of a release that this one refuses, in a seat that the release between gave it.
+
+use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+
+const KEYS: usize = 24;
+
+#[test]
+fn the_rest_serve_its_keys_until_it_is_upgraded() -> Checked {
+    for (seed, replicas) in [(1, 3), (2, 3), (3, 7), (4, 7)] {
+        let mut ring = Ring::formed(seed, Settings { replicas, ..Settings::default() }, 0..8)?;
+        ring.fill(KEYS)?;
+        ring.start_clients(KEYS);
+        let key = ring.keys_of(3).nth(KEYS).unwrap();
+        for (release, is_refused) in [("0.2.0", true), ("0.3.0", false)] {
+            ring.world.crash(3);
+            ring.world.machines[3].release = release.parse().unwrap();
+            ring.world.start(3);
+            ring.run_for(60 * SECOND)?;
+            assert!(ring.put(0, &key)?.is_ok() && ring.version(5, &key)?.is_some());
+            assert_eq!(ring.get(3, &key)?.is_err(), is_refused);
+            let (id, range) = (ring.world.machines[3].id(), ring.range_at(4, &key).unwrap());
+            assert_eq!(range.members.iter().all(|member| member.id() != id), is_refused);
+        }
+        ring.finish()?;
+    }
+    Ok(())
+}
