@@ -15,6 +15,9 @@
 its last byte, and so the last request. That age is on a clock that stands still in a suspend, so any time asleep is taken to have followed the segment.
 It costs one system call at each mark of a socket that has been read since the last.
 
+**A second cause.** With that alone, 1 of 48 runs still failed, by two writes that were sent after the node had run. One read took them with the backlog before them,
+and a read is dated by its first byte. A read now ends where the dates leap.
+
 **What stays.** A pipelined write is still refused if more followed it on its connection before the node ran, unless all that waits came in one segment.
 The socket then holds the same bytes, count and age as if that write had come when the pause began, and such a write must be refused.
 So is one that comes between the end of a suspend and the node's next look.

@@ -48,7 +48,7 @@ Resending a write to several members is to win that back, and a date holds at an
 
 A write that reaches a machine between the end of its pause and its next check is refused with those that waited, as nothing tells them apart.
 
-The core gains about 450 lines and loses 15. The question stays, for a node that is unsure and for owners of 0.3.0.
+The core gains about 460 lines. The question stays, for a node that is unsure and for owners of 0.3.0.
 
 ## Tests
 

@@ -70,6 +70,11 @@ impl Marks {
         }
     }
 
+    /// How many items precede the first that is newer than the next by over `gap`, and so should not share its date.
+    fn before_gap(&self, gap: Duration) -> Option<u64> {
+        self.ahead.iter().find(|(_, at)| *at - self.date > gap).map(|(place, _)| place - self.taken)
+    }
+
     /// Returns the date of the first of them.
     fn take(&mut self, count: u64) -> Moment {
         let first = self.date;
@@ -152,7 +157,7 @@ struct Socket {
     anchor: Anchor,
     /// At least.
     segments_read: u32,
-    /// The place of the last byte that came during a pause, if it has a date of its own. A read begins there.
+    /// The place of the last byte that came during a pause, if it has a date of its own.
     last_of_backlog: Option<u64>,
     woke_at: Moment,
     /// What it offered its sender, and when. That was long after a read, which would have made room.
@@ -195,8 +200,12 @@ impl Socket {
     }
 
     /// A running node marks its sockets many times in each `wait_max`.
+    fn pause_min(&self) -> Duration {
+        self.wait_max / 3
+    }
+
     fn was_paused(&self, now: Moment) -> bool {
-        now - self.marked_at > self.wait_max / 3
+        now - self.marked_at > self.pause_min()
     }
 
     fn awake_since(&self, now: Moment) -> Moment {
@@ -308,10 +317,11 @@ impl AsyncRead for Dated {
             socket.mark();
         }
         socket.note_room(began);
-        let room = match socket.last_of_backlog.map_or(0, |last| last.saturating_sub(socket.marks.taken)) {
-            0 => buf.remaining(),
-            before_last => buf.remaining().min(before_last as usize),
-        };
+        let room = socket
+            .marks
+            .before_gap(socket.pause_min())
+            .map_or(usize::MAX, |len| len as usize)
+            .min(buf.remaining());
         let filled = buf.filled().len();
         ready!(Pin::new(&mut (&mut socket.stream).take(room as u64)).poll_read(cx, buf))?;
         let count = buf.filled().len() - filled;
@@ -388,5 +398,25 @@ mod tests {
         let (is_behind, room) = overdue(10_000).await;
         assert_eq!(is_behind, room == 0);
         assert!(overdue(2 << 20).await.0);
+    }
+
+    #[tokio::test]
+    async fn what_comes_between_a_woken_nodes_first_look_and_its_first_read_is_new() {
+        let wait_max = Duration::from_millis(200);
+        let entrance =
+            Entrance::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), Moment::now(), wait_max);
+        let mut client = std::net::TcpStream::connect(entrance.socket.local_addr().unwrap()).unwrap();
+        let mut dated = entrance.date(entrance.socket.accept().await.unwrap().0, Moment::now());
+        io::Write::write_all(&mut client, b"old").unwrap();
+        std::thread::sleep(2 * wait_max);
+        let woke_at = Moment::now();
+        dated.mark();
+        io::Write::write_all(&mut client, b"new").unwrap();
+        let mut are_new = Vec::new();
+        while are_new.len() < 6 {
+            let count = dated.read(&mut [0; 64]).await.unwrap();
+            are_new.extend(vec![dated.of_latest_read() >= woke_at; count]);
+        }
+        assert_eq!(are_new, [false, false, false, true, true, true]);
     }
 }

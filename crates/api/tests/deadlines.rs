@@ -105,6 +105,18 @@ async fn a_write_that_is_sent_as_its_node_wakes_is_begun_and_none_that_waited_be
     assert_eq!(replies_on_waking("SET a v\r\n", &[], true).await, "-");
 }
 
+#[tokio::test]
+async fn a_put_whose_head_and_body_come_apart_as_its_node_wakes_is_begun() {
+    let ports = start(&[]);
+    let mut stream = std::net::TcpStream::connect(ports.http).unwrap();
+    stream.set_nodelay(true).unwrap();
+    sleep(Duration::from_millis(100)).await;
+    std::thread::sleep(Duration::from_secs(10));
+    PUT.split_inclusive("\r\n\r\n").for_each(|part| stream.write_all(part.as_bytes()).unwrap());
+    let reply = first_line(stream).await;
+    assert!(reply.starts_with("HTTP/1.1 2"), "{reply}");
+}
+
 /// The kernel shows the same of this as of a first write that waited out the pause.
 #[tokio::test]
 async fn a_waking_node_refuses_a_write_that_a_later_segment_follows() {
