@@ -27,8 +27,12 @@ fn roster(epoch: u64) -> Roster {
 impl Case {
     /// The first member has just bid. The third never answers.
     fn bidding() -> Case {
+        Case::bidding_under(roster(1))
+    }
+
+    fn bidding_under(roster: Roster) -> Case {
         let mut case = Case { bench: Bench::new(), owner: Owner::default(), sent: Vec::new() };
-        let (env, holding) = (&mut case.bench.env(), Holding::new(roster(1), false));
+        let (env, holding) = (&mut case.bench.env(), Holding::new(roster, false));
         env.archive.join(env.disk, Lineage(1));
         env.disk.slots.set(Span::ALL, Slot::Held(holding.clone()));
         case.owner.claim(env, holding.route(Span::ALL));
@@ -173,6 +177,24 @@ fn a_seal_that_a_promise_shows_is_read_again_seen_through_and_followed_by_a_new_
     case.wait(secs(1));
     let claim = &case.owner.claims[&Id::MIN];
     assert!(matches!(claim.phase, Phase::Preparing(_)) && claim.roster == roster(2));
+}
+
+fn with_trails(epoch: u64) -> RosterInfo {
+    (*roster(epoch)).clone().with_ticks(Some(Default::default()))
+}
+
+#[test]
+fn where_trails_are_kept_a_member_that_went_back_to_0_3_has_no_say() {
+    let mut case = Case::bidding_under(Roster::new(with_trails(1)));
+    case.answer(None);
+    assert!(matches!(case.phase(), Some(Phase::Preparing(_))));
+}
+
+#[test]
+fn a_seal_that_such_a_member_passes_on_gets_its_ticks_back() {
+    let mut case = Case::bidding();
+    case.answer(Some(Roster::new(RosterInfo { ticks: None, ..with_trails(2) })));
+    assert_eq!(case.owner.claims[&Id::MIN].sealed_into(), Some(&Roster::new(with_trails(2))));
 }
 
 #[test]
