@@ -3,7 +3,8 @@
 **Problem.** Volunteers run seven copies across an internet. One seed in fifteen drew that, mostly on fewer than seven nodes, and no fault scenario did.
 On loopback there are no parcels and no budget, and ranges lie in ring order.
 
-**Seeds.** Half now draw it, on 7 to 20 nodes. A seed sends about 30,000 packets, where it sent 14,000, so a campaign takes twice as long. Every mode and plight is still reached, the rarest in 13 of 600 seeds.
+**Seeds.** Half now draw it, on 7 to 20 nodes. A seed sends about 30,000 packets, where it sent 14,000, so a campaign takes twice as long. None of 5,600 failed. Every mode and plight is still reached, but an excused seat in only 30 of 5,000 seeds.
+The test of 300 seeds would miss that one time in six, so it now goes on until it has reached all, for 2,000 seeds at most.
 
 **Scenarios.** 24 scripts run a second time, as `internet-*`, and nine of those are in the short suite. A flag for the whole suite was rejected, as many scripts stage a quorum of three.
 All runs below were of 0.3.0's program, in the short form, three at once on three cores. None gave a wrong answer or lost a write.

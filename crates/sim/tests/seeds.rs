@@ -1,13 +1,25 @@
 //! A fixed set of seeds. `ringkeep-sim run SEED` replays one.
 
-use ringkeep_sim::campaign::campaign;
+use ringkeep_sim::campaign::{Summary, campaign};
 use ringkeep_sim::{Options, run};
+
+fn passing(seeds: std::ops::Range<u64>) -> Summary {
+    let summary = campaign(seeds, &[], rayon::current_num_threads(), false, &Options::default());
+    assert!(summary.failures.is_empty(), "{summary}");
+    summary
+}
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let summary = campaign(0..300, &[], 2, false, &Options::default());
-    assert!(summary.failures.is_empty(), "{summary}");
-    assert_eq!(summary.unreached(), [""; 0], "{summary}");
+    let summary = passing(0..300);
+    // The rarest plight comes in one seed of 170, so more seeds run until each has been reached.
+    let (mut unreached, mut next) = (summary.unreached(), 300);
+    while !unreached.is_empty() {
+        assert!(next < 2_000, "no seed reached {unreached:?}");
+        let more = passing(next..next + 50);
+        unreached.retain(|name| more.reached[*name] == 0);
+        next += 50;
+    }
     let totals = summary.totals;
     assert!(
         totals.roster_changes > 3_000 && totals.failed_requests > 0 && totals.recoveries > 0,
