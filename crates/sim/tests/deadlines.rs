@@ -23,7 +23,8 @@ fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut
 /// No member hears another's doubt of an owner, so only the deadline stands in a late write's way.
 fn ring_with_no_takeover(seed: u64, settings: Settings, nodes: usize) -> Checked<Ring> {
     let mut ring = Ring::formed(seed, settings, 0..nodes)?;
-    ring.world.screen(0..nodes, is!(Election(_)));
+    // An owner whose beats went unanswered would refuse the write for that.
+    ring.world.screen(0..nodes, is!(Election(it) if !matches!(it, Beat { .. })));
     Ok(ring)
 }
 
@@ -104,7 +105,7 @@ fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
     ring.world.cuts = vec![Cut::Pair(0, 1)];
     ring.run_for(10 * SECOND)?;
-    ring.world.screen(0..3, is!(Election(_)));
+    ring.world.screen(0..3, is!(Election(it) if !matches!(it, Beat { .. })));
     let hold = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
         ring.world.pause(2);
@@ -121,4 +122,30 @@ fn a_write_is_not_begun_after_a_pause_that_its_owners_wall_clock_hides() -> Chec
         ring.world.pause(1);
     };
     abandon_a_put(ring, pause, |ring| ring.world.resume(1))
+}
+
+/// No fellow's pulse tells a gateway that it has lost time. On even seeds it has written to the owner before.
+#[test]
+fn a_write_that_waited_at_a_frozen_gateway_is_refused() -> Checked {
+    for seed in 0..8 {
+        let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
+        let key = ring.keys_of(1).next().unwrap();
+        let gateway = ring.world.add(ring.world.machines[seed as usize % 3].id().next(), 3);
+        ring.world.machines[gateway].gateway = true;
+        ring.world.start(gateway);
+        ring.world.offer_seed(gateway, 0);
+        ring.run_for(10 * SECOND + seed * SECOND / 5)?;
+        assert!(seed % 2 == 1 || ring.put(gateway, &key)?.is_ok());
+        ring.world.freeze(gateway);
+        let late = ring.begin_write(gateway, &key, true);
+        ring.run_for(12 * SECOND)?;
+        assert!(ring.put(0, &key)?.is_ok());
+        let newer = ring.version(0, &key)?;
+        ring.world.resume(gateway);
+        let answer = ring.wait_for(&[late])?.remove(0);
+        assert!(matches!(answer, Err(Failure::Overdue | Failure::Unavailable)), "seed {seed}: {answer:?}");
+        assert_eq!(ring.version(0, &key)?, newer, "seed {seed}");
+        assert!(ring.put(gateway, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
 }
