@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::Holding;
 use ringkeep_core::{
-    Failure, Features, Id, Intake, Record, Row, Table, Tick, TickBounds, TrailTuning, decode_set_aside,
+    Failure, Features, Id, Intake, Record, Row, Span, Table, Tick, TickBounds, TrailTuning, decode_set_aside,
 };
 use ringkeep_sim::{Checked, Ring, SECOND, Settings};
 
@@ -234,5 +234,28 @@ fn ten_changes_of_owner_put_the_ticks_little_further_ahead_than_one() -> Checked
         let key = ring.keys_of(1).next().unwrap();
         assert!(put_anew(&mut ring, 1, &key)?.0.0 < ring.world.now + 1200 * SECOND);
         ring.finish()
+    })
+}
+
+/// Salvage keeps the records and loses the bounds, so the ticks start again from the clocks.
+#[test]
+fn a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        restart_lacking(&mut ring, 1, Features(0));
+        ring.settle()?;
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(put_anew(&mut ring, 1, &key)?.0.0 > ring.world.now + 300 * SECOND);
+        assert!(ring.delete(0, &key)?.is_ok());
+        ring.allow_loss();
+        for m in 0..3 {
+            ring.world.crash(m);
+            ring.world.replace_disk(m, ring.world.machines[m].disk.salvage());
+            ring.world.start(m);
+        }
+        ring.run_for(10 * SECOND)?;
+        ring.recover(0, Span::ALL)?;
+        ring.settle()?;
+        ring.clear_away()
     })
 }

@@ -49,6 +49,9 @@ impl Claim {
             return;
         }
         let Some(records) = env.disk.records(bucket) else { return };
+        // A recovery may lose the bounds and keep the records, whose graves would then lie in the future.
+        let trails = records.iter().filter_map(|(.., record)| record.trail.as_ref());
+        trails.for_each(|trail| self.ticker.ticks.advance_to(trail.last_tick()));
         let due = records.iter().filter(|(.., record)| may_purge(record, horizon)).map(|(id, ..)| *id);
         let due: Vec<Id> = due.collect();
         // Rule 21: put back with its memory and unheard, an owner would stamp absences above the puts that it forgot.
