@@ -111,7 +111,12 @@ impl Agent {
             merge.pursue(env, &self.parties, self.nonce);
         }
         if env.cx.is_due(self.call_at) {
-            (self.calls, self.call_at) = (self.calls + 1, env.cx.wake_after(CALL_INTERVAL));
+            let wait = match self.stage {
+                // It may be long, and needs the line. Leases run by the driver's clock.
+                Stage::Merging(_) => env.cx.pace.paced(env.cx.pace.real_now() + LEASE / 16) - env.cx.now,
+                _ => CALL_INTERVAL,
+            };
+            (self.calls, self.call_at) = (self.calls + 1, env.cx.wake_after(wait));
             self.call(env);
         }
         true
