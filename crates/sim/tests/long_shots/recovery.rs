@@ -127,3 +127,26 @@ fn a_range_that_is_half_recovered_is_not_reported_as_served() -> Checked {
     assert_eq!(lost, [Span::new(Id::MIN, ring.world.machines[0].id())]);
     ring.finish()
 }
+
+/// Each range takes minutes, so the rest wait that long for the survivor's line.
+#[test]
+fn recoveries_that_share_a_slow_line_all_end_on_one_order_and_send_each_record_once_to_each_seat() -> Checked
+{
+    const RATE: u64 = 20_000;
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(RATE), ..Settings::default() }, 0..3)?;
+    ring.pad_values(40_000);
+    ring.fill(200)?;
+    ring.run_for(60 * SECOND)?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    (0..2).for_each(|_| _ = ring.join());
+    ring.run_for(15 * SECOND)?;
+    let before = ring.world.machines[0].status().unwrap();
+    let allowance = 2 * before.ranges.iter().map(|range| range.bytes).sum::<u64>() * 11 / 10;
+    let orders = ring.draft_orders(0, &[Span::ALL])?;
+    assert_eq!(ring.give_orders(0, &orders)?, orders.len());
+    ring.run_for(allowance / RATE * SECOND)?;
+    assert_eq!(Census::take(&ring.walk(0)?).with(Service::Lost).count(), 0);
+    let sent = ring.world.machines[0].status().unwrap().counters.copied_bytes_sent;
+    assert!(sent - before.counters.copied_bytes_sent < allowance);
+    ring.finish()
+}

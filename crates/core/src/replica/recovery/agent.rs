@@ -125,7 +125,7 @@ impl Agent {
     fn must_give_up(&self, env: &Env) -> bool {
         let is_stalled = match &self.stage {
             Stage::FirstCall => return false,
-            Stage::Merging(merge) => merge.is_stalled(env.cx.now),
+            Stage::Merging(merge) => merge.is_stalled(),
             _ => self.calls * CALL_INTERVAL > LEASE,
         };
         let has_news =
@@ -149,7 +149,7 @@ impl Agent {
             Stage::Holding(motion) if self.awaited.is_empty() => {
                 let stands =
                     self.parties.permits(&self.order) && self.parties.epoch_max() <= motion.epoch_read;
-                stands.then(|| Stage::Merging(Merge::new(env, &self.order, motion.roster.clone())))?
+                stands.then(|| Stage::Merging(Merge::new(&self.order, motion.roster.clone())))?
             }
             Stage::Merging(merge) if merge.is_done() => Stage::LastCall,
             Stage::LastCall if has_called(LAST_CALLS) => Stage::Pledging,

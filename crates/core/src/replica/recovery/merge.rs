@@ -18,7 +18,8 @@ const PAGE_LEN_MAX: u64 = 3 * BUCKET_LEN_MAX;
 const FAN_OUT: u64 = 32;
 /// The bytes a second at which a page's records are still waited for.
 const RATE_MIN: u64 = 64 << 10;
-const STALL_MAX: Duration = secs(60);
+/// For each page, with no answer to any. Time would not do, as other recoveries may have the line for long.
+const UNANSWERED_MAX: usize = 30;
 
 #[derive(Debug)]
 pub(super) struct Merge {
@@ -27,7 +28,8 @@ pub(super) struct Merge {
     /// The next is last.
     unread: Vec<Span>,
     pages: Vec<Page>,
-    progress_at: Time,
+    /// How often pages have been sent since the last answer.
+    unanswered: usize,
 }
 
 #[derive(Debug)]
@@ -62,17 +64,17 @@ impl Page {
 }
 
 impl Merge {
-    pub fn new(env: &Env, order: &RecoveryOrder, roster: Roster) -> Merge {
+    pub fn new(order: &RecoveryOrder, roster: Roster) -> Merge {
         let intact_only = order.is_intact || !order.plan.merges;
-        Merge { roster, intact_only, unread: vec![order.span], pages: Vec::new(), progress_at: env.cx.now }
+        Merge { roster, intact_only, unread: vec![order.span], pages: Vec::new(), unanswered: 0 }
     }
 
     pub fn is_done(&self) -> bool {
         self.unread.is_empty() && self.pages.is_empty()
     }
 
-    pub fn is_stalled(&self, now: Time) -> bool {
-        now - self.progress_at > STALL_MAX
+    pub fn is_stalled(&self) -> bool {
+        self.unanswered > UNANSWERED_MAX * self.pages.len()
     }
 
     pub fn pursue(&mut self, env: &mut Env, parties: &Roll, nonce: u64) {
@@ -102,6 +104,7 @@ impl Merge {
             page.send_at =
                 env.cx.wake_after(backoff(timeout + ms(250), page.tries) + secs(page.len / RATE_MIN));
             page.tries += 1;
+            self.unanswered += 1;
         }
     }
 
@@ -120,7 +123,7 @@ impl Merge {
             _ => return,
         }
         page.errands.remove(&from);
-        self.progress_at = env.cx.now;
+        self.unanswered = 0;
         while let Some(place) = self.pages.iter().position(|page| page.errands.is_empty()) {
             let page = self.pages.remove(place);
             let next = self.follow(env, parties, page);
