@@ -24,6 +24,9 @@ and a lone survivor that restarted needed a second recovery. No model covered an
 The first rules failed. An agent sealed, the old roster moved on without it and so ended its pledge, and it then declined as a node that had never pledged. One seat saw the recovery
 chosen, and another abandoned. A seat now declines only if it knows no roster that could have ended a pledge.
 
+**What the simulator found.** A pledged newcomer held nothing, so no later roster freed it; it now takes a fence. And a merge gave up after a minute with no progress,
+so of several recoveries behind one upload cap only the first ended. It now counts unanswered errands instead.
+
 **What stays.**
 
 - If most of the new seats go off within the round trip of the seal, the rest can't know what was decided. They give no vote until one returns. The range shows as lost, and a recovery that may lose writes replaces the first.
@@ -32,3 +35,7 @@ chosen, and another abandoned. A seat now declines only if it knows no roster th
   A member with such a seal now counts as no vote in `check`, so the range that it stops shows as lost, and can be recovered.
 
 **Cost.** A recovery needs three hosts before it begins, where it used to wait for them afterwards. It takes a second longer, for the last roll call. Records go through the agent, so its uplink carries a copy for each new seat.
+On real processes 80 ms apart, with the default cap of 1 MB/s, one survivor's 48 MB took just over 100 s to serve in each of three runs, where the cap allows 96. Release 0.3.0 took 60, 73 and 81 s, as its second copy had two sources.
+The machine was crowded. With three full survivors, as is usual among seven, only differences are sent. Passing drafts from seat to seat would halve the worst case, and was not built.
+
+**Size.** The core gained 1719 lines and lost 632. The guess had been 350 for 480: the old recovery borrowed the owner's surveys, fetches and sweeps, and this one needs its own.

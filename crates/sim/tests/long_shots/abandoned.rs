@@ -29,11 +29,14 @@ impl Outage {
         let mut it = Outage { ring, span, keys, written: Vec::new(), stale };
         for m in [stale + 1, stale] {
             it.ring.world.crash(m);
+            // The put that finds an owner dead may end unknown.
+            it.ring.put(0, &it.keys[0])?.ok();
             it.write()?;
         }
         (0..stale).for_each(|m| it.ring.world.crash(m));
         it.start(stale..stale + 2, 0)?;
-        let third_host = it.ring.join();
+        // It divides another range.
+        let third_host = it.ring.join_at(it.ring.world.machines[stale + 1].id().next(), stale + 2);
         it.ring.world.offer_seed(third_host, stale);
         it.ring.run_for(15 * SECOND)?;
         it.ring.allow_loss();
@@ -208,8 +211,8 @@ fn half_recovered_by_0_3(replicas: u8, owner: usize) -> Checked<Outage> {
         let Some((last, Slot::Held(mut held))) = codec::decode::<(Id, Slot)>(row) else {
             panic!("it is a member")
         };
-        let (seat, boot) = (held.roster.seat_of(next.seats[0].id()).unwrap(), next.seats[0].boot);
-        let ballot = Ballot { round: held.promised.round + 1, seat, boot, ..held.promised };
+        // Any bid that the survivors missed outranks it.
+        let ballot = Ballot { round: held.promised.round + 1, ..Ballot::first(held.roster.epoch) };
         held.sweep(
             Stamp { ballot, seq: 1 },
             Some(Roster::new(RosterInfo { anchor: held.roster.anchor, ..next.clone() })),
