@@ -42,7 +42,10 @@ pub(super) fn run(
             .then(|| Done::Held(presence(env, span, nonce))),
         (_, None) => None,
         (Errand::List, _) => list(env, span),
-        (Errand::Lend(keys), _) => lend(env, span, &keys),
+        (Errand::Lend(keys), _) => {
+            let may_send = agent.id() == env.cx.me.id() || env.pacer.permits(env.cx, Lead::Repair);
+            if may_send { lend(env, span, &keys) } else { None }
+        }
         (Errand::Draft(rows), _) => {
             let has_room = env.cx.me.intake != Intake::Spent || env.disk.slots.held(span).next().is_some();
             let has_room = has_room && env.disk.has_room_for(rows.iter().flat_map(|(_, record)| record));
@@ -160,7 +163,6 @@ fn list(env: &mut Env, span: Span) -> Option<Done> {
 
 /// All of the records, or none.
 fn lend(env: &mut Env, span: Span, keys: &[Id]) -> Option<Done> {
-    env.pacer.permits(env.cx, Lead::Repair).then_some(())?;
     let mut cells = read(env.disk, span)?.1?;
     keys.iter().map(|id| cells.remove(id)?.0.record).collect::<Option<_>>().map(Done::Lent)
 }
