@@ -21,13 +21,18 @@ const RECORDS_TIMEOUT: Duration = secs(5);
 const LISTING_TIMEOUT: Duration = secs(1);
 /// What surely fits one datagram. In several, a digest might overtake the writes that it follows.
 const SHORT_LEN: usize = 1_100;
-const LONG_REPAIRS_MAX: usize = 3;
 const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
 const PASS_WHEN_IDLE: Duration = secs(300);
 
 impl Follower {
+    /// A spent member would only drop what its reserve can't take.
+    fn lacks_room(&self, env: &Env) -> bool {
+        self.peer.intake == Intake::Spent
+            && self.sweeps.sent_len as u64 > 2 * env.cx.config.tuning.spent_reserve
+    }
+
     /// Returns how long the answer may take.
     fn send(&mut self, env: &mut Env, messages: Vec<ToMember>, means: &Means, is_urgent: bool) -> Duration {
         let to = self.peer.contact;
@@ -40,7 +45,7 @@ impl Follower {
         }
         let len = codec::encoded_len(&messages);
         // A seal makes each digest ten times as long, and says nothing of how much the member lacks.
-        let (is_digest, was_long) = (*means == Means::Digest, self.sweeps.is_long());
+        let (is_digest, was_long) = (matches!(means, Means::Digest | Means::Recheck), self.sweeps.is_long());
         self.sweeps.sent_len += if is_digest { SHORT_MESSAGE_LEN } else { len };
         let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), self.sweeps.timeouts);
         if !is_digest {
@@ -115,18 +120,6 @@ impl Claim {
         !is_done
     }
 
-    /// A replacement waits for a majority that has every record, so long repairs end a few at a time. A spent member
-    /// would only drop what its reserve can't take.
-    fn awaits_turn(&self, env: &Env, index: usize) -> bool {
-        let reserve = env.cx.config.tuning.spent_reserve;
-        let lacks_room =
-            |it: &Follower| it.peer.intake == Intake::Spent && it.sweeps.sent_len as u64 > 2 * reserve;
-        let is_long = |it: &Follower| it.sweeps.is_long() && !it.sweeps.is_done() && !it.is_silent(env);
-        let ahead = self.followers[..index].iter().filter(|it| is_long(it) && !lacks_room(it));
-        lacks_room(&self.followers[index])
-            || is_long(&self.followers[index]) && ahead.count() >= LONG_REPAIRS_MAX
-    }
-
     /// A write would void a seal that this owner has found.
     fn may_rewrite(&self) -> bool {
         !matches!(&self.phase, Phase::Sealing(seal) if seal.drawn_at.is_none())
@@ -162,7 +155,7 @@ impl Claim {
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         for index in 0..self.followers.len() {
-            if self.awaits_pull(env, index) || self.awaits_turn(env, index) {
+            if self.awaits_pull(env, index) || self.followers[index].lacks_room(env) {
                 continue;
             }
             let Follower { in_step, sweeps, .. } = &self.followers[index];
@@ -200,6 +193,8 @@ impl Claim {
                 if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));
+                } else if matches!(means, Means::Rewrite(_)) && sweeps.is_long() {
+                    sweeps.owed.push_front((span, Means::Recheck));
                 } else if theirs.count <= own.count / 8 && own.count > 0 {
                     sweeps.owed.push_front((span, Means::Copy));
                 } else if buckets <= 1 || span.first == span.last {

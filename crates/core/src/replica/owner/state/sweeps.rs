@@ -44,6 +44,8 @@ pub enum Means {
     Sketch,
     /// Write those keys again, ahead of a digest. Writes stay even if the digest then differs.
     Rewrite(Arc<Surveyed>),
+    /// One more digest, as the last may have overtaken a write that waited for the disk.
+    Recheck,
     /// Name every record of a bucket, and send those that the member has said it lacks. Unlike a digest, this is
     /// taken while a key keeps changing.
     Names(Vec<Id>),
@@ -138,7 +140,7 @@ impl Sweeps {
         while self.in_flight.len() < window && (is_urgent || may_add_request(env, self.in_flight.len())) {
             let (span, means) = self.owed.front()?.clone();
             let summary = env.disk.summary(span)?;
-            let carries_records = !matches!(means, Means::Digest | Means::Sketch);
+            let carries_records = !matches!(means, Means::Digest | Means::Recheck | Means::Sketch);
             if carries_records && !is_urgent && !self.may_send_records(env, &means) {
                 return None;
             }
@@ -154,7 +156,7 @@ impl Sweeps {
                     continue;
                 }
                 Means::Sketch => Step::Ask(Names::of(span, &env.disk.records(span)?)),
-                Means::Digest | Means::Rewrite(_) => {
+                Means::Digest | Means::Recheck | Means::Rewrite(_) => {
                     Step::Sweep { writes, contents: Contents::Digest(summary) }
                 }
                 Means::Names(_) | Means::Copy => {
