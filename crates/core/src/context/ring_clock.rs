@@ -13,6 +13,8 @@ use crate::wire::{Date, RingTime};
 const PROBATION: Duration = secs(5);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
+/// Half of the last second, in which the ports begin no write.
+const LEAD_UNHEEDED_MICROS: i64 = 500_000;
 
 /// When a write must have begun, on the driver's clock with the time that it missed added.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,6 +34,8 @@ pub(crate) struct RingClock {
     pub is_disputed: bool,
     /// Something suggests that it is wrong.
     pub wants_check: bool,
+    /// A later time that one member has told, and when. Writes are held to it until a poll has settled the matter.
+    warning: Option<(RingTime, RealTime)>,
 }
 
 impl RingTime {
@@ -45,6 +49,31 @@ impl RingTime {
 impl RingClock {
     pub fn at(&self, time: RealTime) -> RingTime {
         RingTime(time.as_micros().wrapping_add(self.offset.unwrap_or_default()))
+    }
+
+    pub fn if_set(&self, now: RealTime) -> Option<RingTime> {
+        self.is_set.then(|| self.at(now))
+    }
+
+    /// The time that it may be, for all that this node has heard.
+    fn latest(&self, now: RealTime) -> RingTime {
+        let warned =
+            self.warning.map(|(time, at)| RingTime(time.0.wrapping_add((now - at).as_micros() as u64)));
+        warned.filter(|time| time.lead_over(self.at(now)) > 0).unwrap_or(self.at(now))
+    }
+
+    /// Takes in the time of a promise. A machine that was paused can win its range back before its next check, but
+    /// only with a promise from a member that has the writes made meanwhile.
+    pub fn hear(&mut self, time: RingTime, now: RealTime) {
+        if time.lead_over(self.at(now)) > LEAD_UNHEEDED_MICROS {
+            let latest = if time.lead_over(self.latest(now)) > 0 { time } else { self.latest(now) };
+            (self.warning, self.wants_check) = (Some((latest, now)), true);
+        }
+    }
+
+    /// For a poll of several hosts, none of which was asked before `began`.
+    pub fn note_poll(&mut self, began: RealTime) {
+        self.warning.take_if(|(_, at)| *at <= began);
     }
 
     /// Wall clocks mostly agree, so nodes that start apart have little to settle when they meet.
@@ -77,7 +106,8 @@ impl RingClock {
 
     /// How far it may be from the ring's, if the node can be sure of that.
     pub fn sure_error(&self, now: RealTime) -> Option<Duration> {
-        self.error(now).filter(|_| self.is_set && !self.is_disputed && now >= self.probation_ends)
+        let is_doubted = self.is_disputed || self.warning.is_some();
+        self.error(now).filter(|_| self.is_set && !is_doubted && now >= self.probation_ends)
     }
 
     pub fn due(&self, time: RealTime) -> Due {
@@ -103,7 +133,7 @@ impl RingClock {
 
     /// The time until a date by this clock, and the part of it that is certainly left.
     pub fn time_until(&mut self, date: Date, now: RealTime) -> (Duration, Duration) {
-        let left = Duration::from_micros(date.begin_by.lead_over(self.at(now)).max(0) as u64);
+        let left = Duration::from_micros(date.begin_by.lead_over(self.latest(now)).max(0) as u64);
         self.wants_check |= left.is_zero();
         let Some((own, theirs)) = self.sure_error(now).zip(date.error_ms) else {
             return (left, Duration::ZERO);

@@ -206,6 +206,9 @@ impl Timekeeper {
         let votes: Vec<Lead> = voices().filter(|(_, is_set)| *is_set == is_any_set).map(|it| it.0).collect();
         let correction = if self.is_wide { Lead::median(&votes).correction() } else { 0 };
         clock.correct(correction, now);
+        if self.is_wide {
+            clock.note_poll(self.witnesses[0].asked_at);
+        }
         let is_agreed =
             correction.abs() <= TOLERANCE_MICROS && self.leads().any(|it| it.error_after(0).is_some());
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));

@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
+use super::RingTime;
 use crate::types::{
     Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder, Roster,
     Span, Stamp, Status, Summary, Tick, TickBounds, Version, VoidProof, Vote, Write, Written, codec,
@@ -407,6 +408,8 @@ pub enum Reply {
         #[n(1)] seal_states: Vec<(Span, SealState)>,
         #[n(2)] last_writer: Option<LastWriter>,
         #[n(3)] ticks: Option<TickReport>,
+        /// If the member's clock is set. It is later than every write that the member has accepted.
+        #[n(4)] time: Option<RingTime>,
     },
     /// A witness has no vote.
     #[n(2)] Fetched {

@@ -218,7 +218,10 @@ impl Owner {
         }
         match reply {
             Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
-            Reply::Promised { vote, seal_states, .. } => {
+            Reply::Promised { vote, seal_states, time, .. } => {
+                if let Some(time) = time.filter(|_| kept("a-promise-tells-the-time")) {
+                    env.cx.ring_clock.hear(time, env.cx.pace.real_now());
+                }
                 let (first, seal_states) = (claim.span.first, self.withdrawals.sift(seal_states));
                 if let Some(parts) = claim.handle_promise(env.cx.now, (from.boot, tag), vote, seal_states) {
                     env.cx.counters.claims += 1;

@@ -92,6 +92,7 @@ impl Case {
                             seal_states: vec![(order.span, state)],
                             last_writer: None,
                             ticks: None,
+                            time: None,
                         },
                     )
                 }
