@@ -101,6 +101,9 @@ pub struct Record {
     pub version: String,
 }
 
+/// Has a [`BatchGet`] answered with versions alone. Release 0.3.0 ignores a header, and would refuse a field.
+pub const NO_VALUES_HEADER: (&str, &str) = ("prefer", "return=minimal");
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchGet {

@@ -4,12 +4,13 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
 use ringkeep_json::{
-    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Put,
+    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, NO_VALUES_HEADER, Outcome,
+    Put,
 };
 use ringkeep_node::Deadline;
 use tokio::time::timeout;
@@ -19,7 +20,7 @@ use super::keys::{put_status, valid_key};
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
-use crate::expected::expect;
+use crate::expected::{Measure, expect};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, write};
 
@@ -31,14 +32,20 @@ const WAIT_PARTS: u32 = 4;
 ///
 /// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, or less if they are
 /// full of control characters, the remaining items get 503 and can be asked for again.
+/// With `Prefer: return=minimal`, the outcomes have versions and no values.
 #[utoipa::path(post, path = "/v1/batch/get", operation_id = "batch_get", tag = "records", request_body = BatchGet,
     responses((status = 200, description = "An outcome for each key.", body = BatchReply)))]
 pub(super) async fn get(
     State(service): Shared,
     Extension(deadline): Due,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
+    if headers.get(NO_VALUES_HEADER.0).is_some_and(|wish| wish == NO_VALUES_HEADER.1) {
+        let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Measure));
+        return run(service, deadline, actions, version_alone).await;
+    }
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
     run(service, deadline, actions, |answer| {
@@ -56,6 +63,11 @@ pub(super) async fn get(
         Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, problem: None })
     })
     .await
+}
+
+fn version_alone(answer: Answer) -> Result<Outcome, Refusal> {
+    let Measure { version, .. } = expect::<Option<Measure>>(answer)?.ok_or_else(Refusal::no_such_key)?;
+    Ok(Outcome { status: StatusCode::OK.as_u16(), version: Some(version.to_string()), ..Outcome::default() })
 }
 
 /// A value's length, or more if JSON's escapes make it longer than base64 would.

@@ -12,7 +12,7 @@ use ringkeep_json::fence::{CLOCK_HEADER, Reading, UNTIL_HEADER, WRITE_ID_HEADER}
 use ringkeep_load::ring::Process;
 use serde_json::Value;
 
-use crate::relays::{ask, balancer};
+use crate::relays::{ask, balancer, is_write};
 use crate::ring::Ring;
 use crate::shell::{Ran, records, wait_until};
 use crate::stand_in::StandIn;
@@ -47,9 +47,10 @@ struct Holders {
 impl Holders {
     fn before(nodes: [String; 2]) -> Holders {
         let held = Arc::new(Mutex::new(None));
+        let is_of_read = |piece: &str| !is_write(piece) || piece.starts_with("{\"keys\"");
         let addresses = nodes.map(|node| {
             let held = held.clone();
-            proxy(node.clone(), move |piece| match (&mut *held.lock().unwrap(), piece.starts_with("GET")) {
+            proxy(node.clone(), move |piece| match (&mut *held.lock().unwrap(), is_of_read(&piece)) {
                 (held @ None, false) => {
                     *held = Some((node.clone(), piece));
                     String::new()
@@ -85,7 +86,7 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
                 (ring.http(0), ring.http(1), Arc::new(Mutex::new(Vec::<String>::new())));
             let (slow, copies) = (first.clone(), held.clone());
             let address = balancer(move |request| {
-                if request.starts_with("GET") {
+                if !is_write(request) {
                     return ask(&first, request);
                 }
                 let held = &mut *held.lock().unwrap();
@@ -111,7 +112,8 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
     });
 }
 
-/// Holds a write of `older` back, and passes it on after one of `mended`. Returns its address, and what it holds.
+/// Holds a write of `older` back, and passes it on after one of `mended`. Returns its address, and what it holds:
+/// that write, and then its reply.
 fn reorderer(node: String) -> (String, Arc<Mutex<Option<String>>>) {
     let held = Arc::new(Mutex::new(None::<String>));
     let kept = held.clone();
@@ -122,7 +124,8 @@ fn reorderer(node: String) -> (String, Arc<Mutex<Option<String>>>) {
         }
         let reply = ask(&node, request);
         if request.contains("mended") {
-            ask(&node, kept.lock().unwrap().as_ref().unwrap());
+            let kept = &mut *kept.lock().unwrap();
+            *kept = Some(ask(&node, kept.as_ref().unwrap()));
         }
         reply
     });
@@ -151,6 +154,7 @@ fn a_resumed_pipe_is_not_undone_by_the_run_that_was_killed() {
     saved["state"].as_object_mut().unwrap().retain(|name, _| name != "read" && name != "gaps");
     shell.write("mark", saved.to_string());
     shell.run_with_input(&line, input("mended")).exits(0).says("Carrying on after 1 record");
+    assert!(held.lock().unwrap().take().unwrap().contains("overdue"));
     assert_eq!(shell.run("get a").exits(0).text(), "mended");
 }
 
@@ -165,6 +169,7 @@ fn an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed() {
     drop(killed);
     shell.write("in.csv", "key,value\na,mended\n");
     shell.run(&line).exits(0).says("Starting over");
+    assert!(held.lock().unwrap().take().unwrap().contains("overdue"));
     assert_eq!(shell.run("get a").exits(0).text(), "mended");
 }
 
@@ -178,7 +183,7 @@ fn an_imports_checkpoint_covers_a_large_write_before_it_is_sent() {
             let text = message.lines().find_map(|line| line.strip_prefix(header)?.strip_prefix(": "));
             Some(text?.parse::<Reading>().unwrap().time)
         };
-        if request.starts_with("POST") {
+        if is_write(request) {
             let until = time(request, UNTIL_HEADER).unwrap();
             // What the next run would find, were this one killed now.
             let (saved, now) = (fs::read(&mark).unwrap(), SystemTime::now());
@@ -292,8 +297,7 @@ fn a_proxy_that_sends_only_the_records_to_a_ring_of_0_2_0_is_noticed() {
     stranger.world().lineage = 1;
     stranger.world().is_outdated = true;
     let (node, other) = (shell.node.clone(), elsewhere.node.clone());
-    let address =
-        balancer(move |request| ask(if request.starts_with("GET") { &node } else { &other }, request));
+    let address = balancer(move |request| ask(if is_write(request) { &other } else { &node }, request));
     shell.run_with_input(&format!("import --node {address}"), records("k", 1)).exits(3);
 }
 

@@ -86,6 +86,27 @@ fn a_ring_that_takes_over_an_address_refuses_the_rest_of_an_import() {
 }
 
 #[test]
+fn a_ring_of_0_2_0_that_takes_over_an_address_between_batches_gets_no_write() {
+    let ((node, shell), (stranger, elsewhere), switch) = (StandIn::start(), StandIn::start(), Switch::new());
+    stranger.world().is_outdated = true;
+    switch.lead_to(&shell.node);
+    let (input, mut pipe) = io::pipe().unwrap();
+    let mut import = shell.command(["import", "--node", &switch.address]);
+    std::thread::scope(|scope| {
+        let import = scope.spawn(|| Ran::of(import.stdin(input)));
+        io::Write::write_all(&mut pipe, records("early", 1).as_bytes()).unwrap();
+        wait_until("the import had begun", || node.world().puts > 0);
+        // The time between one node's end and another's start.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        switch.lead_to(&elsewhere.node);
+        io::Write::write_all(&mut pipe, records("late", 1).as_bytes()).unwrap();
+        drop(pipe);
+        import.join().unwrap().exits(3).says("upgrade it to 0.3.0 first");
+    });
+    assert_eq!(stranger.world().puts, 0);
+}
+
+#[test]
 fn a_ring_of_0_2_0_that_takes_over_an_address_is_not_believed() {
     let ((_node, shell), (stranger, elsewhere)) = (StandIn::start(), StandIn::start());
     stranger.world().is_outdated = true;
@@ -94,7 +115,7 @@ fn a_ring_of_0_2_0_that_takes_over_an_address_is_not_believed() {
             ([shell.node.clone(), elsewhere.node.clone()], Arc::new(Mutex::new(false)));
         let address = balancer(move |request| {
             let has_switched = &mut *has_switched.lock().unwrap();
-            *has_switched |= request.contains("/v1/batch/") || request.contains("/v1/keys");
+            *has_switched |= request.contains("/v1/batch/put") || request.contains("/v1/keys");
             ask(&nodes[usize::from(*has_switched)], request)
         });
         let ran = shell.run_with_input(&format!("{line} --node {address}"), records("k", 1));

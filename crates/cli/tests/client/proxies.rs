@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::relays::{ask, balancer};
+use crate::relays::{ask, balancer, is_write};
 use crate::ring::Ring;
 use crate::shell::{Ran, records};
 use crate::stand_in::StandIn;
@@ -18,10 +18,6 @@ fn page(status: u16, more_headers: &str) -> String {
 
 fn without(header: &str, message: &str) -> String {
     message.split_inclusive("\r\n").filter(|line| !line.starts_with(header)).collect()
-}
-
-fn is_write(request: &str) -> bool {
-    !request.starts_with("GET")
 }
 
 /// A node as a proxy reaches it.
@@ -61,6 +57,14 @@ impl Trial<'_> {
         self.run(&format!("put KEY {value}"), &self.ring.http(2)).exits(0);
     }
 
+    fn edit(&self) -> String {
+        format!("PUT /v1/keys/{} HTTP/1.0\r\ncontent-length: 6\r\n\r\nedited", self.key)
+    }
+
+    fn deletion(&self) -> String {
+        format!("DELETE /v1/keys/{} HTTP/1.0\r\n\r\n", self.key)
+    }
+
     fn value(&self) -> String {
         self.run("get KEY", &self.ring.http(2)).text()
     }
@@ -83,7 +87,7 @@ fn try_each<T: Copy + Send>(cases: &[T], test: impl Fn(Trial, T) + Sync) {
 fn a_put_that_a_proxy_gives_to_a_second_node_undoes_no_edit() {
     try_each(&[false, true], |trial, takes_turns| {
         let (nodes, puts) = ([trial.node(0), trial.node(1)], Arc::new(AtomicUsize::new(0)));
-        let edit = format!("PUT /v1/keys/{} HTTP/1.0\r\ncontent-length: 6\r\n\r\nedited", trial.key);
+        let edit = trial.edit();
         let address = balancer(move |request| match is_write(request).then(|| puts.fetch_add(1, Relaxed)) {
             None => nodes[0].ask(request),
             Some(0) => {
@@ -115,13 +119,23 @@ fn commands_work_through_a_balancer_that_takes_turns() {
 }
 
 #[test]
+fn writes_work_through_a_balancer_that_goes_by_the_target() {
+    try_each(&[()], |trial, ()| {
+        let (nodes, target) = ([trial.node(0), trial.node(1)], format!("/{} HTTP", trial.key));
+        let address = balancer(move |request| nodes[usize::from(request.contains(&target))].ask(request));
+        trial.run("put KEY first", &address).exits(0);
+        trial.run("delete KEY", &address).exits(0);
+    });
+}
+
+#[test]
 fn no_page_passes_for_an_answer_or_says_that_a_write_failed() {
     try_each(&[200, 201, 302, 400, 403, 404, 412, 413, 429, 502, 503], |trial, status| {
         let node = trial.node(0);
         // It passes everything on, but only greetings' replies back.
         let address = balancer(move |request| {
             let reply = node.ask(request);
-            if request.starts_with("GET /healthz") { reply } else { page(status, "") }
+            if request.contains("ringkeep-until: ?") { reply } else { page(status, "") }
         });
         trial.run("put KEY applied --timeout 8", &address).exits(3);
         assert_eq!(trial.value(), "applied");
@@ -282,19 +296,96 @@ fn a_node_of_0_2_0_gets_no_write_and_its_upgrade_is_named() {
     assert_eq!(node.world().puts, 0);
 }
 
-#[test]
-#[should_panic(expected = "undid the edit")]
-fn known_issue_an_import_that_gets_no_answer_undoes_an_edit() {
-    let ring = Ring::start(3);
-    let (node, writes) = (ring.http(0), Arc::new(AtomicUsize::new(0)));
+/// What a proxy does with the first batch, around another client's edit.
+#[derive(Clone, Copy)]
+enum Mishap {
+    LosesReply,
+    /// And then gives the batch to a second node.
+    Repeats,
+    /// It delivers the batch only after the command's second try.
+    Holds,
+}
+
+/// Runs a command through a proxy that has a mishap.
+fn run_beside_edit(trial: &Trial, line: &str, mishap: Mishap, edit: String) -> Ran {
+    let (nodes, batches) = ([trial.node(0), trial.node(1)], Arc::new(Mutex::new(Vec::new())));
     let address = balancer(move |request| {
-        let reply = ask(&node, request);
-        if !is_write(request) || writes.fetch_add(1, Relaxed) > 0 {
-            return reply;
+        if request.starts_with("GET /healthz") && matches!(mishap, Mishap::Repeats) {
+            return nodes[1].ask(request);
         }
-        ask(&node, "PUT /v1/keys/k HTTP/1.0\r\ncontent-length: 6\r\n\r\nedited");
-        page(502, "")
+        let fence = request.lines().find(|line| line.starts_with("ringkeep-until")).unwrap_or_default();
+        if !request.contains("\"records\":[{") || matches!(mishap, Mishap::Repeats) && !fence.contains(',') {
+            let is_cancellation = request.ends_with("[]}");
+            return if is_cancellation { page(502, "") } else { nodes[0].ask(request) };
+        }
+        let batches = &mut *batches.lock().unwrap();
+        batches.push(request.to_owned());
+        let apply_and_edit = || [request, &edit].map(|request| nodes[0].ask(request))[0].clone();
+        match (mishap, batches.len()) {
+            (Mishap::LosesReply, 1) => (apply_and_edit(), page(502, "")).1,
+            (Mishap::Repeats, 1) => (apply_and_edit(), nodes[1].ask(request)).1,
+            (Mishap::Holds, 1) => page(504, ""),
+            (Mishap::Holds, 2) => (apply_and_edit(), nodes[0].ask(&batches[0])).0,
+            _ => nodes[0].ask(request),
+        }
     });
-    ring.shell.run_with_input(&format!("import --node {address}"), "key,value\nk,draft\n");
-    assert_eq!(ring.shell.run("get k").text(), "edited", "undid the edit");
+    trial.ring.shell.write(&trial.key, format!("{{\"key\":\"{}\",\"value\":\"draft\"}}\n", trial.key));
+    trial.run(line, &address)
+}
+
+#[test]
+fn no_second_copy_of_a_batch_undoes_an_edit() {
+    let jobs = [
+        ("import KEY", false),
+        ("import KEY", true),
+        ("delete --from KEY", false),
+        ("delete --from KEY", true),
+    ];
+    let cases = [(Mishap::LosesReply, 4), (Mishap::Repeats, 4), (Mishap::Holds, 0)]
+        .map(|it| jobs.map(|job| (it, job)));
+    try_each(cases.as_flattened(), |trial, ((mishap, code), (line, exists))| {
+        if exists {
+            trial.store("old");
+        }
+        let ran = run_beside_edit(&trial, line, mishap, trial.edit());
+        assert_eq!(trial.value(), "edited");
+        // The deletion of a missing key is confirmed by a read, which finds the edit.
+        let code = if line.starts_with("delete") && !exists { 4 } else { code };
+        ran.exits(code).says(if code == 4 { &trial.key } else { "Waiting" });
+    });
+}
+
+#[test]
+fn an_import_that_gets_no_answer_undoes_no_deletion_of_an_older_key() {
+    try_each(&[Mishap::LosesReply, Mishap::Repeats, Mishap::Holds], |trial, mishap| {
+        trial.store("old");
+        run_beside_edit(&trial, "import KEY", mishap, trial.deletion());
+        trial.run("get KEY", &trial.ring.http(2)).exits(1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "undid the deletion")]
+fn known_issue_an_import_that_gets_no_answer_undoes_the_deletion_of_a_key_that_it_added() {
+    let trial = Trial { ring: &Ring::start(3), key: "k".into(), gives_receipts: true };
+    run_beside_edit(&trial, "import KEY", Mishap::LosesReply, trial.deletion());
+    assert_eq!(trial.value(), "", "undid the deletion");
+}
+
+#[test]
+fn an_import_overwrites_a_key_that_changes_before_each_of_its_writes_but_only_once() {
+    try_each(&[(false, 0, "draft"), (true, 4, "edited")], |trial, (loses_reply, code, value)| {
+        let (node, edit) = (trial.node(0), trial.edit());
+        let address = balancer(move |request| {
+            let is_put = request.contains("batch/put HTTP");
+            if is_put {
+                node.ask(&edit);
+            }
+            let reply = node.ask(request);
+            if is_put && loses_reply && !reply.contains("problem") { page(502, "") } else { reply }
+        });
+        trial.ring.shell.write(&trial.key, format!("key,value\n{},draft\n", trial.key));
+        trial.run("import KEY", &address).exits(code);
+        assert_eq!(trial.value(), value);
+    });
 }

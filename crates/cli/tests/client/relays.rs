@@ -15,6 +15,10 @@ fn read_message(stream: &mut impl BufRead) -> Option<String> {
     Some(message)
 }
 
+pub fn is_write(request: &str) -> bool {
+    !request.starts_with("GET") && !request.starts_with("POST /v1/batch/get")
+}
+
 pub fn ask(node: &str, request: &str) -> String {
     let mut node = TcpStream::connect(node).unwrap();
     node.write_all(request.as_bytes()).unwrap();

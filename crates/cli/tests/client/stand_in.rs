@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ringkeep_core::{Boot, Filter, Id, Page, Version};
-use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading};
+use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER};
 use ringkeep_json::receipt::{RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, crc};
 use ringkeep_json::{
     BatchDelete, BatchGet, BatchPut, BatchReply, Blob, LINEAGE_HEADER, ListQuery, ListRequest, Listing,
@@ -116,7 +116,9 @@ async fn guard(
         return next.run(request).await;
     }
     let id = request.headers()[REQUEST_ID_HEADER].clone();
+    let is_greeting = request.headers().get(UNTIL_HEADER).is_some_and(|fence| fence == "?");
     let (head, body) = match request.headers().get(LINEAGE_HEADER).is_some_and(|meant| *meant != lineage) {
+        _ if is_greeting => refusal(400).into_response().into_parts(),
         true => refusal(421).into_response().into_parts(),
         false => next.run(request).await.into_parts(),
     };
@@ -186,7 +188,9 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
 async fn look_up(State(world): State<Shared>, Json(batch): Json<BatchGet>) -> Json<BatchReply> {
     let world = world.lock().unwrap();
     let results = batch.keys.iter().map(|key| match world.records.get(&Id::of_key(&key.0)) {
-        Some(put) => Outcome { status: 200, value: Some(put.value.clone()), ..Outcome::default() },
+        Some(put) => {
+            Outcome { status: 200, value: Some(put.value.clone()), version: Some("1".into()), problem: None }
+        }
         None => Outcome { status: 404, problem: Some(problem(404)), ..Outcome::default() },
     });
     Json(BatchReply { results: results.collect() })

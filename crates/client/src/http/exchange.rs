@@ -34,24 +34,36 @@ fn random_word() -> String {
     format!("{:x}", fastrand::u64(..))
 }
 
+/// No cache has seen this query.
+fn uncached(path: &str) -> String {
+    format!("{path}?{}", random_word())
+}
+
 impl Client {
     /// Reads the clock of a node at that address, and returns its run. A proxy may keep `/healthz` to itself, so this
     /// then asks at the `path` that is needed anyway.
     pub(super) async fn greet(&self, to: &Node, path: &str) -> Result<u64, HttpError> {
-        let first = match self.greet_at(to, HEALTH_PATH).await {
+        let first = match self.greet_at(to, uncached(HEALTH_PATH)).await {
             Err(error) if error.foreign().is_some() && error.wait().is_none() => error,
             result => return result,
         };
         let path = path.split_once('?').map_or(path, |(path, _)| path);
-        self.greet_at(to, path).await.map_err(|second| match (first.foreign(), second.foreign()) {
+        self.greet_at(to, uncached(path)).await.map_err(|second| match (first.foreign(), second.foreign()) {
             (Some(Foreign::Unmarked), Some(Foreign::Page(status))) if !status.is_server_error() => first,
             _ => second,
         })
     }
 
-    async fn greet_at(&self, to: &Node, path: &str) -> Result<u64, HttpError> {
-        // No cache has seen this query.
-        let (request, mut run) = (Request::get(format!("{path}?{}", random_word())), None);
+    /// The same for a write that only the greeted run may take. A balancer may choose the node by the request's target.
+    pub(super) async fn greet_taker(&self, to: &Node, path: &str) -> Result<u64, HttpError> {
+        match self.greet_at(to, path.into()).await {
+            Err(error) if error.foreign().is_some() && error.wait().is_none() => self.greet(to, path).await,
+            result => result,
+        }
+    }
+
+    async fn greet_at(&self, to: &Node, target: String) -> Result<u64, HttpError> {
+        let (request, mut run) = (Request::get(target), None);
         let result = self.exchange(to, &request, Fencing::Greeting, &mut run).await;
         match (result, run) {
             (Err(error), _) if error.status().is_none() || error.has_code("altered") => Err(error),
@@ -130,7 +142,7 @@ impl Client {
         let coding = if is_loopback(message.uri()) { "identity" } else { "zstd" };
         let headers = message.headers_mut();
         headers.insert(ACCEPT_ENCODING, HeaderValue::from_static(coding));
-        headers.extend(request.header.clone());
+        headers.extend(request.headers.iter().cloned());
         headers.extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
         match fencing {
             Fencing::None => {}

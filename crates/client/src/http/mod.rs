@@ -57,7 +57,7 @@ pub struct ConnectOptions {
 pub struct Request {
     pub method: Method,
     pub path: String,
-    pub header: Option<(HeaderName, HeaderValue)>,
+    pub headers: Vec<(HeaderName, HeaderValue)>,
     /// That of the key in the path, for the node to check that no proxy has rewritten it.
     pub key_id: Option<Id>,
     pub body: Bytes,
@@ -77,7 +77,7 @@ impl Request {
             is_write,
             may_repeat: false,
             path: path.into(),
-            header: None,
+            headers: Vec::new(),
             key_id: None,
             body: Bytes::new(),
             patience: Duration::ZERO,
@@ -90,7 +90,7 @@ impl Request {
 
     pub fn post(path: &str, body: &impl Serialize) -> Request {
         Request {
-            header: Some((CONTENT_TYPE, HeaderValue::from_static("application/json"))),
+            headers: vec![(CONTENT_TYPE, HeaderValue::from_static("application/json"))],
             body: serde_json::to_vec(body).expect("the API's types always serialize").into(),
             ..Request::new(Method::POST, path)
         }

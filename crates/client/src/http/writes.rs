@@ -30,8 +30,10 @@ impl Client {
     pub(super) async fn write_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
         to.liveness.await_welcome().await;
         let mut only_run = None;
-        if !request.may_repeat || !to.clocks.are_fresh() {
-            only_run = Some(self.greet(to, &request.path).await?).filter(|_| !request.may_repeat);
+        if !request.may_repeat {
+            only_run = Some(self.greet_taker(to, &request.path).await?);
+        } else if !to.clocks.are_fresh() {
+            self.greet(to, &request.path).await?;
         }
         let mut began = Instant::now();
         let give_up = began + self.timeout;

@@ -201,6 +201,7 @@ impl Feed {
                 key,
                 value,
                 seen: self.seen.take(),
+                found: None,
                 line,
                 mark,
                 was_stored,

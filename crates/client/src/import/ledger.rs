@@ -28,7 +28,10 @@ pub struct Entry {
     pub key: Bytes,
     /// `None` deletes the key.
     pub value: Option<Bytes>,
+    /// The line's own condition.
     pub seen: Option<Seen>,
+    /// How the key was before the first try, if the line has no condition.
+    pub found: Option<Seen>,
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
@@ -43,9 +46,18 @@ pub struct Trouble {
     since: Option<Instant>,
     /// Until when an earlier try may still land.
     doubt: Option<Instant>,
+    /// Another client wrote the key between the read and the first try.
+    is_contested: bool,
 }
 
 impl Entry {
+    /// On a busy key every condition would fail, so that is written with none until a try is in doubt.
+    pub fn condition(&self) -> Option<&Seen> {
+        self.seen
+            .as_ref()
+            .or(self.found.as_ref().filter(|_| !self.trouble.is_contested || self.is_in_doubt()))
+    }
+
     /// Whether an earlier try may have stored it.
     pub fn is_in_doubt(&self) -> bool {
         self.trouble.doubt.is_some()
@@ -135,6 +147,16 @@ impl Ledger {
         }
     }
 
+    /// Whether a copy of the entry that got no answer may have been applied.
+    pub fn may_have_stored(&self, entry: &Entry) -> bool {
+        entry.is_in_doubt() || self.common_doubt.is_some()
+    }
+
+    pub fn handle_contested(&mut self, mut entry: Entry) {
+        entry.trouble.is_contested = true;
+        self.ready.push_front(entry);
+    }
+
     /// Schedules another try, and says how long the record has been failing.
     pub fn handle_failed(&mut self, mut entry: Entry, doubt: Option<Instant>, now: Instant) -> Duration {
         let trouble = &mut entry.trouble;
@@ -180,6 +202,7 @@ mod tests {
             key: key.into(),
             value: None,
             seen: None,
+            found: None,
             line: number,
             mark,
             was_stored: false,

@@ -5,6 +5,7 @@ mod audit;
 mod base;
 mod brake;
 mod feed;
+mod flight;
 mod ledger;
 mod pump;
 mod repeats;
@@ -198,9 +199,7 @@ pub async fn apply(
     let findings = reading.join().expect("the reader has ended well").report();
     if import.outdated > 0 {
         let lines = count(import.outdated, "line");
-        words::note(&format!(
-            "Left out {lines}, named above. Another `diff` shows what those records hold now."
-        ));
+        words::note(&format!("Left out {lines}, named above. `diff` shows what those records hold now."));
     }
     import.outdated += altered;
     import.report(json, &findings)?;
@@ -272,7 +271,7 @@ struct Import {
     start: Done,
     read: Mark,
     began: Instant,
-    /// Lines whose records have changed since their diff, or since an interrupted run.
+    /// Lines whose records have changed since their diff, their first try or an interrupted run.
     outdated: u64,
 }
 
@@ -334,9 +333,14 @@ impl Import {
     }
 
     fn report_outdated(&mut self) {
-        for Entry { key, line, .. } in self.pump.outdated.drain(..) {
+        for Entry { key, line, seen, .. } in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
-            self.progress.note(&format!("line {line} is left out: {key} has changed since the diff"));
+            let when = if seen.is_some() {
+                "since the diff"
+            } else {
+                "meanwhile, perhaps after the line was applied"
+            };
+            self.progress.note(&format!("line {line} is left out: {key} has changed {when}"));
             self.outdated += 1;
         }
     }

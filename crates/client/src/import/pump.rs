@@ -3,16 +3,16 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Problem, Put};
+use ringkeep_json::Outcome;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::altered::Altered;
 use super::brake::Brake;
+use super::flight::{CONDITION_FAILED, Flight, Sender, is_held};
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
-use crate::backup::Seen;
-use crate::http::{Client, Foreign, HttpError, Reply, Request};
+use crate::http::{Client, Foreign, HttpError};
 
 const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -23,14 +23,6 @@ const BATCHES_IN_FLIGHT_MAX: usize = 64;
 const BYTES_A_WINDOW_RECORD: usize = 2048;
 const STOP_WAIT: Duration = Duration::from_secs(5);
 
-const CONDITION_FAILED: u16 = 412;
-
-pub struct Flight {
-    entries: Vec<Entry>,
-    sent: Instant,
-    reply: Result<BatchReply, HttpError>,
-}
-
 pub struct Pump {
     pub ledger: Ledger,
     pub flights: JoinSet<Flight>,
@@ -38,7 +30,7 @@ pub struct Pump {
     pub trouble: Option<String>,
     /// Records that were not stored because their keys exist.
     pub kept: u64,
-    /// Lines of an undo file whose records have changed since, until the caller takes them.
+    /// Lines whose records have changed since their diff or their first try, until the caller takes them.
     pub outdated: Vec<Entry>,
     pub altered: Altered,
     if_absent: bool,
@@ -95,13 +87,15 @@ impl Pump {
             let entries = self.ledger.take(batch_len, self.batch_bytes_max);
             self.load_in_flight += load(&entries);
             self.turn += 1;
+            let sender =
+                || Sender { client: self.client.clone(), turn: self.turn, if_absent: self.if_absent };
             let (stored, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.was_stored);
             if !stored.is_empty() {
-                self.flights.spawn(look_up(self.client.clone(), self.turn, stored));
+                self.flights.spawn(sender().look_up(stored));
             }
             let (puts, deletions): (Vec<_>, _) = entries.into_iter().partition(|entry| entry.value.is_some());
             for entries in [puts, deletions].into_iter().filter(|entries| !entries.is_empty()) {
-                self.flights.spawn(fly(self.client.clone(), self.turn, entries, self.if_absent));
+                self.flights.spawn(sender().store(entries));
             }
         }
     }
@@ -122,7 +116,7 @@ impl Pump {
         self.load_in_flight -= load;
         self.ledger.handle_copies(self.client.copies_until());
         let results = match reply {
-            Ok(reply) => reply.results,
+            Ok(results) => results,
             Err(error) => return self.handle_failed(entries, &error, sent, now),
         };
         ensure!(
@@ -175,6 +169,10 @@ impl Pump {
         let is_altered = match outcome.problem {
             _ if entry.was_stored && self.if_absent && outcome.status == 200 => false,
             _ if entry.was_stored && matches!(outcome.status, 200 | 404) => !is_held(&entry, &outcome),
+            Some(_) if is_refused && entry.found.is_some() && !self.ledger.may_have_stored(&entry) => {
+                self.ledger.handle_contested(entry);
+                return Ok(());
+            }
             Some(_) if is_refused => false,
             Some(problem) => {
                 let error = HttpError::Refused { problem, is_write: !entry.was_stored };
@@ -209,92 +207,5 @@ impl Pump {
             self.trouble.get_or_insert_with(|| error.to_string());
         }
         Ok(())
-    }
-}
-
-async fn look_up(client: Client, turn: usize, entries: Vec<Entry>) -> Flight {
-    let mut sent = Instant::now();
-    let reply = get(&client, turn, &entries).await.inspect(|reply| sent = reply.sent).and_then(Reply::json);
-    Flight { entries, sent, reply }
-}
-
-async fn get(
-    client: &Client,
-    turn: usize,
-    entries: impl IntoIterator<Item = &Entry>,
-) -> Result<Reply, HttpError> {
-    let keys = entries.into_iter().map(|entry| Blob(entry.key.clone())).collect();
-    let request = Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys }) };
-    client.send_from(turn, &request).await
-}
-
-fn is_held(entry: &Entry, found: &Outcome) -> bool {
-    matches!(found.status, 200 | 404) && found.value.as_ref().map(|Blob(value)| value) == entry.value.as_ref()
-}
-
-/// The entries are all puts, or all deletions.
-async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) -> Flight {
-    let if_version = |entry: &Entry| match &entry.seen {
-        Some(Seen::Version(version)) => Some(version.clone()),
-        _ => None,
-    };
-    let put = |entry: &Entry| {
-        Some(Put {
-            key: Blob(entry.key.clone()),
-            value: Blob(entry.value.clone()?),
-            if_version: if_version(entry),
-            if_absent: if_absent || entry.seen == Some(Seen::Absent),
-        })
-    };
-    let delete = |entry: &Entry| Delete { key: Blob(entry.key.clone()), if_version: if_version(entry) };
-    let request = match entries.iter().map(put).collect() {
-        Some(records) => Request::post("/v1/batch/put", &BatchPut { records }),
-        None => {
-            Request::post("/v1/batch/delete", &BatchDelete { records: entries.iter().map(delete).collect() })
-        }
-    };
-    let mut sent = Instant::now();
-    let exchange = async {
-        let reply = client.send_from(turn, &Request { may_repeat: true, ..request }).await?;
-        sent = reply.sent;
-        let mut reply: BatchReply = reply.json()?;
-        excuse_those_done(&client, turn, &entries, &mut reply.results, if_absent).await;
-        Ok(reply)
-    };
-    let reply = exchange.await;
-    Flight { entries, sent, reply }
-}
-
-/// A condition also fails where an earlier try or run has applied the line. The record then shows it.
-async fn excuse_those_done(
-    client: &Client,
-    turn: usize,
-    entries: &[Entry],
-    outcomes: &mut [Outcome],
-    if_absent: bool,
-) {
-    let refused: Vec<_> = entries
-        .iter()
-        .zip(outcomes)
-        .filter(|(entry, it)| it.status == CONDITION_FAILED && (!if_absent || entry.is_in_doubt()))
-        .collect();
-    if refused.is_empty() {
-        return;
-    }
-    let asked: Vec<&Entry> = refused.iter().map(|(entry, _)| *entry).collect();
-    // The failure is of these lines alone. The others have their outcomes, which may be unknown ones.
-    let found = get(client, turn, asked).await.and_then(Reply::json::<BatchReply>);
-    let found = found.map(|reply| reply.results).unwrap_or_else(|error| {
-        let status = if error.is_passing() { 503 } else { 400 };
-        let problem =
-            Problem { status, title: String::new(), detail: error.to_string(), code: String::new() };
-        vec![Outcome { status, problem: Some(problem), ..Outcome::default() }; refused.len()]
-    });
-    for ((entry, outcome), found) in refused.into_iter().zip(found) {
-        if !matches!(found.status, 200 | 404) {
-            *outcome = found;
-        } else if is_held(entry, &found) {
-            *outcome = Outcome { status: 204, ..Outcome::default() };
-        }
     }
 }
