@@ -133,6 +133,23 @@ fn a_lone_node_that_is_raised_grows_to_three_hosts_whenever_it_crashes() -> Chec
 }
 
 #[test]
+fn a_lone_node_that_has_restarted_answers_gets_while_its_first_members_join() -> Checked {
+    on_seeds(60, |seed| {
+        let mut ring = lone_node(seed)?;
+        ring.world.crash(0);
+        ring.world.start(0);
+        ring.run_for(3 * SECOND)?;
+        ring.raise_copies(3);
+        (0..2).for_each(|_| _ = ring.join());
+        for key in all_keys() {
+            assert!(ring.version(0, &key)?.is_some());
+            ring.run_for(100 * MS)?;
+        }
+        ring.finish()
+    })
+}
+
+#[test]
 fn a_lone_node_that_is_raised_answers_gets_and_takes_no_write_until_it_has_three_hosts() -> Checked {
     on_seeds(6, |seed| {
         let mut ring = lone_node(seed)?;
@@ -268,6 +285,76 @@ fn a_backup_from_before_the_raise_outranks_no_range_and_keeps_its_records() -> C
         assert!(ring.world.machines[0].status().unwrap().has_set_aside);
         ring.finish()
     })
+}
+
+/// It has taken itself for a lone node by then.
+#[test]
+fn a_backup_from_before_the_raise_stops_at_the_first_member_that_it_meets() -> Checked {
+    on_seeds(12, |seed| {
+        let (mut ring, backup) = grown_ring_and_backup(seed)?;
+        ring.world.crash(0);
+        let newcomers = [(); 5].map(|()| ring.join());
+        ring.run_for(40 * SECOND)?;
+        ring.world.replace_disk(0, backup);
+        ring.world.cuts = vec![Cut::Apart(vec![0])];
+        ring.world.settings.replicas = 1;
+        ring.world.start(0);
+        ring.run_for(10 * SECOND)?;
+        ring.raise_copies(3);
+        ring.world.cuts = vec![Cut::Apart(vec![0, newcomers[0]])];
+        ring.world.offer_seed(newcomers[0], 0);
+        assert_answers_nothing(&mut ring, 0, all_keys())?;
+        ring.finish()
+    })
+}
+
+/// A ring of one copy grows to three, and writes every key again. Then the machines of host 0 are put back, in reach
+/// of some that have never shared a roster with them.
+fn restore_after_the_migration(seed: u64, hosts: &[usize], strangers: &[usize]) -> Checked {
+    let mut ring = stored_ring(seed, 1, hosts.iter().copied())?;
+    let restored = ring.world.select(|machine| machine.host == 0);
+    let backups = Vec::from_iter(restored.iter().map(|&m| (m, ring.world.machines[m].disk.copy())));
+    ring.finish()?;
+    ring.fill(KEYS)?;
+    let keys: Vec<String> = ring.keys_of(0).take(3).collect();
+    ring.world.cuts = vec![Cut::Apart([&restored, strangers].concat())];
+    ring.run_for(seed % 2 * 20 * SECOND)?;
+    for (m, backup) in backups {
+        ring.world.replace_disk(m, backup);
+        ring.world.start(m);
+    }
+    assert_answers_nothing(&mut ring, 0, keys)?;
+    ring.finish()
+}
+
+#[test]
+fn a_backup_from_before_the_migration_answers_nothing_beside_strangers() -> Checked {
+    on_seeds(12, |seed| restore_after_the_migration(seed, &[0, 1, 2, 3, 4, 5, 6], &[3, 4]))
+}
+
+#[test]
+fn nodes_that_are_restored_with_their_host_do_not_vouch_for_each_other() -> Checked {
+    on_seeds(12, |seed| restore_after_the_migration(seed, &[0, 0, 1, 2], &[]))
+}
+
+#[test]
+fn a_stored_ring_waits_for_no_node_that_has_left() -> Checked {
+    on_seeds(12, |seed| {
+        let nodes = [6, 30][seed as usize % 2];
+        let mut ring = Ring::formed(seed, settings(seed, 3), (0..nodes).map(|n| n % 6))?;
+        ring.fill(KEYS)?;
+        ring.run_for(10 * SECOND)?;
+        (0..nodes).filter(|n| n % 6 < 3).for_each(|m| ring.world.leave(m));
+        ring.run_for(120 * SECOND)?;
+        ring.clear_away()?;
+        ring.store_with_copies(1);
+        ring.finish()
+    })
+}
+
+#[test]
+fn a_large_stored_ring_waits_for_no_node_that_it_does_not_ask() -> Checked {
+    on_seeds(2, |seed| stored_ring(seed, 1, (0..60).map(|n| n % [3, 60][seed as usize]))?.finish())
 }
 
 fn hold_copies_back(ring: &mut Ring) {

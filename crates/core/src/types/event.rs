@@ -52,8 +52,8 @@ pub enum Notice {
     )]
     OldDisk(Contact),
     #[error(
-        "this node has the only copy of a range, and serves it once it has reached another node of its ring, which \
-         could tell if this disk is old; start one, or let a new one join. Start a lone node without --join"
+        "this node has the only copy of a range, and serves it once it has reached its ring, which \
+         could tell if this disk is old; start the nodes that are off, or let a new one join. Start a lone node without --join"
     )]
     AwaitsTheRing,
     #[error(

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::Progress;
+use crate::types::{Id, Progress};
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -19,10 +19,12 @@ pub struct Pulse {
     #[cbor(n(5), default, skip_if = "crate::types::codec::is_false")] pub doubts_clock: bool,
     /// The sender has just woken from a long pause, so it may have missed a recovery too.
     #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub has_slept: bool,
-    /// The latest epoch that the sender knows of, in any range. This and the next go only to nodes that are no fellows.
+    /// The latest epoch that the sender knows of, in any range. This and the rest go only to nodes that are no fellows.
     #[n(7)] pub epoch_max: Option<u64>,
     /// The sender's disk was emptied, and it holds nothing since.
     #[cbor(n(8), default, skip_if = "crate::types::codec::is_false")] pub has_lost_seats: bool,
+    /// The sender's predecessor, and the last ID before its own range, if other ranges lie between.
+    #[n(9)] pub gap: Option<(Id, Id)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

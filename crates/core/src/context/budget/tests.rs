@@ -303,6 +303,7 @@ fn a_pulse_never_waits() {
         has_slept: false,
         epoch_max: None,
         has_lost_seats: false,
+        gap: None,
     };
     let mut outbox = Outbox::default();
     let flood = (0..20_000).map(|_| Message::Relay { to, message: vec![0; 900] });

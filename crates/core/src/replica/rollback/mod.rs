@@ -10,6 +10,7 @@ mod former;
 mod inquiry;
 mod offers;
 mod sole;
+mod vouchers;
 
 use std::time::Duration;
 
@@ -201,6 +202,7 @@ impl Rollback {
             has_slept: self.inquiry.as_ref().is_some_and(|inquiry| inquiry.has_slept),
             epoch_max: None,
             has_lost_seats: false,
+            gap: None,
         }
     }
 
@@ -244,7 +246,7 @@ impl Rollback {
         if sole::is_overtaken(env, &pulse) {
             self.take_disk_for_old(env, from);
         } else if is_answer {
-            self.sole.note_answer(from.id(), &pulse);
+            self.sole.vouchers.note_answer(from.id(), &pulse);
         }
         let Some(fellow) = self.fellows.get_mut(&from.id()) else {
             // An old disk may not know of the rosters that it went on to share.

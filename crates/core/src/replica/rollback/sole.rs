@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use super::inquiry::INQUIRY_TIME_MAX;
+use super::vouchers::{Vouchers, gap_before};
 use crate::replica::env::Env;
-use crate::types::{Contact, Id, Notice, Span, Time, kept, secs};
+use crate::types::{Contact, Notice, Span, Time, kept, secs};
 use crate::wire::{Message, Pulse, ToMember};
 
 const REMEMBERED_WAIT: Duration = secs(5);
@@ -16,8 +17,10 @@ pub(super) struct SoleCopies {
     opened_at: Time,
     /// An inquiry holds every message back, so one that found no voucher is not repeated at once.
     ask_at: Time,
-    /// Those that have answered the present inquiry, and would remember having taken a range over.
-    vouchers: Vec<Id>,
+    /// Of the present inquiry.
+    pub vouchers: Vouchers,
+    /// Whether it has gone on as a lone node, and met no member since.
+    has_asked_nobody: bool,
     has_complained: bool,
 }
 
@@ -33,7 +36,8 @@ pub(super) fn neighbours_to_ask(env: &Env) -> Vec<Contact> {
 /// Adds what the holder of an only copy needs to know, to an answer for a node that is no fellow.
 pub(super) fn testify(env: &Env, pulse: Pulse) -> Pulse {
     let has_lost_seats = env.disk.history.may_have_lost_seats() && !env.disk.slots.holds_any();
-    Pulse { epoch_max: Some(env.disk.slots.epoch_max(Span::ALL)), has_lost_seats, ..pulse }
+    let gap = pulse.nonce.and_then(|_| gap_before(env));
+    Pulse { epoch_max: Some(env.disk.slots.epoch_max(Span::ALL)), has_lost_seats, gap, ..pulse }
 }
 
 /// Whether the pulse shows this disk to be old. A node that holds the whole ring has sealed every later roster.
@@ -63,11 +67,21 @@ impl SoleCopies {
     pub fn open(env: &mut Env) -> SoleCopies {
         let me = &env.cx.me;
         env.disk.slots.update(Span::ALL, |holding| holding.reopen(me));
-        SoleCopies { opened_at: env.cx.now, ask_at: env.cx.now, vouchers: Vec::new(), has_complained: false }
+        SoleCopies {
+            opened_at: env.cx.now,
+            ask_at: env.cx.now,
+            vouchers: Vouchers::default(),
+            has_asked_nobody: false,
+            has_complained: false,
+        }
     }
 
-    /// Returns whether it is time to ask the neighbours. A lone node goes on without any.
+    /// Returns whether it is time to ask the neighbours. A lone node goes on until it has any.
     pub fn pursue(&mut self, env: &mut Env) -> bool {
+        if self.has_asked_nobody && env.ring.successor().is_some() {
+            self.has_asked_nobody = false;
+            env.disk.slots.update(Span::ALL, |holding| holding.in_doubt |= holding.roster.size() == 1);
+        }
         if !await_the_ring(env) {
             return false;
         } else if !neighbours_to_ask(env).is_empty() {
@@ -80,6 +94,7 @@ impl SoleCopies {
         } else if env.cx.is_lone() && !env.cx.config.has_seeds {
             let me = &env.cx.me;
             env.disk.slots.update(Span::ALL, |holding| holding.resume_alone(me));
+            self.has_asked_nobody = kept("a-lone-node-asks-its-first-member");
         } else {
             self.complain(env);
         }
@@ -92,19 +107,12 @@ impl SoleCopies {
         }
     }
 
-    pub fn note_answer(&mut self, from: Id, pulse: &Pulse) {
-        if !pulse.has_lost_seats || !kept("an-emptied-disk-vouches-for-none") {
-            super::note_once(&mut self.vouchers, from);
-        }
-    }
-
     /// An inquiry has ended, and has not given this disk away.
     pub fn conclude(&mut self, env: &mut Env) {
-        let (vouchers, asked) = (std::mem::take(&mut self.vouchers), neighbours_to_ask(env));
-        if asked.iter().any(|peer| vouchers.contains(&peer.id())) {
+        if std::mem::take(&mut self.vouchers).suffice(env) {
             let is_raised = env.cx.has_signed_for_three();
             env.disk.slots.update(Span::ALL, |holding| holding.note_ring_heard(is_raised));
-        } else if !asked.is_empty() {
+        } else if !neighbours_to_ask(env).is_empty() {
             self.ask_at = env.cx.wake_after(INQUIRY_TIME_MAX);
             self.complain(env);
         }
