@@ -6,15 +6,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ringkeep_client::{Request, WALK_TIME_MAX};
-use ringkeep_core::REPLICAS_MIN;
+use ringkeep_core::{REPLICAS_MIN, Release};
 use ringkeep_json::Check;
 use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
+use crate::require_version::count_older;
 use crate::ring::replicas_parser;
 use crate::signer::{Signer, SignerArgs, load_authority};
 use crate::{account, retire};
+
+const GROWS_TO_THREE_SINCE: Release = Release(4 << 8);
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  ringkeep raise-replicas 9 --data ./founder && ringkeep check --wait 600")]
@@ -32,6 +35,11 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     ensure!(args.replicas >= current, "the ring keeps {current} copies, and that cannot be lowered");
     // A raise makes the only copy of a range pass for an old disk, unless this release has seated it.
     if args.replicas >= REPLICAS_MIN && signed_replicas(&signer).await? < REPLICAS_MIN {
+        let (older, _) = count_older(&signer, GROWS_TO_THREE_SINCE).await?;
+        ensure!(
+            older == 0,
+            "nothing was changed: upgrade every node to {GROWS_TO_THREE_SINCE} first, or one that restarts may stop its ranges"
+        );
         let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/check") };
         ensure!(
             signer.client.send(&request).await?.json::<Check>()?.no_quorum.is_empty(),

@@ -46,7 +46,7 @@ pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
 }
 
 /// How many nodes are older, and how many there are.
-async fn count_older(signer: &Signer, release: Release) -> anyhow::Result<(u64, u64)> {
+pub async fn count_older(signer: &Signer, release: Release) -> anyhow::Result<(u64, u64)> {
     let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/ring") };
     let Ring { nodes, versions, .. } = signer.client.send(&request).await?.json()?;
     let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::upgrade::order;
 use crate::audit::Service;
 use crate::trial::Trial;
 
@@ -24,7 +25,9 @@ fn migrate(trial: &mut Trial, at_once: usize) -> Result<()> {
     trial.delete_all(&members, &keys[..200])?;
     // So few copies serve only while every one is up.
     trial.expect(Service::Honest);
+    let key = trial.spec(0).data.display().to_string();
     for group in members.chunks(at_once) {
+        order(trial, group[0], &["raise-replicas", "3", "--data", &key], Some("upgrade every node"))?;
         group.iter().for_each(|&node| trial.spec(node).binary = trial.binary.clone());
         // The second crash falls among the copies and changes of members that the first start began.
         for _ in 0..2 {

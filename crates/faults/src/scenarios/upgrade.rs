@@ -88,7 +88,7 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
 }
 
 /// Runs a command that must succeed, or else fail with those words.
-fn order(trial: &mut Trial, via: usize, args: &[&str], refusal: Option<&str>) -> Result<()> {
+pub(super) fn order(trial: &mut Trial, via: usize, args: &[&str], refusal: Option<&str>) -> Result<()> {
     let output = trial.command(via, args)?;
     let is_explained = refusal.is_none_or(|words| String::from_utf8_lossy(&output.stderr).contains(words));
     ensure!(output.status.success() == refusal.is_none() && is_explained, "{args:?} ended with {output:?}");
