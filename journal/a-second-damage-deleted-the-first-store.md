@@ -9,7 +9,7 @@ The same test packed a damaged store as `store.damaged.tar.gz`, and the node del
 
 **Fix.** A node deletes only `store.damaged` itself. Numbered ones stay until a person deletes them, and other names are not its business.
 
-**Weighed, and left out.** Salvaging the earlier stores too, oldest first. With fewer than three copies they are kept for good, so a second damage years later would bring back every key that was deleted in between. docs/storage.md says how to go back to one by hand.
+**Weighed, and left out.** Salvaging the earlier stores too, oldest first. With fewer than three copies they are kept for good, so a second damage years later would bring back every key that was deleted in between. docs/internals/storage.md says how to go back to one by hand.
 
 **Cost.** Two damages within one repair leave a folder for a person to delete.
 

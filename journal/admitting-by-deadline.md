@@ -1,7 +1,7 @@
 # Admitting by deadline
 
 [The first design](overload.md) had two windows, one for one network and one for an internet. This replaces both.
-[docs/overload.md](../docs/internals/overload.md) has the rules.
+[docs/internals/overload.md](../docs/internals/overload.md) has the rules.
 
 ## The problem
 

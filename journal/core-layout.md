@@ -3,7 +3,7 @@
 ## The problem
 
 178 functions took one `&mut Local`, which held the disk, the ring, the routes and the outbox. Any role could change anything, and
-three claims in docs/architecture.md about who changes what were untrue. Folders imported each other in a circle.
+three claims in docs/internals/architecture.md about who changes what were untrue. Folders imported each other in a circle.
 
 ## Options
 

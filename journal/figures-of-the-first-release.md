@@ -126,7 +126,7 @@ Other shapes, one run each at `2bef31e`. Most ran beside another benchmark, on s
 | 1 million keys | `--keys 1000000` | 73,000 | 4; 37 ms |
 | 3 nodes | `--nodes 3` | 80,000 | 3; 36 ms |
 
-The 1 MiB run reached a time limit before its history was checked. [The archivist's guide](../docs/archivist.md#speed-and-memory) times import, export and scans.
+The 1 MiB run reached a time limit before its history was checked. [The archivist's guide](../docs/performance.md#import-and-export) times import, export and scans.
 
 ### Many nodes on one machine
 
@@ -151,7 +151,7 @@ Up to 2,500 processes shared the program's pages, so Pss leaves almost all of th
 #### 2,000 processes under churn
 
 **On 12 CPUs, 2,000 nodes answer rightly but miss T1 to T3**, at a quarter of the full rate. Each run, at `110071a` †, was `host --nodes 2000 --wan`, then 150 s of
-`steady` churn under `run --workload catalog --rate 1700`, by [the load tool's procedure](../docs/load-tool.md#load-against-any-ring). The generator and the emulation
+`steady` churn under `run --workload catalog --rate 1700`, by [the load tool's procedure](../docs/internals/load-tool.md#load-against-any-ring). The generator and the emulation
 shared those CPUs, which were 65 to 78% busy. Waits are p50 / p99 in ms, over 255,000 requests.
 
 | run | records | started over; all ready at | kills | gets | writes | failed | failed or over 1 s |
@@ -194,7 +194,7 @@ the records: the median copy, 80 s, would give 1.7.
 - **Machine.** A virtual machine with 32 AMD EPYC CPUs and one disk, which all nodes share. Release builds. Except where marked, it ran nothing but benchmarks.
 - **Network.** The nodes emulate the round trips, jitter, loss and 10 Mbit/s uplinks of `crates/load/data/wan.json`. That is an assumed internet, not a measured one.
 - **Load.** Open-loop, at R = 7 unless a row says otherwise, with every answer checked. A wait runs from when the request was due, and a failed request
-  is infinitely slow. [The load tool](../docs/load-tool.md) defines the workloads and the churn. T6 runs only the three hottest keys at their full rates:
+  is infinitely slow. [The load tool](../docs/internals/load-tool.md) defines the workloads and the churn. T6 runs only the three hottest keys at their full rates:
   4,756 requests a second for `contended`, and 18,131 for `flash`.
 - **Comparison.** The baseline and the measured commit ran alternately, three times each, under the same load tool unless stated. The T1, T4 and T8 runs at `957d6dd`
   ran side by side, on 14, 7 or 8, and 3 CPUs. T10 and `contended` had 16 CPUs each.
@@ -229,7 +229,7 @@ T11 and T12 need full ranges, and are [measured on 64 nodes](#repair-after-a-cra
 
 ### Real processes on 200 machines
 
-One run, at `70e3b8a`, by [the load tool's procedure](../docs/load-tool.md#on-many-machines), with `--wan --bundle-port`.
+One run, at `70e3b8a`, by [the load tool's procedure](../docs/internals/load-tool.md#on-many-machines), with `--wan --bundle-port`.
 
 - **Real:** 200 virtual machines of 4 cores and 16 GiB, each one host with about 100 processes, their own disks, and encrypted traffic.
   Traffic between machines went through tunnels that used the same cores. Processors differ by up to a factor of two.

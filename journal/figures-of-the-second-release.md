@@ -74,7 +74,7 @@ Seeds 9,200,000,000 to 9,200,199,999 ran at `f28846f`. None gave a wrong answer 
 ## Real links on 48 machines
 
 One node each, with 100,000 keys a range and CUBIC. The delays and loss of `wan.json` are applied outside the machines, with an MTU of 1,500 and **10 Mbit/s each way**, so a
-copy is bound by its receiver. The leaver and the victim were chosen for ranges near the mean. [The load tool](../docs/load-tool.md#real-links) has the procedure.
+copy is bound by its receiver. The leaver and the victim were chosen for ranges near the mean. [The load tool](../docs/internals/load-tool.md#real-links) has the procedure.
 
 | measure | target | measured |
 | --- | --- | --- |

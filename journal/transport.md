@@ -28,7 +28,7 @@ QUIC also needs a round trip before a stranger's data; loopback does not show th
 commit `fbc0156`, removed in `dba8a08`.
 
 Sealed datagrams won. The price is no forward secrecy, and replays, addresses and fragments to get
-right ourselves (`docs/security.md`). Noise IK was not built: an earlier estimate put it at 500 µs for
+right ourselves (`docs/internals/cryptography.md`). Noise IK was not built: an earlier estimate put it at 500 µs for
 a first contact before certificates, and its first message can be replayed just the same.
 
 ## Who is a member
