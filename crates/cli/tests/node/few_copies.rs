@@ -79,6 +79,19 @@ fn a_stored_ring_of_two_hosts_serves_its_records_and_takes_writes_once_a_third_h
 }
 
 #[test]
+fn the_last_node_of_a_stored_ring_is_a_lone_node_that_can_be_recovered() {
+    let place = Place::unpacked("one-copy-on-the-last-host");
+    let mut ring = place.ring(1);
+    assert_has_every_record(&place, 0);
+    assert!(ring[0].terminate().success());
+    std::fs::remove_dir_all(place.path("node0/store")).unwrap();
+    let _emptied = place.node(0);
+    place.until("it is up", || place.status(0).is_some());
+    place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+    place.ok(&format!("put key2 taken {}", place.at(0)));
+}
+
+#[test]
 fn the_count_is_not_raised_while_an_only_copy_is_away() {
     let place = Place::unpacked("one-copy-on-three-hosts");
     let raise = format!("raise-replicas 3 --data node0 {}", place.at(0));

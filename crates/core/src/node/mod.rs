@@ -256,7 +256,11 @@ impl Node {
             self.saved_position = Some(position);
             self.replica.disk_mut().set_meta(Meta::Position, &position);
         }
-        if let Some(peers) = self.ring.poll_remembered() {
+        if let Some(mut peers) = self.ring.poll_remembered() {
+            // Those of a lone node have left. If it looked for them after losing its store, it could not be recovered.
+            if self.cx.is_lone() && self.replica.disk().slots.holds_all_alone() {
+                peers.clear();
+            }
             self.replica.disk_mut().set_meta(Meta::RememberedPeers, &peers);
             self.cx.notify(Notice::Remembered(peers));
         }
