@@ -135,9 +135,9 @@ def main() -> int:
         named = [it for it in simulator.scripts if f"`{it}`" in recorded]
         for reshuffle in range(RESHUFFLES):
             yield from simulator.failed_scripts(clause, named, reshuffle)
-        if not args.record:
-            yield from simulator.failed_seeds(clause, 0, few)
         is_modelled = f'"{clause}"' in modelled
+        if not args.record and not is_modelled:
+            yield from simulator.failed_seeds(clause, 0, few)
         if args.record or not is_modelled:
             yield from simulator.best_script(clause)
         if is_modelled:
