@@ -1,10 +1,10 @@
 //! Rings that have yet to reach three copies: a lone node, and those that 0.3.0 stored with one or two.
 
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, codec};
+use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, Table, codec};
 
 use crate::disk::holding_in;
-use crate::{Checked, Disk, Micros, Ring};
+use crate::{Checked, Disk, Micros, Ring, Rows};
 
 /// What a node would have in place of a holding, had 0.3.0 kept fewer copies.
 fn thinned(holding: Holding, copies: u8, me: Id) -> Slot {
@@ -34,9 +34,21 @@ impl Ring {
                     *value = codec::encode(&(span.last, thinned(holding, copies, machine.id()))).into();
                 }
             }
+            let held = Disk::holding(rows.clone()).holdings();
+            rows.retain(|row, _| match row.table {
+                Table::Records => held.iter().any(|(span, _)| span.contains(row.id)),
+                table => table != Table::Buckets,
+            });
             machine.disk = Disk::holding(rows);
         }
         self.world.begin_ledger_anew();
+    }
+
+    /// Starts a machine on a backup. One of a stored ring has no digests, by which the world tells an old disk.
+    pub fn start_on_backup(&mut self, m: usize, backup: Rows) {
+        self.world.replace_disk(m, backup);
+        self.world.machines[m].has_old_disk = true;
+        self.world.start(m);
     }
 
     /// As `ringkeep raise-replicas` does.

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use ringkeep_core::rules::Slot;
-use ringkeep_core::{Failure, Roster, RosterInfo, Row, Span, Table, codec};
+use ringkeep_core::{Failure, Id, Roster, RosterInfo, Row, Span, Table, codec};
 use ringkeep_sim::{Checked, Cut, Disk, Latency, MS, Ring, Rows, SECOND, Settings, Violation, is};
 
 const KEYS: usize = 30;
@@ -221,8 +221,7 @@ fn grown_ring_and_backup(seed: u64) -> Checked<(Ring, Rows)> {
 /// Puts machine 0 back, in reach of just one node, with which it has never shared a roster.
 fn restore_beside_a_stranger(ring: &mut Ring, backup: Rows, stranger: usize) {
     ring.world.cuts = vec![Cut::Apart(vec![0, stranger])];
-    ring.world.replace_disk(0, backup);
-    ring.world.start(0);
+    ring.start_on_backup(0, backup);
     ring.world.offer_seed(0, stranger);
 }
 
@@ -260,6 +259,27 @@ fn a_backup_from_before_the_migration_answers_nothing_once_the_count_is_raised()
         let keys: Vec<String> = ring.keys_of(0).take(3).collect();
         ring.raise_copies(3);
         restore_beside_a_stranger(&mut ring, backup, 4);
+        assert_answers_nothing(&mut ring, 0, keys)?;
+        ring.finish()
+    })
+}
+
+/// Only one node that it remembers is silent, so nothing but the raise gives it away.
+#[test]
+fn a_backup_of_a_ring_of_two_answers_nothing_beside_a_newcomer_once_the_count_is_raised() -> Checked {
+    on_seeds(6, |seed| {
+        let mut ring = stored_ring(seed, 1, 0..2)?;
+        let backup = ring.world.machines[0].disk.copy();
+        start_all(&mut ring);
+        ring.run_for(5 * SECOND)?;
+        let keys: Vec<String> = ring.keys_of(0).take(10).collect();
+        ring.join();
+        ring.finish()?;
+        ring.world.crash(0);
+        let newcomers = [(); 8].map(|()| ring.join());
+        ring.run_for(40 * SECOND)?;
+        ring.raise_copies(3);
+        restore_beside_a_stranger(&mut ring, backup, newcomers[0]);
         assert_answers_nothing(&mut ring, 0, keys)?;
         ring.finish()
     })
@@ -319,10 +339,7 @@ fn restore_after_the_migration(seed: u64, hosts: &[usize], strangers: &[usize]) 
     let keys: Vec<String> = ring.keys_of(0).take(3).collect();
     ring.world.cuts = vec![Cut::Apart([&restored, strangers].concat())];
     ring.run_for(seed % 2 * 20 * SECOND)?;
-    for (m, backup) in backups {
-        ring.world.replace_disk(m, backup);
-        ring.world.start(m);
-    }
+    backups.into_iter().for_each(|(m, backup)| ring.start_on_backup(m, backup));
     assert_answers_nothing(&mut ring, 0, keys)?;
     ring.finish()
 }
@@ -355,6 +372,23 @@ fn a_stored_ring_waits_for_no_node_that_has_left() -> Checked {
 #[test]
 fn a_large_stored_ring_waits_for_no_node_that_it_does_not_ask() -> Checked {
     on_seeds(2, |seed| stored_ring(seed, 1, (0..60).map(|n| n % [3, 60][seed as usize]))?.finish())
+}
+
+#[test]
+fn a_stored_ring_that_has_lost_two_nodes_keeps_the_others_records_through_its_recovery() -> Checked {
+    on_seeds(120, |seed| {
+        let mut ring = stored_ring(seed, 1, 0..5)?;
+        let [start, end] = [1, 4].map(|m| ring.world.machines[m].id());
+        (0..2).for_each(|m| ring.world.destroy(m));
+        start_all(&mut ring);
+        ring.run_for(30 * SECOND)?;
+        ring.allow_loss();
+        assert!(ring.recover(2, Span::ALL)?);
+        for key in all_keys().filter(|key| Id::of_key(key.as_bytes()).is_within(start, end)) {
+            assert!(ring.version(2, &key)?.is_some());
+        }
+        ring.finish()
+    })
 }
 
 fn hold_copies_back(ring: &mut Ring) {
