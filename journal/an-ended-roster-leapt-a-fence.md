@@ -11,7 +11,7 @@ release first opened it, and is less than a recovery ahead. Only those are still
 Answering with a lower fence was no use: the owner would have climbed to it one seal at a time.
 
 **What is left.** A fence that 0.2.0 wrote is still leapt by a roster a few epochs behind it, if that has a quorum. That takes two old disks that nothing gives away.
-A recovery by 0.2.0 leaps 2^44, so its fences are safe. `known_issue_old_disks_leap_a_fence_of_an_earlier_release` shows the rest.
+A recovery by 0.2.0 leaps 2^44, so its fences are safe. The rest is [a limit](old-disks-that-no-rule-can-tell.md).
 The promises allow for one such disk.
 
 **An attempt that failed.** Obeying every fence mends that story. But one that `e25bc9c` joined is the same row, and then bars its node from a live roster for good: in
