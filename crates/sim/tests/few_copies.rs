@@ -254,32 +254,17 @@ fn a_lone_nodes_backup_answers_nothing_beside_a_member_that_never_met_it() -> Ch
 fn a_backup_from_before_the_migration_answers_nothing_once_the_count_is_raised() -> Checked {
     on_seeds(6, |seed| {
         let mut ring = stored_ring(seed, 1, 0..8)?;
-        let backup = ring.world.machines[0].disk.copy();
+        let mut backup = ring.world.machines[0].disk.copy();
+        // It misses none of its peers, as if they had left, so only the raise gives it away.
+        let remembered_peers = Row { table: Table::Meta, id: Id(1) };
+        assert!(backup.remove(&remembered_peers).is_some());
         ring.finish()?;
         let keys: Vec<String> = ring.keys_of(0).take(3).collect();
         ring.raise_copies(3);
-        restore_beside_a_stranger(&mut ring, backup, 4);
-        assert_answers_nothing(&mut ring, 0, keys)?;
-        ring.finish()
-    })
-}
-
-/// Only one node that it remembers is silent, so nothing but the raise gives it away.
-#[test]
-fn a_backup_of_a_ring_of_two_answers_nothing_beside_a_newcomer_once_the_count_is_raised() -> Checked {
-    on_seeds(6, |seed| {
-        let mut ring = stored_ring(seed, 1, 0..2)?;
-        let backup = ring.world.machines[0].disk.copy();
-        start_all(&mut ring);
-        ring.run_for(5 * SECOND)?;
-        let keys: Vec<String> = ring.keys_of(0).take(10).collect();
-        ring.join();
-        ring.finish()?;
+        ring.world.cuts = vec![Cut::Apart(vec![4])];
         ring.world.crash(0);
-        let newcomers = [(); 8].map(|()| ring.join());
-        ring.run_for(40 * SECOND)?;
-        ring.raise_copies(3);
-        restore_beside_a_stranger(&mut ring, backup, newcomers[0]);
+        ring.run_for(20 * SECOND)?;
+        restore_beside_a_stranger(&mut ring, backup, 4);
         assert_answers_nothing(&mut ring, 0, keys)?;
         ring.finish()
     })
