@@ -26,6 +26,8 @@ fn migrate(trial: &mut Trial, at_once: usize) -> Result<()> {
     // So few copies serve only while every one is up.
     trial.expect(Service::Honest);
     let key = trial.spec(0).data.display().to_string();
+    // The command is of this release.
+    trial.ring.options.binary = trial.binary.clone();
     for group in members.chunks(at_once) {
         order(trial, group[0], &["raise-replicas", "3", "--data", &key], Some("upgrade every node"))?;
         group.iter().for_each(|&node| trial.spec(node).binary = trial.binary.clone());
