@@ -107,10 +107,14 @@ fn with_a_key(seed: u64, replicas: u8) -> Checked<(Ring, String, Vec<usize>)> {
 
 /// Restarts machine 0 and so many of the others, with all seven in reach, and reads the key.
 fn version_after_restarts(ring: &mut Ring, key: &str, restarted: &[usize]) -> Checked<Option<Version>> {
-    for &m in restarted.iter().chain(&[0]) {
+    // A cut loses a packet as it lands. The reverted run's last ones must, or it would be heard.
+    ring.world.crash(0);
+    ring.run_for(50 * MS)?;
+    for &m in restarted {
         ring.world.crash(m);
         ring.world.start(m);
     }
+    ring.world.start(0);
     ring.world.cuts.clear();
     ring.run_for(15 * SECOND)?;
     ring.version(0, key)
@@ -130,6 +134,25 @@ fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
         assert_eq!(version_after_restarts(&mut ring, &key, &others[..restarts])?, version, "seed {seed}");
     }
     Ok(())
+}
+
+/// Its writes carry the ballot that the members have promised, and rising serials, so they look like any others.
+fn act_before_a_pulse_comes(seed: u64) -> Checked {
+    let (mut ring, key, _) = with_a_key(seed, 7)?;
+    let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+    assert!(ring.put(0, &key)?.is_ok());
+    let version = ring.version(0, &key)?;
+    ring.world.revert(snapshot, Clocks::GoBack);
+    (0..10).for_each(|_| _ = ring.begin_put_if_absent(0, &key));
+    ring.run_for(500 * MS)?;
+    assert!(version_after_restarts(&mut ring, &key, &[])? == version, "the put is undone");
+    ring.finish()
+}
+
+#[test]
+#[should_panic(expected = "the put is undone")]
+fn known_issue_a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_a_write() {
+    (1..=24).try_for_each(act_before_a_pulse_comes).expect("the set-up failed");
 }
 
 #[test]
