@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use ringkeep_load::ring::Wan;
 use ringkeep_load::{Key, Protocol};
 
 use crate::audit::Service;
@@ -12,7 +13,7 @@ use crate::trial::{HEALING, Trial};
 const RECORD_BYTES: u64 = 500;
 /// The upload cap is set so that one copy of the range takes this long.
 const COPY_SECONDS: u64 = 5;
-/// The copy and the writes to this one range are more than an internet's usual uplink carries.
+/// The fill and the writes of this one range are too much for an internet's usual uplink, even with no handoff.
 const UPLINK_MBIT_S: f64 = 100.0;
 /// Longer than it takes to give up on a silent peer.
 const FAULT_SECONDS: u64 = 6;
@@ -99,9 +100,15 @@ fn await_copied(trial: &mut Trial) -> Result<()> {
     Ok(())
 }
 
-fn at_each_stage(trial: &mut Trial, fault: fn(&mut Trial, &Handoff) -> Result<()>) -> Result<()> {
+type Fault = fn(&mut Trial, &Handoff) -> Result<()>;
+
+fn at_each_stage(trial: &mut Trial, fault: Fault) -> Result<()> {
     let handoff = Handoff::prepare(trial, trial.scaled(10_000, 100_000), Trial::ring_order_from_longest)?;
     trial.add_traffic(Protocol::Resp, handoff.keys.clone(), 300.0);
+    strike_each_stage(trial, &handoff, fault)
+}
+
+fn strike_each_stage(trial: &mut Trial, handoff: &Handoff, fault: Fault) -> Result<()> {
     let every_stage = [Stage::Copied(2), Stage::Copied(50), Stage::Copied(90), Stage::Seated];
     for &stage in trial.scaled(&[Stage::Copied(50), Stage::Seated][..], &every_stage) {
         if trial.members().contains(&handoff.receiver) {
@@ -109,7 +116,7 @@ fn at_each_stage(trial: &mut Trial, fault: fn(&mut Trial, &Handoff) -> Result<()
             await_copied(trial)?;
         }
         handoff.start_and_reach(trial, stage)?;
-        fault(trial, &handoff)?;
+        fault(trial, handoff)?;
         await_copied(trial)?;
     }
     Ok(())
@@ -130,6 +137,13 @@ fn freeze(trial: &mut Trial, node: usize) -> Result<()> {
 
 pub fn kill_sender(trial: &mut Trial) -> Result<()> {
     at_each_stage(trial, |trial, handoff| kill(trial, handoff.sender))
+}
+
+pub fn kill_sender_on_usual_lines(trial: &mut Trial) -> Result<()> {
+    let handoff = Handoff::prepare(trial, 10_000, Trial::ring_order_from_longest)?;
+    trial.ring.emulate(|emulation| emulation.wan = Some(Wan::assumed()))?;
+    trial.add_traffic(Protocol::Resp, handoff.keys.clone(), 100.0);
+    strike_each_stage(trial, &handoff, |trial, handoff| kill(trial, handoff.sender))
 }
 
 pub fn kill_receiver(trial: &mut Trial) -> Result<()> {

@@ -95,6 +95,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-cut-long", cuts::outlasting_the_seeds),
     internet("internet-upgrade", upgrade::under_load).needs(Need::Previous),
     internet("internet-handoff-kill-sender", handoff::kill_sender),
+    Scenario { story: "the same on the usual uplinks, at a third of the load", ..internet("internet-handoff-narrow", handoff::kill_sender_on_usual_lines).known_issue() },
     internet("internet-handoff-kill-receiver", handoff::kill_receiver),
     internet("internet-handoff-joiner-dies", handoff::joiner_and_replica_die),
     internet("internet-join-storm", membership::join_storm).short(),

@@ -38,7 +38,7 @@ impl Trial {
             self.history.records[start..].iter().filter(|record| matches!(record.outcome, Outcome::Found(_)));
         let found = found.map(|record| record.key).collect::<HashSet<_>>().len() as u64;
         self.note(format!("read {found} records back"));
-        let held = self.survey_at_rest()?.keys();
+        let held = if self.is_on_internet { self.survey_at_rest() } else { self.survey() }?.keys();
         ensure!(
             held == found,
             "the ring holds {held} records, but {found} were read back (promises 2 and 3)"
