@@ -15,7 +15,7 @@ All runs below were of 0.3.0's program, in the short form, three at once on thre
 | `join-storm` was not healed in 30 s, in 3 of 10 runs | The judge's 112 lookups, one after another, took 24 s of them. | It asks all nodes at once. |
 | `clocks` held 1,897 records, and read 1,860 | A former holder still had a span of 37, which was counted twice. | They are counted while no range moves. |
 | `reboot` copied too much, and `cut-neighbours` flapped | A ring's first positions move its ranges for about a minute. | Those two wait for that first. |
-| `handoff-kill-sender` had 11,867 requests refused | One owner's writes and its copy need over 10 Mbit/s (calculated). | Handoffs get uplinks of 100 Mbit/s. |
+| `handoff-kill-sender` had 11,867 requests refused | One owner's writes and its copy need over 10 Mbit/s (calculated). | Handoffs get uplinks of 100 Mbit/s. That [hid two bugs](checking-the-replaced-tests.md). |
 | `join-storm` had up to 124 refused in 3 of 10 runs, and two handoffs up to 62 | Probably the crowd: up to 84 nodes on three cores. With three cores for each, 6 of 6 runs passed. | None. |
 
 **`handoff-joiner-dies`** could pick the range across zero, which is two spans. The newcomer could be seated in the shorter before the kill, which then took two members of three.

@@ -42,11 +42,11 @@ A flash crowd costs 28 s a seed. Its test demands only what the old one did, tha
 
 The deaf owner, the burst and the right disk are open bugs that lucky seeds had hidden. In the last, a laggard that still owns its range goes on sweeping the old disk, which
 probably counts as progress. The range refuses, and no answer is wrong. The first two were not traced.
-The misses amid leaves and joins, and after a reboot, have no expected-fail test. Each now comes in about one seed of a hundred, which is minutes of search.
+[A second look](checking-the-replaced-tests.md) gave the other misses their tests.
 
 ## Pinned seeds of campaigns
 
-Five were expected to fail. Three of those had two copies. 20270113005645 and 20270113026243 are open, and replay on 2b071f9 only.
+Five were expected to fail. Three of those had two copies. 20270113005645 and 20270113026243 are open, replay on 2b071f9 only, and are now staged.
 Five more guarded [a fix](a-restarted-node-forgot-a-sealed-run.md), which now has scripts and named clauses.
 
 The clause remover never went by pinned seeds, but each script had one. It now tries a clause's script on up to 40 reshuffles.

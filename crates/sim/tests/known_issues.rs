@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span};
+use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span, Tuning};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
@@ -194,6 +194,57 @@ fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
 }
 
 #[test]
+#[should_panic(expected = "a sound disk is blank")]
+fn known_issue_a_newcomer_forgets_the_run_that_one_members_seal_names() {
+    tell(|seed| {
+        // Only the owner, machine 1, takes the seal that gives machine 3's seat to a newcomer.
+        let (mut ring, _) = filled(seed, 6, 20, Settings::default())?;
+        let id = ring.world.machines[1].id();
+        let seal = || is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id));
+        ring.world.snare([2, 3], seal());
+        let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
+        ring.await_snared(2)?;
+        ring.world.screen([2, 3], seal());
+        ring.world.screen([2, 3], is!(Member(Prepare { order, .. }) if order.span.contains(id)));
+        ring.world.crash(1);
+        // The newcomer's next run finds a quorum unsealed, and takes it that no roster will name its last.
+        restart(&mut ring, newcomer);
+        ring.run_for(20 * SECOND)?;
+        (1..4).for_each(|m| restart(&mut ring, m));
+        ring.world.lift_snares();
+        for _ in 0..1_000 {
+            let holdings = ring.world.machines[newcomer].disk.holdings();
+            assert!(holdings.iter().all(|(_, held)| !held.blank), "a sound disk is blank");
+            ring.run_for(10 * MS)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a dead member is still seated")]
+fn known_issue_a_member_that_dies_just_after_its_reboot_is_still_waited_for() {
+    tell(|seed| {
+        let (mut ring, key) = filled(seed, 10, 20, Settings { replicas: 7, ..Settings::default() })?;
+        let id = ring.world.machines[2].id();
+        ring.world.shut_down(2);
+        ring.wait(|ring| !ring.world.machines[2].is_running())?;
+        ring.run_for(5 * SECOND)?;
+        // Of its next run, the others hear only pulses.
+        ring.world.screen(0..10, |message| !is!(Pulse(_))(message));
+        ring.world.start(2);
+        ring.run_for(200 * MS)?;
+        ring.world.destroy(2);
+        ring.run_for(50 * MS)?;
+        ring.world.lift_snares();
+        ring.run_for(30 * SECOND)?;
+        let members = ring.range_at(0, &key).unwrap().members;
+        assert!(members.iter().all(|member| member.id() != id), "a dead member is still seated");
+        Ok(())
+    });
+}
+
+#[test]
 #[should_panic(expected = "the put waits for the copy")]
 fn known_issue_a_full_disk_stops_puts_during_a_copy() {
     tell(|seed| {
@@ -202,6 +253,29 @@ fn known_issue_a_full_disk_stops_puts_during_a_copy() {
         (1..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
         await_copying(&mut ring, 3, &key)?;
         assert!(ring.put(0, &key)?.is_ok(), "the put waits for the copy");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a get needs a write that the full member drops")]
+fn known_issue_a_quorum_that_needs_a_full_member_serves_no_get_of_what_that_lacks() {
+    tell(|seed| {
+        let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };
+        let mut ring = Ring::formed(seed, Settings { tuning, ..Settings::default() }, 0..3)?;
+        ring.pad_values_to(1_000);
+        let keys = Vec::from_iter(ring.keys_of(0).take(60));
+        ring.world.screen([2], is!(Member(Accept(_) | Sweep(_))));
+        let tags = Vec::from_iter(keys.iter().map(|key| ring.begin_write(0, key, true)));
+        assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+        ring.world.set_intake(2, Intake::Spent);
+        ring.world.crash(1);
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert!(ring.delete(0, &keys[0])?.is_ok());
+        for key in &keys {
+            assert!(ring.get(0, key)?.is_ok(), "a get needs a write that the full member drops");
+        }
         Ok(())
     });
 }

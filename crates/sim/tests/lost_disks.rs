@@ -518,7 +518,10 @@ fn is_the_right_disk_believed_after_an_old_one_ran(seed: u64) -> Checked<bool> {
         assert_eq!(ring.get(laggard, &key)?, Err(Failure::Unavailable));
         if ring.world.totals().plights.has(Plight::OldDiskFoundOut) {
             assert!(is_outrun);
-            return Ok(false);
+            assert!(ring.recover(laggard, Span::ALL)?);
+            ring.settle()?;
+            assert_eq!(ring.version(laggard, &key)?, written);
+            return ring.finish().map(|()| false);
         }
         assert!(ring.recover_intact(laggard, Span::ALL)?);
         ring.settle()?;

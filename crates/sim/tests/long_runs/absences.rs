@@ -47,6 +47,12 @@ fn neighbours_that_leave_together_and_others_that_join_hold_no_request_up() -> C
 }
 
 #[test]
+#[should_panic(expected = "misses its figures")]
+fn known_issue_leaves_and_joins_may_hold_a_request_up() {
+    assert_every_seed(2_000, are_requests_quick_amid_leaves_and_joins);
+}
+
+#[test]
 fn joins_do_not_put_off_a_dead_owners_replacement() -> Checked {
     for seed in 0..20 {
         let mut ring = ring_of(seed, Latency::Flat(200), 12)?;
@@ -90,6 +96,9 @@ fn is_a_reboot_cheap(seed: u64) -> Checked<bool> {
     ring.settle()?;
     ring.run_for(20 * SECOND)?;
     let copied = received(&mut ring) - before;
+    // A node may hold so little that the puts which it missed are over a hundredth of it.
+    let missed_max = (tags.len() * "k2999v99999;".len()) as u64;
+    assert!(copied < held / 100 || copied <= missed_max, "seed {seed}: {copied} bytes of {held}");
     ring.finish()?;
     Ok(copied < held / 100)
 }
@@ -175,6 +184,39 @@ fn gets_mostly_stay_quick_while_members_stop_faster_than_they_are_copied() -> Ch
 #[should_panic(expected = "misses its figures")]
 fn known_issue_gets_may_slow_down_while_members_stop_faster_than_they_are_copied() {
     assert_every_seed(1_000, are_gets_quick_while_members_stop);
+}
+
+/// The owner restarts, and the puts go on.
+fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
+    let settings = Settings {
+        replicas: 7,
+        latency: Latency::Wan,
+        table_capacity: 100,
+        uplink_mbit_s: Some(10.0),
+        ..Settings::default()
+    };
+    let mut ring = Ring::formed(seed, settings, 0..9)?;
+    ring.pad_values_to(500);
+    ring.world.noise.loss = 0.005;
+    let keys = Vec::from_iter(ring.keys_of(1).take(10_000));
+    let puts = Stream::of_puts(&[0, 3, 5, 8], &keys, 4 * MS);
+    ring.stream(&puts, 40 * SECOND)?;
+    ring.world.crash(1);
+    ring.stream(&puts, 6 * SECOND)?;
+    ring.world.start(1);
+    let (give_up, mut has_settled) = (ring.world.now + 45 * SECOND, false);
+    while !has_settled && ring.world.now < give_up {
+        ring.stream(&puts, SECOND)?;
+        has_settled = (0..9).all(|m| ring.range_at(m, &keys[0]).map_or(m != 1, |range| range.settled));
+    }
+    ring.finish_quietly()?;
+    Ok(has_settled)
+}
+
+#[test]
+#[should_panic(expected = "misses its figures")]
+fn known_issue_a_range_whose_writes_fill_its_owners_line_may_not_settle() {
+    assert_every_seed(40, does_a_range_settle_on_a_full_line);
 }
 
 /// Tests the check itself. A closed node's range is not on its owner, and has nothing to do with the one that is away.

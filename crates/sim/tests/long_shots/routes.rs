@@ -2,7 +2,7 @@
 
 use ringkeep_core::wire::ToEntry;
 use ringkeep_core::{Id, Message, Request};
-use ringkeep_sim::luck::{Measured, demand_no_worse};
+use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 const SLEEPER: usize = 0;
@@ -124,6 +124,12 @@ fn does_a_detour_end_at_once(seed: u64) -> Checked<bool> {
 #[test]
 fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
     demand_no_worse(100, Measured { misses: 56, seeds: 200 }, does_a_detour_end_at_once)
+}
+
+#[test]
+#[should_panic(expected = "misses its figures")]
+fn known_issue_a_detour_may_outlast_its_cut() {
+    assert_every_seed(200, does_a_detour_end_at_once);
 }
 
 /// Each answer that is spelled out is a whole successor list, and a hot key's owner is asked by everyone.
