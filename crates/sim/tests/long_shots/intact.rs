@@ -165,18 +165,23 @@ fn it_finishes_a_change_of_members_that_the_power_cut_interrupted() -> Checked {
 }
 
 /// Machine 2 is briefly up before the owner hears that machine 3 was emptied, and then has its disk of before. A seal
-/// that named that brief run would have to be finished, and would leave machine 2 with no vote.
+/// that named that brief run would leave machine 2 with no vote.
 #[test]
 fn an_owner_with_no_quorum_seats_no_run_that_would_cost_a_vote() -> Checked {
     let (mut ring, key) = ring_and_key()?;
     (2..4).for_each(|m| ring.world.crash(m));
     let disk = ring.world.machines[2].disk.copy();
     ring.world.snare([3], is!(Election(_)));
+    // A fellow that heard how far the brief run got would rightly take the disk of before for an old one.
+    ring.world.screen([0, 1, 3, 4, 5], is!(Pulse(it) if it.mine.progress.batches > it.batches_at_open));
     wipe(&mut ring, 3);
     ring.world.start(2);
     ring.run_for(1500 * MS)?;
-    ring.world.lift_snares();
+    let mut holdings = (1..3).flat_map(|m| ring.world.machines[m].disk.holdings());
+    assert!(!holdings.any(|(span, held)| span.covers(span_of(&key)) && held.seal_state.seal.is_some()));
     ring.world.crash(2);
+    ring.run_for(100 * MS)?;
+    ring.world.lift_snares();
     ring.world.replace_disk(2, disk);
     ring.world.start(2);
     ring.run_for(15 * SECOND)?;
