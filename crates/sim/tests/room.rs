@@ -1,7 +1,8 @@
 //! No way by which records come fills a disk.
 
-use ringkeep_core::{Id, Intake, Table, Tuning};
-use ringkeep_sim::{Checked, Ring, SECOND, Settings, is};
+use ringkeep_core::wire::{Errand, ToRecovery};
+use ringkeep_core::{Id, Intake, Span, Table, Tuning};
+use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 const VALUE_LEN: usize = 1_000;
 const RESERVE_RECORDS: usize = 20;
@@ -76,6 +77,76 @@ fn a_spent_member_is_mended_only_within_its_reserve_and_fetches_no_more_as_an_ow
         ring.world.crash(1);
         ring.run_for(15 * SECOND)?;
         assert!(held(&ring, 2) <= RESERVE_RECORDS + 4);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_seats_no_newcomer_that_its_draft_would_not_fit() -> Checked {
+    for seed in 0..8 {
+        let mut ring = three_nodes(seed)?;
+        ring.fill(300)?;
+        ring.run_for(60 * SECOND)?;
+        (1..3).for_each(|m| ring.world.destroy(m));
+        let [small, ..] =
+            [3, 4, 5].map(|host| ring.join_at(Id(ring.world.machines[2].id().0 + host as u128), host));
+        ring.world.machines[small].set_room(10 * VALUE_LEN as u64);
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.recover(0, Span::ALL)?);
+        assert_eq!((intake(&mut ring, small), held(&ring, small)), (Intake::Full, 0));
+        ring.world.machines[small].set_room(400 * VALUE_LEN as u64);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_spent_survivor_takes_a_draft_only_within_its_reserve_though_it_has_records_as_long() -> Checked {
+    for seed in 0..8 {
+        let mut ring = three_nodes(seed)?;
+        ring.fill(300)?;
+        ring.run_for(SECOND)?;
+        ring.world.screen([2], is!(Member(Accept(_) | Sweep(_))));
+        let keys = Vec::from_iter(ring.keys_of(0).take(60));
+        let tags = Vec::from_iter(keys.iter().map(|key| ring.begin_write(0, key, true)));
+        ring.wait_for(&tags)?;
+        (0..3).for_each(|m| ring.world.crash(m));
+        ring.world.lift_snares();
+        [0, 2].into_iter().for_each(|m| ring.world.start(m));
+        ring.world.set_intake(2, Intake::Spent);
+        ring.run_for(15 * SECOND)?;
+        let orders = ring.draft_orders(0, &[Span::ALL])?;
+        ring.give_orders(0, &orders)?;
+        ring.run_for(3800 * MS)?;
+        assert!(ring.world.machines[2].disk.ids(Table::Drafts).len() <= RESERVE_RECORDS);
+        ring.world.set_intake(2, Intake::Open);
+        assert!(ring.recover_intact(0, Span::ALL)?);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_seat_that_is_spent_by_the_decision_adopts_its_draft_once_it_has_room() -> Checked {
+    for seed in 0..8 {
+        let mut ring = three_nodes(seed)?;
+        ring.fill(300)?;
+        ring.run_for(60 * SECOND)?;
+        (1..3).for_each(|m| ring.world.destroy(m));
+        let [spent, _] = [ring.join(), ring.join()];
+        ring.run_for(15 * SECOND)?;
+        let orders = ring.draft_orders(0, &[Span::ALL])?;
+        ring.give_orders(0, &orders)?;
+        ring.world.snare([spent], is!(Recovery(ToRecovery::Errand { errand: Errand::Pledge, .. })));
+        ring.run_for(9 * SECOND)?;
+        // The survivor may have begun to fill it, as an owner.
+        let before = held(&ring, spent);
+        assert!(ring.world.machines[spent].disk.ids(Table::Drafts).len() > 2 * RESERVE_RECORDS);
+        ring.world.set_intake(spent, Intake::Spent);
+        ring.world.lift_snares();
+        ring.run_for(15 * SECOND)?;
+        assert!(held(&ring, spent) <= before + RESERVE_RECORDS && ring.version(0, "k0")?.is_some());
         ring.finish()?;
     }
     Ok(())

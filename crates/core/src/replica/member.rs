@@ -355,7 +355,9 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
                 (fence, vacate(env, part, &old, roster, false), !old.hollow)
             }
             None if env.disk.summary(part).is_some_and(|own| own.count > 0) => {
-                (Slot::Fence(0), Some(part), false)
+                // A draft holds only its differences from these records, and must end with them.
+                let fence = if env.disk.drafts.stands_still(part) { roster.epoch } else { 0 };
+                (Slot::Fence(fence), Some(part), false)
             }
             _ => continue,
         };

@@ -44,6 +44,8 @@ pub struct Hold {
     #[n(1)] pub motion: Motion,
     #[n(2)] pub is_intact: bool,
     #[n(3)] pub unproven: Unproven,
+    /// The room that it should have, if another node could take its seat.
+    #[n(4)] pub needed_len: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -66,4 +68,6 @@ pub struct Presence {
     /// In microseconds from any origin.
     #[n(1)] pub clock: u64,
     #[n(2)] pub slots: Vec<(Span, Slot)>,
+    /// It may be off by a bucket at each end.
+    #[n(3)] pub summary: Summary,
 }

@@ -3,7 +3,8 @@
 use ringkeep_core::rules::Slot;
 use ringkeep_core::wire::{Errand, ToRecovery};
 use ringkeep_core::{
-    Ballot, Id, RecoveryOrder, Risk, Roster, RosterInfo, Span, Stamp, Table, Version, codec, decode_set_aside,
+    Ballot, Id, Intake, RecoveryOrder, Risk, Roster, RosterInfo, Span, Stamp, Table, Version, codec,
+    decode_set_aside,
 };
 use ringkeep_sim::{Checked, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
@@ -130,6 +131,44 @@ fn a_power_cut_at_any_step_leaves_each_write_served_or_set_aside() -> Checked {
     })
 }
 
+/// The other survivor and the newcomer go off, and two members that have the writes return.
+#[test]
+fn a_second_recovery_at_any_step_of_the_first_leaves_each_write_served_or_set_aside() -> Checked {
+    for time in steps() {
+        let mut it = Outage::of(7, 1)?;
+        let [_, gone @ ..] = it.begin()?;
+        it.ring.run_for(time)?;
+        gone.into_iter().for_each(|m| it.ring.world.crash(m));
+        it.start([0, 1], 15)?;
+        assert!(it.ring.recover(0, it.span)?);
+        let [served, aside] = it.end()?;
+        assert!(served == 4 || aside == 4, "after {time}: {served} are served, and {aside} set aside");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
+    for time in steps() {
+        let mut it = Outage::of(5, 1)?;
+        let seats = it.begin()?;
+        it.ring.run_for(time)?;
+        seats.into_iter().for_each(|m| it.ring.world.crash(m));
+        it.start([0, 3, 4], 15)?;
+        let is_chosen = it.ring.world.machines[0]
+            .disk
+            .holdings()
+            .iter()
+            .any(|(_, held)| held.newest_roster().recovered_at > 0);
+        let is_recovered = it.ring.recover_intact(0, it.span)?;
+        it.ring.run_for(15 * SECOND)?;
+        assert!(is_chosen || it.rows(Table::SetAside) == 0, "after {time}: it has replaced writes");
+        let [served, aside] = it.end()?;
+        assert!(served == 4 || aside == 4 && (is_chosen || !is_recovered), "after {time}");
+    }
+    Ok(())
+}
+
 #[test]
 fn members_that_return_during_the_draft_call_it_off() -> Checked {
     let mut it = Outage::of(5, 1)?;
@@ -145,12 +184,12 @@ fn members_that_return_during_the_draft_call_it_off() -> Checked {
 }
 
 /// Nobody hears of its seal before it goes off.
-fn seal_at_the_agent_alone() -> Checked<(Outage, [usize; 3])> {
-    let mut it = Outage::of(5, 1)?;
-    it.ring.world.snare(3..6, is!(Recovery(ToRecovery::Tally { motion, .. }) if motion.sealed != 0));
+fn seal_at_the_agent_alone(replicas: u8) -> Checked<(Outage, [usize; 3])> {
+    let mut it = Outage::of(replicas, 1)?;
     let seats = it.begin()?;
-    it.ring.await_snared(5)?;
-    it.ring.world.screen(3..6, is!(Recovery(_)));
+    it.ring.world.snare(seats, is!(Recovery(ToRecovery::Tally { motion, .. }) if motion.sealed != 0));
+    it.ring.await_snared(seats[2])?;
+    it.ring.world.screen(seats, is!(Recovery(_)));
     it.ring.world.crash(seats[0]);
     it.ring.run_for(SECOND)?;
     it.ring.world.lift_snares();
@@ -159,7 +198,7 @@ fn seal_at_the_agent_alone() -> Checked<(Outage, [usize; 3])> {
 
 #[test]
 fn an_agent_that_sealed_alone_and_returns_much_later_undoes_nothing() -> Checked {
-    let (mut it, _) = seal_at_the_agent_alone()?;
+    let (mut it, _) = seal_at_the_agent_alone(5)?;
     it.start(0..3, 120)?;
     assert_eq!(it.end()?, [4, 0]);
     Ok(())
@@ -169,13 +208,46 @@ fn an_agent_that_sealed_alone_and_returns_much_later_undoes_nothing() -> Checked
 #[test]
 fn a_recovery_that_loses_most_of_its_seats_as_they_decide_shows_as_lost_and_gives_way_to_another() -> Checked
 {
-    let (mut it, [_, survivor, newcomer]) = seal_at_the_agent_alone()?;
+    let (mut it, [_, survivor, newcomer]) = seal_at_the_agent_alone(5)?;
     it.ring.world.crash(newcomer);
     it.start(0..3, 30)?;
     assert!(it.ring.get(survivor, &it.keys[0])?.is_err());
     assert_eq!(it.orders(0)?[0].plan.risk, Risk::AcknowledgedWrites);
     assert!(it.ring.recover(0, it.span)?);
     assert_eq!(it.end()?[0], 4);
+    Ok(())
+}
+
+/// No seat is left to tell it that the range has gone on, and no owner wants it.
+#[test]
+fn a_pledged_newcomer_is_freed_though_the_other_seats_are_gone_for_good() -> Checked {
+    let (mut it, [agent, survivor, newcomer]) = seal_at_the_agent_alone(7)?;
+    [agent, survivor].into_iter().for_each(|m| it.ring.world.destroy(m));
+    it.ring.world.set_intake(newcomer, Intake::Full);
+    it.start(0..5, 0)?;
+    it.ring.world.offer_seed(newcomer, 0);
+    it.ring.run_for(30 * SECOND)?;
+    assert_eq!(it.versions()?, it.written);
+    assert_eq!(it.ring.world.machines[newcomer].disk.ids(Table::Drafts), []);
+    it.ring.finish()
+}
+
+/// To the rest, this story is the same as the last.
+#[test]
+fn seats_that_decided_and_went_off_unheard_have_later_writes_set_aside_when_they_return() -> Checked {
+    let mut it = Outage::of(7, 1)?;
+    let [agent, survivor, newcomer] = it.begin()?;
+    it.ring.world.snare([newcomer], is!(Recovery(ToRecovery::Tally { motion, .. }) if motion.sealed != 0));
+    it.ring.await_snared(newcomer)?;
+    it.ring.world.screen([newcomer], |_| true);
+    it.ring.run_for(SECOND)?;
+    [agent, survivor].into_iter().for_each(|m| it.ring.world.crash(m));
+    it.ring.run_for(SECOND)?;
+    it.ring.world.lift_snares();
+    it.start(0..5, 30)?;
+    assert_eq!(it.versions()?, it.written, "promise 9");
+    it.write()?;
+    assert_eq!(it.end()?, [0, 4]);
     Ok(())
 }
 
@@ -278,8 +350,8 @@ fn members_that_return_beside_the_seal_of_an_absent_agent_can_be_recovered() -> 
         assert!(!it.orders(0)?.is_empty(), "it refuses, and there is nothing to recover");
         assert!(it.ring.recover(0, it.span)?);
         it.versions()?;
-        let [served, aside] = it.end()?;
-        assert!(served == 4 || aside == 4, "{served} are served, and {aside} set aside");
+        let end = it.end()?;
+        assert!(end == [0, 4] || owner == 3 && end == [4, 0], "{end:?} with owner {owner}");
     }
     Ok(())
 }

@@ -225,7 +225,29 @@ fn a_node_with_no_room_keeps_its_records_in_place_until_it_can_set_them_aside() 
     Ok(())
 }
 
-/// Salvage can't tell a deleted key from a row that it lost.
+/// Where damage has left no trace of either, the two look the same.
+#[test]
+fn a_row_that_salvage_lacks_is_taken_from_a_stale_member_whether_it_was_lost_or_deleted() -> Checked {
+    let (mut ring, span, keys) = filled()?;
+    let first = versions(&mut ring, &keys[..2])?;
+    ring.world.crash(1);
+    write(&mut ring, &keys[2..])?;
+    assert!(ring.delete(0, &keys[0])?.is_ok());
+    let later = versions(&mut ring, &keys[2..])?;
+    ring.world.destroy(2);
+    ring.world.crash(3);
+    let mut rows = ring.world.machines[3].disk.salvage();
+    rows.retain(|row, _| keys[..2].iter().all(|key| row.id != ringkeep_core::Id::of_key(key.as_bytes())));
+    ring.world.replace_disk(3, rows);
+    [1, 3].into_iter().for_each(|m| ring.world.start(m));
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, span)?);
+    assert_eq!(versions(&mut ring, &keys)?, [first, later].concat());
+    Ok(())
+}
+
+/// The tombstone and the digests are still on the disk, but salvage keeps neither.
 #[test]
 #[should_panic(expected = "a deleted key is back")]
 fn known_issue_a_key_that_only_a_salvaged_copy_saw_deleted_comes_back() {

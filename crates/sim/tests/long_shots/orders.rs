@@ -1,7 +1,8 @@
 //! A recovery does what the operator was shown, once.
 
 use ringkeep_core::census::{Census, Service};
-use ringkeep_core::{Failure, Id, RangePhase, Risk, Span, Version};
+use ringkeep_core::wire::ToRecovery;
+use ringkeep_core::{Failure, Id, RangePhase, Risk, Span, Table, Version, decode_set_aside};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, World, is};
 
 /// The keys of machine 1, and their versions.
@@ -220,6 +221,49 @@ fn members_that_wake_together_hear_of_a_recovery_before_they_serve() -> Checked 
     read_through_those_that_return(&mut ring, &range, World::resume)
 }
 
+/// Every node is a member, so only their fellows can tell them.
+#[test]
+fn members_that_wake_hear_of_a_recovery_from_its_survivors() -> Checked {
+    let (mut ring, mut range) = Range::filled_with(Settings { replicas: 7, ..far_apart() }, 7)?;
+    (1..5).for_each(|m| ring.world.pause(m));
+    // A suspended machine queues no packets.
+    ring.world.cuts = vec![Cut::Apart((1..5).collect())];
+    ring.run_for(10 * SECOND)?;
+    assert!(ring.recover(0, Span::ALL)?);
+    range.write(&mut ring)?;
+    ring.run_for(600 * SECOND)?;
+    ring.world.cuts.clear();
+    // Otherwise it would be a race between the survivors' reports and their own.
+    ring.world.screen(
+        [0, 5, 6],
+        is!(Member(Read(_) | Prepare { .. }) | Election(Beat { .. } | Probe { .. }) | Owner(Volunteer(_))),
+    );
+    ring.world.resume(4);
+    read_through_those_that_return(&mut ring, &range, World::resume)
+}
+
+/// A slow disk at the agent would hold its seal up for as long.
+#[test]
+fn members_that_return_while_a_seal_is_on_its_way_keep_the_writes_that_they_take() -> Checked {
+    let (mut ring, mut range) = Range::filled_with(far_apart(), 7)?;
+    (1..4).for_each(|m| ring.world.crash(m));
+    ring.run_for(10 * SECOND)?;
+    ring.world.snare(0..7, is!(Recovery(ToRecovery::Tally { motion, .. }) if motion.sealed != 0));
+    let orders = ring.draft_orders(0, &[range.span])?;
+    ring.give_orders(0, &orders)?;
+    let seal = ring.await_snared(5)?;
+    ring.world.screen(0..7, is!(Recovery(ToRecovery::Tally { motion, .. }) if motion.sealed != 0));
+    (1..4).for_each(|m| ring.world.start(m));
+    ring.run_for(3 * SECOND)?;
+    range.keys.truncate(1);
+    range.write(&mut ring)?;
+    ring.world.lift_snares();
+    ring.world.deliver(seal);
+    ring.run_for(15 * SECOND)?;
+    range.assert_whole(&mut ring)?;
+    ring.finish()
+}
+
 /// The nodes that they know then have only fences there.
 #[test]
 fn members_that_return_hear_of_a_recovery_though_its_range_has_moved_to_strangers() -> Checked {
@@ -233,11 +277,27 @@ fn members_that_return_hear_of_a_recovery_though_its_range_has_moved_to_stranger
 
 /// They see just what they would after a power cut, and must then serve.
 #[test]
-#[should_panic(expected = "not linearizable")]
-fn known_issue_members_that_return_behind_a_cut_serve_what_a_recovery_passed_over() {
-    let (mut ring, range) = recovered_without_its_members(World::crash).unwrap();
+fn members_that_return_behind_a_cut_yield_when_it_heals_and_set_their_writes_aside() -> Checked {
+    let (mut ring, range) = recovered_without_its_members(World::crash)?;
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
-    read_through_those_that_return(&mut ring, &range, World::start).unwrap();
+    ring.allow_loss();
+    (1..4).for_each(|m| ring.world.start(m));
+    ring.run_for(30 * SECOND)?;
+    let mut written = Vec::new();
+    for key in &range.keys {
+        assert!(ring.put(1, key)?.is_ok(), "promise 9");
+        written.push(ring.version(1, key)?);
+    }
+    range.assert_whole(&mut ring)?;
+    ring.world.cuts.clear();
+    ring.run_for(30 * SECOND)?;
+    for (m, (key, version)) in (1..4).cycle().zip(range.keys.iter().zip(&range.versions)) {
+        assert_eq!(ring.version(m, key)?, *version);
+    }
+    let rows = ring.world.machines[1].disk.copy().into_iter().filter(|(row, _)| row.table == Table::SetAside);
+    let aside = Vec::from_iter(rows.map(|(_, row)| Some(decode_set_aside(&row).unwrap().1.version)));
+    assert!(written.iter().all(|version| aside.contains(version)));
+    ring.finish()
 }
 
 /// The survivor's disk is the same whether its last attempt was chosen or void.

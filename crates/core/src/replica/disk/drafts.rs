@@ -10,7 +10,7 @@ use rangemap::RangeInclusiveSet;
 use super::rows::Rows;
 use super::{Barrier, Disk, Meta};
 use crate::context::pace::RealTime;
-use crate::rules::recovery::Motion;
+use crate::rules::recovery::{Decision, Motion};
 use crate::types::{Fetch, Id, Record, Span, Table, Time, kept};
 use crate::wire::Unproven;
 
@@ -30,11 +30,17 @@ pub(crate) struct Draft {
     #[cbor(skip)] pub tell_at: Time,
     /// Its rows before this ID have been moved among the records.
     #[cbor(skip)] pub adopted_until: Option<Id>,
+    /// The room that is promised to it.
+    #[cbor(skip)] pub needed_len: u64,
 }
 
 impl Draft {
     pub fn nonce(&self) -> u64 {
         self.motion.roster.nonce
+    }
+
+    pub fn is_chosen(&self) -> bool {
+        self.motion.decision() == Some(Decision::Chosen)
     }
 
     pub fn is_led_by(&self, node: Id) -> bool {

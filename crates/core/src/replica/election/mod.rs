@@ -11,8 +11,8 @@ use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 use self::bids::Bids;
 use self::doubt::{Doubt, patience};
 use crate::replica::env::Env;
-use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
+use crate::replica::{member, recovery};
 use crate::rules::Slot;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{
@@ -172,6 +172,9 @@ impl Election {
                     held.map(|(span, holding)| (span, holding.route(span).roster)).collect();
                 let announced = env.announced.within(route.span, env.cx.now);
                 known.extend(announced.map(|(span, roster)| (span, roster.clone())));
+                if known.iter().map(|(_, it)| it).chain([&route.roster]).all(|it| it.epoch <= held_epoch) {
+                    recovery::note_return(env, &from.contact, route.span);
+                }
                 for (span, roster) in known {
                     if roster.epoch > route.roster.epoch {
                         env.send_synced(
@@ -374,7 +377,10 @@ impl Election {
         };
         for (piece, holding) in env.disk.slots.pieces(span) {
             let (route, held_epoch) = (holding.route(piece), holding.roster.epoch);
-            env.cx.send(&successor.contact, ToElection::Announce { route, held_epoch });
+            // A seat of the recovery would take this node for a member that has returned.
+            if !env.disk.drafts.within(piece).any(|draft| recovery::is_under_way(env, draft)) {
+                env.cx.send(&successor.contact, ToElection::Announce { route, held_epoch });
+            }
         }
         span.without(told).for_each(|rest| self.find_successors(env, rest));
     }

@@ -78,8 +78,22 @@ pub(super) fn handle_tally(env: &mut Env, from: &Contact, span: Span, heard: Mot
     }
 }
 
+/// A member that announces its own roster may be about to serve. It is told of a draft that is chosen, and any other
+/// gets no more seals here.
+pub(crate) fn note_return(env: &mut Env, member: &Contact, span: Span) {
+    for place in 0..env.disk.drafts.all.len() {
+        let draft = &mut env.disk.drafts.all[place];
+        let Some(span) = draft.span.overlap(span).filter(|_| draft.is_pledged) else { continue };
+        draft.lapses_at = env.cx.pace.real_now();
+        if draft.is_chosen() {
+            let installed = ToMember::Installed { span, roster: draft.motion.roster.clone() };
+            env.send_synced(env.disk.full_barrier(), member, installed);
+        }
+    }
+}
+
 /// The parts of a span in which this node may take in an installed roster. One that descends from a draft here shows
-/// that the draft was chosen, which must then be adopted first.
+/// that the draft was chosen. A chosen draft must be adopted first.
 pub(crate) fn parts_open_to(env: &mut Env, span: Span, roster: &Roster) -> Vec<Span> {
     let mut open = vec![span];
     for draft in Vec::from_iter(env.disk.drafts.within(span).cloned()) {
@@ -87,7 +101,7 @@ pub(crate) fn parts_open_to(env: &mut Env, span: Span, roster: &Roster) -> Vec<S
         if is_descendant {
             amend(env, draft.nonce(), Motion::note_installed);
         }
-        if is_descendant || !draft.motion.yields_to(roster) {
+        if is_descendant || draft.is_chosen() || !draft.motion.yields_to(roster) {
             open = open.into_iter().flat_map(|part| part.without(draft.span)).collect();
         } else if draft.is_pledged && roster.seat_of(env.cx.me.id()).is_none() {
             draft.span.overlap(span).into_iter().for_each(|part| fence_off(env, part, roster.epoch));
@@ -183,6 +197,8 @@ fn move_rows(env: &mut Env, draft: &Draft) -> Option<Span> {
     let rest = Span::new(draft.adopted_until.unwrap_or(draft.span.first), draft.span.last);
     let (covered, rows) =
         (env.disk.backlog() < DISK_BACKLOG_MAX).then(|| env.disk.first_draft_rows(rest))??;
+    // Until the store has merged, a moved record takes room twice.
+    env.disk.has_room_for(rows.iter().flat_map(|(_, (_, record))| record)).then_some(())?;
     let mut is_done = true;
     for (id, (nonce, new)) in rows {
         if nonce == draft.nonce() {
@@ -213,5 +229,63 @@ fn clear_litter(env: &mut Env) {
     {
         rows.into_iter().for_each(|(id, _)| env.disk.remove_draft_row(id));
         env.disk.drafts.litter.remove(covered.range());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::{Boot, Id, Lineage, Record, RosterInfo, Time, Version, test_peer};
+    use crate::wire::Unproven;
+
+    fn recovered(epoch: u64, seats: [u8; 3]) -> Roster {
+        let seats = seats.map(|key| test_peer(key, &key.to_string())).to_vec();
+        Roster::new(RosterInfo { epoch, nonce: epoch, recovered_at: epoch, ..RosterInfo::first(seats) })
+    }
+
+    /// A seat's draft rests on one salvaged record. It hears that the draft is chosen, and is retired by the owner of an
+    /// earlier recovery. Returns whether it then counts as full, and whether it has the record.
+    fn chosen_and_retired(is_chosen_first: bool) -> (bool, bool) {
+        let (mut bench, span, id) = (Bench::new(), Span::ALL, Id::of_key(b"k"));
+        let (env, from) = (&mut bench.env(), Bench::contact(2));
+        env.archive.join(env.disk, Lineage(1));
+        let record = Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial: 1 });
+        env.disk.replace_record(id, None, Some((Stamp::salvaged(), record)));
+        let motion = Motion::new(recovered(9, [1, 2, 3]), 0);
+        env.disk.drafts.all.push(Draft {
+            span,
+            motion: motion.clone(),
+            unproven: Unproven::All,
+            is_pledged: true,
+            lapses_at: env.cx.pace.real_now() + secs(10),
+            tell_at: Time(0),
+            adopted_until: None,
+            needed_len: 0,
+        });
+        for is_chosen in [is_chosen_first, !is_chosen_first] {
+            match is_chosen {
+                true => handle_tally(env, &from, span, Motion { sealed: 0b11, ..motion.clone() }),
+                false => {
+                    member::handle(env, &from, ToMember::Retire { span, roster: recovered(5, [4, 5, 6]) })
+                }
+            }
+            end_overtaken(env);
+        }
+        env.disk.take_batch();
+        env.disk.note_synced();
+        pursue(env);
+        let is_full = env.disk.slots.holding(id).is_some_and(|(_, held)| !held.hollow);
+        (is_full, env.disk.rough_summary(span).count == 1)
+    }
+
+    #[test]
+    fn a_draft_ends_with_the_salvaged_records_that_it_rests_on() {
+        assert_eq!(chosen_and_retired(false), (false, false));
+    }
+
+    #[test]
+    fn a_chosen_draft_is_adopted_before_another_roster_is_taken_in() {
+        assert_eq!(chosen_and_retired(true), (true, true));
     }
 }

@@ -17,7 +17,7 @@ mod party;
 mod roll;
 
 use self::agent::Agent;
-pub(super) use self::decision::parts_open_to;
+pub(super) use self::decision::{note_return, parts_open_to};
 pub(super) use self::party::{is_under_way, warm_up};
 use crate::replica::disk::Disk;
 use crate::replica::env::Env;

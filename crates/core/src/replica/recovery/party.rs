@@ -8,7 +8,7 @@ use crate::replica::disk::{Disk, Draft};
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
 use crate::replica::transfer::Lead;
-use crate::rules::recovery::{Decision, Trace};
+use crate::rules::recovery::Trace;
 use crate::rules::{Cell, Holding, Slot};
 use crate::types::{Contact, Id, Intake, Span, Stamp, Summary, codec, kept, secs};
 use crate::wire::{Done, Errand, Hold, Presence, ToRecovery};
@@ -48,7 +48,9 @@ pub(super) fn run(
         }
         (Errand::Draft(rows), _) => {
             let has_room = env.cx.me.intake != Intake::Spent || env.disk.slots.held(span).next().is_some();
-            let has_room = has_room && env.disk.has_room_for(rows.iter().flat_map(|(_, record)| record));
+            // The records that it would replace stay until it is adopted.
+            let len = rows.iter().flat_map(|(_, record)| record).map(|record| record.len() as u64).sum();
+            let has_room = has_room && env.disk.room.may_grow_by(len);
             (has_room && !env.disk.is_congested()).then(|| {
                 let rows = rows.into_iter().filter(|(id, _)| span.contains(*id));
                 rows.for_each(|(id, record)| env.disk.put_draft_row(id, &(nonce, record)));
@@ -80,7 +82,7 @@ pub(super) fn live_draft<'a>(env: &'a mut Env, span: Span, nonce: u64) -> Option
 
 /// Whether a draft will come to an end without an operator.
 pub(crate) fn is_under_way(env: &Env, draft: &Draft) -> bool {
-    env.cx.pace.real_now() < draft.lapses_at || draft.motion.decision() == Some(Decision::Chosen)
+    env.cx.pace.real_now() < draft.lapses_at || draft.is_chosen()
 }
 
 /// Within the upload cap, and behind requests.
@@ -101,20 +103,24 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
         slot => Some((part, slot?)),
     };
     let slots = env.disk.slots.parts(span).into_iter().filter_map(shown).collect();
-    Presence { peer: env.cx.me.clone(), clock: env.cx.pace.real_now().as_micros(), slots }
+    let summary = env.disk.rough_summary(span);
+    Presence { peer: env.cx.me.clone(), clock: env.cx.pace.real_now().as_micros(), slots, summary }
 }
 
 /// A request is good for less time than the lease that it begins, so a late copy can't hide that one has lapsed.
 /// Only a recovery that may lose writes takes the place of one whose seats can't decide.
 fn stand_still(env: &mut Env, owner: &mut Owner, span: Span, hold: Hold) -> bool {
-    let (Hold { seen: (boot, seen_at), motion, is_intact, unproven }, now) = (hold, env.cx.pace.real_now());
+    let Hold { seen: (boot, seen_at), motion, is_intact, unproven, needed_len } = hold;
+    let now = env.cx.pace.real_now();
     let gives_way =
         |old: &Draft| !is_intact && !is_under_way(env, old) && old.motion.roster.epoch < motion.roster.epoch;
     let may_hold = boot == env.cx.me.boot
         && (now - RealTime::from_micros(seen_at) < LEASE || !kept("a-late-hold-is-refused"))
         && motion.roster.is_well_formed()
         && env.disk.slots.epoch_max(span) <= motion.epoch_read
-        && env.disk.drafts.within(span).all(gives_way);
+        && env.disk.drafts.within(span).all(gives_way)
+        // Otherwise it now says that it is full, and the next order seats another.
+        && env.disk.room.admits_copy(needed_len, env.cx.now);
     if may_hold {
         owner.relinquish(env, span);
         // The earlier recovery may have been chosen, so its roster must never get these votes back.
@@ -133,6 +139,7 @@ fn stand_still(env: &mut Env, owner: &mut Owner, span: Span, hold: Hold) -> bool
             lapses_at,
             tell_at,
             adopted_until: None,
+            needed_len,
         });
     }
     may_hold

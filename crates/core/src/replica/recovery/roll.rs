@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::party::LEASE;
+use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::rules::recovery::{Motion, Survivors, Verdict};
 use crate::rules::{Holding, Slot};
@@ -193,6 +194,12 @@ impl Roll {
             old.seats.iter().for_each(|seat| add_host(&mut seats, &excused(seat)));
         }
         (seats.len() >= needed).then_some(seats)
+    }
+
+    /// For a newcomer, what it lacks of the largest copy.
+    pub fn room_needed_at(&self, party: &Presence, order: &RecoveryOrder) -> u64 {
+        let lacks = self.iter().map(|other| Room::needed(other.summary, party.summary));
+        lacks.max().filter(|_| !is_listed(party, order)).unwrap_or(0)
     }
 
     /// Which of a party's records the draft may replace without knowing them to be older.

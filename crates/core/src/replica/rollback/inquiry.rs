@@ -115,15 +115,18 @@ impl Inquiry {
         pieces.map(|(span, holding)| holding.route(span)).collect()
     }
 
-    /// Announces those spans to the next nodes on the ring, which answer if they know of a recovery. Returns
-    /// whether there are any. Those nodes may have yet to be found, so they get an inquiry's whole time.
+    /// Announces those spans to the next nodes on the ring and to the fellows that are awake, which answer if they know
+    /// of a recovery. Returns whether there are any. The former may have yet to be found, so they get an inquiry's whole time.
     pub fn ask_for_later_rosters(&mut self, env: &mut Env) -> bool {
         let (routes, mut questions) = (self.maybe_recovered(env), Vec::new());
         for route in &routes {
             let others =
                 env.ring.successors().into_iter().filter(|it| route.roster.seat_of(it.id()).is_none());
             let question = ToElection::Announce { route: route.clone(), held_epoch: route.roster.epoch };
-            questions.extend(others.take(route.roster.seats.len()).map(|to| (to.contact, question.clone())));
+            let fellows = route.roster.seats.iter().filter(|seat| self.awake.contains(&seat.id()));
+            let asked = others.take(route.roster.seats.len()).map(|it| it.contact);
+            let asked = asked.chain(fellows.map(|seat| env.latest_contact(seat)));
+            questions.extend(asked.map(|to| (to, question.clone())));
         }
         let is_asking = !routes.is_empty();
         if is_asking && !std::mem::replace(&mut self.is_prolonged, true) {

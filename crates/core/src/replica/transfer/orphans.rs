@@ -1,9 +1,11 @@
 //! Records under no slot, as salvage leaves them, may be their span's last copy. So they are never purged. The node
 //! finds each such span's roster and announces itself there, and an owner whose members have the records retires it.
+//! So does a node that holds nothing but a pledge, since the recovery's other seats may be gone.
 
 use std::time::Duration;
 
 use crate::replica::env::Env;
+use crate::rules::Slot;
 use crate::types::{Id, Neighbourhood, Span, Time, secs};
 use crate::wire::{Read, Report, ToElection, ToMember};
 
@@ -38,13 +40,17 @@ impl Orphans {
         }
         self.ask_at = env.cx.now + INTERVAL;
         for (part, slot) in env.disk.slots.parts(Span::new(self.next, Id::MAX)) {
+            let is_held = matches!(slot, Some(Slot::Held(_)));
+            let pledge = env.disk.drafts.within(part).find(|draft| draft.is_pledged && !is_held);
+            let mut first = pledge.map(|draft| draft.span.first.max(part.first));
             if slot.is_none() && env.disk.summary(part).is_some_and(|own| own.count > 0) {
-                let Some(first) = env.disk.records_up_to(part, 1, usize::MAX) else { return };
-                if let Some((id, ..)) = first.first() {
-                    let tag = env.cx.next_serial();
-                    self.asked = Some((tag, *id));
-                    return env.ring.lookup(env.cx, tag, *id, false);
-                }
+                let Some(records) = env.disk.records_up_to(part, 1, usize::MAX) else { return };
+                first = records.iter().map(|(id, ..)| *id).chain(first).min();
+            }
+            if let Some(id) = first {
+                let tag = env.cx.next_serial();
+                self.asked = Some((tag, id));
+                return env.ring.lookup(env.cx, tag, id, false);
             }
         }
         self.next = Id::MIN;

@@ -275,7 +275,9 @@ impl Puller {
             );
         }
         let unfinished = self.jobs.iter().filter(|job| self.missing.overlaps(&job.span.range()));
-        env.disk.room.promised = unfinished.map(|job| job.needed_len).fold(0, u64::saturating_add);
+        let drafts = env.disk.drafts.all.iter().map(|draft| draft.needed_len);
+        env.disk.room.promised =
+            unfinished.map(|job| job.needed_len).chain(drafts).fold(0, u64::saturating_add);
         if self.jobs.is_empty() {
             self.windows = FxHashMap::default();
         } else if env.cx.now < self.joining_until {
