@@ -32,4 +32,4 @@ Promise 9 has them serve in the first, so they serve in the second. What they ac
 **Cost.** A member votes a round trip later after a pause of 4 s, and a second later when a whole quorum was paused or restarted. One new message and one field, which 0.2.0 skips.
 
 **Tests.** `members_that_return_together_hear_…`, `members_that_wake_together_hear_…`, `members_that_return_hear_of_a_recovery_though_…`, and for what stays,
-`known_issue_members_that_return_behind_a_cut_serve_what_a_recovery_passed_over`, in crates/sim/tests/long_shots/orders.rs.
+`members_that_return_behind_a_cut_yield_…`, in crates/sim/tests/long_shots/orders.rs.
