@@ -41,6 +41,31 @@ A command now shortens its fence by 2/13. To wait longer instead would have stre
 - **A reading kept for a minute** would lose 10 s to the real drift. It is kept for 6 s, so a mixed ring asks oftener.
 - I took two stories of a leaver to fail for their wall clocks alone. They also needed the heir not to read from the leaver, which a tenth of a millisecond decided. Both are now staged.
 
+## What an independent test found
+
+**A paused member undid newer values.** In qemu, 11 fenced puts landed in 4 of 7 pauses of one ring, and 3 in one of 44 pauses of five others. The member was both entry node and owner,
+so one stale clock dated and checked each write, and it had its range back before its next check. Writes to other owners hid that, as their refusals prompt a check.
+
+| option | verdict |
+| --- | --- |
+| Each new ballot waits for a poll | A takeover would wait a second or more whenever the poll asked the dead owner. |
+| **Each promise tells the time** | Chosen. Any quorum of promises has a member that took the newer write. It costs no message, and a wild time holds writes up only until a poll. None landed in 52 pauses; the simulator's story is the stronger evidence. |
+
+The simulator's judge had excused every frozen owner, and now excuses only its old ballot. Its nodes also forgot the ring's time when they began a new run for lost time, which the driver does not.
+
+**A step back gave held writes more time.** Where two sides 16 s apart settled on the earlier time, a write that was held for 15 s began late: in 3 of 150 reshuffles of that story.
+
+| rule | reshuffles that fail, of 500 |
+| --- | --- |
+| Unsure for 5 s after the table grows. This was a guess, made before reading a trace. | 9 |
+| Unsure for as long as the clock stepped back | 3; there the owner's side never stepped |
+| **That, and for as long as a peer is ahead just after the table grows** | 0 |
+
+Heeding a peer that is ahead at any time would let one wild clock cost a small ring a round trip for good.
+
+**Still open.** A write to an owner of 0.3.0 could wait for a poll. But the first upgraded node has nobody to ask, and a dead witness would hold writes up during an upgrade.
+A pause of most hosts could be shown by the rest, at the price of letting one wild clock refuse writes. Neither is impossible, so both are known issues.
+
 ## Cost
 
 The question kept writes from dead owners. Without it, after 20 of 1,000 owners die, writes resume in 1.10 s at the median and 1.74 s at worst, against 0.89 and 1.35 (one seed).

@@ -102,10 +102,11 @@ fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_owners_wall_clock_hide
 /// The owner's wall clock is behind by just as long as the relay sleeps, so the write looks new by that clock.
 #[test]
 fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
-    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
-    ring.world.cuts = vec![Cut::Pair(0, 1)];
+    // The owner keeps a quorum without the relay.
+    let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
+    ring.world.cuts = vec![Cut::Pair(0, 1), Cut::Pair(0, 3)];
     ring.run_for(10 * SECOND)?;
-    ring.world.screen(0..3, is!(Election(it) if !matches!(it, Beat { .. })));
+    ring.world.screen(0..4, is!(Election(it) if !matches!(it, Beat { .. })));
     let hold = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
         ring.world.pause(2);

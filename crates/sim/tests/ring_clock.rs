@@ -1,6 +1,7 @@
 //! Writes are dated on a clock that peers keep, so a machine whose own stands still or is slewed begins none late.
 
-use ringkeep_core::{Failure, wire};
+use ringkeep_core::wire::{self, Expiry, Reply, Submit, ToOwner};
+use ringkeep_core::{Failure, Features, Message};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ENTRY: usize = 0;
@@ -62,6 +63,129 @@ fn a_write_that_waited_at_a_frozen_machine_is_refused() -> Checked {
         ring.finish()?;
     }
     Ok(())
+}
+
+/// Its time checks are slow. On odd seeds it is out of touch as it freezes, so its old ballot takes no write.
+#[test]
+fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
+    for seed in 1..=12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        if seed % 2 == 1 {
+            ring.world.cuts.push(Cut::Apart(vec![OWNER]));
+            ring.run_for(5 * SECOND)?;
+        }
+        ring.world.freeze(OWNER);
+        ring.world.cuts.clear();
+        ring.begin_write(OWNER, &key, true);
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        let newer = ring.version(ENTRY, &key)?;
+        ring.world.screen([OWNER], is!(Time(_)));
+        ring.world.resume(OWNER);
+        // It can't tell these from writes that a proxy has held.
+        for _ in 0..15 {
+            ring.begin_write(OWNER, &key, true);
+            ring.run_for(200 * MS)?;
+        }
+        ring.world.lift_snares();
+        ring.run_for(15 * SECOND)?;
+        assert_eq!(ring.version(ENTRY, &key)?, newer, "seed {seed}");
+        assert!(ring.put(OWNER, &key)?.is_ok(), "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wild_time_in_a_promise_holds_writes_up_only_until_a_poll() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let promise = is!(Owner(Reply { reply: Promised { .. }, .. }));
+        ring.world.snare([OWNER + 1], promise);
+        ring.world.destroy(OWNER);
+        let mut promises = ring.await_snared(OWNER + 1)?;
+        for promise in &mut promises {
+            if let Message::Owner(ToOwner::Reply {
+                reply: Reply::Promised { time: Some(time), .. }, ..
+            }) = promise.message_mut()
+            {
+                time.0 += 3600 * SECOND;
+            }
+        }
+        ring.world.deliver(promises);
+        assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
+}
+
+fn add_gateway(ring: &mut Ring) -> usize {
+    let gateway = ring.world.add(ring.world.machines[0].id().next(), ring.world.machines.len());
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.world.offer_seed(gateway, 0);
+    gateway
+}
+
+/// Has a put wait past its deadline at the first of these machines.
+fn freeze_with_a_put(ring: &mut Ring, frozen: &[usize], key: &str) -> Checked {
+    frozen.iter().for_each(|&m| ring.world.freeze(m));
+    ring.begin_write(frozen[0], key, true);
+    ring.run_for(15 * SECOND)?;
+    frozen.iter().for_each(|&m| ring.world.resume(m));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_thawed_node_lands_a_late_write_at_an_owner_of_0_3_0() {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6).unwrap();
+        ring.world.crash(OWNER);
+        ring.world.machines[OWNER].lacks = Features::RING_CLOCK;
+        ring.world.start(OWNER);
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(30 * SECOND).unwrap();
+        ring.world.screen([gateway], is!(Time(_)));
+        ring.world.snare([OWNER], is!(Owner(Submit(it)) if matches!(it.command, wire::Command::Write(_))));
+        freeze_with_a_put(&mut ring, &[gateway], &key).unwrap();
+        let mut writes = ring.await_snared(OWNER).unwrap();
+        for write in &mut writes {
+            // That release skips the field.
+            if let Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) =
+                write.message_mut()
+            {
+                *date = None;
+            }
+        }
+        ring.world.deliver(writes);
+        ring.run_for(5 * SECOND).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_pause_of_most_hosts_outvotes_the_clocks_that_ran() {
+    for seed in 0..24 {
+        let (mut ring, key) = ring(seed, 0..12).unwrap();
+        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(5..12).collect();
+        ring.run_for(10 * SECOND).unwrap();
+        freeze_with_a_put(&mut ring, &frozen, &key).unwrap();
+        ring.run_for(15 * SECOND).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_pause_before_a_clock_is_set_goes_unseen() {
+    for seed in 0..24 {
+        let (mut ring, key) = ring(seed, 0..6).unwrap();
+        let gateway = add_gateway(&mut ring);
+        ring.world.screen([gateway], is!(Time(_)));
+        ring.run_for(3 * SECOND).unwrap();
+        ring.world.lift_snares();
+        freeze_with_a_put(&mut ring, &[gateway], &key).unwrap();
+        ring.run_for(15 * SECOND).unwrap();
+    }
 }
 
 /// The write arrives a second after its client was told that its time was up, which is the margin that the ports leave.

@@ -11,6 +11,8 @@ use crate::wire::{Date, RingTime};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
 const PROBATION: Duration = secs(5);
+/// No write is taken to be on its way for longer.
+const WAY_TIME_MAX: Duration = secs(600);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
 /// Half of the last second, in which the ports begin no write.
@@ -90,10 +92,19 @@ impl RingClock {
         if self.is_set && kept("missed-time-counts-against-writes") {
             self.missed += Duration::from_micros(by.max(0) as u64);
             if self.error(now).is_some_and(|error| Duration::from_micros(by.unsigned_abs()) > error) {
-                self.probation_ends = now + PROBATION;
+                self.probation_ends = self.probation_ends.max(now + PROBATION);
+                self.beware_of_dates(-by, now);
             }
         }
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
+    }
+
+    /// Writes may be on their way with dates of a time that is so many microseconds ahead. They would look timely
+    /// when this clock gets there.
+    pub fn beware_of_dates(&mut self, ahead: i64, now: RealTime) {
+        if let Ok(ahead) = ahead.try_into().map(Duration::from_micros) {
+            self.probation_ends = self.probation_ends.max(now + ahead.min(WAY_TIME_MAX) + 2 * PROBATION);
+        }
     }
 
     pub fn confirm(&mut self, error: Duration, now: RealTime) {

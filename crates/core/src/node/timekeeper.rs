@@ -25,6 +25,8 @@ const WANTED_INTERVAL: Duration = ms(250);
 const PATIENCE: Duration = secs(1);
 /// Nodes that all start together must agree for so long, or the first pairs to meet would each set a time of their own.
 const SETTING_TIME: Duration = secs(2);
+/// For so long after the table has grown, a peer with another time may speak for the other side of a cut.
+const MEETING_TIME: Duration = secs(10);
 const HOSTS_ASKED: usize = 5;
 /// Clocks that may be this close agree.
 const TOLERANCE_MICROS: i64 = 100_000;
@@ -82,6 +84,7 @@ pub(super) struct Timekeeper {
     began: Option<RealTime>,
     /// The size of the table then.
     ring_len: usize,
+    meeting_ends: RealTime,
     random_due: RealTime,
     agreed_since: Option<RealTime>,
 }
@@ -96,6 +99,7 @@ impl Timekeeper {
             nonce: 0,
             began: None,
             ring_len: 0,
+            meeting_ends: RealTime::default(),
             random_due: RealTime::default(),
             agreed_since: None,
         }
@@ -125,6 +129,7 @@ impl Timekeeper {
         let age = self.began.map_or(Duration::MAX, |began| now - began);
         if ring.listed_peer_count() > self.ring_len + self.ring_len / 8 {
             // The newcomers may be the other side of a cut, with a time of its own.
+            self.meeting_ends = now + MEETING_TIME;
             (cx.ring_clock.is_disputed, cx.ring_clock.wants_check) = (true, true);
         }
         let is_sure = cx.ring_clock.sure_error(now).is_some();
@@ -214,9 +219,13 @@ impl Timekeeper {
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
         clock.is_set |= is_any_set || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME);
         let dissenters = self.witnesses.iter().filter(|it| it.is_set).filter_map(|it| it.lead);
-        let dissenters = dissenters.filter(|lead| lead.error_after(correction).is_none()).count();
+        let dissenters: Vec<Lead> =
+            dissenters.filter(|lead| lead.error_after(correction).is_none()).collect();
+        if now < self.meeting_ends {
+            dissenters.iter().for_each(|lead| clock.beware_of_dates(lead.least - correction, now));
+        }
         match self.leads().filter_map(|lead| lead.error_after(correction)).min() {
-            Some(error) if dissenters <= 1 => clock.confirm(error, now),
+            Some(error) if dissenters.len() <= 1 => clock.confirm(error, now),
             _ => clock.is_disputed = true,
         }
         self.witnesses.clear();

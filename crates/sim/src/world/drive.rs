@@ -213,7 +213,7 @@ impl World {
                 continue;
             }
             self.check_submits(m, &transmit.packet);
-            transmit.packet.messages.iter().for_each(|message| self.check_proposal(message));
+            transmit.packet.messages.iter().for_each(|message| self.check_proposal(m, message));
             self.transmit(m, from, transmit);
         }
         let mut stop = None;
@@ -352,13 +352,19 @@ impl World {
                 self.replace_disk(m, self.machines[m].disk.salvage());
             }
             Stop::LostTime if has_wrong_clocks || process.reverted.is_some() || process.was_found_old => {
+                let ring_time = process.node.ring_time();
                 if process.reverted.is_some() {
                     self.totals.plights.note(Plight::RevertFoundOut);
                 } else if process.was_found_old {
                     machine.boots_on_disk.clear();
                 }
                 self.crash(m);
-                return self.start(m);
+                self.start(m);
+                // As the driver does, whose process goes on.
+                if let Some((process, time)) = self.machines[m].process.as_mut().zip(ring_time) {
+                    process.node.resume_ring_time(time);
+                }
+                return;
             }
             Stop::Duplicate(_) => {
                 self.fail("the only copy of a node stopped as a duplicate", format!("{id:?}"))

@@ -1,11 +1,12 @@
 //! Machines whose clocks stand still, and the judge of promise 4 that goes by the true time.
 //!
-//! An attempt at a put that first reaches its owner after the deadline must never be proposed.
+//! An attempt at a put that first reaches its owner after the deadline must never be proposed. Nor may a thawed owner
+//! be the first to propose a put under a ballot that it bid for after the deadline, even a put of its own.
 
 use bytes::Bytes;
 use ringkeep_core::wire::{Command, Submit, ToMember, ToOwner};
-use ringkeep_core::{Boot, Change, Message, Request, Version, Write};
-use rustc_hash::FxHashMap;
+use ringkeep_core::{Ballot, Boot, Change, Message, Request, Row, Table, Version, Write};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{World, trace};
 use crate::{Micros, SECOND};
@@ -21,6 +22,8 @@ pub(super) struct Lateness {
     sent_at: FxHashMap<Bytes, Micros>,
     /// How long after its deadline each attempt reached its owner.
     attempts: FxHashMap<Version, Micros>,
+    first_bid_at: FxHashMap<Ballot, Micros>,
+    proposed: FxHashSet<Bytes>,
     /// By machine. One that is still frozen has `Micros::MAX`.
     thawed_at: FxHashMap<usize, Micros>,
     /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
@@ -73,24 +76,48 @@ impl World {
                 ..
             })) if self.machines[m].runs.last() == Some(&owner.0) => {
                 let Some(&sent_at) = self.lateness.sent_at.get(value) else { return };
-                // To a frozen owner, this is a write that it began just before the freeze.
+                // To a frozen owner with its old ballot, this is a write that it began just before the freeze.
                 let was_frozen =
                     self.lateness.thawed_at.get(&m) > Some(&sent_at.saturating_sub(READING_LIFE));
-                let deadline = sent_at + self.settings.deadline.as_micros() as Micros + PORTS_MARGIN;
-                let late_by = if was_frozen { 0 } else { self.now.saturating_sub(deadline) };
+                let late_by = if was_frozen { 0 } else { self.now.saturating_sub(self.deadline_of(sent_at)) };
                 self.lateness.attempts.entry(Version { boot: from, serial: *serial }).or_insert(late_by);
             }
             _ => {}
         }
     }
 
-    pub(super) fn check_proposal(&mut self, message: &Message) {
-        if let Message::Member(ToMember::Accept(accept)) = message
-            && let Some(record) = &accept.record
-            && let Some(late_by @ 1..) = self.lateness.attempts.get(&record.version)
-            && !self.lateness.has_wild_clock
+    fn deadline_of(&self, sent_at: Micros) -> Micros {
+        sent_at + self.settings.deadline.as_micros() as Micros + PORTS_MARGIN
+    }
+
+    pub(super) fn check_proposal(&mut self, m: usize, message: &Message) {
+        if let Message::Member(ToMember::Prepare { order, .. }) = message
+            && self.ledger.is_some()
         {
-            let detail = format!("{record:?}, by {:.3} s", crate::seconds(*late_by));
+            self.lateness.first_bid_at.entry(order.ballot).or_insert(self.now);
+        }
+        let Message::Member(ToMember::Accept(accept)) = message else { return };
+        let Some(record) = accept.record.as_ref().filter(|_| !self.lateness.has_wild_clock) else { return };
+        let Some(&sent_at) = self.lateness.sent_at.get(&record.value) else { return };
+        let (deadline, lateness) = (self.deadline_of(sent_at), &mut self.lateness);
+        let is_first_after_thaw =
+            lateness.proposed.insert(record.value.clone()) && lateness.thawed_at.contains_key(&m);
+        // An earlier proposal may have gone by a relay, or in pieces.
+        let is_stored = || {
+            let mut rows = self
+                .machines
+                .iter()
+                .filter_map(|it| it.disk.synced(Row { table: Table::Records, id: accept.id }));
+            rows.any(|row| row.windows(record.value.len().max(1)).any(|window| window == record.value))
+        };
+        let bid_at = lateness
+            .first_bid_at
+            .get(&accept.order.ballot)
+            .filter(|at| is_first_after_thaw && **at > deadline && !is_stored());
+        let late_by =
+            bid_at.map(|at| at.saturating_sub(deadline)).max(lateness.attempts.get(&record.version).copied());
+        if let Some(late_by @ 1..) = late_by {
+            let detail = format!("{record:?}, by {:.3} s", crate::seconds(late_by));
             self.fail("promise 4: a write began after its deadline", detail);
         }
     }
