@@ -23,4 +23,4 @@ the value is short or absent. Over a long value it is not applied, and the port 
 - The delete must be saved before the reply is sent, or two clients could be given one value. The reply can then be lost, and the Redis protocol has no receipt and no name by which to ask again.
 - On `-UNKNOWN` the port may hold the value, but to return it would say that this client took it. A second try finds the key gone whether this delete or a rival's took it, as a tombstone names no writer.
 
-A get and then `DELIFEQ` gives the client the value first. `known_issue_a_getdel_whose_answer_is_lost_loses_its_value` shows the loss.
+A get and then `DELIFEQ` gives the client the value first. `a_getdel_whose_answer_is_lost_says_so_and_a_get_before_a_delifeq_keeps_the_value` shows the loss.

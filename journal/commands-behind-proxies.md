@@ -42,8 +42,9 @@ After a proxy's page, an empty batch goes with the write's fence and ID. If the 
 Using that after a balancer's miss as well was rejected on paper: with two nodes in turn, every write would miss and every cancellation hit.
 
 An import keeps fences that name every node. With one name, each batch would be uploaded as often as there are nodes.
-It still sends an unanswered record again, which can undo an edit made in between. Reading the record first does not help: another value may be the old one or the edit.
-Leaving such lines out would fail every overwriting import that meets a crash. It is a known issue until owners remember writes.
+Its records go [on a condition](an-import-reads-before-it-writes.md) instead.
+
+Naming one run at first broke HAProxy's `balance uri`: `/healthz` and the key led to different nodes, and 6 of 6 puts exited 3. A single write now greets at its own path, and all pass.
 
 ## Slowing down
 

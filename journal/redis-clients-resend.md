@@ -21,4 +21,4 @@ closes, and a second client sends the same. The node sees the same bytes on the 
 `-UNKNOWN` is true in both. But it would have to answer every failed condition that repeats an earlier client's, so no lock with a fixed value could be told to be taken.
 It would also be lost with the node's memory, and a crash is what most often breaks a connection. The protocol has no identifier for a request, so the cure is the client's setting.
 
-`known_issue_a_write_that_its_client_sends_again_reports_a_false_failure` shows it.
+`a_write_that_its_client_sends_again_is_judged_as_a_new_one` shows it.

@@ -152,7 +152,7 @@ def test_limits_leave_the_connection_usable(node: Node, key: str) -> None:
     pipeline = node.redis().pipeline(transaction=False).set(key, "kept")
     pipeline.set(key, b"v" * (20 * MIB)).set("k" * 1025, "v").delete(key, "").get(key)
     _, *errors, value = pipeline.execute(raise_on_error=False)
-    assert [str(error).removeprefix("LIMIT ").split()[0] for error in errors] == ["values", "keys", "keys"]
+    assert [str(error).split(" are ")[0] for error in errors] == ["values", "keys", "LIMIT keys"]
     assert value == b"kept"
 
 

@@ -95,12 +95,15 @@ async fn rivals_with_short_values_hold_no_swap_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "neither returned nor kept")]
-async fn known_issue_a_getdel_whose_answer_is_lost_loses_its_value() {
+async fn a_getdel_whose_answer_is_lost_says_so_and_a_get_before_a_delifeq_keeps_the_value() {
     let ports = start(&[]);
-    ports.archive.lock().unwrap().put("unheard", "only copy");
-    let replies = exchange(ports.resp, "GETDEL unheard\r\nGET unheard\r\n").await;
-    assert!(replies.contains("only copy"), "neither returned nor kept: {replies}");
+    for (commands, start) in
+        [("GETDEL unheard", "-UNKNOWN"), ("GET unheard\r\nDELIFEQ unheard sole", "$4\r\nsole\r\n-UNKNOWN")]
+    {
+        ports.archive.lock().unwrap().put("unheard", "sole");
+        let replies = exchange(ports.resp, format!("{commands}\r\nGET unheard\r\n")).await;
+        assert!(replies.starts_with(start) && replies.ends_with("$-1\r\n"), "{replies}");
+    }
 }
 
 #[tokio::test]

@@ -552,14 +552,16 @@ async fn no_key_is_touched_after_a_refused_select() {
     );
 }
 
-/// A known issue: nothing tells a library's second try from another client's command.
+/// Nothing tells a library's second try from another client's command, so it must not get the lock too.
 #[tokio::test]
-#[should_panic(expected = "the write reported that it did nothing")]
-async fn known_issue_a_write_that_its_client_sends_again_reports_a_false_failure() {
+async fn a_write_that_its_client_sends_again_is_judged_as_a_new_one() {
     let ports = start(&[]);
-    let _lost = exchange(ports.resp, "SET lock me NX\r\n").await;
-    let reply = exchange(ports.resp, "SET lock me NX\r\n").await;
-    assert_ne!(reply, "$-1\r\n", "the write reported that it did nothing");
+    for (command, value) in [("SET lock me NX", "me"), ("SET lock it IFEQ me", "it")] {
+        for reply in ["+OK", "$-1"] {
+            let replies = exchange(ports.resp, format!("{command}\r\nGET lock\r\n")).await;
+            assert_eq!(replies, format!("{reply}\r\n$2\r\n{value}\r\n"));
+        }
+    }
 }
 
 /// A known issue: the kernel forgets whose a connection was once it has acknowledged its closing.

@@ -302,17 +302,21 @@ fn a_proxy_that_sends_only_the_records_to_a_ring_of_0_2_0_is_noticed() {
 }
 
 #[test]
-#[should_panic(expected = "landed late")]
-fn known_issue_a_held_write_with_no_fence_lands_after_its_client_has_gone() {
+fn a_held_write_with_no_fence_counts_from_its_arrival_and_undoes_nothing_if_it_names_a_version() {
     let ring = Ring::start(3);
-    let holders = Holders::before([ring.http(0), ring.http(1)]);
-    let mut client = TcpStream::connect(holders.addresses.split(',').next().unwrap()).unwrap();
-    client
-        .write_all(b"PUT /v1/keys/a HTTP/1.1\r\nhost: localhost\r\ncontent-length: 5\r\n\r\nolder")
-        .unwrap();
-    wait_until("its write was held", || holders.held.lock().unwrap().is_some());
-    drop(client);
-    ring.shell.run("put a newer").exits(0);
-    holders.release();
-    assert_eq!(ring.shell.run("get a").exits(0).text(), "newer", "landed late");
+    for (is_conditional, status, value) in [(false, "204", "older"), (true, "412", "newer")] {
+        let version = &ring.shell.run("put a first --json").exits(0).json()["version"];
+        let condition = if is_conditional { format!("if-match: {version}\r\n") } else { String::new() };
+        let holders = Holders::before([ring.http(0), ring.http(1)]);
+        let mut client = TcpStream::connect(holders.addresses.split(',').next().unwrap()).unwrap();
+        let put = format!(
+            "PUT /v1/keys/a HTTP/1.1\r\nhost: localhost\r\n{condition}content-length: 5\r\n\r\nolder"
+        );
+        client.write_all(put.as_bytes()).unwrap();
+        wait_until("its write was held", || holders.held.lock().unwrap().is_some());
+        drop(client);
+        ring.shell.run("put a newer").exits(0);
+        assert_eq!(holders.release(), status);
+        assert_eq!(ring.shell.run("get a").exits(0).text(), value);
+    }
 }
