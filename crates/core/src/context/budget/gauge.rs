@@ -134,14 +134,6 @@ impl Gauge {
         }
     }
 
-    pub fn limit_found_within(&self, now: Time, age: Duration) -> Option<f64> {
-        self.limit.as_ref().filter(|limit| now - limit.found_at < age).map(|limit| limit.rate)
-    }
-
-    pub fn was_clear_within(&self, now: Time, age: Duration) -> bool {
-        now - self.clear_at <= age
-    }
-
     pub fn wants_ping(&self, now: Time, is_full: bool) -> bool {
         let (at, total) = self.last_ping;
         // A queue takes several pings to confirm, and overflows meanwhile.

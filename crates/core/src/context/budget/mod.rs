@@ -23,8 +23,6 @@ const HEADERS_LEN: usize = 70;
 const BURST: Duration = ms(20);
 const BURST_LEN_MIN: f64 = 16_000.0;
 const MEMORY: Duration = ms(3000);
-const CLEAR_PING_AGE_MAX: Duration = ms(400);
-const FILLING_LIFE: Duration = ms(5000);
 const LEFT_PARTS_MAX: f64 = 4.0;
 const WAKE_GAP: Duration = ms(2);
 
@@ -94,13 +92,6 @@ impl Budget {
     /// The bytes a second that this node may send. It grows while it is used, until the line's limit is met.
     pub fn rate(&self) -> u64 {
         self.gauge.rate as u64
-    }
-
-    /// The bytes a second with which this node has lately filled its line. It takes seconds to be sure of a limit, and
-    /// until then pings that are late or lost show it.
-    pub fn filling_rate(&self) -> Option<u64> {
-        let suspected = (!self.gauge.was_clear_within(self.now, CLEAR_PING_AGE_MAX)).then_some(self.usual);
-        self.gauge.limit_found_within(self.now, FILLING_LIFE).or(suspected).map(|rate| rate as u64)
     }
 
     /// What all else leaves of the rate to work that now sends so many bytes a second, and at least a part.

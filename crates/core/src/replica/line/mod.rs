@@ -37,8 +37,6 @@ const GAP: Duration = ms(250);
 const SHORT_REST: Duration = secs(1);
 /// After a failure that led nowhere. Also how long a trial speaks for a line, and fellows have to answer.
 const REST: Duration = secs(5);
-/// For the budget to find a flooded line's limit, and the modem's queue to drain.
-const BUDGET_SETTLING: Duration = secs(3);
 
 #[derive(Default)]
 enum Stage {
@@ -74,8 +72,6 @@ pub(crate) struct LineJudge {
     rest_until: Time,
     /// Twice what the well fellows took, since nobody is slow whose fellows are nearly so.
     allowance: Duration,
-    /// Once between an inquiry and its verdict, so that a busy node's bad line is still found soon.
-    may_put_off: bool,
     set_back_at: Option<Time>,
     choked_at: Option<Time>,
     /// The last fellow to say that it was choked, and when.
@@ -84,11 +80,6 @@ pub(crate) struct LineJudge {
 
 fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
     placement::distinct_hosts(&ring.successors(), FELLOWS, |peer| !peer.shares_host(&cx.me))
-}
-
-/// Whether this node has just flooded a fast line. Its ballast then waits behind its own work, as a stand-in's would.
-fn is_overworked(cx: &Context) -> bool {
-    cx.me.fitness() == Fitness::Good && cx.budget.filling_rate().is_some_and(|rate| rate >= CHOKED_RATE)
 }
 
 impl LineJudge {
@@ -197,9 +188,7 @@ impl LineJudge {
                     _ => (SPARED_TIME_MAX, 1),
                 };
                 let is_late = cx.is_due(*began + time_max.max(self.allowance));
-                if is_late && is_overworked(cx) && std::mem::take(&mut self.may_put_off) {
-                    self.stage = Stage::Due(cx.wake_after(BUDGET_SETTLING));
-                } else if is_choked || is_late || waits.len() >= awaited.len() + margin {
+                if is_choked || is_late || waits.len() >= awaited.len() + margin {
                     self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
                         && cx.budget.rate() >= SWIFT_RATE;
                     (self.last, self.was_late) = ((cx.now, cx.now - *began), is_late);
@@ -219,7 +208,6 @@ impl LineJudge {
                 if let Some(took) = times.get(fellows.len() / 2) {
                     // The trouble may have been a cut, which these answers show to be over.
                     (self.allowance, self.stage) = (2 * *took, Stage::Due(cx.wake_after(Duration::ZERO)));
-                    self.may_put_off = true;
                 } else if cx.now >= *give_up_at {
                     (self.stage, self.score.streak, self.rest_until) = (Stage::Idle, 0, cx.now + REST);
                 } else if cx.is_due(*ask_at) {
@@ -251,7 +239,6 @@ impl LineJudge {
     fn judge(&mut self, cx: &mut Context, ring: &mut Overlay, demerits: i32) {
         let (now, before, is_first) = (cx.now, cx.me.fitness(), self.score.streak >= 0);
         let verdict = self.score.add(cx, demerits, self.was_choked_within(now, REST));
-        self.may_put_off &= self.score.streak < 0;
         self.stage = match (verdict, self.score.streak) {
             (Fitness::Good, passes @ 0..) => {
                 let rest = if passes < STREAK { SHORT_REST } else { REST };
