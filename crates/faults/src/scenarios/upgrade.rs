@@ -15,8 +15,7 @@ pub fn under_load(trial: &mut Trial) -> Result<()> {
     trial.begin(NODES)?;
     // Nothing touches these again, so only the old release ever wrote them.
     let keys = trial.new_keys("", "", trial.scaled(5000, 50_000));
-    trial.put_all(&trial.members(), &keys)?;
-    trial.delete_all(&trial.members(), &keys[..500])?;
+    trial.fill(&keys, 500)?;
     let mut order = trial.members();
     order.shuffle(&mut rand::rng());
     let (early, late) = order.split_at(NODES * 2 / 3);
@@ -135,6 +134,8 @@ fn upgrade(trial: &mut Trial, node: usize, turn: usize) -> Result<()> {
 }
 
 fn stay_mixed(trial: &mut Trial) -> Result<()> {
+    // Each restart has put off the moves to better places.
+    trial.await_best_places()?;
     trial.run_for(2);
     let before = trial.counters()?;
     trial.run_for(trial.scaled(10, 180));

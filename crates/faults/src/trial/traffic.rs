@@ -15,11 +15,15 @@ use crate::wire::Pending;
 
 /// Few enough that requests race for them.
 const HOT_KEYS: Key = 48;
+/// The requests that a script has in flight.
+const WINDOW: usize = 256;
+/// With more, the owner of a third of the ring would have to send more than its uplink carries, and may refuse some.
+const INTERNET_WINDOW: usize = 64;
 
 impl Trial {
     pub fn load_options(&self, workload: Workload, rate: f64) -> LoadOptions {
         LoadOptions {
-            window: 256,
+            window: WINDOW,
             patience: HEALING,
             ..LoadOptions::new(self.history.dataset, workload, rate)
         }
@@ -65,23 +69,37 @@ impl Trial {
     }
 
     pub fn put_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
-        self.apply_to_all(via, keys, || Intent::Put(rand::random()))
+        self.apply_to_all(via, keys, WINDOW, || Intent::Put(rand::random()))
+    }
+
+    /// Puts thousands of keys through all members, no faster than any ring can take them, and deletes the first few.
+    pub fn fill(&mut self, keys: &[Key], deleted: usize) -> Result<()> {
+        let (via, window) = (self.members(), if self.is_on_internet { INTERNET_WINDOW } else { WINDOW });
+        self.apply_to_all(&via, keys, window, || Intent::Put(rand::random()))?;
+        self.apply_to_all(&via, &keys[..deleted], window, || Intent::Delete)
     }
 
     pub fn delete_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
-        self.apply_to_all(via, keys, || Intent::Delete)
+        self.apply_to_all(via, keys, WINDOW, || Intent::Delete)
     }
 
     pub fn get_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
-        self.apply_to_all(via, keys, || Intent::Get)
+        self.apply_to_all(via, keys, WINDOW, || Intent::Get)
     }
 
     /// Tries each key until it is answered. Whether a try was allowed to fail is judged at the end.
-    fn apply_to_all(&mut self, via: &[usize], keys: &[Key], intent: fn() -> Intent) -> Result<()> {
+    fn apply_to_all(
+        &mut self,
+        via: &[usize],
+        keys: &[Key],
+        window: usize,
+        intent: fn() -> Intent,
+    ) -> Result<()> {
         let targets = Targets::new(via.iter().map(|&node| self.ring.nodes[node].spec.endpoint));
         let options = LoadOptions {
             protocol: Protocol::Resp,
             generator: REDIS,
+            window,
             ..self.load_options(Workload::uniform(), 0.0)
         };
         let mut left: HashSet<Key> = keys.iter().copied().collect();
