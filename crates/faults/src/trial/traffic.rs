@@ -29,8 +29,13 @@ impl Trial {
         }
     }
 
+    fn filling_window(&self) -> usize {
+        if self.is_on_internet { INTERNET_WINDOW } else { WINDOW }
+    }
+
     pub(super) fn preload(&mut self) -> Result<()> {
-        let options = self.load_options(Workload::uniform(), 0.0);
+        let options =
+            LoadOptions { window: self.filling_window(), ..self.load_options(Workload::uniform(), 0.0) };
         let doubtful = ringkeep_load::preload(&self.ring.targets(), &options, 0..options.dataset.keys)?;
         self.history.extend(doubtful);
         Ok(())
@@ -74,7 +79,7 @@ impl Trial {
 
     /// Puts thousands of keys through all members, no faster than any ring can take them, and deletes the first few.
     pub fn fill(&mut self, keys: &[Key], deleted: usize) -> Result<()> {
-        let (via, window) = (self.members(), if self.is_on_internet { INTERNET_WINDOW } else { WINDOW });
+        let (via, window) = (self.members(), self.filling_window());
         self.apply_to_all(&via, keys, window, || Intent::Put(rand::random()))?;
         self.apply_to_all(&via, &keys[..deleted], window, || Intent::Delete)
     }
