@@ -116,6 +116,11 @@ impl Machine {
     pub fn status(&mut self) -> Option<Status> {
         self.process.as_mut().map(|process| process.node.status())
     }
+
+    /// Tells this run that its rounds take so long, as the driver does on a busy machine.
+    pub fn set_strain(&mut self, round: Micros) {
+        self.process.iter_mut().for_each(|it| it.node.set_strain(std::time::Duration::from_micros(round)));
+    }
 }
 
 pub(crate) enum Input {

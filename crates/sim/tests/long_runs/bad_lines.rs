@@ -356,3 +356,24 @@ fn waits_of_gets() -> Checked {
     println!("ms, and seed: {:?}", &waits[waits.len() - 10..]);
     Ok(())
 }
+
+/// One range gets over twice the puts that its owner can send on, among machines that are a little short of time.
+fn is_no_flooded_line_called_slow(seed: u64) -> Checked<bool> {
+    let (mut ring, _) = ring_and_puts(seed)?;
+    let (entries, keys) = (Vec::from_iter(1..NODES), Vec::from_iter(ring.keys_of(0).take(3_000)));
+    let (puts, mut is_good) = (Stream::of_puts(&entries, &keys, SECOND / 700), true);
+    ring.pad_values_to(500);
+    ring.world.machines.iter_mut().for_each(|machine| machine.set_strain(MS / 2));
+    for _ in 0..8 {
+        ring.stream(&puts, SECOND)?;
+        is_good &= verdict(&mut ring) == Fitness::Good;
+    }
+    ring.finish_quietly()?;
+    Ok(is_good)
+}
+
+#[test]
+#[should_panic(expected = "misses its figures")]
+fn known_issue_a_flooded_owner_takes_its_line_for_slow() {
+    assert_every_seed(60, is_no_flooded_line_called_slow);
+}
