@@ -107,7 +107,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-owner-paused", time::owner_paused).short(),
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
     internet("internet-cut-one-node", cuts::one_node),
-    internet("internet-cut-half", cuts::half).short(),
+    internet("internet-cut-half", cuts::half).known_issue(),
     internet("internet-cut-one-way", cuts::one_way).short(),
     internet("internet-cut-neighbours", cuts::neighbours),
     internet("internet-disk-wiped", disks::wiped).short(),

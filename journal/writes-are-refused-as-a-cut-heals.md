@@ -1,0 +1,25 @@
+# Writes are refused as a cut heals
+
+**Problem.** `internet-cut-half` broke promise 9: three writes were refused just after the cut was mended, through nodes that had their quorum all along.
+It fails in most runs of the short form, and with 0.3.0's program too. No run gave a wrong answer or lost a write.
+
+| failed runs, on a busy machine | e8ec1fc | 0.3.0 |
+| --- | --- | --- |
+| One ring on three cores | 4 of 6, by 1 to 13 requests of about 10,000 | 5 of 6, by 1 to 39 |
+| Nine rings on twelve cores | 8 of 9, by 8 to 47 | 7 of 8, by 1 to 96 |
+
+The crowded runs failed gets too, and requests during the cut. Those were not traced. One of 0.3.0's also missed promise 8's time.
+
+**Cause.** A build that logged each deferral, expiry and refusal showed three things, in the seconds after the cut.
+
+- Timeouts are 1.2 to 2 s, on paths of at most 320 ms. Presumably the replies to requests that were first sent during the cut do that, as `Links::note_reply` counts them as round trips.
+- Owners with overdue writes are stalled (`Proposals::is_stalled`), and put new ones off for 100 ms. The entry node gives up if that wait and two timeouts reach the deadline.
+  With the Redis port's 4 s, one write was refused after 104 ms. Most of the traced refusals were of this kind. Why the owners' writes are overdue was not traced.
+- Dates carry an error of 600 to 700 ms, which an owner takes off a write's time. One with 2.8 s left was called late three times, and then was.
+
+**Wrong guesses.** That the two sides' ring clocks had parted: 0.3.0 has none, and fails as often. That the uplinks were full: the owners had no queue.
+That the entry nodes still took themselves for cut off: only those of a large ring ever do.
+
+**Decision.** It is an open bug. Every retry and failover goes by these timeouts, and the early refusal is what keeps an overload's writes from ending unknown,
+so a change to either needs the campaigns on slow lines and floods. The scenario's script, load and judge are unchanged. It moves from the short suite to
+`--known-issues`, which still demands right answers and healing in time. One line of code changed.
