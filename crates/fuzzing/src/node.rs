@@ -11,6 +11,8 @@ use ringkeep_core::*;
 const NODES: usize = 4;
 const STEPS: u8 = 40;
 const STEP_MICROS: u64 = 200_000;
+/// A node whose timers fire 60 ms late takes itself to be short of processor time, and slows its upkeep.
+const TICK_MICROS: usize = 50_000;
 /// Far more than any step of a healthy ring needs.
 const DELIVERIES_A_STEP_MAX: usize = 100_000;
 
@@ -128,7 +130,7 @@ impl Ring {
     fn step(&mut self, step: u8) {
         let now = Time(u64::from(step) * STEP_MICROS);
         for index in 0..NODES {
-            self.drive(index, step, |node| {
+            self.drive(index, now, |node| {
                 match (index, step) {
                     (1 | 2, 0) | (3, 15) => node.handle_seed(now, sender(0).contact),
                     (1, 30) => drop(node.leave(now)),
@@ -138,9 +140,17 @@ impl Ring {
                 node.handle_request(now, request(usize::from(step) * NODES + index));
             });
         }
+        self.deliver(now);
+        for now in (now.0..now.0 + STEP_MICROS).step_by(TICK_MICROS).skip(1).map(Time) {
+            (0..NODES).for_each(|index| self.drive(index, now, |node| node.handle_timer(now)));
+            self.deliver(now);
+        }
+    }
+
+    fn deliver(&mut self, now: Time) {
         for _ in 0..DELIVERIES_A_STEP_MAX {
             let Some((from, to, packet)) = self.wire.pop_front() else { return };
-            self.drive(to, step, |node| node.handle_packet(now, sender(from), packet));
+            self.drive(to, now, |node| node.handle_packet(now, sender(from), packet));
         }
         panic!("an endless exchange: {:?}", self.wire.front());
     }
@@ -149,9 +159,9 @@ impl Ring {
         self.nodes.iter_mut().flatten().map(|(node, _)| node.status().counters.roster_changes).sum()
     }
 
-    fn drive(&mut self, index: usize, step: u8, input: impl FnOnce(&mut Node)) {
+    fn drive(&mut self, index: usize, now: Time, input: impl FnOnce(&mut Node)) {
         let Some((node, memory)) = &mut self.nodes[index] else { return };
-        let now = Time(u64::from(step) * STEP_MICROS);
+        let step = (now.0 / STEP_MICROS) as u8;
         input(node);
         node.flush(now);
         while let Some(batch) = node.poll_batch() {
