@@ -68,7 +68,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         let contact =
             Contact { key: NodeKey([(); 32].map(|()| random.u8(..))), addr: ([192, 0, 2, 1], 1).into() };
         let host = format!("host{}", number % hosts);
-        Peer::new(PeerInfo { profile: None, ..PeerInfo::new(contact, Boot(1), host) })
+        Peer::new(PeerInfo::new(contact, Boot(1), host))
     };
     let mut peers: Vec<Peer> = (0..nodes).map(new_peer).collect();
     peers.sort_by_key(|peer| peer.id());

@@ -74,8 +74,8 @@ fn folders_that_are_not_this_nodes_are_refused() {
     place.ok("init --data node2");
     place.fails(&place.node_line(2, 2), "belongs to another ring");
 
-    fs::write(place.path("node0/state.json"), r#"{"format": 3}"#).unwrap();
-    place.fails(&place.node_line(0, 0), "has disk format 3");
+    fs::write(place.path("node0/state.json"), r#"{"format": 99}"#).unwrap();
+    place.fails(&place.node_line(0, 0), "has disk format 99");
 }
 
 /// A rename stands in for a late mount, which needs root.
