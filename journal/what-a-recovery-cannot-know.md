@@ -48,12 +48,13 @@ But most damage takes other pages, and the test of this bug has the tombstone wh
 | --- | --- | --- |
 | A range of 180 MB was not recovered in 200 s, though two hosts had room. Each order seated the nearest newcomers, which filled up, dropped the draft, and were open again. | Real processes | A newcomer declines a draft that would not fit, as it does a copy. |
 | Adopting 216 MB took 459 MiB under a cap of 450, since a moved row takes room twice until a merge. | Real processes | A spent seat waits, and nine runs stayed under the cap. A disk of 400 MiB still filled for a moment with 180 MB, and every key was right. Asking for twice the room would bar hosts as large as the lost ones. |
+| `recover` left ranges alone and exited 4 in 11 of 13 runs beside salvaged or loose records. A bucket was listed as a copy of each range that it reached into, and the command waited for that copy once the bucket was cut. | Real processes | The index is cut first, at slots' and live successors' bounds: none of 14. A dead node's bound, which the holder doesn't know, could still do it. A second run ended each. |
 | A spent survivor took any draft whose records were no longer than its own. | Reading | A draft counts whole. |
 | Another recovery's owner could retire the salvaged records that a draft rested on. The seat then counted as full without them. | Reading | The draft ends with them, or is adopted first if it is chosen. |
 | A pledged newcomer whose fellow seats were destroyed kept its draft for good, unless an owner wanted it. | Reading | It looks the roster up, as a node with salvaged records does. |
 
 **Not settled.** In two of 22 runs with a lone survivor and two nearly full newcomers, `recover` recovered nothing and exited 4. The survivor had probably filled both already, as an owner.
-In one, a newcomer then called itself full, and such a node is not seated though it lacks nothing. The other left no such sign, and did not recur.
+In one, a newcomer then called itself full, and such a node is not seated though it lacks nothing. The other left no such sign, and did not recur. Both came before the index was cut, which may have been the cause.
 
 **Wrong guess.** That a merge would loop on a span with many tombstones and few records. It always divides a span in two at least.
 

@@ -45,6 +45,18 @@ fn salvaged_records_of_a_lost_range_wait_for_the_operator() -> Checked {
     Ok(())
 }
 
+/// It would drop out of a later plan, and the recovery would then wait for it.
+#[test]
+fn a_salvaged_node_is_not_listed_for_the_next_range_of_which_it_has_nothing() -> Checked {
+    let (mut ring, ..) = filled()?;
+    let next = Span::new(ring.world.machines[3].id().next(), ring.world.machines[4].id());
+    [1, 2, 4, 5].into_iter().for_each(|m| ring.world.destroy(m));
+    salvage(&mut ring, 3);
+    ring.run_for(15 * SECOND)?;
+    assert_eq!(ring.draft_orders(0, &[next])?[0].plan.others, []);
+    Ok(())
+}
+
 fn versions(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
     keys.iter().map(|key| ring.version(0, key)).collect()
 }
