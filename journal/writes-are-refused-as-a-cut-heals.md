@@ -12,13 +12,20 @@ The crowded runs failed gets too, and requests during the cut. Those were not tr
 
 **Cause.** A build that logged each deferral, expiry and refusal showed three things, in the seconds after the cut.
 
-- Timeouts are 1.2 to 2 s, on paths of at most 320 ms. Presumably the replies to requests that were first sent during the cut do that, as `Links::note_reply` counts them as round trips.
+- Timeouts are 1.2 to 2 s, on paths of at most 320 ms. The replies to requests that were first sent during the cut add to them, as `Links::note_reply` counts them as round trips.
 - Owners with overdue writes are stalled (`Proposals::is_stalled`), and put new ones off for 100 ms. The entry node gives up if that wait and two timeouts reach the deadline.
   With the Redis port's 4 s, one write was refused after 104 ms. Most of the traced refusals were of this kind. Why the owners' writes are overdue was not traced.
 - Dates carry an error of 600 to 700 ms, which an owner takes off a write's time. One with 2.8 s left was called late three times, and then was.
 
 **Wrong guesses.** That the two sides' ring clocks had parted: 0.3.0 has none, and fails as often. That the uplinks were full: the owners had no queue.
 That the entry nodes still took themselves for cut off: only those of a large ring ever do.
+
+**Tried.** Counting no reply that is later than both its timeout and 500 ms. The timeouts that were looked at fell to 0.4 to 1 s, but all 7 runs that reached the cut still failed:
+owners stayed stalled through up to five deferrals, now at the cut's start too. So the stall is the next thing to trace. It covers all of an owner's ranges, so one that has lost its quorum may hold up the rest.
+An eighth run missed promise 8's time before its preload, as a range had no holder for 21 s. The judge then called the 2,000 keys that were never written not linearizable.
+
+**The other eight** `internet-` scenarios of the short suite passed 18 of 19 runs, on three cores each. `internet-disk-wiped` had two writes refused a second after a kill.
+That looks alike, but was not traced: 20 more runs, five of them of 0.3.0, did not show it.
 
 **Decision.** It is an open bug. Every retry and failover goes by these timeouts, and the early refusal is what keeps an overload's writes from ending unknown,
 so a change to either needs the campaigns on slow lines and floods. The scenario's script, load and judge are unchanged. It moves from the short suite to
