@@ -23,6 +23,7 @@ That the entry nodes still took themselves for cut off: only those of a large ri
 **Tried.** Counting no reply that is later than both its timeout and 500 ms. The timeouts that were looked at fell to 0.4 to 1 s, but all 7 runs that reached the cut still failed:
 owners stayed stalled through up to five deferrals, now at the cut's start too. So the stall is the next thing to trace. It covers all of an owner's ranges, so one that has lost its quorum may hold up the rest.
 An eighth run missed promise 8's time before its preload, as a range had no holder for 21 s. The judge then called the 2,000 keys that were never written not linearizable.
+One run without that change began alike, for 26 s. So this is a second bug, which was not traced.
 
 **The other eight** `internet-` scenarios of the short suite passed 18 of 19 runs, on three cores each. `internet-disk-wiped` had two writes refused a second after a kill.
 That looks alike, but was not traced: 20 more runs, five of them of 0.3.0, did not show it.
