@@ -23,5 +23,7 @@ It now takes the longest other range. The other handoffs still may take that one
 
 ## CI
 
-It took 31 minutes on 32 cores, ran one test program at a time, and stopped at the first failure. Builds and simulations now share all cores. The tests that go by a real clock then run in five lanes,
+It took 31 minutes on 32 cores, ran one test program at a time, and stopped at the first failure. Builds and simulations now share all cores. The tests that go by a real clock then run in lanes,,
 each on cores of its own, or in turn on under 24 cores. One crowd for everything was rejected, since starved nodes refuse requests, as above. cargo-nextest was not tried.
+
+The first version ran the test programs side by side itself. That was dropped, though it is faster, because CI must run the command that the README gives.

@@ -1,7 +1,7 @@
 //! Identities, invitations and the encrypted transport between nodes.
 //!
 //! `keys` says who belongs to a ring, `session` seals and opens datagrams, `flow` carries long messages
-//! in them, and `transport` puts all that on sockets. `docs/security.md` describes the construction.
+//! in them, and `transport` puts all that on sockets. `docs/internals/cryptography.md` describes the construction.
 
 mod crypto;
 mod emulation;

@@ -85,7 +85,7 @@ fn a_copy_by_itself_fills_a_link_behind_any_queue() {
 }
 
 #[test]
-#[ignore = "it prints the figures of docs/network.md"]
+#[ignore = "it prints the figures of docs/internals/transport.md"]
 fn figures() {
     for (name, link) in KINDS {
         for round_trip in [0.02, 0.04, 0.12, 0.25] {
