@@ -31,3 +31,10 @@ That looks alike, but was not traced: 20 more runs, five of them of 0.3.0, did n
 **Decision.** It is an open bug. Every retry and failover goes by these timeouts, and the early refusal is what keeps an overload's writes from ending unknown,
 so a change to either needs the campaigns on slow lines and floods. The scenario's script, load and judge are unchanged. It moves from the short suite to
 `--known-issues`, which still demands right answers and healing in time. One line of code changed.
+
+## The range with no holder was the judge's mistake
+
+`internet-marathon-rough` then failed with the same words. Its statuses showed the range across zero as two settled pieces, each on the owner and six of the next hosts, which differed in one member
+while a piece awaited its better place. The judge looked for copies with the whole range's bounds, and found none. Every other long wait of that kind was for the range across zero too.
+
+Promise 8 holds for each key there, and the simulator's judge and `check` have always allowed it. Across an internet the fault judge now asks the same of each piece, and that the pieces tile the range. On loopback it is unchanged.

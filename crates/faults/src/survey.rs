@@ -178,15 +178,28 @@ impl Survey {
         copies
     }
 
+    /// They tile a node's range. Across an internet its parts reach a better place apart, so each is judged alone.
+    fn pieces_of<'a>(&'a self, owner: &'a Status) -> Vec<(&'a Id, &'a Id)> {
+        let (mut start, mut pieces) = (self.start_of(&owner.id), Vec::new());
+        while self.reach > self.replicas
+            && let Some(Range { end, .. }) = owner.ranges.iter().find(|range| range.start == *start)
+            && *end != owner.id
+            && is_within(end, start, &owner.id)
+        {
+            pieces.push((std::mem::replace(&mut start, end), end));
+        }
+        pieces.push((start, &owner.id));
+        pieces
+    }
+
     /// Every range is settled on its rightful holders, and is nowhere else.
     pub fn check_placement(&self) -> Result<()> {
         let mut copies = self.copies();
-        for owner in &self.nodes {
-            let start = self.start_of(&owner.id);
-            let name = format!("range {}..{}", short(start), short(&owner.id));
-            let held = copies.remove(&(start, &owner.id)).unwrap_or_default();
+        for (start, end) in self.nodes.iter().flat_map(|owner| self.pieces_of(owner)) {
+            let name = format!("range {}..{}", short(start), short(end));
+            let held = copies.remove(&(start, end)).unwrap_or_default();
             let holders: BTreeSet<_> = held.iter().map(|(node, _)| short(&node.id)).collect();
-            self.check_holders(&owner.id, &holders, &format!("{name} is on"))?;
+            self.check_holders(end, &holders, &format!("{name} is on"))?;
             for (node, range) in held {
                 ensure!(range.settled, "{name} is not settled on {}: {}", short(&node.id), range.phase);
             }
@@ -262,6 +275,22 @@ mod tests {
         assert!(allows(survey().across_an_internet(), "1 4 8"));
         for wrong in ["2 3 4", "1 4 9", "1 2", "1 2 3 4"] {
             assert!(!allows(survey().across_an_internet(), wrong), "{wrong}");
+        }
+    }
+
+    #[test]
+    fn only_across_an_internet_may_a_range_be_in_pieces_and_each_needs_all_its_copies() {
+        let in_pieces = |pieces: &[Range]| {
+            let mut survey = healthy();
+            survey.nodes[0].ranges.splice(..1, [range("6", "f"), range("f", "2")]);
+            survey.nodes[2].ranges.splice(..1, pieces.to_vec());
+            survey
+        };
+        let both = [range("6", "f"), range("f", "2")];
+        assert!(judge(&in_pieces(&both)).is_err());
+        judge(&in_pieces(&both).across_an_internet()).unwrap();
+        for wrong in [&both[..1], &both[1..], &[range("6", "2")]] {
+            assert!(judge(&in_pieces(wrong).across_an_internet()).is_err());
         }
     }
 
