@@ -27,3 +27,6 @@ It took 31 minutes on 32 cores, ran one test program at a time, and stopped at t
 each on cores of its own, or in turn on under 24 cores. One crowd for everything was rejected, since starved nodes refuse requests, as above. cargo-nextest was not tried.
 
 The first version ran the test programs side by side itself. That was dropped, though it is faster, because CI must run the command that the README gives.
+
+In a fresh clone of 1631738 it took 15 min 42 s on 32 cores: 5 minutes for the builds and clauses, and 11 for `cargo test --workspace`. Its one failure was [the judge's](writes-are-refused-as-a-cut-heals.md#the-range-with-no-holder-was-the-judges-mistake).
+With that mended, the eight short scenarios across an internet passed 64 of 64 runs, at two cores each.
