@@ -53,8 +53,8 @@ But most damage takes other pages, and the test of this bug has the tombstone wh
 | Another recovery's owner could retire the salvaged records that a draft rested on. The seat then counted as full without them. | Reading | The draft ends with them, or is adopted first if it is chosen. |
 | A pledged newcomer whose fellow seats were destroyed kept its draft for good, unless an owner wanted it. | Reading | It looks the roster up, as a node with salvaged records does. |
 
-**Cutting the index (61269cf) was taken out again.** With it, `a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time` left a range off its owner in 16 of 16 reshuffles. That story has cold reads, so the likely cause, by reading,
-is that the cut comes after the first status, and the listed copy vanishes after all. The phantom copy is an open bug. Next to try: `recover` stops waiting for a listed copy whose node answers and has none.
+**Cutting the index has a bug of its own.** With it, a story of salvaged disks and cold reads leaves a range off its owner in 16 of 16 reshuffles. By reading, the cut comes after the first status, and the listed copy vanishes after all.
+Taking the cut out (2a85f42) was worse: a test on real processes then failed beside a loose copy. So it stays, and the story is expected to fail. Next to try: `recover` stops waiting for a listed copy whose node answers and has none.
 
 **Not settled.** In two of 22 runs with a lone survivor and two nearly full newcomers, `recover` recovered nothing and exited 4. The survivor had probably filled both already, as an owner.
 In one, a newcomer then called itself full, and such a node is not seated though it lacks nothing. The other left no such sign, and did not recur. Both came before the index was cut, which may have been the cause.

@@ -91,8 +91,23 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
     ranges.into_iter().map(|(_, range)| range).collect()
 }
 
+/// A bucket of loose records is listed for every range that it reaches into, and a recovery waits for a listed copy that
+/// then goes. So this cuts the digest index where other ranges are known to end.
+fn cut_loose_records(env: &mut Env) {
+    for (part, slot) in env.disk.slots.parts(Span::ALL) {
+        let is_loose = slot.is_none_or(|slot| slot.holding().is_none());
+        if is_loose && env.disk.summary(part).is_some_and(|own| own.count > 0) {
+            let ends = env.ring.successors().into_iter().map(|peer| peer.id()).chain([env.cx.me.id()]);
+            for end in ends.filter(|end| part.contains(*end)) {
+                env.disk.summary(Span::new(part.first, end));
+            }
+        }
+    }
+}
+
 /// Call it after [`report`], which cuts the digest index where the ranges end.
-pub(crate) fn take_stock(env: &Env) -> Stock {
+pub(crate) fn take_stock(env: &mut Env) -> Stock {
+    cut_loose_records(env);
     let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
     let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
     let unslotted = env.disk.slots.parts(Span::ALL).into_iter().filter(|(_, slot)| slot.is_none());

@@ -47,18 +47,14 @@ fn salvaged_records_of_a_lost_range_wait_for_the_operator() -> Checked {
 
 /// It would drop out of a later plan, and the recovery would then wait for it.
 #[test]
-#[should_panic(expected = "a phantom copy is listed")]
-fn known_issue_a_salvaged_node_is_listed_for_the_next_range_of_which_it_has_nothing() {
-    let (mut ring, ..) = filled().expect("the set-up failed");
+fn a_salvaged_node_is_not_listed_for_the_next_range_of_which_it_has_nothing() -> Checked {
+    let (mut ring, ..) = filled()?;
     let next = Span::new(ring.world.machines[3].id().next(), ring.world.machines[4].id());
     [1, 2, 4, 5].into_iter().for_each(|m| ring.world.destroy(m));
     salvage(&mut ring, 3);
-    ring.run_for(15 * SECOND).expect("the set-up failed");
-    assert_eq!(
-        ring.draft_orders(0, &[next]).expect("the set-up failed")[0].plan.others,
-        [],
-        "a phantom copy is listed"
-    );
+    ring.run_for(15 * SECOND)?;
+    assert_eq!(ring.draft_orders(0, &[next])?[0].plan.others, []);
+    Ok(())
 }
 
 fn versions(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
