@@ -1,0 +1,127 @@
+//! Asks the home router to forward the peer port for both UDP and TCP.
+
+mod pcp;
+mod upnp;
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use igd_next::PortMappingProtocol as Protocol;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::Shared;
+
+/// A crashed node's mapping lapses by itself.
+const LEASE_SECONDS: u32 = 3600;
+/// Also how long a router that restarts may keep the node unreachable.
+const RENEW_INTERVAL: Duration = Duration::from_secs(120);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum Refusal {
+    #[error("no router answered; turn on its UPnP, PCP or NAT-PMP")]
+    Silence,
+    #[error("it gives that port to another machine; choose another with --listen")]
+    PortTaken,
+    #[error("it refused ({0:?}); let this machine ask for ports in its settings")]
+    Other(String),
+}
+
+impl Refusal {
+    fn other(error: impl std::fmt::Display) -> Refusal {
+        Refusal::Other(error.to_string())
+    }
+}
+
+/// What the router forwards to this node. It outlives a transport, since the next one needs the same port.
+#[derive(Clone, Default)]
+pub struct PortMapping(Arc<Mutex<Vec<Forward>>>);
+
+struct Forward {
+    protocol: Protocol,
+    port: u16,
+    grant: Grant,
+}
+
+enum Grant {
+    Pcp(crab_nat::PortMapping),
+    Upnp(upnp::Connection),
+}
+
+impl PortMapping {
+    /// For a node that stops. Some routers grant only mappings that never lapse.
+    pub async fn remove(&self) {
+        let remove = async |Forward { protocol, port, grant }| {
+            let removal = async {
+                match grant {
+                    Grant::Pcp(mapping) => mapping.try_drop().await.is_ok(),
+                    Grant::Upnp(connection) => connection.remove_port(protocol, port).await.is_ok(),
+                }
+            };
+            if timeout(REMOVAL_TIMEOUT, removal).await != Ok(true) {
+                tracing::warn!(
+                    "the router may still forward {protocol} port {port}; remove that in its settings"
+                );
+            }
+        };
+        let forwards = std::mem::take(&mut *self.0.lock());
+        forwards.into_iter().map(remove).collect::<JoinSet<_>>().join_all().await;
+    }
+
+    /// PCP goes first, as a router without it says so at once, where a search for UPnP takes ten seconds.
+    async fn renew(&self, local: SocketAddr) -> Result<(), Refusal> {
+        let Err(refusal) = self.ask(local, None).await else { return Ok(()) };
+        self.ask(local, Some(upnp::search(local).await.ok_or(refusal)?)).await
+    }
+
+    async fn ask(&self, local: SocketAddr, upnp: Option<upnp::Connection>) -> Result<(), Refusal> {
+        let port = local.port();
+        for protocol in [Protocol::UDP, Protocol::TCP] {
+            let grant = match upnp.clone() {
+                None => pcp::forward(protocol, local).await.map(Grant::Pcp),
+                Some(it) => upnp::forward(&it, protocol, local).await.map(|()| Grant::Upnp(it)),
+            };
+            // A port that another machine has taken is not this node's to remove.
+            if matches!(grant, Ok(_) | Err(Refusal::PortTaken)) {
+                self.0.lock().retain(|forward| (forward.protocol, forward.port) != (protocol, port));
+            }
+            self.0.lock().push(Forward { protocol, port, grant: grant? });
+        }
+        Ok(())
+    }
+}
+
+/// The node's address on the router's network.
+fn address_facing(router: IpAddr, local: SocketAddr) -> Result<SocketAddr, Refusal> {
+    if !local.ip().is_unspecified() {
+        return Ok(local);
+    }
+    // Connecting sends nothing, and shows which of this machine's addresses faces the router.
+    let facing = UdpSocket::bind("0.0.0.0:0").and_then(|socket| {
+        socket.connect((router, crab_nat::GATEWAY_PORT))?;
+        socket.local_addr()
+    });
+    Ok(SocketAddr::new(facing.map_err(|_| Refusal::Silence)?.ip(), local.port()))
+}
+
+impl Shared {
+    pub async fn keep_port_mapped(self: Arc<Self>, mapping: PortMapping) {
+        let (port, mut said) = (self.sockets.local.port(), None);
+        loop {
+            let result = mapping.renew(self.sockets.local).await.map_err(|refusal| refusal.to_string());
+            if said.as_ref() != Some(&result) {
+                match said.insert(result) {
+                    Ok(()) => tracing::info!("the router forwards port {port} to this node"),
+                    Err(cause) => tracing::warn!(
+                        "the router did not forward port {port}: {cause}, or forward it by hand for UDP and TCP"
+                    ),
+                }
+            }
+            self.is_port_settled.send_replace(true);
+            sleep(RENEW_INTERVAL).await;
+        }
+    }
+}
