@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, env = "RINGKEEP_ADVERTISE", value_name = "ADDR", value_parser = address)]
     pub advertise: Option<String>,
 
-    /// Ask the router, by UPnP, to forward the peer port
+    /// Ask the router, by PCP, NAT-PMP or UPnP, to forward the peer port
     #[arg(long, env = "RINGKEEP_MAP_PORT")]
     pub map_port: bool,
 

@@ -67,7 +67,7 @@ pub struct TransportConfig {
     pub remembered_ip: Option<IpAddr>,
     /// Bytes a second for bulk traffic, to all peers together.
     pub bulk_rate: Option<u64>,
-    /// If given, the router is asked by UPnP to forward the port.
+    /// If given, the router is asked to forward the port.
     pub mapping: Option<PortMapping>,
     /// The file of an [`Emulation`](crate::Emulation).
     pub emulate: Option<PathBuf>,
