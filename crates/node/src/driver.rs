@@ -44,10 +44,6 @@ const EARLY_MAX: Duration = Duration::from_millis(5);
 /// The IPv4 and UDP headers of a datagram, which a provider counts too.
 const HEADERS_LEN: u64 = 28;
 const MISSED_UNREMARKED_MAX: Duration = Duration::from_secs(2);
-/// Ranges begin to keep trails once the ring requires this release. They let any orderer tell a resent write from a new
-/// one. Nothing resends yet, so they would only cost space and the way back to 0.3.0. Name the release that first
-/// resends. See journal/one-record-format.md.
-const TRAILS_FROM: Option<Release> = None;
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 
 /// What outlives a boot.
@@ -499,7 +495,7 @@ impl<'a> Driver<'a> {
     }
 
     fn review_release(&mut self) -> Intake {
-        if TRAILS_FROM.is_some() && self.around.transport.release_min() >= TRAILS_FROM {
+        if self.around.transport.release_min() >= Some(Release::TRAILS) {
             self.core.begin_trails();
         }
         let board = &self.around.inbox.board;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Config, Contact, Failure, Intake, Line, Lineage, Node, PeerInfo, Profile, Stop, StoreError,
+    Config, Contact, Failure, Intake, Line, Lineage, Node, PeerInfo, Profile, Release, Stop, StoreError,
 };
 use ringkeep_net::{Identity, Transport, TransportConfig};
 use tokio::sync::{mpsc, watch};
@@ -127,6 +127,7 @@ impl Life {
             has_seeds: !self.args.join.is_empty(),
             was_member: self.was_member,
             read_only: link.is_read_only,
+            begins_trails: link.transport.release_min() >= Some(Release::TRAILS),
             copy_rate: link.upload_cap,
             // A node that is only choosing its ID has no use for a table.
             table_capacity: if self.folder.state.stage == Stage::Joining { 0 } else { table_capacity },
@@ -200,6 +201,9 @@ impl Life {
         }
         let (data, owner) = (self.folder.path.clone(), self.folder.store_owner(config.me.contact.id()));
         let first_roster = (self.folder.state.stage == Stage::Founding).then(|| Node::found(config));
+        if first_roster.is_some() && config.begins_trails {
+            self.folder.allow_trails()?;
+        }
         let opening = spawn_blocking(move || {
             let mut store = storage::open(&data, owner, is_after_fault)?;
             // `state.json` may be from a backup of the first day, put back beside a store that has gone on since.

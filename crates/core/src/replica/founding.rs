@@ -9,6 +9,7 @@ use crate::replica::disk::{Disk, Meta};
 use crate::rules::{Holding, Slot};
 use crate::types::{
     Batch, Id, Lineage, Peer, Record, Roster, RosterInfo, Row, Span, Stamp, Store, StoreError, Table,
+    TickBounds,
 };
 
 pub(crate) struct EmptyStore;
@@ -53,7 +54,9 @@ pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedR
     lineage.iter().for_each(|lineage| disk.set_meta(Meta::Lineage, lineage));
     for PlacedRange { span, members, records } in ranges {
         let (seats, anchor, serving) = (members.to_vec(), members[0].id(), lineage.is_some());
-        let roster = Roster::new(RosterInfo { anchor, serving, ..RosterInfo::first(seats) });
+        let ticks = config.begins_trails.then(TickBounds::default);
+        let roster =
+            Roster::new(RosterInfo { anchor, serving, ..RosterInfo::first(seats) }.with_ticks(ticks));
         disk.slots.set(*span, Slot::Held(Holding::new(roster, false)));
         for record in *records {
             disk.replace_record(Id::of_key(&record.key), None, Some((Stamp::default(), record.clone())));

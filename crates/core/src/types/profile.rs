@@ -50,6 +50,8 @@ impl Features {
 pub struct Release(#[n(0)] pub u32);
 
 impl Release {
+    /// A ring that requires this one keeps trails. A new ring does from its start.
+    pub const TRAILS: Release = Release(4 << 8);
     pub const CURRENT: Release = Release(
         number(env!("CARGO_PKG_VERSION_MAJOR")) << 16
             | number(env!("CARGO_PKG_VERSION_MINOR")) << 8

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use ringkeep_core::{Lineage, NodeKey};
+use ringkeep_core::{Lineage, NodeKey, Release};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
@@ -57,8 +57,12 @@ impl Identity {
         let mut identity = Identity::draft(path, &invitation, Candidate::new());
         identity.ring_secret = Some(Secret::random());
         // No signature covers the count in an invitation or in this file, so the ring keeps a signed one.
-        let count = authority.sign_decree(Decree::RaiseReplicas(replicas));
-        identity.ledger.insert(count).expect("a ring trusts the key that founds it");
+        for decree in [Decree::RaiseReplicas(replicas), Decree::RequireRelease(Release::TRAILS)] {
+            identity
+                .ledger
+                .insert(authority.sign_decree(decree))
+                .expect("a ring trusts the key that founds it");
+        }
         identity.save().map(|()| identity)
     }
 
@@ -135,7 +139,7 @@ impl Identity {
     }
 
     /// The earliest release that may hold ranges, if the ring has named one.
-    pub fn release_min(&self) -> Option<ringkeep_core::Release> {
+    pub fn release_min(&self) -> Option<Release> {
         self.ledger.release_min()
     }
 

@@ -76,7 +76,8 @@ pub struct Settings {
     pub zones: usize,
     /// How often a node starts with a made-up position.
     pub wrong_position_percent: u8,
-    /// When the first node hears that ranges are to keep trails. The rest do within 3 s.
+    /// When the first node hears that ranges are to keep trails. The rest do within 3 s. At zero, the ring is
+    /// founded with them.
     pub trails_from: Option<Micros>,
 }
 
@@ -266,6 +267,7 @@ impl World {
             deadline: settings.deadline,
             tuning: settings.tuning.clone(),
             trails: settings.trails.clone(),
+            begins_trails: settings.trails_from == Some(0),
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
     }
