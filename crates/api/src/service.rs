@@ -133,7 +133,7 @@ pub(crate) fn check_key(key: &[u8]) -> Result<(), Failure> {
 }
 
 pub(crate) fn write(key: Bytes, change: Change, conditions: Vec<Condition>) -> Write {
-    Write { key, change, conditions, wants_previous: false, spares_long: false }
+    Write::new(key, change, conditions)
 }
 
 /// The bytes of stored values that an answer carries.

@@ -190,13 +190,7 @@ impl Ring {
 fn request(serial: usize) -> Request {
     let key = Bytes::from(vec![(serial % 23) as u8]);
     let write = |change, conditions| {
-        Request::Write(Write {
-            key: key.clone(),
-            change,
-            conditions,
-            wants_previous: true,
-            spares_long: false,
-        })
+        Request::Write(Write { wants_previous: true, ..Write::new(key.clone(), change, conditions) })
     };
     match serial % 7 {
         0 | 1 => write(Change::Put(key.clone()), Vec::new()),

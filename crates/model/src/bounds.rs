@@ -53,6 +53,8 @@ pub struct Bounds {
     pub attempts: u8,
     /// Whether one may be born ahead of its first owner's tick.
     pub has_early_births: bool,
+    /// Whether their clients send them again, each time under a new ID.
+    pub has_tags: bool,
     /// Of a grave. At most one, and with no plain delete.
     pub purges: u8,
     /// Of a record's notes.
@@ -95,6 +97,7 @@ const ONE_PUT: Bounds = Bounds {
     resent: &[],
     attempts: 0,
     has_early_births: false,
+    has_tags: false,
     purges: 0,
     trims: 0,
     closings: 0,
@@ -117,6 +120,8 @@ const PURGED: Bounds = Bounds { resent: &[Delete], attempts: 2, sweeps: 1, purge
 const CLOSED: Bounds = Bounds { resent: &[Put], attempts: 1, sweeps: 1, closings: 1, ..RESENT };
 const PURGED_AND_BID: Bounds = Bounds { bids: 1, bids_come_last: true, ..PURGED };
 const CLOSED_AND_BID: Bounds = Bounds { bids: 1, bids_come_last: true, ..CLOSED };
+const TAGGED: Bounds = Bounds { has_tags: true, ..RESENT };
+const DATED: Bounds = Bounds { has_tags: true, attempts: 2, trims: 1, ..CLOSED_AND_BID };
 
 const fn quick(name: &'static str, bounds: Bounds) -> Scenario {
     Scenario { name, bounds, is_quick: true }
@@ -158,6 +163,12 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("purge-and-bid", PURGED_AND_BID),
     quick("purge-and-move", Bounds { spares: 1, moves: 1, ..PURGED }),
     quick("closed-tick-and-bid", CLOSED_AND_BID),
+    quick("tags", Bounds { trims: 1, ..TAGGED }),
+    long("dated-tag-and-bid", DATED),
+    long("tags-and-bid", Bounds { resent: &[Delete, Put], bids: 1, ..TAGGED }),
+    long("dated-tag-and-purge", Bounds { has_tags: true, closings: 1, ..PURGED_AND_BID }),
+    long("dated-tag-and-move", Bounds { spares: 1, moves: 1, bids: 0, ..DATED }),
+    long("dated-tag-and-old-disk", Bounds { old_disks: 1, ..DATED }),
     long("resends-and-purge", Bounds { sweeps: 1, purges: 1, ..RESENT }),
     long("resends-and-old-disk", Bounds { resent: &[Delete, Create], bids: 1, old_disks: 1, ..RESENT }),
     long(

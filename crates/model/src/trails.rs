@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::Ticks;
 use ringkeep_core::rules::apply::{Origin, Turn, apply, may_purge};
-use ringkeep_core::{Boot, Change, Condition, Record, Tick, Version, Write};
+use ringkeep_core::{Boot, Change, Condition, Record, TAG_LIFE, Tag, Tick, Version, Write};
 
 use crate::clients::{Clients, Value};
 
@@ -22,20 +22,26 @@ pub enum Resent {
 type Answer = (bool, Option<bool>, Option<Version>);
 
 impl Resent {
-    fn id(self) -> Version {
-        Version { boot: Boot(2), serial: self as u64 }
+    /// Each try of a tagged write has its own.
+    fn id(self, nth_try: u8) -> Version {
+        Version { boot: Boot(2), serial: self as u64 + 3 * u64::from(nth_try) }
+    }
+
+    /// Its tag's. A careless client gives both puts the same.
+    fn name(self) -> Resent {
+        if self == Resent::Create { Resent::Put } else { self }
     }
 
     fn request(self) -> Write {
         let change = if self == Resent::Delete { Change::Delete } else { Change::Put(Default::default()) };
         let conditions = Vec::from_iter((self == Resent::Create).then_some(Condition::Absent));
-        Write { key: Default::default(), change, conditions, wants_previous: false, spares_long: false }
+        Write::new(Default::default(), change, conditions)
     }
 
-    fn due_answer(self, before: Option<Version>) -> Answer {
+    fn due_answer(self, id: Version, before: Option<Version>) -> Answer {
         match self {
             Resent::Create if before.is_some() => (false, Some(true), before),
-            _ => (true, Some(before.is_some()), (self != Resent::Delete).then(|| self.id())),
+            _ => (true, Some(before.is_some()), (self != Resent::Delete).then_some(id)),
         }
     }
 }
@@ -45,7 +51,7 @@ struct Step {
     value: Value,
     record: Option<Record>,
     /// `None` for a purge.
-    write: Option<(Resent, Tick)>,
+    write: Option<(Resent, Tick, Version)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -81,15 +87,15 @@ impl Trails {
     }
 
     /// What a write must be told on a state, and whether it has led to that state already.
-    fn truth(&self, write: Resent, tip: Value) -> (Answer, bool) {
+    fn truth(&self, write: Resent, own_id: Version, tip: Value) -> (Answer, bool) {
         let mut version = Some(Value::default().record().version);
-        for (earlier, _) in self.leading_to(tip).filter_map(|step| step.write) {
+        for (earlier, _, id) in self.leading_to(tip).filter_map(|step| step.write) {
             if earlier == write {
-                return (write.due_answer(version), true);
+                return (write.due_answer(id, version), true);
             }
-            version = earlier.due_answer(version).2;
+            version = earlier.due_answer(id, version).2;
         }
-        (write.due_answer(version), false)
+        (write.due_answer(own_id, version), false)
     }
 }
 
@@ -99,18 +105,50 @@ impl Clients {
     pub fn attempt(&mut self, write: Resent, is_ahead: bool, tip: Value, ticks: &mut Ticks) -> Option<Value> {
         let birth = ticks.now() + Duration::from_micros(is_ahead.into());
         let born = Some(*self.trails.births[write as usize].get_or_insert(birth));
-        let origin = Origin { born, ..Origin::sent_once(write.id()) };
-        let turn =
-            Turn { tick: ticks.take(), horizon: ticks.offered().horizon, notes_from: Tick(0), notes_max: 1 };
+        self.take_turn(
+            write,
+            write.request(),
+            Origin { born, ..Origin::sent_once(write.id(0)) },
+            None,
+            tip,
+            ticks,
+        )
+    }
+
+    /// The same for a client's try of a tagged write. It is dated by a tick that any owner closed before the first.
+    pub fn try_tagged(&mut self, write: Resent, nth: u8, tip: Value, ticks: &mut Ticks) -> Option<Value> {
+        let closed = self.trails.closed.map_or(Tick(0), |(tick, _)| tick);
+        let tags_from = *self.trails.births[write.name() as usize].get_or_insert(closed);
+        let tag = Some(Tag::new(&[write.name() as u8], &write.request(), TAG_LIFE));
+        let (request, origin) = (Write { tag, ..write.request() }, Origin::sent_once(write.id(nth)));
+        let next = self.take_turn(write, request, origin, Some(tags_from), tip, ticks)?;
+        let is_namesake = |(other, ..): (Resent, _, _)| other != write && other.name() == write.name();
+        if self.trails.leading_to(tip).filter_map(|step| step.write).any(is_namesake) {
+            self.broken = Some("two requests are answered under one name");
+        }
+        Some(next)
+    }
+
+    fn take_turn(
+        &mut self,
+        write: Resent,
+        request: Write,
+        origin: Origin,
+        tags_from: Option<Tick>,
+        tip: Value,
+        ticks: &mut Ticks,
+    ) -> Option<Value> {
+        let (id, horizon) = (origin.id, ticks.offered().horizon);
+        let turn = Turn { tick: ticks.take(), horizon, notes_from: Tick(0), notes_max: 1, tags_from };
         let before = self.trails.record(tip);
-        let (record, told) = apply(&write.request(), origin, before.clone(), turn).ok()?;
-        let (answer, is_repeat) = self.trails.truth(write, tip);
+        let (record, told) = apply(&request, origin, before.clone(), turn).ok()?;
+        let (answer, is_repeat) = self.trails.truth(write, id, tip);
         if is_repeat && record != before {
             self.broken = Some("a write takes effect twice");
         } else if (told.applied, told.existed, told.version) != answer {
             self.broken = Some("a write's answer is untrue");
         }
-        Some(if is_repeat { tip } else { self.step(tip, record, Some((write, turn.tick))) })
+        Some(if is_repeat { tip } else { self.step(tip, record, Some((write, turn.tick, id))) })
     }
 
     pub fn purge(&mut self, tip: Value, ticks: &Ticks) -> Option<Value> {
@@ -124,7 +162,7 @@ impl Clients {
         Some(())
     }
 
-    fn step(&mut self, tip: Value, record: Option<Record>, write: Option<(Resent, Tick)>) -> Value {
+    fn step(&mut self, tip: Value, record: Option<Record>, write: Option<(Resent, Tick, Version)>) -> Value {
         let value = self.write(tip, record.is_none());
         self.trails.steps.push(Step { value, record, write });
         value

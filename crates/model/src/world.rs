@@ -224,7 +224,13 @@ impl World {
             Event::Attempt { owner, write, is_ahead } => {
                 spend(&mut self.left.attempts)?;
                 let owner = self.owners[owner].as_mut()?;
-                if let Some(tip) = self.clients.attempt(write, is_ahead, owner.tip()?, &mut owner.ticks) {
+                let next = match self.left.has_tags {
+                    true => {
+                        self.clients.try_tagged(write, self.left.attempts, owner.tip()?, &mut owner.ticks)
+                    }
+                    false => self.clients.attempt(write, is_ahead, owner.tip()?, &mut owner.ticks),
+                };
+                if let Some(tip) = next {
                     let proposal = owner.propose(&self.clients, tip, Kind::Write);
                     self.send(proposal);
                 }

@@ -376,13 +376,7 @@ mod tests {
     const DEADLINE: Duration = Duration::from_secs(10);
 
     fn delete() -> Request {
-        Request::Write(Write {
-            key: "k".into(),
-            change: Change::Delete,
-            conditions: vec![],
-            wants_previous: false,
-            spares_long: false,
-        })
+        Request::Write(Write::new("k".into(), Change::Delete, vec![]))
     }
 
     #[tokio::test(start_paused = true)]

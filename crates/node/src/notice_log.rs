@@ -126,13 +126,11 @@ impl<'a> NoticeLog<'a> {
         }
         let unchanged =
             self.page.as_ref().map_or(Condition::Absent, |page| Condition::VersionIn(vec![page.version]));
-        let write = Write {
-            key: reserved_key(self.index),
-            change: Change::Put(Bytes::from(codec::encode(&notices))),
-            conditions: vec![unchanged],
-            wants_previous: false,
-            spares_long: false,
-        };
+        let write = Write::new(
+            reserved_key(self.index),
+            Change::Put(Bytes::from(codec::encode(&notices))),
+            vec![unchanged],
+        );
         self.call(Request::Write(write)).await.map(drop)
     }
 

@@ -59,13 +59,7 @@ impl Ring {
                     let request = match self.world.rng.u8(..8) {
                         0..4 => Request::Get { key: "k0".into() },
                         4..7 => Request::Get { key },
-                        _ => Request::Write(Write {
-                            key,
-                            change: Change::Delete,
-                            conditions: Vec::new(),
-                            wants_previous: false,
-                            spares_long: false,
-                        }),
+                        _ => Request::Write(Write::new(key, Change::Delete, Vec::new())),
                     };
                     self.world.request(entry, ABANDONED, request);
                 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use ringkeep_core::Failure;
+use ringkeep_core::{Failure, TagRefusal};
 use ringkeep_json::Problem;
 use ringkeep_node::OrderError;
 use serde::de::DeserializeOwned;
@@ -64,6 +64,9 @@ impl From<Failure> for Refusal {
             Failure::ReadOnly => (StatusCode::FORBIDDEN, "read_only"),
             Failure::Stopping => (not_applied, "stopping"),
             Failure::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
+            Failure::Tag(TagRefusal::Reused) => (StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused"),
+            Failure::Tag(TagRefusal::CannotTell) => (StatusCode::GATEWAY_TIMEOUT, "cannot_tell"),
+            Failure::Tag(TagRefusal::NoTrails) => (StatusCode::NOT_IMPLEMENTED, "needs_require_version"),
         };
         Refusal::new(status, code, failure)
     }

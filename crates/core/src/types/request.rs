@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Contact, Filter, Id, LeftOut, Peer, Record, RecoveryOrder, Span, Status, Version};
+use crate::types::{
+    Contact, Filter, Id, LeftOut, Peer, Record, RecoveryOrder, Span, Status, Tag, TagRefusal, Version,
+};
 
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
@@ -74,9 +76,19 @@ pub struct Write {
     /// The first condition counts only against a long value, and only a short one is returned.
     #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")]
     pub spares_long: bool,
+    /// Of all the writes to its key with this tag, at most one takes effect.
+    #[n(5)]
+    pub tag: Option<Tag>,
+    /// The name of the client's token, of up to [`WRITER_LEN_MAX`](crate::WRITER_LEN_MAX) bytes.
+    #[n(6)]
+    pub writer: Option<Box<str>>,
 }
 
 impl Write {
+    pub fn new(key: Bytes, change: Change, conditions: Vec<Condition>) -> Write {
+        Write { key, change, conditions, wants_previous: false, spares_long: false, tag: None, writer: None }
+    }
+
     pub fn applies_to(&self, current: Option<&Record>) -> bool {
         let is_waived = self.spares_long && current.is_none_or(Record::is_short);
         self.conditions.iter().skip(is_waived.into()).all(|condition| condition.holds(current))
@@ -183,7 +195,8 @@ pub struct Located {
     pub hops: u32,
 }
 
-/// Every failure but [`Failure::OutcomeUnknown`] means that a write was not applied, and never will be.
+/// Every failure but [`Failure::OutcomeUnknown`] means that a write was not applied, and never will be. None speaks
+/// for the other tries of a tagged write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("keys are 1 to {KEY_LEN_MAX} bytes")]
@@ -219,6 +232,8 @@ pub enum Failure {
         "the key's owner fell silent, and the write may yet take effect, even after a read; a conditional write settles it"
     )]
     OutcomeUnknown,
+    #[error(transparent)]
+    Tag(TagRefusal),
 }
 
 pub type Answer = Result<Response, Failure>;

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Tick, Version, codec};
+use crate::types::{Tick, Version, WriteTag, codec};
 
 /// What a trail may add to a record that is no longer written. A longer one loses its notes.
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
@@ -36,11 +35,6 @@ impl Default for TrailTuning {
         }
     }
 }
-
-/// Eight bytes of the hash of a client's name for its write, and four of the hash of the request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-#[cbor(transparent)]
-pub struct WriteTag(pub ByteArray<12>);
 
 /// One write, and what it was told.
 #[derive(Clone, Debug, PartialEq, Eq)]

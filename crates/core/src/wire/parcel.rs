@@ -47,6 +47,7 @@ pub struct Chains {
 /// The messages whose values may travel apart.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
+#[expect(clippy::large_enum_variant, reason = "it is encoded or taken apart at once")]
 pub enum Letter {
     #[n(0)] Submit(#[n(0)] Submit),
     #[n(1)] Accept(#[n(0)] Box<Accept>),

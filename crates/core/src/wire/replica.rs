@@ -5,7 +5,8 @@ use minicbor::{Decode, Encode};
 use super::RingTime;
 use crate::types::{
     Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder, Roster,
-    Span, Stamp, Status, Summary, Tick, TickBounds, Version, VoidProof, Vote, Write, Written, codec,
+    Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, VoidProof, Vote, Write, Written,
+    codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -289,7 +290,7 @@ pub enum Expiry {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Command {
-    #[n(0)] Write(#[n(0)] Write),
+    #[n(0)] Write(#[cbor(n(0), with = "crate::types::marked_if_tagged")] Write),
     /// A get that the members' reports could not settle.
     #[n(1)] Get(#[n(0)] Id),
     #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool, #[n(3)] filter: Filter },
@@ -324,6 +325,8 @@ pub enum Outcome {
     #[n(8)] Expired { #[n(0)] clock: u64 },
     /// Refused, because the members are on fewer than three hosts.
     #[n(5)] TooFewHosts,
+    /// Refused for its tag.
+    #[n(9)] Tag(#[n(0)] TagRefusal),
     /// Refused for the owner's upload cap. Only for a scan, as is the next.
     #[n(16)] Later { #[n(0)] wait_ms: u32 },
     /// A long page is on its way, so asking again would only double it.

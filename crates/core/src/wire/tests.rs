@@ -71,13 +71,7 @@ fn a_get() {
 fn a_put() {
     let Record { key, value, .. } = record();
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
-    let command = Command::Write(Write {
-        key,
-        change: Change::Put(value),
-        conditions,
-        wants_previous: false,
-        spares_long: false,
-    });
+    let command = Command::Write(Write::new(key, Change::Put(value), conditions));
     let submit =
         Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None, expiry: None };
     let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new(), mark: None };
@@ -107,16 +101,32 @@ fn a_swap_is_strict_for_an_owner_that_knows_no_leniency() {
 
     let conditions = vec![Condition::Absent];
     let write = Write {
-        key: "key".into(),
-        change: Change::Delete,
-        conditions,
         wants_previous: true,
         spares_long: true,
+        ..Write::new("key".into(), Change::Delete, conditions)
     };
     let bytes = crate::types::codec::encode(&write);
     let old: OldWrite = minicbor::decode(&bytes).unwrap();
     assert_eq!(minicbor::decode::<Write>(&bytes).unwrap(), write);
     assert_eq!(old.conditions, write.conditions);
+}
+
+#[test]
+fn release_0_3_decodes_no_tagged_write() {
+    #[derive(minicbor::Decode)]
+    enum Released {
+        #[n(0)]
+        Write(#[n(0)] Write),
+    }
+
+    let plain = Write::new("key".into(), Change::Delete, Vec::new());
+    let tag = Some(crate::types::Tag::new(b"name", &plain, crate::types::TAG_LIFE));
+    for write in [Write { tag, ..plain.clone() }, plain] {
+        let bytes = crate::types::codec::encode(&Command::Write(write.clone()));
+        let released = minicbor::decode(&bytes).ok().map(|Released::Write(write)| write);
+        assert_eq!(released, write.tag.is_none().then(|| write.clone()));
+        assert_eq!(minicbor::decode::<Command>(&bytes).unwrap(), Command::Write(write));
+    }
 }
 
 #[test]

@@ -137,11 +137,12 @@ impl Clients {
             Test::IsNot(value) => Condition::VersionNotIn(vec![self.versions[&value]]),
         };
         let request = Request::Write(Write {
-            key: self.keys[key].name.clone(),
-            change: value.map_or(Change::Delete, |value| Change::Put(self.value(value))),
-            conditions: tests.iter().map(condition).collect(),
             wants_previous: world.rng.u8(..4) == 0,
-            spares_long: false,
+            ..Write::new(
+                self.keys[key].name.clone(),
+                value.map_or(Change::Delete, |value| Change::Put(self.value(value))),
+                tests.iter().map(condition).collect(),
+            )
         });
         let step = Step { writes: Some(value), conditions: tests.to_vec(), ..Step::default() };
         self.call(world, entry, request, Some(key), step)

@@ -100,15 +100,7 @@ impl Shard {
             entry_killed: false,
         };
         let name = self.dataset.name(key);
-        let write = |key, change| {
-            Request::Write(Write {
-                key,
-                change,
-                conditions: Vec::new(),
-                wants_previous: false,
-                spares_long: false,
-            })
-        };
+        let write = |key, change| Request::Write(Write::new(key, change, Vec::new()));
         let request = match action {
             Action::Get => Request::Get { key: name.into() },
             Action::Put(id) => write(name.into(), Change::Put(self.dataset.value(key, id).into())),

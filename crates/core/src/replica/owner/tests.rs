@@ -237,13 +237,7 @@ fn a_write_from_a_read_only_node_or_with_no_deadline_is_refused() {
         [(true, in_time, false), (false, None, false), (false, in_time, true)]
     {
         let mut case = Case::leading();
-        let write = Write {
-            key: "k".into(),
-            change: Change::Delete,
-            conditions: Vec::new(),
-            wants_previous: false,
-            spares_long: false,
-        };
+        let write = Write::new("k".into(), Change::Delete, Vec::new());
         let (me, command) = (&case.bench.cx.me, Command::Write(write));
         let submit = Submit {
             serial: 1,

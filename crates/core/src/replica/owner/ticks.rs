@@ -5,9 +5,10 @@ use std::time::Duration;
 use super::claim::Claim;
 use super::state::phase::Phase;
 use super::ticker::Raise;
+use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
-use crate::types::{Features, Id, RosterInfo, Sender, Span, TickBounds, secs};
+use crate::types::{Features, Id, RosterInfo, Sender, Span, Tag, Tick, TickBounds, secs};
 use crate::wire::Reply;
 
 const REVIEW_GAP: Duration = secs(1);
@@ -38,7 +39,7 @@ impl Claim {
     }
 
     /// For a write, if it is to leave a trail.
-    pub fn take_turn(&mut self, env: &Env) -> Option<Turn> {
+    pub fn take_turn(&mut self, env: &Env, tags_from: Option<Tick>) -> Option<Turn> {
         let (ticker, tuning) =
             (self.roster.keeps_trails().then_some(&mut self.ticker)?, &env.cx.config.trails);
         ticker.wind(env.cx.pace.real_now());
@@ -48,7 +49,14 @@ impl Claim {
             // Ticks leap when the owner changes, which is just when the notes are needed.
             notes_from: ticker.median_clock() - tuning.note_life,
             notes_max: tuning.notes_max,
+            tags_from,
         })
+    }
+
+    /// A tick that was closed before a tagged write's first try was sent.
+    pub fn tags_from(&self, _env: &Env, _tag: Tag, _expires_at: RealTime) -> Option<Tick> {
+        // A recovery may have lost notes.
+        (self.roster.recovered_at == 0).then(Tick::default)
     }
 
     /// Call it before the reply is counted.

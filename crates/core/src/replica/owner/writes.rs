@@ -8,11 +8,14 @@ use super::claim::Claim;
 use super::client::Client;
 use super::proposals::OVERHEAD;
 use super::requests::{Job, Requests};
+use crate::context::pace::RealTime;
 use crate::context::parcels::Parcel;
 use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
 use crate::replica::env::Env;
 use crate::rules::apply::{Applied, Declined, Origin, apply, apply_without_trail};
-use crate::types::{Change, Id, Mode, Peer, Record, Sender, Version, Written, kept, majority, ms};
+use crate::types::{
+    Change, Id, Mode, Peer, Record, Sender, TagRefusal, Version, Written, kept, majority, ms,
+};
 use crate::wire::{Accept, Class, Command, Outcome, ReceiptOrder};
 
 /// A write that has been applied may wait to be sent for one part in so many of the time that it has left.
@@ -60,7 +63,7 @@ impl Requests {
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
     pub fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
-        let Job { client, id, command, postmark, .. } = job;
+        let Job { client, id, command, postmark, expires_at, .. } = job;
         postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
         let mark = Some(env.marks.own_mark(env.cx.mark()));
         if let Command::Write(write) = &command {
@@ -68,8 +71,10 @@ impl Requests {
         }
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
-        let Ok((record, written)) = next_tip(env, claim, &command, client, tip) else {
-            return self.answer(env, client, Outcome::Lost);
+        let (record, written) = match next_tip(env, claim, (&command, expires_at), client, tip) {
+            Ok(applied) => applied,
+            Err(Declined::Tag(refusal)) => return self.answer(env, client, Outcome::Tag(refusal)),
+            Err(_) => return self.answer(env, client, Outcome::Lost),
         };
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
@@ -98,13 +103,19 @@ impl Requests {
 fn next_tip(
     env: &mut Env,
     claim: &mut Claim,
-    command: &Command,
+    (command, expires_at): (&Command, RealTime),
     client: Client,
     tip: Option<Record>,
 ) -> Result<Applied, Declined> {
     let Command::Write(write) = command else { return Ok((tip.clone(), as_read(tip))) };
     let id = Version { boot: client.sender.boot, serial: client.serial };
-    let Some(turn) = claim.take_turn(env) else { return Ok(apply_without_trail(write, id, tip)) };
+    let tags_from = write.tag.and_then(|tag| claim.tags_from(env, tag, expires_at));
+    let Some(turn) = claim.take_turn(env, tags_from) else {
+        return match write.tag {
+            Some(_) => Err(Declined::Tag(TagRefusal::NoTrails)),
+            None => Ok(apply_without_trail(write, id, tip)),
+        };
+    };
     env.cx.modes.note(Mode::TrailLeft);
     apply(write, Origin::sent_once(id), tip, turn)
 }

@@ -3,10 +3,11 @@
 //! Where a roster keeps trails, the state itself says which writes led to it. So a write takes effect at most once,
 //! however many orderers it is sent to.
 
+mod tags;
 #[cfg(test)]
 mod tests;
 
-use crate::types::{Change, Note, Record, Tick, Trail, Version, Write, WriteTag, Written, kept};
+use crate::types::{Change, Note, Record, TagRefusal, Tick, Trail, Version, Write, Written, kept};
 
 /// What all attempts at one write share.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,14 +15,12 @@ pub struct Origin {
     pub id: Version,
     /// It is applied only above this. `None` promises that no other attempt is ever applied.
     pub born: Option<Tick>,
-    pub tag: Option<WriteTag>,
-    pub writer: Option<Box<str>>,
 }
 
 impl Origin {
     /// For a write that goes to one run of one orderer, whose sessions drop its repeats.
     pub fn sent_once(id: Version) -> Origin {
-        Origin { id, born: None, tag: None, writer: None }
+        Origin { id, born: None }
     }
 }
 
@@ -34,15 +33,18 @@ pub struct Turn {
     /// Earlier notes are dropped.
     pub notes_from: Tick,
     pub notes_max: usize,
+    /// For a tagged write: a tick that was closed before its first try was sent, if one is known.
+    pub tags_from: Option<Tick>,
 }
 
-/// Why this attempt changes nothing. Neither says anything of the others.
+/// Why this attempt changes nothing. None says anything of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Declined {
     /// Its note may have been dropped, or the old value that it asks for is gone.
     Forgotten,
     /// The orderer has yet to reach its birth.
     Early,
+    Tag(TagRefusal),
 }
 
 /// A key's next state, and the answer.
@@ -62,13 +64,19 @@ pub fn apply_without_trail(write: &Write, id: Version, tip: Option<Record>) -> A
 }
 
 pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> Result<Applied, Declined> {
-    let Origin { id, born, tag, writer } = origin;
+    let Origin { id, born } = origin;
     let mut notes: Vec<Note> = tip.iter().flat_map(Record::notes).collect();
     if let Some(note) = notes.iter().find(|note| note.id == id && kept("a-noted-write-is-only-answered")) {
         return Ok((tip, answer_again(write, note)?));
     }
     let floor = if kept("an-absent-keys-floor-is-the-horizon") { turn.horizon } else { Tick::default() };
     let mut trail = tip.as_ref().and_then(|tip| tip.trail.as_deref().cloned()).unwrap_or(Trail::above(floor));
+    if let Some(tag) = write.tag {
+        let earlier = tags::earlier_try(tag, notes.iter().cloned(), trail.floor, turn.tags_from);
+        if let Some(note) = earlier.map_err(Declined::Tag)? {
+            return Ok((tip, answer_again(write, &note)?));
+        }
+    }
     let tick = turn.tick.max(trail.last_tick());
     match born {
         Some(born) if born < trail.floor && kept("no-write-from-below-the-floor") => {
@@ -81,10 +89,11 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
     let (next, written) = apply_without_trail(write, id, tip);
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
     if *applied && (existed || version.is_some()) {
-        (trail.tick, trail.writer) = (tick, writer);
+        (trail.tick, trail.writer) = (tick, write.writer.clone());
     } else if !kept("a-write-that-changes-nothing-is-noted") {
         return Ok((next, written));
     }
+    let tag = write.tag.map(|tag| tag.print);
     let note = Note { id, tick, applied: *applied, existed, version: *version, tag, result: Vec::new() };
     add_note(&mut trail, &mut notes, note, turn);
     let grave = || kept("a-delete-leaves-a-grave").then(|| Record::grave(write.key.clone(), id));

@@ -1,5 +1,7 @@
 use super::*;
-use crate::types::{Boot, Condition, RESTING_TRAIL_LEN_MAX, RecordKind, WRITER_LEN_MAX, codec};
+use crate::types::{
+    Boot, Condition, RESTING_TRAIL_LEN_MAX, RecordKind, TAG_LIFE, Tag, WRITER_LEN_MAX, codec,
+};
 
 const TODAY: u64 = 1_800_000_000_000_000;
 
@@ -8,13 +10,7 @@ fn id(serial: u64) -> Version {
 }
 
 fn write(change: Change, conditions: &[Condition]) -> Write {
-    Write {
-        key: "k".into(),
-        change,
-        conditions: conditions.to_vec(),
-        wants_previous: false,
-        spares_long: false,
-    }
+    Write::new("k".into(), change, conditions.to_vec())
 }
 
 fn put() -> Write {
@@ -26,7 +22,13 @@ fn origin(serial: u64) -> Origin {
 }
 
 fn turn(step: u64) -> Turn {
-    Turn { tick: Tick(TODAY + step), horizon: Tick(TODAY), notes_from: Tick(0), notes_max: 16 }
+    Turn {
+        tick: Tick(TODAY + step),
+        horizon: Tick(TODAY),
+        notes_from: Tick(0),
+        notes_max: 16,
+        tags_from: Some(Tick(TODAY)),
+    }
 }
 
 /// The state after each of these in turn, as it comes back from a disk, and their answers.
@@ -87,8 +89,8 @@ fn stale_notes_go_at_the_next_write() {
 
 #[test]
 fn a_record_at_rest_grows_by_at_most_fifty_bytes() {
-    let written_by = |tag, writer| apply(&put(), Origin { tag, writer, ..origin(1) }, None, turn(1));
-    let (tag, name) = (Some(WriteTag([7; 12].into())), Some("n".repeat(WRITER_LEN_MAX).into()));
+    let written_by = |tag, writer| apply(&Write { tag, writer, ..put() }, origin(1), None, turn(1));
+    let (tag, name) = (Some(Tag::new(b"a", &put(), TAG_LIFE)), Some("n".repeat(WRITER_LEN_MAX).into()));
     let [plain, tagged, named] = [written_by(None, None), written_by(tag, None), written_by(tag, name)]
         .map(|it| it.unwrap().0.unwrap());
     let (busy, _) = history(&vec![put(); 20]);

@@ -17,8 +17,8 @@ use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Change, Contact, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write,
-    Written, kept, ms,
+    Answer, Change, Contact, Failure, Features, Fitness, Id, Neighbourhood, Response, Sender, TagRefusal,
+    Time, Vote, Write, Written, kept, ms,
 };
 use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
 
@@ -250,7 +250,8 @@ impl Forward {
     /// What the owner of an attempt that was left says of it.
     fn handle_late_outcome(&mut self, env: &Env, serial: u64, from: &Sender, outcome: &Outcome) -> Step {
         use Outcome::*;
-        let is_refusal = matches!(outcome, Refused(_) | Later { .. } | Expired { .. } | NoRoom | TooFewHosts);
+        let is_refusal =
+            matches!(outcome, Refused(_) | Later { .. } | Expired { .. } | NoRoom | TooFewHosts | Tag(_));
         if is_refusal && self.unrefused().any(|(left, attempt)| left == serial && attempt.owner.is(from)) {
             self.left.insert(serial, None);
             if let State::Withdrawing(written) = &self.state {
@@ -279,6 +280,10 @@ impl Forward {
     fn date_for(&mut self, env: &mut Env, owner: Target) -> Step {
         if !self.is_write() {
             return Step::Ready(owner, None);
+        }
+        let is_tagged = matches!(self.command, Command::Write(Write { tag: Some(_), .. }));
+        if is_tagged && !owner.peer.supports(Features::TRAILS) {
+            return Step::Done(Err(Failure::Tag(TagRefusal::NoTrails)));
         }
         match owner.expiry(env, self.id, self.begin_by) {
             Some(expiry) => {
@@ -492,6 +497,7 @@ impl Forward {
             }
             Outcome::NoRoom => Step::Done(Err(Failure::NoRoom)),
             Outcome::TooFewHosts => Step::Done(Err(Failure::TooFewHosts)),
+            Outcome::Tag(refusal) => Step::Done(Err(Failure::Tag(refusal))),
             Outcome::Lost => self.abandon(env, tag),
             Outcome::Refused(route) => {
                 route.iter().for_each(|route| env.hints.learn(route, env.cx.now));

@@ -24,13 +24,7 @@ impl Case {
         if is_known {
             bench.cx.links.note_heard_directly(&node(0), Time(0));
         }
-        let write = Write {
-            key: KEY.into(),
-            change,
-            conditions: Vec::new(),
-            wants_previous: false,
-            spares_long: false,
-        };
+        let write = Write::new(KEY.into(), change, Vec::new());
         forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
         Case { bench, forwards }
     }
@@ -105,13 +99,7 @@ fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
     // A light value overtakes the heavy ones, so their queue is no reason to refuse it.
     for (len, is_refused) in [(1 << 20, false), (1 << 20, true), (700_000, false), (100_000, false)] {
         let change = Change::Put(vec![u8::from(is_refused); len].into());
-        let write = Write {
-            key: KEY.into(),
-            change,
-            conditions: Vec::new(),
-            wants_previous: false,
-            spares_long: false,
-        };
+        let write = Write::new(KEY.into(), change, Vec::new());
         case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
         assert_eq!(case.forwards.poll(), failed(Failure::Overloaded).filter(|_| is_refused));
         assert_eq!(case.bench.sent().is_empty(), is_refused);
@@ -126,13 +114,7 @@ fn a_put_waits_a_while_for_a_rate_that_is_in_doubt() {
         case.bench.sent();
         (case.bench.cx.uplink.values.rate, case.bench.cx.uplink.is_rate_in_doubt) = (100_000, true);
         let change = Change::Put(vec![0; 1 << 20].into());
-        let write = Write {
-            key: KEY.into(),
-            change,
-            conditions: Vec::new(),
-            wants_previous: false,
-            spares_long: false,
-        };
+        let write = Write::new(KEY.into(), change, Vec::new());
         case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
         while case.forwards.next_timer() < Time(0) + ms(2500) {
             case.bench.go_to(case.forwards.next_timer());
@@ -219,13 +201,7 @@ fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile
         let mut case = Case::begin(Change::Delete, true);
         let Case { bench, forwards } = &mut case;
         (bench.cx.clocks, *forwards, _) = (Default::default(), Forwards::default(), bench.sent());
-        let write = Write {
-            key: KEY.into(),
-            change: Change::Delete,
-            conditions: Vec::new(),
-            wants_previous: false,
-            spares_long: false,
-        };
+        let write = Write::new(KEY.into(), Change::Delete, Vec::new());
         forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
         let question = case.submit().unwrap();
         assert!(matches!(question.command, Command::Get(_)));
@@ -246,13 +222,7 @@ fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile
 fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
     let mut case = Case::begin(Change::Delete, true);
     (case.forwards, _) = (Forwards::default(), case.bench.sent());
-    let write = Write {
-        key: KEY.into(),
-        change: Change::Delete,
-        conditions: Vec::new(),
-        wants_previous: false,
-        spares_long: false,
-    };
+    let write = Write::new(KEY.into(), Change::Delete, Vec::new());
     let [begin_by, deadline] = [9, 10].map(|time| RealTime::default() + secs(time));
     let begin_by = case.bench.cx.ring_clock.due(begin_by);
     case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, deadline);
@@ -269,13 +239,7 @@ fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
 #[test]
 fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
     let (mut case, _) = Case::put();
-    let write = Write {
-        key: KEY.into(),
-        change: Change::Delete,
-        conditions: Vec::new(),
-        wants_previous: false,
-        spares_long: false,
-    };
+    let write = Write::new(KEY.into(), Change::Delete, Vec::new());
     let now = RealTime::default();
     let begin_by = case.bench.cx.ring_clock.due(now);
     case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, now + secs(1));
