@@ -87,6 +87,15 @@ fn describe(ring: &Ring) -> Vec<String> {
         "ranges",
         format!("{ranges}; {short} short of copies, {at_risk} one loss from stopping, {lost} with no quorum"),
     );
+    row(
+        "trails",
+        match ring.ranges_without_trails {
+            0 if ring.trails => "kept".into(),
+            0 => "not known".into(),
+            none if none == *ranges => "not kept until `ringkeep require-version 0.4.0`".into(),
+            some => format!("not yet kept in {}", count(some, "range")),
+        },
+    );
     let Ring { gets_per_second: gets, writes_per_second: writes, failures_per_second: failures, .. } = ring;
     row(
         "requests",

@@ -64,6 +64,9 @@ fn describe(status: &Status) -> Vec<String> {
             lines.push(format!("{activity}: {}.", holdings(ranges)));
         }
     }
+    if status.trails == Some(false) {
+        lines.push("Its ranges keep no trails of writes until the ring requires version 0.4.0.".into());
+    }
     lines.extend(status.process.iter().flat_map(use_of_caps));
     if status.ready && !(status.takes_ranges || status.leaving || is_gateway) {
         lines.push("It takes no new ranges, to stay within its caps.".into());

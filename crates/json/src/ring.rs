@@ -52,6 +52,13 @@ pub struct Ring {
     /// Ranges that take reads, and no writes until their members are on three hosts.
     #[serde(default)]
     pub ranges_refusing_writes: u64,
+    /// Whether the ranges keep trails, by which a write that is sent again takes effect once.
+    /// A ring that began before 0.4.0 has none until `ringkeep require-version 0.4.0`.
+    #[serde(default)]
+    pub trails: bool,
+    /// After that command, these wait for a member to be upgraded, replaced or heard from.
+    #[serde(default)]
+    pub ranges_without_trails: u64,
     /// Requests that entered by ring nodes, over the last five to ten minutes.
     pub gets_per_second: f64,
     pub writes_per_second: f64,

@@ -70,6 +70,9 @@ pub struct Status {
     /// Names this run of the node. An order to recover is signed for it.
     pub boot: String,
     pub replicas: u8,
+    /// Whether all the ranges that it holds keep trails. Null if it holds none.
+    #[serde(default)]
+    pub trails: Option<bool>,
     pub leaving: bool,
     /// Whether a leave has yet to show that no range needs the node. Holding nothing is no proof of that.
     #[serde(default)]
@@ -149,6 +152,9 @@ pub struct Range {
     pub tombstones: u64,
     pub phase: Phase,
     pub epoch: u64,
+    /// Whether its records note their latest writes, and its deleted keys stay a while.
+    #[serde(default)]
+    pub trails: bool,
     /// Whether this node orders the range's writes.
     pub owning: bool,
     pub members: Vec<Peer>,
@@ -228,6 +234,7 @@ impl From<&core::Status> for Status {
             lineage: status.lineage.map(|lineage| lineage.to_string()),
             boot: format!("{:016x}", status.me.boot.0),
             replicas: status.replicas,
+            trails: status.ranges.iter().map(|range| range.standing.keeps_trails).min(),
             leaving: status.leaving,
             leave_waits: status.leave_waits,
             takes_ranges: status.me.intake == Intake::Open,
@@ -268,6 +275,7 @@ impl From<&core::RangeStatus> for Range {
                 RangePhase::NoQuorum => Phase::NoQuorum,
             },
             epoch: range.epoch,
+            trails: range.standing.keeps_trails,
             owning: range.owning,
             members: Peer::list(&range.members),
             waiting_for: Peer::list(&range.waiting_for),

@@ -201,12 +201,12 @@ impl Plan {
         plan
     }
 
-    /// A third of the rings keep trails from the start, and a third begin to while they suffer.
+    /// Five rings in eight are founded with trails, as new ones are. Two begin them while they suffer.
     fn draw_trails(&mut self, rng: &mut fastrand::Rng) {
-        match rng.u8(..3) {
+        match rng.u8(..8) {
             0 => return,
-            1 => self.settings.trails_from = Some(0),
-            _ => self.trails_after = Some(rng.u64(..self.length)),
+            1 | 2 => self.trails_after = Some(rng.u64(..self.length)),
+            _ => self.settings.trails_from = Some(0),
         }
         let tuning = &mut self.settings.trails;
         let grave_lives: &[u64] = if self.lingers { &[0, 8, 20] } else { &[0, 8, 20, 250_000] };

@@ -59,7 +59,8 @@ fn a_grave_is_absent_to_all_but_members_and_goes_within_its_life() -> Checked {
         let mut ring = with_trails(seed, 3, LIFE)?;
         ring.fill(100)?;
         delete_all(&mut ring, 100)?;
-        assert_eq!((ring.version(1, "k0")?, ring.range_at(1, "k0").unwrap().keys), (None, 0));
+        let range = ring.range_at(1, "k0").unwrap();
+        assert_eq!((ring.version(1, "k0")?, range.keys, range.bytes), (None, 0, 0));
         let create = ring.begin_put_if_absent(1, "k1");
         ring.wait_for(&[create])?;
         ring.run_for(30 * SECOND)?;

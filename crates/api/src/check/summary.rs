@@ -94,7 +94,11 @@ fn count_ranges(ring: &mut Ring, census: &Census) {
         ring.ranges_short_of_copies += u64::from(is_short);
         ring.ranges_at_risk +=
             u64::from(lacks_voter && *service != Service::Lost && voters.ids().any(is_needed));
+        let keeps_trails = members.iter().map(|member| member.is(|it| it.keeps_trails)).max();
+        ring.trails |= keeps_trails == Some(true);
+        ring.ranges_without_trails += u64::from(keeps_trails == Some(false));
     }
+    ring.trails &= ring.ranges_without_trails == 0;
 }
 
 pub(super) fn list_invitees(walk: &Walk) -> Vec<Invitees> {

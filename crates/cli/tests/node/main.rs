@@ -14,3 +14,4 @@ mod recovery;
 mod restarts;
 mod retirements;
 mod space;
+mod trails;

@@ -54,12 +54,13 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
                 .any(|draft| is_under_way(env, draft) && draft.is_led_by(env.cx.me.id())),
             lacks_hosts: holding.roster.serving && owner.lacks_hosts(env, span),
             is_half_recovered,
+            keeps_trails: holding.roster.keeps_trails(),
         };
         let range = RangeStatus {
             start: span.first.previous(),
             end: span.last,
-            keys: summary.count.saturating_sub(summary.graves + reserved.count),
-            bytes: summary.bytes.saturating_sub(reserved.bytes),
+            keys: summary.live().saturating_sub(reserved.count),
+            bytes: summary.bytes.saturating_sub(summary.grave_bytes + reserved.bytes),
             tombstones: env.disk.tombstones(span).count() as u64,
             digest: summary.digest,
             settled: phase == RangePhase::Settled,
@@ -159,6 +160,7 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     standing.is_recovering |= more.is_recovering;
     standing.lacks_hosts |= more.lacks_hosts;
     standing.is_half_recovered |= more.is_half_recovered;
+    standing.keeps_trails &= more.keeps_trails;
     if let Some(stall) = &mut range.stall {
         let next = next.stall.unwrap_or_default();
         stall.has_every_write &= next.has_every_write;

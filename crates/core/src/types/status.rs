@@ -65,7 +65,7 @@ pub struct Stock {
     /// The highest epoch on its disk.
     #[n(1)]
     pub epoch_max: u64,
-    /// The spans outside its ranges in which it has records, and how many. They may lie anywhere in such a span.
+    /// The spans outside its ranges in which it has records, and how many are live. They may lie anywhere in such a span.
     #[n(2)]
     pub loose: Vec<(Span, u64)>,
     /// Those of them that are no spare copies.
@@ -151,6 +151,8 @@ pub struct Standing {
     /// Whether it would have a vote, but is pledged to a recovery that has not ended, or was sealed by one of 0.3.0.
     #[cbor(n(6), default)]
     pub is_half_recovered: bool,
+    #[cbor(n(7), default)]
+    pub keeps_trails: bool,
 }
 
 /// Why the members that answer are no quorum.

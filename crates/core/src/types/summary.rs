@@ -26,6 +26,9 @@ pub struct Summary {
     /// The records that have yet to be trimmed. Members differ in this, so it is not compared.
     #[cbor(n(4), default, skip_if = "is_zero")]
     pub long_trails: u64,
+    /// The length of the graves' keys, which is in the bytes too.
+    #[cbor(n(6), default, skip_if = "is_zero")]
+    pub grave_bytes: u64,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -47,6 +50,7 @@ impl Summary {
             bytes: record.len() as u64,
             graves: record.is_grave().into(),
             long_trails: record.needs_trimming().into(),
+            grave_bytes: if record.is_grave() { record.len() as u64 } else { 0 },
         }
     }
 
@@ -57,6 +61,7 @@ impl Summary {
             bytes: self.bytes.wrapping_add(other.bytes),
             graves: self.graves.wrapping_add(other.graves),
             long_trails: self.long_trails.wrapping_add(other.long_trails),
+            grave_bytes: self.grave_bytes.wrapping_add(other.grave_bytes),
         }
     }
 
@@ -67,7 +72,13 @@ impl Summary {
             bytes: self.bytes.wrapping_sub(other.bytes),
             graves: self.graves.wrapping_sub(other.graves),
             long_trails: self.long_trails.wrapping_sub(other.long_trails),
+            grave_bytes: self.grave_bytes.wrapping_sub(other.grave_bytes),
         }
+    }
+
+    /// The records that a client could read.
+    pub(crate) fn live(self) -> u64 {
+        self.count.saturating_sub(self.graves)
     }
 
     /// How many buckets of `records_max` these records would fill.

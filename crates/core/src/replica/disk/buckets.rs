@@ -228,14 +228,14 @@ impl Buckets {
         self.buckets.range(span.range()).map(|(_, summary)| *summary).fold(Summary::default(), Summary::plus)
     }
 
-    /// The buckets that begin in a span and have records, joined into a few stretches.
+    /// The buckets that begin in a span and have records, joined into a few stretches. Graves are not counted.
     pub fn stretches(&self, span: Span) -> Vec<(Span, u64)> {
         let buckets = self.buckets.range(span.range());
         let lasts = buckets.clone().skip(1).map(|(next, _)| next.previous()).chain([span.last]);
         let filled: Vec<_> = buckets.zip(lasts).filter(|((_, summary), _)| summary.count > 0).collect();
         let stretch = |run: &[((&Id, &Summary), Id)]| {
             let (((first, _), _), (_, last)) = (run[0], run[run.len() - 1]);
-            (Span::new(*first, last), run.iter().map(|((_, summary), _)| summary.count).sum())
+            (Span::new(*first, last), run.iter().map(|((_, summary), _)| summary.live()).sum())
         };
         filled.chunks(filled.len() / STRETCHES_MAX + 1).map(stretch).collect()
     }
