@@ -1,19 +1,15 @@
-//! Who may do what.
+//! The tokens that a node takes.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Right {
-    None,
-    Read,
-    Write,
-}
+use crate::permit::{Permit, Right};
 
 /// Holds only digests, so the time that a lookup takes says nothing about a token's bytes.
 #[derive(Clone, Default)]
-pub(crate) struct Tokens(Option<HashMap<[u8; 32], Right>>);
+pub(crate) struct Tokens(Option<HashMap<[u8; 32], Arc<Permit>>>);
 
 impl Tokens {
     /// Clients need a token from now on, even if none is granted.
@@ -21,9 +17,11 @@ impl Tokens {
         self.0.get_or_insert_default();
     }
 
-    /// Returns false if the token already has another right.
-    pub fn grant(&mut self, token: &[u8], right: Right) -> bool {
-        *self.0.get_or_insert_default().entry(Sha256::digest(token).into()).or_insert(right) == right
+    /// Returns false if the token already has another permit.
+    pub fn grant(&mut self, token: &[u8], permit: Permit) -> bool {
+        let permit = Arc::new(permit);
+        *self.0.get_or_insert_default().entry(Sha256::digest(token).into()).or_insert(permit.clone())
+            == permit
     }
 
     pub fn are_needed(&self) -> bool {
@@ -40,11 +38,11 @@ impl Tokens {
     }
 
     /// With no tokens, the port is on loopback: anyone there may read, and the node's owner may write.
-    pub fn right_of(&self, token: Option<&[u8]>, is_owner: bool) -> Right {
-        if !self.are_needed() {
-            return if is_owner { Right::Write } else { Right::Read };
-        }
-        let right = token.and_then(|token| self.0.as_ref()?.get::<[u8; 32]>(&Sha256::digest(token).into()));
-        right.copied().unwrap_or(Right::None)
+    pub fn permit_of(&self, token: Option<&[u8]>, is_owner: bool) -> Arc<Permit> {
+        let Some(permits) = &self.0 else {
+            return Permit::nameless(if is_owner { Right::Write } else { Right::Read }).clone();
+        };
+        let permit = token.and_then(|token| permits.get::<[u8; 32]>(&Sha256::digest(token).into()));
+        permit.unwrap_or(Permit::nameless(Right::None)).clone()
     }
 }

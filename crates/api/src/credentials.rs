@@ -10,7 +10,8 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::access::{Right, Tokens};
+use crate::access::Tokens;
+use crate::permit::{Permit, Right};
 use crate::{Args, StartError};
 
 /// For a port that other machines can reach, and so can guess at.
@@ -83,9 +84,15 @@ fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -
             "to change that, write one to it, such as the output of `openssl rand -hex 32`, and send SIGHUP";
         tracing::warn!("{} has no token, and admits nobody; {cure}", path.display());
     }
-    for (token, line) in lines {
+    for (text, line) in lines {
+        let mut words = text.split_whitespace();
+        let token = words.next().unwrap_or_default();
+        let permit = Permit::parse(right, words).map_err(|fault| format!("line {line} {fault}"))?;
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(format!("line {line} must be one token of printable ASCII, with no spaces"));
+        }
+        if token.starts_with("name=") || token.starts_with("prefix=") {
+            return Err(format!("line {line} must begin with its token"));
         }
         if token.len() < len_min {
             return Err(format!(
@@ -93,8 +100,10 @@ fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -
                  use {len_min} characters or more, such as the output of `openssl rand -hex 32`"
             ));
         }
-        if !tokens.grant(token.as_bytes(), right) {
-            return Err(format!("line {line} is also in --token-file; keep each token in one file"));
+        if !tokens.grant(token.as_bytes(), permit) {
+            return Err(format!(
+                "line {line} has a token that is also in --token-file or an earlier line, with other rights; list each once"
+            ));
         }
     }
     Ok(())

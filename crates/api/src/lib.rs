@@ -13,6 +13,7 @@ mod lookout;
 mod memory;
 mod metrics;
 mod pages;
+mod permit;
 mod readiness;
 pub mod resp;
 mod sequencer;

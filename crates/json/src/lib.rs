@@ -57,6 +57,18 @@ pub struct Problem {
     pub code: String,
 }
 
+/// What a client's token may do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    /// Recorded as the writer of its changes.
+    pub name: Option<String>,
+    pub may_write: bool,
+    /// With any, it reaches only the keys that begin with one.
+    pub prefixes: Vec<Blob>,
+    /// As in the status, which a confined token can't read.
+    pub lineage: String,
+}
+
 /// Rebuilds the IDs from `first` to `last` from the replicas that still answer. It may lose writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

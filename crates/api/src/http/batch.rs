@@ -19,8 +19,9 @@ use super::conditions::parse_version;
 use super::keys::{put_status, valid_key};
 use super::refusal::Refusal;
 use super::refusal::parse_json;
-use super::{Due, Shared};
+use super::{Due, Permitted, Shared};
 use crate::expected::{Measure, expect};
+use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, write};
 
@@ -38,17 +39,18 @@ const WAIT_PARTS: u32 = 4;
 pub(super) async fn get(
     State(service): Shared,
     Extension(deadline): Due,
+    Extension(permit): Permitted,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
     if headers.get(NO_VALUES_HEADER.0).is_some_and(|wish| wish == NO_VALUES_HEADER.1) {
         let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Measure));
-        return run(service, deadline, actions, version_alone).await;
+        return run(service, &permit, deadline, actions, version_alone).await;
     }
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
-    run(service, deadline, actions, |answer| {
+    run(service, &permit, deadline, actions, |answer| {
         let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
         let weight = weight(&record.value);
         if weighed + weight > REPLY_VALUE_BYTES_MAX {
@@ -89,11 +91,12 @@ fn weight(value: &[u8]) -> usize {
 pub(super) async fn put(
     State(service): Shared,
     Extension(deadline): Due,
+    Extension(permit): Permitted,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchPut { records } = parse_json(&body)?;
     drop(body);
-    run(service, deadline, records.into_iter().map(put_action), |answer| {
+    run(service, &permit, deadline, records.into_iter().map(put_action), |answer| {
         let written: Written = expect(answer)?;
         let version = written.version.map(|version| version.to_string());
         Ok(Outcome { status: put_status(&written)?.as_u16(), version, ..Outcome::default() })
@@ -110,6 +113,7 @@ pub(super) async fn put(
 pub(super) async fn delete(
     State(service): Shared,
     Extension(deadline): Due,
+    Extension(permit): Permitted,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchDelete { records } = parse_json(&body)?;
@@ -117,7 +121,7 @@ pub(super) async fn delete(
         let conditions = if_version.map(version_is).into_iter().collect();
         Ok(Action::Write(write(valid_key(key.0)?, Change::Delete, conditions)))
     });
-    run(service, deadline, actions, |answer| match expect::<Written>(answer)?.applied {
+    run(service, &permit, deadline, actions, |answer| match expect::<Written>(answer)?.applied {
         true => Ok(Outcome { status: StatusCode::NO_CONTENT.as_u16(), ..Outcome::default() }),
         false => Err(Refusal::condition_failed()),
     })
@@ -139,6 +143,7 @@ fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, 
 
 async fn run(
     service: Arc<Service>,
+    permit: &Permit,
     deadline: Deadline,
     actions: impl ExactSizeIterator<Item = Result<Action, Refusal>>,
     mut outcome: impl FnMut(Answer) -> Result<Outcome, Refusal>,
@@ -160,7 +165,7 @@ async fn run(
     };
     let mut sequencer = Sequencer::new(service.clone(), service.pool.clone());
     for (place, action) in actions.enumerate() {
-        match action {
+        match action.and_then(|mut action| Ok(permit.admit(&mut action).map(|()| action)?)) {
             Ok(action) => sequencer.submit((0, place as u32), action, deadline),
             Err(problem) => results[place] = failed(problem),
         }

@@ -1,6 +1,7 @@
 //! What every request must pass: its origin, its token, and the bounds on its body and its reply.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::Service as _;
-use ringkeep_core::{Failure, Status, VALUE_LEN_MAX};
+use ringkeep_core::{Failure, VALUE_LEN_MAX};
 use ringkeep_json::fence::UNTIL_HEADER;
 use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
@@ -20,12 +21,11 @@ use tokio::time::timeout;
 
 use super::fragments::Fragments;
 use super::refusal::Refusal;
-use super::{Port, keys, receipts, site};
-use crate::access::Right;
+use super::{Port, keys, receipts, site, token};
 use crate::arrival::Dated;
-use crate::expected::expect;
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
+use crate::permit::{Permit, Right};
 
 /// Unless a handler says otherwise, a browser may not run, embed or keep a reply.
 static SAFE_HEADERS: [(HeaderName, HeaderValue); 4] = [
@@ -87,8 +87,7 @@ async fn pass(
     let (head, body) = request.into_parts();
     refuse_unclear_host(&head)?;
     let needs = right_needed(&head.method, head.uri.path());
-    let admit =
-        || admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc());
+    let admit = || admit(port, caller, &head, needs).inspect_err(|_| port.service.metrics.denied.inc());
     admit()?;
     if needs > Right::None {
         caller.activity.note_admitted();
@@ -120,7 +119,7 @@ async fn pass(
         return Err(Refusal::bad_request("a delete takes no body; send its condition as If-Match"));
     }
     // Its token may have been withdrawn while its body came.
-    admit()?;
+    let permit = admit()?;
     if needs == Right::Write && deadline.is_too_late() {
         return Err(Failure::Overdue.into());
     }
@@ -128,8 +127,8 @@ async fn pass(
     mark_busy(true);
     // The replies to writes are small, and must not be turned into "not applied".
     let response = match needs {
-        Right::Read => read(port, &head, &body, lease, deadline).await,
-        _ => Ok(route(port, &head, &body, deadline).await),
+        Right::Read => read(port, &permit, &head, &body, lease, deadline).await,
+        _ => Ok(route(port, &permit, &head, &body, deadline).await),
     };
     mark_busy(false);
     response
@@ -137,14 +136,7 @@ async fn pass(
 
 /// An address may come to lead to another ring while a command runs, as when a balancer stands before two.
 async fn refuse_other_rings(port: &Port, meant: &HeaderValue, deadline: Deadline) -> Result<(), Refusal> {
-    let node = &port.service.node;
-    let lineage = match node.report().last_status.and_then(|status| status.lineage) {
-        Some(lineage) => lineage,
-        None => expect::<Box<Status>>(node.call_by(ringkeep_core::Request::Inspect(None), deadline).await)?
-            .lineage
-            .ok_or(Failure::Unavailable)?,
-    };
-    if *meant != lineage.to_string() {
+    if *meant != token::lineage(&port.service, deadline).await? {
         let detail = "this node is in another ring than the one that the request is meant for";
         return Err(Refusal::new(StatusCode::MISDIRECTED_REQUEST, "other_ring", detail));
     }
@@ -201,27 +193,37 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
 }
 
 /// Nearly all requests are for one key, and the router would cost those a dozen allocations.
-async fn route(port: &Port, head: &Parts, body: &Bytes, deadline: Deadline) -> Response {
+async fn route(
+    port: &Port,
+    permit: &Arc<Permit>,
+    head: &Parts,
+    body: &Bytes,
+    deadline: Deadline,
+) -> Response {
     if head.uri.path().starts_with(keys::PATH) {
-        return keys::serve(&port.service, head, body, deadline).await.unwrap_or_else(Refusal::into_response);
+        return keys::serve(&port.service, permit, head, body, deadline)
+            .await
+            .unwrap_or_else(Refusal::into_response);
     }
     let mut request = Request::from_parts(head.clone(), Body::from(body.clone()));
     request.extensions_mut().insert(deadline);
+    request.extensions_mut().insert(permit.clone());
     let Ok(response) = Box::pin(port.router.call(request)).await;
     response
 }
 
 async fn read(
     port: &Port,
+    permit: &Arc<Permit>,
     head: &Parts,
     body: &Bytes,
     lease: Lease,
     deadline: Deadline,
 ) -> Result<Response, Refusal> {
-    let response = route(port, head, body, deadline).await;
+    let response = route(port, permit, head, body, deadline).await;
     match size(&response) <= ALLOWANCE {
         true => Ok(response),
-        false => Box::pin(lease_reply(port, head, body, lease, deadline, response)).await,
+        false => Box::pin(lease_reply(port, permit, head, body, lease, deadline, response)).await,
     }
 }
 
@@ -232,6 +234,7 @@ fn size(response: &Response) -> usize {
 /// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
 async fn lease_reply(
     port: &Port,
+    permit: &Arc<Permit>,
     head: &Parts,
     body: &Bytes,
     mut lease: Lease,
@@ -246,7 +249,7 @@ async fn lease_reply(
         if !lease.resize_in_turn(wanted, deadline.begin_by).await {
             return Err(Failure::Overloaded.into());
         }
-        response = timeout(expiry.left(), route(port, head, body, deadline))
+        response = timeout(expiry.left(), route(port, permit, head, body, deadline))
             .await
             .map_err(|_| Failure::Overloaded)?;
     }
@@ -275,8 +278,17 @@ fn right_needed(method: &Method, path: &str) -> Right {
     }
 }
 
-fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Result<(), Refusal> {
-    let tokens = &port.service.credentials.get().tokens;
+/// Those that judge each key or prefix against the permit. A confined token reaches no other.
+fn heeds_prefixes(path: &str) -> bool {
+    path.starts_with(keys::PATH)
+        || matches!(
+            path,
+            "/v1/keys" | "/v1/list" | "/v1/batch/get" | "/v1/batch/put" | "/v1/batch/delete" | "/v1/token"
+        )
+}
+
+fn admit(port: &Port, caller: &Caller, head: &Parts, needs: Right) -> Result<Arc<Permit>, Refusal> {
+    let (tokens, headers) = (&port.service.credentials.get().tokens, &head.headers);
     if !tokens.are_needed() && is_foreign(headers, &port.name, needs) {
         let detail =
             "without --token-file, this port answers only to localhost, and to no other site's pages";
@@ -285,8 +297,12 @@ fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Res
     let credentials =
         headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
-    match tokens.right_of(token.map(|(_, token)| token.trim_ascii()), caller.is_owner) {
-        right if right >= needs => Ok(()),
+    let permit = tokens.permit_of(token.map(|(_, token)| token.trim_ascii()), caller.is_owner);
+    if needs > Right::None && !heeds_prefixes(head.uri.path()) {
+        permit.check(b"")?;
+    }
+    match permit.right {
+        right if right >= needs => Ok(permit),
         Right::None => {
             let detail = "send a valid token, as `Authorization: Bearer TOKEN`";
             Err(Refusal::new(StatusCode::UNAUTHORIZED, "bad_token", detail))

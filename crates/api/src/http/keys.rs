@@ -15,6 +15,7 @@ use super::conditions::{Preconditions, failure};
 use super::described::{ConditionParams, KeyParam, ValueBytes};
 use super::refusal::Refusal;
 use crate::expected::Measure;
+use crate::permit::{Permit, has_stray_percent};
 use crate::service::{Service, check_key, write};
 
 pub(super) const PATH: &str = "/v1/keys/";
@@ -23,14 +24,15 @@ const HEADER_COUNT: usize = 7;
 
 pub(super) async fn serve(
     service: &Service,
+    permit: &Permit,
     head: &Parts,
     body: &Bytes,
     deadline: Deadline,
 ) -> Result<Response, Refusal> {
     match head.method {
-        Method::GET | Method::HEAD => get(service, head, deadline).await,
-        Method::PUT => put(service, head, body.clone(), deadline).await,
-        Method::DELETE => delete(service, head, deadline).await,
+        Method::GET | Method::HEAD => get(service, permit, head, deadline).await,
+        Method::PUT => put(service, permit, head, body.clone(), deadline).await,
+        Method::DELETE => delete(service, permit, head, deadline).await,
         _ => Ok(([(header::ALLOW, "GET,HEAD,PUT,DELETE")], Refusal::bad_method()).into_response()),
     }
 }
@@ -38,9 +40,7 @@ pub(super) async fn serve(
 /// The key in a path such as `/v1/keys/{key}`.
 pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Refusal> {
     let encoded = uri.path().splitn(4, '/').nth(3).unwrap_or_default();
-    let is_escape =
-        |rest: &str| rest.as_bytes().get(..2).is_some_and(|pair| pair.iter().all(u8::is_ascii_hexdigit));
-    if !encoded.split('%').skip(1).all(is_escape) {
+    if has_stray_percent(encoded) {
         return Err(Refusal::bad_request("the key has a stray %; write it as %25"));
     }
     valid_key(Cow::from(percent_decode_str(encoded)).into_owned().into())
@@ -90,8 +90,14 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
         (status = 404, description = "No record has this key."),
         (status = 412, description = "`If-Match` does not name the record's version."),
     ))]
-async fn get(service: &Service, head: &Parts, deadline: Deadline) -> Result<Response, Refusal> {
+async fn get(
+    service: &Service,
+    permit: &Permit,
+    head: &Parts,
+    deadline: Deadline,
+) -> Result<Response, Refusal> {
     let (key, conditions) = (key_of(&head.uri)?, Preconditions::parse(&head.headers)?);
+    permit.check(&key)?;
     let (record, len) = read(service, head, key, deadline).await?.ok_or_else(Refusal::no_such_key)?;
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
@@ -136,11 +142,17 @@ async fn read(
         (status = 204, description = "Saved.", headers(("ETag" = String))),
         (status = 412, description = "A condition failed, and nothing was written."),
     ))]
-async fn put(service: &Service, head: &Parts, value: Bytes, deadline: Deadline) -> Result<Response, Refusal> {
+async fn put(
+    service: &Service,
+    permit: &Permit,
+    head: &Parts,
+    value: Bytes,
+    deadline: Deadline,
+) -> Result<Response, Refusal> {
     if head.headers.contains_key(header::CONTENT_RANGE) {
         return Err(Refusal::bad_request("a put replaces the whole value; send it without Content-Range"));
     }
-    let written = apply(service, head, Change::Put(value), deadline).await?;
+    let written = apply(service, permit, head, Change::Put(value), deadline).await?;
     Ok((etag(written.version), put_status(&written).map_err(|_| failure(&head.headers))).into_response())
 }
 
@@ -151,8 +163,13 @@ async fn put(service: &Service, head: &Parts, value: Bytes, deadline: Deadline) 
         (status = 204, description = "The key is gone, or was never there."),
         (status = 412, description = "A condition failed, and nothing was deleted."),
     ))]
-async fn delete(service: &Service, head: &Parts, deadline: Deadline) -> Result<Response, Refusal> {
-    let written = apply(service, head, Change::Delete, deadline).await?;
+async fn delete(
+    service: &Service,
+    permit: &Permit,
+    head: &Parts,
+    deadline: Deadline,
+) -> Result<Response, Refusal> {
+    let written = apply(service, permit, head, Change::Delete, deadline).await?;
     Ok(match written.applied {
         true => StatusCode::NO_CONTENT.into_response(),
         false => (etag(written.version), failure(&head.headers)).into_response(),
@@ -161,10 +178,12 @@ async fn delete(service: &Service, head: &Parts, deadline: Deadline) -> Result<R
 
 async fn apply(
     service: &Service,
+    permit: &Permit,
     head: &Parts,
     change: Change,
     deadline: Deadline,
 ) -> Result<Written, Refusal> {
-    let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
+    let mut write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
+    permit.sign(&mut write)?;
     Ok(service.call(Request::Write(write), deadline).await?)
 }

@@ -11,8 +11,9 @@ use ringkeep_json::{Blob, LIST_LIMIT_MAX, LeftOut, ListQuery, ListRequest, Listi
 use ringkeep_node::Deadline;
 
 use super::refusal::{Refusal, parse_json};
-use super::{Due, Shared, packing};
+use super::{Due, Permitted, Shared, packing};
 use crate::pages;
+use crate::permit::Permit;
 use crate::service::Service;
 
 const LIMIT_DEFAULT: u32 = 1000;
@@ -26,6 +27,7 @@ const LIMIT_DEFAULT: u32 = 1000;
 pub(super) async fn list(
     State(service): Shared,
     Extension(deadline): Due,
+    Extension(permit): Permitted,
     headers: HeaderMap,
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Response, Refusal> {
@@ -36,7 +38,7 @@ pub(super) async fn list(
     }
     let prefix = Blob(prefix.into());
     let request = ListRequest { cursor, last, limit, values, prefix, known: None };
-    Ok(packing::json(&headers, &page(&service, request, deadline).await?))
+    Ok(packing::json(&headers, &page(&service, &permit, request, deadline).await?))
 }
 
 /// List records, but for those that the client has
@@ -47,14 +49,21 @@ pub(super) async fn list(
 pub(super) async fn list_unknown(
     State(service): Shared,
     Extension(deadline): Due,
+    Extension(permit): Permitted,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Refusal> {
-    Ok(packing::json(&headers, &page(&service, parse_json(&body)?, deadline).await?))
+    Ok(packing::json(&headers, &page(&service, &permit, parse_json(&body)?, deadline).await?))
 }
 
-async fn page(service: &Service, request: ListRequest, deadline: Deadline) -> Result<Listing, Refusal> {
+async fn page(
+    service: &Service,
+    permit: &Permit,
+    request: ListRequest,
+    deadline: Deadline,
+) -> Result<Listing, Refusal> {
     let ListRequest { cursor, last, limit, values, prefix: Blob(prefix), known } = request;
+    permit.check(&prefix)?;
     let (first, last) = (cursor.map_or(Id::MIN, |id| id.0), last.map_or(Id::MAX, |id| id.0));
     if first > last {
         return Err(Refusal::bad_request("`cursor` is after `last`; list a range that wraps as two spans"));

@@ -14,6 +14,7 @@ mod packing;
 mod receipts;
 mod refusal;
 mod site;
+mod token;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use hyper_util::service::TowerToHyperService;
 
 use self::refusal::Refusal;
 use crate::listener::Client;
+use crate::permit::Permit;
 use crate::service::Service;
 
 /// Also how long a connection may idle between requests.
@@ -38,6 +40,8 @@ const HEADER_BYTES_MAX: usize = 64 << 10;
 type Shared = axum::extract::State<Arc<Service>>;
 /// Set by `guard`, from when the request arrived.
 type Due = axum::Extension<ringkeep_node::Deadline>;
+/// Set by `guard`.
+type Permitted = axum::Extension<Arc<Permit>>;
 
 pub(crate) struct Port {
     service: Arc<Service>,
@@ -57,6 +61,7 @@ impl Port {
             .route("/v1/batch/delete", post(batch::delete))
             .route("/v1/locate/{*key}", get(admin::locate_key))
             .route("/v1/ids/{id}", get(admin::locate_id))
+            .route("/v1/token", get(token::describe))
             .route("/v1/status", get(admin::status))
             .route("/v1/peers", get(admin::peers))
             .route("/v1/peers/{id}/status", get(admin::peer_status))

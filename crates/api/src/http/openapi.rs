@@ -12,7 +12,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response};
 use utoipa::{IntoParams, OpenApi};
 
 use super::described::ReceiptParams;
-use super::{admin, batch, keys, listing, refusal, site};
+use super::{admin, batch, keys, listing, refusal, site, token};
 use crate::service::Service;
 
 #[derive(OpenApi)]
@@ -25,6 +25,7 @@ use crate::service::Service;
         admin::invitations,
         admin::leave,
         admin::recover, admin::announce, admin::notices, admin::metrics, site::healthz, site::readyz,
+        token::describe,
     ),
     components(schemas(Problem)),
     security((), ("token" = [])),
@@ -34,7 +35,10 @@ struct Description;
 const COMMON_ERRORS: [(&str, &str); 9] = [
     ("400", "The request is malformed."),
     ("401", "The token is missing or wrong."),
-    ("403", "The token may only read, another site sent the request, or an order is not the authority's."),
+    (
+        "403",
+        "The token may only read or is confined to other keys, another site sent the request, or an order is not the authority's.",
+    ),
     ("408", "The body came too slowly."),
     ("413", "The value or the batch is too large."),
     ("414", "The key is too long."),

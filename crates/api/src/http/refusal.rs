@@ -9,6 +9,8 @@ use ringkeep_json::Problem;
 use ringkeep_node::OrderError;
 use serde::de::DeserializeOwned;
 
+use crate::permit::Confined;
+
 pub(super) const MEDIA_TYPE: &str = "application/problem+json";
 /// A parser's complaint may quote its whole input.
 const DETAIL_MAX: usize = 400;
@@ -109,5 +111,11 @@ impl IntoResponse for Refusal {
         };
         response.headers_mut().insert(name, HeaderValue::from_static(value));
         response
+    }
+}
+
+impl From<Confined> for Refusal {
+    fn from(confined: Confined) -> Refusal {
+        Refusal::new(StatusCode::FORBIDDEN, "confined", confined)
     }
 }

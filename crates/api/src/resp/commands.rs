@@ -9,7 +9,7 @@ use super::plan::{NO_EXPIRY, Plan, Planned, unsupported, wrong_arity};
 use super::reply::{OK, Reply, Shape, quote};
 use super::scan::Scan;
 use super::session::Session;
-use crate::access::Right;
+use crate::permit::Right;
 
 enum Handler {
     /// Its first argument is a key.
@@ -123,9 +123,9 @@ fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
         return Ok(Plan::Quit(Reply::error("ERR this port speaks the Redis protocol, not HTTP")));
     }
     let command = Command::find(name);
-    if command.map_or(Right::Read, |command| command.needs) > session.right {
+    if command.map_or(Right::Read, |command| command.needs) > session.permit.right {
         session.service.metrics.denied.inc();
-        return Err(Reply::error(match session.right {
+        return Err(Reply::error(match session.permit.right {
             Right::None => "NOAUTH Authentication required.".to_owned(),
             _ => format!("NOPERM {}", session.credentials.tokens.why_read_only()),
         }));
@@ -144,7 +144,14 @@ fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
         return Err(Reply::error("NOTRUN because MULTI is not supported; send DISCARD"));
     }
     session.in_refused_transaction = is("multi");
-    match command.ok_or_else(|| refuse(name))?.plan(session, args)? {
+    let mut plan = command.ok_or_else(|| refuse(name))?.plan(session, args)?;
+    let admitted = match &mut plan {
+        Plan::Keys(_, actions) => actions.iter_mut().try_for_each(|action| session.permit.admit(action)),
+        Plan::Scan(scan) => session.permit.check(&scan.prefix()),
+        Plan::Reply(_) | Plan::Quit(_) => Ok(()),
+    };
+    admitted.map_err(|confined| Reply::error(format!("NOPERM {confined}")))?;
+    match plan {
         Plan::Keys(..) | Plan::Scan(_) if session.wants_other_database => {
             Err(Reply::error("NOTRUN because SELECT was refused; there is only database 0"))
         }

@@ -22,9 +22,9 @@ use super::pipeline::{Pipeline, Unpushed};
 use super::plan::Plan;
 use super::reply::{Reply, Shape};
 use super::session::Session;
-use crate::access::Right;
 use crate::listener::{Client, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
+use crate::permit::Right;
 use crate::service::Service;
 
 const READ_MIN: usize = 2 << 10;
@@ -112,7 +112,7 @@ impl Connection {
             let resender = self.session.may_resend_pipelines.then(|| self.unpushed());
             let answered = self.pipeline.advance(cx, &mut self.output, resender);
             let (wrote, flushed) = self.write(cx)?;
-            if (parsed || answered) && self.session.right > Right::None {
+            if (parsed || answered) && self.session.permit.right > Right::None {
                 self.client.activity.set_busy(!self.pipeline.is_empty());
             }
             if self.pipeline.is_empty() && flushed {
@@ -137,7 +137,7 @@ impl Connection {
             return Ok(false);
         }
         let held = self.parser.held_bytes() + self.input.len();
-        if self.session.right == Right::None && held > ALLOWANCE {
+        if self.session.permit.right == Right::None && held > ALLOWANCE {
             self.quit("NOAUTH Authentication required.".into());
             return Ok(true);
         }
@@ -251,7 +251,7 @@ impl Connection {
     }
 
     fn may_pile_up(&self) -> bool {
-        self.session.right > Right::None && self.service.pool.is_roomy()
+        self.session.permit.right > Right::None && self.service.pool.is_roomy()
     }
 
     fn push(&mut self, plan: Plan, arrived: Moment) {
@@ -260,7 +260,7 @@ impl Connection {
             self.client.pool.debt().has_old_values = true;
         }
         (self.turn, self.waited) = (Turn::Unused, Duration::ZERO);
-        if self.session.right > Right::None {
+        if self.session.permit.right > Right::None {
             self.stall = None;
         }
         self.pipeline.push(plan, self.session.dialect, arrived);
@@ -294,7 +294,7 @@ impl Connection {
     }
 
     fn poll_stall(&mut self, cx: &mut Context<'_>) -> Poll<io::Error> {
-        if !self.owes_bytes() && self.session.right > Right::None {
+        if !self.owes_bytes() && self.session.permit.right > Right::None {
             self.stall = None;
             return Poll::Pending;
         }

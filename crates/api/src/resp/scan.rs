@@ -63,6 +63,12 @@ impl Scan {
         Ok(scan)
     }
 
+    /// What every key that matches begins with.
+    pub fn prefix(&self) -> Bytes {
+        let pattern = self.pattern.clone().unwrap_or_default();
+        pattern.slice(..pattern.iter().take_while(|byte| !br"*?[\".contains(byte)).count())
+    }
+
     pub async fn run(self, service: Arc<Service>, deadline: Deadline) -> Reply {
         self.page(&service, deadline).await.unwrap_or_else(Reply::from)
     }
@@ -71,8 +77,7 @@ impl Scan {
         let (started, mut keys) = (Instant::now(), Vec::new());
         let (mut from, mut passed_over) = (self.from, 0);
         let pattern = self.pattern.clone().unwrap_or_default();
-        let plain_len = pattern.iter().take_while(|byte| !br"*?[\".contains(byte)).count();
-        let filter = Filter { prefix: pattern.slice(..plain_len), ..Filter::default() };
+        let filter = Filter { prefix: self.prefix(), ..Filter::default() };
         let cursor = loop {
             // Owners filter only by the start of a pattern, so pages grow while the rest of it rejects their keys.
             let limit = self.count.saturating_sub(keys.len()).max(3 * passed_over).min(COUNT_MAX) + 1;

@@ -9,8 +9,8 @@ use super::glob::{check_len, glob_matches};
 use super::parser::parse_number;
 use super::plan::{Plan, Planned, unsupported, wrong_arity};
 use super::reply::{Dialect, OK, Reply, SYNTAX_ERROR, quote};
-use crate::access::Right;
 use crate::credentials::Credentials;
+use crate::permit::{Permit, Right};
 use crate::service::Service;
 
 /// The Redis release whose replies these follow. Clients choose their features by it.
@@ -28,8 +28,8 @@ const SETTINGS: [(&str, &str); 5] = [
 pub(super) struct Session {
     pub service: Arc<Service>,
     pub dialect: Dialect,
-    pub right: Right,
-    /// What `right` was judged by, and from. A token that is withdrawn ends the rights of those who logged in with it.
+    pub permit: Arc<Permit>,
+    /// What `permit` was judged by, and from. A token that is withdrawn ends the rights of those who logged in with it.
     pub credentials: Arc<Credentials>,
     token: Option<Vec<u8>>,
     is_owner: bool,
@@ -49,7 +49,7 @@ impl Session {
         let credentials = Arc::clone(&service.credentials.get());
         Session {
             dialect: Dialect::Resp2,
-            right: credentials.tokens.right_of(None, is_owner),
+            permit: credentials.tokens.permit_of(None, is_owner),
             credentials,
             token: None,
             is_owner,
@@ -66,7 +66,7 @@ impl Session {
         let current = self.service.credentials.get();
         if !Arc::ptr_eq(&current, &self.credentials) {
             self.credentials = Arc::clone(&current);
-            self.right = current.tokens.right_of(self.token.as_deref(), self.is_owner);
+            self.permit = current.tokens.permit_of(self.token.as_deref(), self.is_owner);
         }
     }
 
@@ -91,12 +91,12 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], token: &[u8]) -> Result<(), Reply> {
-        let right = self.credentials.tokens.right_of(Some(token), self.is_owner);
-        if user != b"default" || right == Right::None {
+        let permit = self.credentials.tokens.permit_of(Some(token), self.is_owner);
+        if user != b"default" || permit.right == Right::None {
             self.service.metrics.denied.inc();
             return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
         }
-        (self.right, self.token) = (right, Some(token.to_vec()));
+        (self.permit, self.token) = (permit, Some(token.to_vec()));
         Ok(())
     }
 
@@ -116,7 +116,7 @@ impl Session {
                 _ => return Err(Reply::error(format!("ERR Syntax error in HELLO option {}", quote(option)))),
             };
         }
-        if self.right == Right::None {
+        if self.permit.right == Right::None {
             return Err(Reply::error("NOAUTH send AUTH first, or HELLO <version> AUTH default <token>"));
         }
         self.dialect = dialect;

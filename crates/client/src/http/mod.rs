@@ -268,8 +268,10 @@ fn authorization(token_file: Option<&Path>) -> anyhow::Result<Option<HeaderValue
             .with_context(|| format!("can't read --token-file {}", path.display()))?,
         None => std::env::var("RINGKEEP_TOKEN").unwrap_or_default(),
     };
-    let mut lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    let Some(token) = lines.find(|line| !line.is_empty() && !line.starts_with('#')) else {
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    let Some(token) =
+        lines.filter_map(|line| line.split_whitespace().next()).find(|word| !word.starts_with('#'))
+    else {
         ensure!(token_file.is_none(), "--token-file holds no token");
         return Ok(None);
     };

@@ -4,11 +4,11 @@ use std::sync::OnceLock;
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use ringkeep_json::Status;
+use ringkeep_json::{Status, Token};
 use tokio::time::timeout;
 
 use super::liveness::HEAD_START;
-use super::{Client, HttpError, Node, Request, STATUS_PATH};
+use super::{Client, HttpError, Node, Reply, Request, STATUS_PATH};
 
 /// The ring of the first node to name one.
 #[derive(Default)]
@@ -25,7 +25,7 @@ impl Client {
     pub async fn ring(&self) -> anyhow::Result<String> {
         match &self.nodes[..] {
             [only] if only.lineage.get().is_some() => {}
-            [only] => self.note_ring(only, self.status().await?)?,
+            [only] => self.ask_ring(only, |request| async move { self.send(&request).await }).await?,
             all => drop(self.choose_first(&mut all.iter().collect(), true).await?),
         }
         self.ring.lineage().map(String::from).context("--node names no node")
@@ -35,13 +35,23 @@ impl Client {
         if node.lineage.get().is_some() {
             return Ok(());
         }
-        let status: Status = self.read_from(node, &Request::get(STATUS_PATH)).await?.json()?;
-        self.note_ring(node, status)
+        self.ask_ring(node, |request| async move { self.read_from(node, &request).await }).await
     }
 
-    fn note_ring(&self, node: &Node, status: Status) -> Result<(), HttpError> {
-        let Some(lineage) = status.lineage else {
-            return Err(HttpError::Ringless { node: node.url.clone(), why: status.problems.join(" ") });
+    async fn ask_ring<F: Future<Output = Result<Reply, HttpError>>>(
+        &self,
+        node: &Node,
+        send: impl Fn(Request) -> F,
+    ) -> Result<(), HttpError> {
+        let lineage = match send(Request::get(STATUS_PATH)).await {
+            Err(error) if error.has_code("confined") => {
+                send(Request::get("/v1/token")).await?.json::<Token>()?.lineage
+            }
+            reply => {
+                let Status { lineage, problems, .. } = reply?.json()?;
+                lineage
+                    .ok_or_else(|| HttpError::Ringless { node: node.url.clone(), why: problems.join(" ") })?
+            }
         };
         self.ring.0.get_or_init(|| lineage.clone());
         if *node.lineage.get_or_init(|| lineage.clone()) != lineage {
