@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 import redis
+
 from harness import RINGKEEP, Node, Ring, run, wait_for
 
 BOT, OPEN = {"Authorization": "Bearer bot-token"}, {"Authorization": "Bearer open-token"}
@@ -78,7 +79,8 @@ def test_commands_work_with_the_tokens_own_line(gate: Node, tmp_path: Path) -> N
     assert run(RINGKEEP, "get", "cover/cli/1", *flags) == b"v"
     assert b"cover/cli/1" in run(RINGKEEP, "export", "--prefix=cover/cli/", f"--node={gate.url}", flags[1])
     whole = subprocess.run([str(RINGKEEP), "export", *flags], capture_output=True, check=False)
-    assert whole.returncode == 2 and b"begin with cover/ or old%20covers/" in whole.stderr
+    assert whole.returncode == 2
+    assert b"begin with cover/ or old%20covers/" in whole.stderr
 
 
 @pytest.mark.parametrize(
@@ -101,4 +103,6 @@ def test_a_line_that_could_be_misread_is_refused(tmp_path: Path, line: str, faul
     environment = os.environ | {"RINGKEEP_TOKEN_FILE": str(tmp_path / "tokens")}
     command = [str(RINGKEEP), "node", f"--data={tmp_path}", "--http=127.0.0.1:0", "--resp=off"]
     node = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60, check=False)
-    assert node.returncode == 2 and fault in node.stderr and "secret" not in node.stderr
+    assert node.returncode == 2
+    assert fault in node.stderr
+    assert "secret" not in node.stderr
