@@ -13,6 +13,7 @@
 //! | `census` | What the nodes' statuses prove about each span, and how a lost one would be recovered |
 //! | `context` | A role's inputs (time, settings, round trips) and its effects (messages, events, a deadline) |
 //! | `ring` | Who is alive, and who succeeds an ID |
+//! | `relays` | Reaching members whose port is closed |
 //! | `replica`, `serve` | Holding ranges, and seeing clients' requests through. Neither uses the other. |
 //! | `node` | Gives each input to its role |
 
@@ -20,6 +21,7 @@ pub mod census;
 mod context;
 mod node;
 pub mod placement;
+pub mod relays;
 mod replica;
 mod ring;
 pub mod rules;

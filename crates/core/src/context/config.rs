@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Lineage, PeerInfo, SharedRing, TrailTuning, Tuning};
+use crate::types::{Lineage, Peer, PeerInfo, RelayTerms, SharedRing, TrailTuning, Tuning};
 
 pub const REPLICAS_DEFAULT: u8 = 7;
 /// For a ring of several members. Fewer copies have no minority to lose.
@@ -27,6 +27,9 @@ pub struct Config {
     pub read_only: bool,
     /// Whether the ranges that it owns begin to keep trails, once all their members can. That is never undone.
     pub begins_trails: bool,
+    pub relay_terms: RelayTerms,
+    /// For a hidden node of a `shared_ring`, whose record names them.
+    pub first_relays: Vec<Peer>,
     /// Bytes a second for copying ranges, or `None` for no cap.
     pub copy_rate: Option<u64>,
     /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
@@ -54,6 +57,8 @@ impl Config {
             was_member: false,
             read_only: false,
             begins_trails: false,
+            relay_terms: RelayTerms::default(),
+            first_relays: Vec::new(),
             copy_rate: Some(1_000_000),
             table_capacity: 32_768,
             shared_ring: None,

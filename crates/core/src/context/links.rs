@@ -213,8 +213,15 @@ impl Links {
 
     /// Whether a node that has not replied is most likely only waiting for a processor, as this one does.
     pub fn seems_only_slow(&self, id: Id, now: Time) -> bool {
-        self.is_heavily_strained()
-            && self.get(id).heard_directly.is_some_and(|at| now - at < REPLY_DETOUR_LIFE)
+        self.is_heavily_strained() && self.heard_directly_within(id, now, REPLY_DETOUR_LIFE)
+    }
+
+    pub fn last_heard_directly(&self, id: Id) -> Option<Time> {
+        self.get(id).heard_directly
+    }
+
+    pub fn heard_directly_within(&self, id: Id, now: Time, age_max: Duration) -> bool {
+        self.last_heard_directly(id).is_some_and(|at| now - at < age_max)
     }
 
     /// When any message last came from a node, directly or by relay.
@@ -386,6 +393,10 @@ impl Links {
             let (_, until) = *self.detours.entry(id).or_insert((via, now));
             self.detours.insert(id, (via, until.max(now + life)));
         }
+    }
+
+    pub fn detours_at(&self, now: Time) -> usize {
+        self.detours.values().filter(|(_, until)| *until > now).count()
     }
 
     pub fn clear_detour(&mut self, id: Id) {

@@ -39,6 +39,7 @@ impl Node {
                     self.handle_relayed(&origin, from.contact, &message)
                 }
                 Message::DirectPathWorks => self.cx.links.note_path_works(from.id(), self.cx.now),
+                Message::Relaying(it) => self.relays.handle(&mut self.cx, &mut self.ring, &from, it, true),
                 message => self.handle_message(&from, message),
             }
         }
@@ -135,6 +136,7 @@ impl Node {
             | Message::Sounding(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
             Message::Time(message) => self.timekeeper.handle(&mut self.cx, from, message),
+            Message::Relaying(it) => self.relays.handle(&mut self.cx, &mut self.ring, from, it, false),
             Message::Parcel(message) => {
                 for (sender, letter) in parcels::handle(&mut self.cx, from, message) {
                     self.handle_message(&sender, letter);

@@ -2,6 +2,7 @@
 
 mod copies;
 mod dispatch;
+mod relaying;
 mod sending;
 mod stall;
 mod timekeeper;
@@ -16,6 +17,7 @@ use self::trace::Trace;
 use crate::context::Context;
 use crate::context::config::Config;
 use crate::context::routes::Routes;
+use crate::relays::Relays;
 use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::leave::{CannotLeave, Departure};
@@ -43,6 +45,7 @@ const TIDY_INTERVAL: Duration = secs(15);
 pub struct Node {
     cx: Context,
     ring: Overlay,
+    relays: Relays,
     replica: Replica,
     entry: Entry,
     hints: Routes,
@@ -87,7 +90,11 @@ impl Node {
         if !disk.slots.holds_all_alone() {
             copies::note_members(&mut cx, remembered.len());
         }
+        let relays = Relays::new(&mut cx, disk.slots.holds_any());
         let mut ring = Overlay::new(&mut cx, remembered, disk.slots.holds_any());
+        if relays.is_waiting() {
+            ring.depart(&mut cx);
+        }
         let replica = Replica::new(&mut cx, &mut ring, disk);
         if let Some(fault) = replica.disk().fault() {
             return Err(fault.clone());
@@ -96,6 +103,7 @@ impl Node {
             timekeeper: Timekeeper::new(&cx),
             cx,
             ring,
+            relays,
             replica,
             entry: Entry::default(),
             hints: Routes::default(),
@@ -232,6 +240,9 @@ impl Node {
         if now >= self.ring.next_timer() {
             self.ring.handle_timer(&mut self.cx);
         }
+        if now >= self.relays.next_timer() {
+            self.relays.advance(&mut self.cx, &mut self.ring);
+        }
         if now >= self.entry.next_timer() {
             self.serve(Entry::handle_timer);
         }
@@ -250,6 +261,7 @@ impl Node {
                 self.publish_intake();
             }
         }
+        self.relays.tick(&mut self.cx, &mut self.ring, self.replica.departure().is_some());
         self.review_stall();
         self.review_room();
         if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
@@ -317,7 +329,10 @@ impl Node {
     }
 
     fn next_paced_timer(&self) -> Time {
-        self.next_tick().min(self.ring.next_timer()).min(self.entry.next_timer())
+        self.next_tick()
+            .min(self.ring.next_timer())
+            .min(self.relays.next_timer())
+            .min(self.entry.next_timer())
     }
 
     pub fn next_timer(&self) -> Time {

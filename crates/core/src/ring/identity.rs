@@ -107,7 +107,9 @@ impl Identity {
         if record.boot == env.cx.me.boot {
             return;
         }
-        if record.contact != env.cx.me.contact {
+        // Hidden copies behind one router announce the same address.
+        if record.contact != env.cx.me.contact || !record.relays().is_empty() {
+            env.view.members.note_rival(record);
             self.challenge(env.cx, record.contact);
         }
         self.refute(env, record.incarnation);

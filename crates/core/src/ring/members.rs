@@ -12,6 +12,7 @@ pub(super) const DEATH_LIFE: Duration = secs(20);
 const DEATHS_MAX: usize = 1 << 15;
 const RECORD_LIFE: Duration = secs(300);
 const RECORDS_MAX: usize = 1024;
+const RIVALS_MAX: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Evidence {
@@ -39,6 +40,9 @@ pub(super) struct Members {
     pub deaths: FxHashMap<Id, Death>,
     /// Nodes that were lately told of two runs with one incarnation.
     pub ties_reported: Seen,
+    pub has_met_hidden: bool,
+    /// Records of hidden runs that are not their nodes' newest. One may be a copy that is running, and must be told.
+    pub hidden_rivals: Vec<Peer>,
 }
 
 impl Members {
@@ -52,6 +56,20 @@ impl Members {
 
     pub fn get(&self, id: Id) -> Option<&Peer> {
         self.records.get(&id).map(|(peer, _)| peer)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Peer> {
+        self.records.values().map(|(peer, _)| peer)
+    }
+
+    pub fn note_rival(&mut self, run: &Peer) {
+        let is_outdone =
+            self.hidden_rivals.iter().any(|it| it.boot == run.boot && it.incarnation > run.incarnation);
+        if run.is_hidden() && !is_outdone {
+            self.hidden_rivals.retain(|it| it.boot != run.boot);
+            self.hidden_rivals.truncate(RIVALS_MAX - 1);
+            self.hidden_rivals.insert(0, run.clone());
+        }
     }
 
     /// Says whether the node was held alive until now.

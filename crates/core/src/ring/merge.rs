@@ -212,7 +212,10 @@ impl Merge {
         let near =
             env.view.chord.successors.iter().take(REMEMBERED_SUCCESSORS).chain(&env.view.chord.predecessor);
         let far = env.view.chord.fingers.iter().chain(env.view.chord.successors.iter().rev());
-        let live = near.chain(far).map(|peer| peer.contact).take(SEEDS_MAX * 3 / 4);
+        let mut peers: Vec<&Peer> = near.chain(far).collect();
+        // A contact alone is no way to a hidden node.
+        peers.sort_by_key(|peer| peer.is_hidden());
+        let live = peers.into_iter().map(|peer| peer.contact).take(SEEDS_MAX * 3 / 4);
         let mut contacts = Vec::new();
         for contact in live.chain(self.seeds.iter().copied()) {
             if contacts.len() < SEEDS_MAX && !contacts.contains(&contact) {

@@ -180,6 +180,15 @@ impl Overlay {
         self.step(cx, |_, env| Identity::revise(env, |me| me.set_fitness(fitness)));
     }
 
+    pub fn publish_relays(&mut self, cx: &mut Context, relays: Option<Vec<SocketAddr>>) {
+        self.step(cx, |_, env| Identity::revise(env, |me| me.set_relays(relays)));
+    }
+
+    /// Whether a node has left something unanswered, here or at a node that this one is a witness for.
+    pub fn is_probing(&self, id: Id) -> bool {
+        self.detector.is_probing(id) || self.view.members.deaths.contains_key(&id)
+    }
+
     /// Tells the ring that this node is gone. From here on it acts as a gateway.
     pub fn depart(&mut self, cx: &mut Context) {
         let news = self.own_departure();

@@ -153,7 +153,7 @@ impl Table {
     }
 
     pub fn insert(&mut self, peer: &Peer, now: Time) {
-        let is_listed = self.get(peer.id()) == Some(peer);
+        let is_listed = self.get(peer.id()).is_some_and(|listed| listed == peer && !peer.restores(listed));
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             self.replace(peer.id(), Some(peer), now);
             self.returns += usize::from(self.absent.remove(peer.id()));

@@ -1,6 +1,7 @@
 //! What a node's record says of its version and its whereabouts.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use minicbor::{Decode, Encode};
 
@@ -22,11 +23,14 @@ impl Features {
     pub const GROWS_TO_THREE: Features = Features(1 << 26);
     /// It may have a seat in a roster that keeps trails.
     pub const TRAILS: Features = Features(1 << 28);
+    /// It relays for nodes whose port is closed, and reaches them through their relays.
+    pub const RELAYS: Features = Features(1 << 35);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
         Features::DRAFTS,
         Features::GROWS_TO_THREE,
+        Features::RELAYS,
         Features::RING_CLOCK,
         Features::SINCE_0_3,
         Features::TRAILS,
@@ -52,6 +56,8 @@ pub struct Release(#[n(0)] pub u32);
 impl Release {
     /// A ring that requires this one keeps trails. A new ring does from its start.
     pub const TRAILS: Release = Release(4 << 8);
+    /// In a ring that requires this one, a member may hide behind relays.
+    pub const RELAYS: Release = Release(4 << 8);
     pub const CURRENT: Release = Release(
         number(env!("CARGO_PKG_VERSION_MAJOR")) << 16
             | number(env!("CARGO_PKG_VERSION_MINOR")) << 8
@@ -102,10 +108,19 @@ pub struct Profile {
     pub zone: Option<Box<str>>,
     #[cbor(n(3), default)]
     pub release: Release,
+    /// Where a hidden node is called.
+    #[n(4)]
+    pub relays: Option<Vec<SocketAddr>>,
 }
 
 impl Default for Profile {
     fn default() -> Profile {
-        Profile { features: Features::CURRENT, position: None, zone: None, release: Release::CURRENT }
+        Profile {
+            features: Features::CURRENT,
+            position: None,
+            zone: None,
+            release: Release::CURRENT,
+            relays: None,
+        }
     }
 }

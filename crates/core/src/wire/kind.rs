@@ -32,6 +32,7 @@ impl Message {
             Message::Pulse(_)
             | Message::Sounding(_)
             | Message::Time(_)
+            | Message::Relaying(_)
             | Message::DirectPathWorks
             | Message::DirectPathFails => Kind::Heartbeat,
             Message::Overlay(

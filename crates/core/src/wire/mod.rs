@@ -4,6 +4,7 @@ mod kind;
 mod parcel;
 mod pulse;
 mod recovery;
+mod relaying;
 mod replica;
 pub mod ring;
 mod sounding;
@@ -18,6 +19,7 @@ pub use self::kind::*;
 pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::recovery::*;
+pub use self::relaying::*;
 pub use self::replica::*;
 pub use self::sounding::*;
 pub use self::time::*;
@@ -73,6 +75,8 @@ pub enum Message {
     Recovery(#[n(0)] ToRecovery),
     #[n(21)]
     Time(#[n(0)] TimeCheck),
+    #[n(22)]
+    Relaying(#[n(0)] Relaying),
 }
 
 impl Message {
@@ -105,6 +109,7 @@ message_from!(
     Owner(ToOwner),
     Entry(ToEntry),
     Recovery(ToRecovery),
+    Relaying(Relaying),
     Sounding(Sounding),
     Time(TimeCheck),
     Transfer(ToTransfer)

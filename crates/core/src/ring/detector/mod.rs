@@ -70,6 +70,10 @@ impl Detector {
         self.running.remove(&id);
     }
 
+    pub fn is_probing(&self, id: Id) -> bool {
+        self.running.contains_key(&id)
+    }
+
     pub fn is_overdue(&self, id: Id) -> bool {
         self.running.get(&id).and_then(|probe| probe.trial.as_ref()).is_some_and(|it| !it.asked.is_empty())
     }

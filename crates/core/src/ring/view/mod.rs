@@ -16,6 +16,8 @@ use crate::wire::ring::{OverlayMessage, State};
 
 /// A node's neighbours are those within about so many places of it, either way round.
 const NEIGHBOUR_PLACES: u128 = 48;
+/// So many nodes have a few from every region.
+const SAMPLE_LEN: usize = 192;
 
 pub(crate) struct View {
     /// The same as the context's, for the calls that have no context.
@@ -49,6 +51,7 @@ impl View {
         let Some(mut table) = table.filter(|table| table.get(me) == Some(&cx.me)) else { return false };
         chord.has_joined = true;
         chord.successors = Selection::of(cx.config.replicas, UNBROKEN, table.clockwise(me).skip(1)).peers;
+        self.members.has_met_hidden = table.clockwise(me).take(SAMPLE_LEN).any(|peer| peer.is_hidden());
         if let Some(predecessor) = table.before(me).filter(|peer| peer.id() != me) {
             chord.set_predecessor(cx, predecessor.clone());
         }
@@ -117,12 +120,13 @@ impl View {
 
     fn reconcile(&mut self, cx: &mut Context, peer: &Peer, is_kept: bool) -> Option<Peer> {
         let id = peer.id();
+        self.members.has_met_hidden |= peer.is_hidden();
         if id == cx.me.id() {
             self.signals.raise(Signal::OwnRecord(peer.clone()));
             return None;
         }
         let known = self.record(id).cloned();
-        let is_better = |known: &&Peer| known.incarnation < peer.incarnation;
+        let is_better = |known: &&Peer| known.incarnation < peer.incarnation || peer.restores(known);
         let newest = known.as_ref().filter(|known| !is_better(known)).unwrap_or(peer);
         if (newest.boot, newest.incarnation) == (peer.boot, peer.incarnation) && newest != peer {
             // One of the two is false. Only a new incarnation displaces it from wherever it has spread.
@@ -136,6 +140,7 @@ impl View {
             && (newest.incarnation == peer.incarnation || newest.contact != peer.contact);
         if is_rival && self.members.ties_reported.is_new((id, peer.incarnation)) {
             // Neither run's record may ever displace the other's. Whichever is still there rises above both.
+            self.members.note_rival(peer);
             let pairs = [(newest, peer), (peer, newest)];
             for (to, rival) in pairs.into_iter().filter(|(to, rival)| to.incarnation <= rival.incarnation) {
                 cx.send(
@@ -160,6 +165,7 @@ impl View {
     fn supersede(&mut self, cx: &mut Context, old: &Peer, new: &Peer) {
         if old.boot != new.boot {
             self.signals.report(OverlayEvent::Lost);
+            self.members.note_rival(old);
             // The record may be a late one of an earlier run. A run that is still there then rises above it.
             if old.contact != new.contact && cx.links.heard_within(old.id(), cx.now, DEATH_LIFE).is_some() {
                 cx.send(&old.contact, OverlayMessage::Correct { record: Some(new.clone()), held_dead: None });

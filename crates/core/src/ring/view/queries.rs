@@ -1,6 +1,6 @@
 //! What the layers above the ring may ask of it.
 
-use super::View;
+use super::{SAMPLE_LEN, View};
 use crate::context::Context;
 use crate::ring::members::Evidence;
 use crate::ring::table::Directory;
@@ -20,6 +20,32 @@ impl View {
     pub fn record(&self, id: Id) -> Option<&Peer> {
         let neighbour = || self.chord.contacts().chain(&self.chord.successors).find(|peer| peer.id() == id);
         self.members.get(id).or_else(|| self.table.get(id)).or_else(neighbour)
+    }
+
+    pub fn has_met_hidden(&self) -> bool {
+        self.members.has_met_hidden
+    }
+
+    /// The record that names the relays of the node at that IP address, dead or alive, if it is hidden.
+    pub fn hidden_at(&self, to: &Contact) -> Option<&Peer> {
+        let absent = || self.table.absent.get(to.id()).map(|absence| &absence.peer);
+        let newest = self.record(to.id()).or_else(absent).filter(|_| to.key != self.me.contact.key);
+        let is_there = |peer: &&Peer| peer.contact.key == to.key && peer.contact.addr.ip() == to.addr.ip();
+        newest.into_iter().chain(&self.members.hidden_rivals).find(is_there).filter(|peer| peer.is_hidden())
+    }
+
+    /// Live nodes of every kind: neighbours, some that were met lately, and a run of the table.
+    pub fn sample(&self, rng: &mut fastrand::Rng) -> Vec<Peer> {
+        let spans = [Span::new(Id(rng.u128(..)), Span::ALL.last), Span::ALL];
+        let listed = spans.into_iter().flat_map(|span| self.listed_within(span)).take(SAMPLE_LEN);
+        let known =
+            self.chord.contacts().chain(&self.chord.successors).chain(self.members.all().take(SAMPLE_LEN));
+        let mut peers: Vec<Peer> =
+            listed.chain(known).filter_map(|peer| self.peer(peer.id())).cloned().collect();
+        peers.sort_by_key(|peer| peer.id());
+        peers.dedup_by_key(|peer| peer.id());
+        rng.shuffle(&mut peers);
+        peers
     }
 
     pub fn directory(&self) -> Directory {

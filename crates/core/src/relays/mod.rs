@@ -1,0 +1,229 @@
+//! Members whose port is closed, and the open nodes that pass datagrams on to them. It lies beneath the protocol, which
+//! sees only packets that take a little longer.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | `choice`, `hiring` | A hidden node's relays |
+//! | `leases` | A relay's tenants |
+//! | `crowding` | Whether the router's table is full |
+//! | `switchboard`, `toll` | Each datagram's way, and a relay's budget. A driver holds these, and hands them the [`Duties`]. |
+
+mod choice;
+mod crowding;
+mod hiring;
+mod leases;
+mod switchboard;
+#[cfg(test)]
+mod tests;
+mod toll;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+pub use self::choice::{RELAYS, RELAYS_MIN, choose_relays, relay_cost};
+use self::crowding::Crowding;
+use self::hiring::Hiring;
+use self::leases::Leases;
+pub use self::leases::{TENANTS_MAX, TENANTS_USUAL_MAX};
+pub use self::switchboard::{Duties, Hint, Path, Paths, RelayTraffic, Switchboard};
+use crate::context::Context;
+use crate::ring::Overlay;
+use crate::types::{Contact, Fitness, Peer, Reach, RelayLack, RelayStatus, RelayTerms, Sender, Time, secs};
+use crate::wire::Relaying;
+
+/// A relay gives this part of its uplink.
+const UPLINK_PARTS: u64 = 4;
+/// Bytes a second. Nothing measures the line of a ring that is on one network.
+const ONE_NETWORK_RATE: u64 = 125_000_000;
+/// A table would fill again within minutes, so direct calls are seldom tried anew.
+const TUNNEL_LIFE: Duration = secs(6 * 3600);
+
+pub(crate) struct Relays {
+    terms: RelayTerms,
+    /// Present while the record says that the node is hidden.
+    hiring: Option<Hiring>,
+    leases: Leases,
+    crowding: Crowding,
+    tunnelled_until: Time,
+    /// A newcomer that few could reach would only do the ring harm.
+    is_waiting: bool,
+    is_departing: bool,
+    is_willing: bool,
+    duties: Duties,
+    has_new_duties: bool,
+}
+
+impl Relays {
+    /// Comes before the ring's first message, which shows the record.
+    pub fn new(cx: &mut Context, holds_ranges: bool) -> Relays {
+        let terms = cx.config.relay_terms;
+        let needs_relays = terms.is_port_closed && !cx.config.gateway;
+        let first = std::mem::take(&mut cx.config.first_relays);
+        let hiring = (needs_relays && terms.may_hide).then(|| Hiring::of(&first, cx.now));
+        if hiring.is_some() && !cx.me.is_hidden() {
+            cx.config.me.set_relays(Some(addresses(&first)));
+            cx.me = Peer::new(cx.config.me.clone());
+        }
+        Relays {
+            terms,
+            hiring,
+            leases: Leases::default(),
+            crowding: Crowding::new(cx.config.seed),
+            tunnelled_until: Time(0),
+            is_waiting: needs_relays && !holds_ranges && first.is_empty(),
+            is_departing: false,
+            is_willing: false,
+            duties: Duties::default(),
+            has_new_duties: false,
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    fn reach(&self, cx: &Context) -> Reach {
+        match (cx.now < self.tunnelled_until, self.terms.is_port_closed && !cx.config.gateway) {
+            (true, _) => Reach::Tunnelled,
+            (false, true) => Reach::Hidden,
+            (false, false) => Reach::Open,
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> RelayStatus {
+        let reach = self.reach(cx);
+        let lack = self.hiring.as_ref().map_or(Some(RelayLack::NotAllowed), Hiring::lack);
+        RelayStatus {
+            reach,
+            relays: self.hiring.as_ref().map(Hiring::sound).unwrap_or_default(),
+            tenants: self.leases.current(cx.now).collect(),
+            lack: lack.filter(|_| reach != Reach::Open),
+            is_waiting: self.is_waiting,
+        }
+    }
+
+    pub fn set_terms(&mut self, cx: &mut Context, ring: &mut Overlay, terms: RelayTerms) {
+        // A full table also makes an open port look closed.
+        if terms.is_port_closed && !self.terms.is_port_closed {
+            self.crowding.suspect();
+        }
+        self.terms = terms;
+        self.advance(cx, ring);
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.hiring.as_ref().map_or(Time::NEVER, Hiring::next_timer)
+    }
+
+    /// The chores that have no hurry.
+    pub fn tick(&mut self, cx: &mut Context, ring: &mut Overlay, is_departing: bool) {
+        self.is_departing = is_departing;
+        self.leases.expire(cx.now);
+        if !cx.config.gateway && cx.now >= self.tunnelled_until && self.crowding.tick(cx, ring) {
+            self.tunnelled_until = cx.now + TUNNEL_LIFE;
+        }
+        self.advance(cx, ring);
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        ring: &mut Overlay,
+        from: &Sender,
+        message: Relaying,
+        is_direct: bool,
+    ) {
+        match message {
+            Relaying::Hail { is_direct: true } => {
+                cx.send_direct(&from.contact, Relaying::Hailed { is_direct: true })
+            }
+            Relaying::Hail { is_direct } => cx.send(&from.contact, Relaying::Hailed { is_direct }),
+            Relaying::Hailed { is_direct } => self.crowding.handle_hailed(from.id(), is_direct),
+            Relaying::Ask { .. } | Relaying::Terms { .. } if !is_direct => {}
+            Relaying::Ask { binds, is_pressing } => {
+                self.review_willingness(cx);
+                let consider = || self.leases.consider(from.contact, binds, is_pressing, cx.now);
+                let tenants = self.is_willing.then(consider).flatten();
+                cx.send_direct(&from.contact, Relaying::Terms { binds, tenants });
+                self.review_duties(cx, ring);
+            }
+            Relaying::Terms { binds, tenants } => {
+                self.hiring.iter_mut().for_each(|it| it.handle_terms(cx, from.id(), binds, tenants));
+                self.advance(cx, ring);
+            }
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        let is_open = self.reach(cx) == Reach::Open;
+        if is_open || !self.terms.may_hide {
+            self.hiring = None;
+            if cx.me.is_hidden() {
+                ring.publish_relays(cx, None);
+            }
+        } else {
+            let hiring = self.hiring.get_or_insert_default();
+            hiring.advance(cx, ring, !self.is_waiting);
+            if let Some(relays) = hiring.listing().filter(|relays| addresses(relays) != cx.me.relays()) {
+                ring.publish_relays(cx, Some(addresses(&relays)));
+            }
+        }
+        if self.is_waiting && !self.is_departing && (is_open || cx.me.relays().len() >= RELAYS_MIN) {
+            self.is_waiting = false;
+            ring.come_back(cx);
+        }
+        self.review_willingness(cx);
+        self.review_duties(cx, ring);
+    }
+
+    fn review_willingness(&mut self, cx: &mut Context) {
+        let is_willing = self.reach(cx) == Reach::Open
+            && !(cx.config.gateway || self.is_departing || self.terms.is_spent)
+            && cx.me.fitness() != Fitness::Unfit;
+        if std::mem::replace(&mut self.is_willing, is_willing) && !is_willing {
+            self.leases.give_notice(cx);
+        }
+    }
+
+    fn review_duties(&mut self, cx: &Context, ring: &Overlay) {
+        if !ring.has_met_hidden() && self.hiring.is_none() && self.leases.is_empty() && !self.duties.is_needed
+        {
+            return;
+        }
+        let is_open = self.reach(cx) == Reach::Open && !cx.config.gateway;
+        let measured = cx.budget.rate().max(cx.uplink.values.rate);
+        let uplink = if cx.links.policy().meters_uplink { measured } else { measured.max(ONE_NETWORK_RATE) };
+        let relays = self.hiring.as_ref().map(Hiring::sound).unwrap_or_default();
+        let duties = Duties {
+            is_needed: true,
+            address: Some(cx.me.contact.addr),
+            is_open,
+            is_tunnelled: self.reach(cx) == Reach::Tunnelled,
+            relays: addresses(&relays),
+            callees: self.hiring.as_ref().map(Hiring::callees).unwrap_or_default(),
+            tenants: self.leases.honoured(),
+            rate: uplink / UPLINK_PARTS,
+            copy_rate: cx.config.copy_rate,
+        };
+        self.has_new_duties |= duties != self.duties;
+        self.duties = duties;
+    }
+
+    pub fn poll_duties(&mut self, cx: &Context, ring: &Overlay) -> Option<Duties> {
+        if !self.duties.is_needed {
+            self.review_duties(cx, ring);
+        }
+        std::mem::take(&mut self.has_new_duties).then(|| self.duties.clone())
+    }
+
+    pub fn hint(&self, cx: &Context, ring: &Overlay, to: &Contact) -> Option<Hint> {
+        self.duties.is_needed.then(|| Hint {
+            hidden: ring.hidden_at(to).cloned(),
+            is_silent: ring.is_probing(to.id()) || cx.links.is_unresponsive(to.id(), cx.now),
+        })
+    }
+}
+
+fn addresses(relays: &[Peer]) -> Vec<SocketAddr> {
+    relays.iter().map(|relay| relay.contact.addr).collect()
+}

@@ -1,0 +1,76 @@
+//! What a node's record and status say of its relays.
+
+use std::net::SocketAddr;
+
+use crate::types::{Contact, Features, Peer, PeerInfo};
+
+/// Among the features, which release 0.3.0 passes on although it drops the relays.
+const HIDDEN: Features = Features(1 << 36);
+
+/// How peers get through to a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reach {
+    #[default]
+    Open,
+    /// Its port is closed, so strangers call it through its relays.
+    Hidden,
+    /// Its router's table has been full, so it also calls through them.
+    Tunnelled,
+}
+
+/// What the driver knows, and the core can't.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RelayTerms {
+    /// Strangers' datagrams don't get through.
+    pub is_port_closed: bool,
+    /// Every node that holds ranges knows of relays.
+    pub may_hide: bool,
+    /// The owner's cap on traffic leaves nothing for others.
+    pub is_spent: bool,
+}
+
+/// Why a node that needs relays has them on under two hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelayLack {
+    Looking,
+    /// The ring still admits a release that knows no relays.
+    NotAllowed,
+    FewOpenHosts,
+    AllFull,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RelayStatus {
+    pub reach: Reach,
+    /// Those that answer.
+    pub relays: Vec<Peer>,
+    /// The hidden nodes that this one relays for, each where its datagrams come from.
+    pub tenants: Vec<Contact>,
+    pub lack: Option<RelayLack>,
+    /// Whether that lack keeps it off the ring, as a gateway.
+    pub is_waiting: bool,
+}
+
+impl PeerInfo {
+    pub fn is_hidden(&self) -> bool {
+        self.supports(HIDDEN)
+    }
+
+    /// The nearest first.
+    pub fn relays(&self) -> &[SocketAddr] {
+        self.profile.as_ref().and_then(|profile| profile.relays.as_deref()).unwrap_or_default()
+    }
+
+    /// Whether this is the same record as one that has lost its relays on the way, through release 0.3.0.
+    pub(crate) fn restores(&self, other: &PeerInfo) -> bool {
+        !self.relays().is_empty() && other.relays().is_empty() && self == other
+    }
+
+    /// `None` says that the node is open.
+    pub fn set_relays(&mut self, relays: Option<Vec<SocketAddr>>) {
+        if let Some(profile) = &mut self.profile {
+            profile.features.0 = profile.features.0 & !HIDDEN.0 | if relays.is_some() { HIDDEN.0 } else { 0 };
+            profile.relays = relays;
+        }
+    }
+}
