@@ -143,7 +143,10 @@ impl Clients {
         let before = self.trails.record(tip);
         let (record, told) = apply(&request, origin, before.clone(), turn).ok()?;
         let (answer, is_repeat) = self.trails.truth(write, id, tip);
-        if is_repeat && record != before {
+        // An owner that has been deposed ticks below what its heir has closed, but nothing that it makes is chosen.
+        if is_repeat && record != before && tags_from > Some(Tick(0)) {
+            return Some(self.step(tip, record, Some((write, turn.tick, id))));
+        } else if is_repeat && record != before {
             self.broken = Some("a write takes effect twice");
         } else if (told.applied, told.existed, told.version) != answer {
             self.broken = Some("a write's answer is untrue");
@@ -168,13 +171,18 @@ impl Clients {
         value
     }
 
-    /// A follower that was shown a state and a closed tick asks only for what is above that tick.
+    /// A follower that was shown a state and a closed tick asks only for what is above that tick. A tag is
+    /// dated by it.
     pub fn judge_closed_tick(&mut self) {
         let Some((closed, seen)) = self.trails.closed else { return };
         let is_missed =
             |step: &Step| !seen.follows(step.value) && step.write.is_some_and(|it| it.1 <= closed);
         if self.trails.leading_to(self.shown()).any(is_missed) {
             self.broken = Some("a write lands under a closed tick");
+        }
+        let shown = Vec::from_iter(self.trails.leading_to(self.shown()).filter_map(|step| step.write));
+        if shown.iter().any(|one| shown.iter().filter(|other| other.0 == one.0).count() > 1) {
+            self.broken = Some("a write takes effect twice");
         }
     }
 }

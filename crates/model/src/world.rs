@@ -257,7 +257,11 @@ impl World {
                 let owner = self.owners[node].as_mut()?;
                 if owner.roster.keeps_trails() {
                     let now = owner.ticks.now();
-                    owner.ticks.offer(TickBounds { ceiling: now + CEILING_LEAD, horizon: now });
+                    owner.ticks.offer(TickBounds {
+                        ceiling: now + CEILING_LEAD,
+                        horizon: now,
+                        ..Default::default()
+                    });
                 }
                 let proposal = owner.sweep(&self.clients, owner.tip()?, None);
                 self.send(proposal);

@@ -195,7 +195,7 @@ fn the_bounds_outlast_an_owner_a_merge_and_a_split() -> Checked {
         assert!(ring.delete(0, &keys[0])?.is_ok());
         let buried_at = stored(&ring, 1, &keys[0]).unwrap().trail.unwrap().last_tick();
         ring.run_for(70 * SECOND)?;
-        let TickBounds { ceiling, horizon } = bounds_at(&ring, 2, &keys[0]);
+        let TickBounds { ceiling, horizon, .. } = bounds_at(&ring, 2, &keys[0]);
         assert!(buried_at <= horizon && Tick(ring.world.now) < ceiling);
         ring.world.destroy(1);
         ring.run_for(4 * SECOND)?;

@@ -124,7 +124,8 @@ fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
 }
 
 fn report_ticks(env: &Env, span: Span) -> TickReport {
-    let bounds = env.disk.slots.held(span).filter_map(|(_, held)| held.ticks).reduce(TickBounds::highest);
+    let parts = env.disk.slots.held(span).map(|(_, held)| held.ticks.unwrap_or_default());
+    let bounds = parts.reduce(TickBounds::across);
     TickReport { last: span.last, bounds: bounds.unwrap_or_default(), clock: env.cx.mark().into() }
 }
 

@@ -29,9 +29,15 @@ impl Trimming {
         };
         let Some(records) = env.disk.records(bucket) else { return };
         let rested_by = Tick::from(env.cx.mark()) - rest;
-        let has_rested =
-            |record: &Record| record.trail.as_ref().is_some_and(|trail| trail.last_tick() <= rested_by);
-        let due = records.iter().filter(|(.., record)| record.needs_trimming() && has_rested(record));
+        // The next owner must know that the notes which have gone were old.
+        let past = |id| Some(env.disk.slots.holding(id)?.1.ticks?.past.recent);
+        let has_rested = |id, record: &Record| {
+            let rested_by = past(id).map_or(rested_by, |past| past.min(rested_by));
+            record.trail.as_ref().is_some_and(|trail| trail.last_tick() <= rested_by)
+        };
+        let due =
+            records.iter().filter(|(id, .., record)| record.needs_trimming() && has_rested(*id, record));
+        let due = Vec::from_iter(due);
         let mut is_done = true;
         for (id, ..) in due {
             env.cx.modes.note(Mode::TrailTrimmed);

@@ -44,13 +44,15 @@ impl<'a> Survivors<'a> {
         self.holdings().map(|(_, held)| held.newest_roster()).max_by_key(|roster| roster.epoch)
     }
 
-    /// What the recovered roster starts with. It keeps trails if any of theirs does, or was about to.
+    /// What the recovered roster starts with. It keeps trails if any of theirs does, or was about to. It has no past, since
+    /// notes may be lost.
     pub fn ticks(&self) -> Option<TickBounds> {
         let known = |(_, held): (_, &'a Holding)| {
             let rosters = [&held.roster].into_iter().chain(&held.superseded).chain(&held.seal_state.seal);
             rosters.filter_map(|roster| roster.ticks).chain(held.ticks)
         };
-        self.holdings().flat_map(known).reduce(TickBounds::highest)
+        let bounds = self.holdings().flat_map(known).reduce(TickBounds::highest)?;
+        Some(TickBounds { past: Default::default(), ..bounds })
     }
 
     /// Release 0.3.0 recovered by sealing the survivors, and what that left may lack the roster's writes.
@@ -201,7 +203,9 @@ mod tests {
 
     #[test]
     fn a_recovery_keeps_trails_if_any_survivor_does_and_starts_with_their_highest_ticks() {
-        let bounds = |ceiling, horizon| Some(TickBounds { ceiling: Tick(ceiling), horizon: Tick(horizon) });
+        let bounds = |ceiling, horizon| {
+            Some(TickBounds { ceiling: Tick(ceiling), horizon: Tick(horizon), ..Default::default() })
+        };
         let node = test_peer(1, "a");
         let slot = |first, ticks| {
             let roster = Roster::new(RosterInfo::first(vec![node.clone()]).with_ticks(first));

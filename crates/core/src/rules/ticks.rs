@@ -91,7 +91,7 @@ impl Ticks {
     pub fn joined(self, other: Ticks) -> Ticks {
         Ticks {
             now: self.now.max(other.now),
-            offered: self.offered.highest(other.offered),
+            offered: self.offered.across(other.offered),
             synced: self.synced.lowest(other.synced),
         }
     }

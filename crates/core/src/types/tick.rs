@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::Mark;
+use crate::types::{Mark, secs};
 
 /// Near to microseconds since 1970. Safety rests only on the order of ticks, so a wrong clock costs retries or space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -50,14 +50,51 @@ pub struct TickBounds {
     #[n(0)] pub ceiling: Tick,
     /// Graves up to it may have been purged, with their notes.
     #[n(1)] pub horizon: Tick,
+    #[cbor(n(2), default)] pub past: Past,
 }
 
 impl TickBounds {
+    /// Of two words on one span.
     pub fn highest(self, other: TickBounds) -> TickBounds {
-        TickBounds { ceiling: self.ceiling.max(other.ceiling), horizon: self.horizon.max(other.horizon) }
+        self.each(other, Tick::max, Tick::max)
+    }
+
+    /// What holds of two spans together.
+    pub fn across(self, other: TickBounds) -> TickBounds {
+        self.each(other, Tick::max, Tick::min)
     }
 
     pub fn lowest(self, other: TickBounds) -> TickBounds {
-        TickBounds { ceiling: self.ceiling.min(other.ceiling), horizon: self.horizon.min(other.horizon) }
+        self.each(other, Tick::min, Tick::min)
     }
+
+    fn each(
+        self,
+        other: TickBounds,
+        of_bounds: fn(Tick, Tick) -> Tick,
+        of_past: fn(Tick, Tick) -> Tick,
+    ) -> Self {
+        let (recent, old) =
+            (of_past(self.past.recent, other.past.recent), of_past(self.past.old, other.past.old));
+        TickBounds {
+            ceiling: of_bounds(self.ceiling, other.ceiling),
+            horizon: of_bounds(self.horizon, other.horizon),
+            past: Past { recent, old },
+        }
+    }
+}
+
+/// Ticks that were closed at least so long ago. By them, a new orderer can take tagged writes at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Past {
+    #[n(0)] pub recent: Tick,
+    #[n(1)] pub old: Tick,
+}
+
+impl Past {
+    /// A tag's life, and a request's usual deadline. Both ages are part of the format.
+    pub const RECENT_AGE: Duration = secs(40);
+    /// For as long as the commands go on trying.
+    pub const OLD_AGE: Duration = secs(330);
 }

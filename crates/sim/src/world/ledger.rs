@@ -70,7 +70,9 @@ impl World {
     fn check_ticks_kept(&mut self, span: Span, next: &Roster) {
         let newest = self.ledger.iter().flat_map(|ledger| ledger.newest.overlapping(span.range()));
         let is_undone = |last: &&Roster| {
-            let is_kept = |bounds| next.ticks.is_some_and(|ticks| ticks.highest(bounds) == ticks);
+            let is_kept = |last: ringkeep_core::TickBounds| {
+                next.ticks.is_some_and(|it| it.ceiling >= last.ceiling && it.horizon >= last.horizon)
+            };
             last.epoch < next.epoch && next.recovered_at == 0 && !last.ticks.is_none_or(is_kept)
         };
         if let Some(last) = newest.map(|(_, last)| last).find(is_undone) {

@@ -6,7 +6,7 @@ use super::claim::Claim;
 use super::requests::Requests;
 use crate::replica::env::Env;
 use crate::rules::apply::may_purge;
-use crate::types::{Id, Mode, Span, Tick, ms, secs};
+use crate::types::{Id, Mode, Past, Span, Tick, ms, secs};
 use crate::wire::Class;
 
 /// Long enough for a resend, and for a follower that is keeping up.
@@ -22,11 +22,15 @@ impl Claim {
     pub fn horizon_due(&self, env: &Env) -> Option<Tick> {
         let (ticks, life) = (self.ticker.ticks, env.cx.config.trails.grave_life);
         let life = if self.lacks_room(env) { life.min(LIFE_WITHOUT_ROOM) } else { life };
+        // The horizon is every absent key's floor, so one that leapt with the ticks would stop their tagged writes.
+        let rested =
+            self.ticker.dates.closed_before(Past::RECENT_AGE.min(life * 2 / 3), env.cx.pace.real_now());
         // Ticks that are ahead run slow.
         let life = life - self.ticker.ahead_by().min(life / 2);
         let rise = (life / RISES_A_LIFE).max(RISE_MIN);
-        (ticks.offered().horizon < ticks.now() - life && env.disk.rough_summary(self.span).graves > 0)
-            .then(|| ticks.now() - life.saturating_sub(rise))
+        (ticks.offered().horizon < rested.min(ticks.now() - life)
+            && env.disk.rough_summary(self.span).graves > 0)
+            .then(|| rested.min(ticks.now() - life.saturating_sub(rise)))
     }
 
     /// Purges a few, once the last few have their quorum.

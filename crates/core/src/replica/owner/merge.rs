@@ -28,7 +28,7 @@ impl Owner {
             *left = left.restricted(Span::new(left.span.first, gone.last));
             left.catch_up = CatchUp::done(left.span);
             left.fills = Default::default();
-            left.ticker.join(&right.ticker);
+            left.ticker.join(&right.ticker, env.cx.pace.real_now());
             left.pass_at = env.cx.now;
             self.claims.remove(&gone.first);
         } else {
@@ -37,7 +37,7 @@ impl Owner {
             let recovered_at = left.roster.recovered_at.max(right.roster.recovered_at);
             let next = RosterInfo { recovered_at, ..later.draw_up(env, seats) };
             let ticks = [next.ticks, left.ticks_for_seal(), right.ticks_for_seal()];
-            let next = Roster::new(next.with_ticks(ticks.into_iter().flatten().reduce(TickBounds::highest)));
+            let next = Roster::new(next.with_ticks(ticks.into_iter().flatten().reduce(TickBounds::across)));
             left.seal_into(env, next.clone());
             right.seal_into(env, next);
         }

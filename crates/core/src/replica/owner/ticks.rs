@@ -8,13 +8,17 @@ use super::ticker::Raise;
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
-use crate::types::{Features, Id, RosterInfo, Sender, Span, Tag, Tick, TickBounds, secs};
+use crate::types::{
+    Features, Id, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write, least_elsewhere, secs,
+};
 use crate::wire::Reply;
 
 const REVIEW_GAP: Duration = secs(1);
 const LEAD_MIN: Duration = secs(30);
 /// A member that is busy with an earlier pass sits the next one out.
 const RAISE_TIME_MAX: Duration = secs(5);
+/// While a key is busy, its members hear of the past this often. They remember its dropped notes for longer.
+const PAST_GAP: Duration = secs(10);
 
 impl Claim {
     /// Those that leave with this seal are asked to take it too, so they must be new as well.
@@ -30,7 +34,7 @@ impl Claim {
     }
 
     pub fn ticks_for_seal(&self) -> Option<TickBounds> {
-        self.roster.keeps_trails().then(|| self.ticker.ticks.for_seal())
+        self.roster.keeps_trails().then(|| self.ticker.for_seal())
     }
 
     /// The answers to the seal that begins trails bring the clocks that the first write needs.
@@ -39,24 +43,38 @@ impl Claim {
     }
 
     /// For a write, if it is to leave a trail.
-    pub fn take_turn(&mut self, env: &Env, tags_from: Option<Tick>) -> Option<Turn> {
-        let (ticker, tuning) =
-            (self.roster.keeps_trails().then_some(&mut self.ticker)?, &env.cx.config.trails);
-        ticker.wind(env.cx.pace.real_now());
+    pub fn take_turn(
+        &mut self,
+        env: &Env,
+        write: &Write,
+        expires_at: RealTime,
+        tip: Option<&Record>,
+    ) -> Option<Turn> {
+        let (ticker, tuning, now) = (
+            self.roster.keeps_trails().then_some(&mut self.ticker)?,
+            &env.cx.config.trails,
+            env.cx.pace.real_now(),
+        );
+        if let Some(trail) = tip.and_then(|tip| tip.trail.as_ref()) {
+            // A recovery may lose the bounds and keep the records.
+            ticker.ticks.advance_to(trail.last_tick());
+            if tip.is_some_and(|tip| tip.notes().count() >= tuning.notes_max) {
+                ticker.crowded_to = ticker.ticks.now();
+            }
+        }
+        ticker.wind(now);
+        let age = |tag: Tag| tag.look_back().saturating_sub(least_elsewhere(expires_at - now));
+        let closed = write.tag.map(|tag| ticker.dates.closed_before(age(tag), now));
         Some(Turn {
             tick: ticker.ticks.take(),
             horizon: ticker.ticks.offered().horizon,
-            // Ticks leap when the owner changes, which is just when the notes are needed.
-            notes_from: ticker.median_clock() - tuning.note_life,
+            // Ticks leap when the owner changes, which is just when the notes are needed. And the next owner must
+            // know that those which have gone were old.
+            notes_from: (ticker.median_clock() - tuning.note_life).min(ticker.ticks.offered().past.recent),
             notes_max: tuning.notes_max,
-            tags_from,
+            // A recovery may have lost an earlier try's note, and raised no floor.
+            tags_from: closed.filter(|tick| *tick > Tick::default() || self.roster.recovered_at == 0),
         })
-    }
-
-    /// A tick that was closed before a tagged write's first try was sent.
-    pub fn tags_from(&self, _env: &Env, _tag: Tag, _expires_at: RealTime) -> Option<Tick> {
-        // A recovery may have lost notes.
-        (self.roster.recovered_at == 0).then(Tick::default)
     }
 
     /// Call it before the reply is counted.
@@ -68,6 +86,7 @@ impl Claim {
         self.ticker.note_clock(&self.roster, from.id(), report.clock, env.cx.pace.real_now());
         if matches!(self.phase, Phase::Preparing(_)) {
             self.ticker.ticks.note_promise(report.bounds);
+            self.ticker.dates.note_past(report.bounds.past, env.cx.pace.real_now());
         } else if matches!(reply, Reply::Swept(..)) && at <= report.last {
             self.ticker.note_swept((from.boot, vote), tag, Span::new(at, report.last));
             let is_synced = |raise: &mut Raise| raise.votes_for(self.span).is_quorum(self.roster.size());
@@ -96,8 +115,12 @@ impl Claim {
             // An idle range's own passes come often enough to carry the ceiling.
             let is_low =
                 ticks.offered().ceiling - ticks.now() < if is_pass_due { lead * 3 / 4 } else { lead / 4 };
-            if is_low || horizon.is_some() || !ticks.is_synced() {
-                let bounds = TickBounds { ceiling: ticks.now() + lead, horizon: horizon.unwrap_or_default() };
+            let (real_now, told) = (env.cx.pace.real_now(), ticks.offered().past.recent);
+            let is_past_stale = told < self.ticker.crowded_to && real_now - self.ticker.raised_at >= PAST_GAP;
+            if is_low || is_past_stale || horizon.is_some() || !ticks.is_synced() {
+                let (horizon, past) = (horizon.unwrap_or_default(), self.ticker.dates.past(real_now));
+                let bounds = TickBounds { ceiling: ticks.now() + lead, horizon, past };
+                self.ticker.raised_at = real_now;
                 self.ticker.ticks.offer(bounds);
                 let (bounds, tag) = (self.ticker.ticks.offered(), env.cx.next_serial());
                 self.ticker.raise = Some(Raise { bounds, tag, swept: Default::default(), retry_at: now });

@@ -109,8 +109,7 @@ fn next_tip(
 ) -> Result<Applied, Declined> {
     let Command::Write(write) = command else { return Ok((tip.clone(), as_read(tip))) };
     let id = Version { boot: client.sender.boot, serial: client.serial };
-    let tags_from = write.tag.and_then(|tag| claim.tags_from(env, tag, expires_at));
-    let Some(turn) = claim.take_turn(env, tags_from) else {
+    let Some(turn) = claim.take_turn(env, write, expires_at, tip.as_ref()) else {
         return match write.tag {
             Some(_) => Err(Declined::Tag(TagRefusal::NoTrails)),
             None => Ok(apply_without_trail(write, id, tip)),

@@ -1,11 +1,14 @@
 //! What a claim's ticks follow, and who has synced its bounds.
 
+mod dates;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 use smallvec::SmallVec;
 
+use self::dates::Dates;
 use crate::context::pace::RealTime;
 use crate::rules::{Ticks, Votes};
 use crate::types::{Boot, Id, Roster, Span, Tick, TickBounds, Time, Vote, majority};
@@ -19,6 +22,10 @@ pub struct Ticker {
     leads: BTreeMap<Id, i64>,
     /// The most that a majority of them reach.
     median_lead: Option<i64>,
+    pub dates: Dates,
+    /// Up to this tick, some key has lost notes that were too young to go.
+    pub crowded_to: Tick,
+    pub raised_at: RealTime,
     pub raise: Option<Raise>,
     pub review_at: Time,
     pub purging: Purging,
@@ -47,11 +54,10 @@ pub struct Purging {
 
 impl Ticker {
     pub fn of(roster: &Roster, now: RealTime) -> Ticker {
-        Ticker {
-            ticks: Ticks::of_epoch(roster.ticks.unwrap_or_default()),
-            wound_at: now,
-            ..Ticker::default()
-        }
+        let bounds = roster.ticks.unwrap_or_default();
+        let mut ticker = Ticker { ticks: Ticks::of_epoch(bounds), wound_at: now, ..Ticker::default() };
+        ticker.dates.note_past(bounds.past, now);
+        ticker
     }
 
     /// From the same run's claim under the roster before.
@@ -59,9 +65,17 @@ impl Ticker {
         (self.leads, self.median_lead, self.purging) =
             (earlier.leads.clone(), earlier.median_lead, earlier.purging);
         self.leads.retain(|member, _| roster.seat_of(*member).is_some());
+        self.dates.inherit(&earlier.dates, self.wound_at);
+        self.crowded_to = earlier.crowded_to;
     }
 
-    pub fn join(&mut self, other: &Ticker) {
+    pub fn for_seal(&self) -> TickBounds {
+        TickBounds { past: self.dates.past(self.wound_at), ..self.ticks.for_seal() }
+    }
+
+    pub fn join(&mut self, other: &Ticker, now: RealTime) {
+        self.dates.join(&other.dates, now);
+        self.crowded_to = self.crowded_to.max(other.crowded_to);
         (self.ticks, self.raise, self.purging) = (self.ticks.joined(other.ticks), None, Purging::default());
     }
 
@@ -85,6 +99,7 @@ impl Ticker {
     pub fn wind(&mut self, now: RealTime) {
         let elapsed = now - std::mem::replace(&mut self.wound_at, now);
         self.ticks.advance_to(self.median_clock().max(self.ticks.now() + elapsed / 2));
+        self.dates.note_closed(self.ticks.closed(), now);
     }
 
     pub fn note_swept(&mut self, (run, vote): (Boot, Vote), tag: u64, part: Span) {
@@ -110,7 +125,7 @@ mod tests {
 
     fn ticks_after_100(ceiling: u64, clocks: &[u64]) -> u64 {
         let seats = Vec::from_iter((0..3).map(|key| test_peer(key, "a")));
-        let bounds = TickBounds { ceiling: Tick(ceiling), horizon: Tick(0) };
+        let bounds = TickBounds { ceiling: Tick(ceiling), ..TickBounds::default() };
         let roster = Roster::new(RosterInfo::first(seats).with_ticks(Some(bounds)));
         let mut ticker = Ticker::of(&roster, RealTime::from_micros(7_000));
         for (seat, clock) in roster.seats.iter().zip(clocks) {

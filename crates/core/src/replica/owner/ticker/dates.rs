@@ -1,0 +1,123 @@
+//! Which ticks were closed how long ago. Ticks leap, so nothing else tells a note's age.
+
+use std::time::Duration;
+
+use crate::context::pace::RealTime;
+use crate::types::{Past, Tick, least_elsewhere, ms};
+
+const SAMPLE_GAP: Duration = ms(250);
+/// Samples thin out with age, and stay no further apart than this part of it.
+const AGE_PARTS: u32 = 8;
+
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    closed: Tick,
+    at: RealTime,
+    /// Its age by then, if another orderer closed it.
+    earlier_age: Duration,
+}
+
+impl Sample {
+    /// By any client's clock.
+    fn age(&self, now: RealTime) -> Duration {
+        self.earlier_age + least_elsewhere(now - self.at)
+    }
+}
+
+/// The oldest first.
+#[derive(Clone, Debug, Default)]
+pub struct Dates(Vec<Sample>);
+
+impl Dates {
+    /// Every write that was sent within `age`, and is ever chosen, is above this.
+    pub fn closed_before(&self, age: Duration, now: RealTime) -> Tick {
+        let old_enough = self.0.iter().take_while(|sample| sample.age(now) >= age);
+        old_enough.map(|sample| sample.closed).max().unwrap_or_default()
+    }
+
+    pub fn past(&self, now: RealTime) -> Past {
+        Past {
+            recent: self.closed_before(Past::RECENT_AGE, now),
+            old: self.closed_before(Past::OLD_AGE, now),
+        }
+    }
+
+    pub fn note_closed(&mut self, closed: Tick, now: RealTime) {
+        if self.0.last().is_none_or(|last| last.age(now) >= SAMPLE_GAP) {
+            self.add([Sample { closed, at: now, earlier_age: Duration::ZERO }], now);
+        }
+    }
+
+    pub fn note_past(&mut self, past: Past, now: RealTime) {
+        let told = [(past.recent, Past::RECENT_AGE), (past.old, Past::OLD_AGE)];
+        self.add(told.map(|(closed, earlier_age)| Sample { closed, at: now, earlier_age }), now);
+    }
+
+    /// Takes in another claim's, of the same span.
+    pub fn inherit(&mut self, earlier: &Dates, now: RealTime) {
+        self.add(earlier.0.iter().copied(), now);
+    }
+
+    /// Keeps only what holds of another span too.
+    pub fn join(&mut self, other: &Dates, now: RealTime) {
+        for sample in &mut self.0 {
+            sample.closed = sample.closed.min(other.closed_before(sample.age(now), now));
+        }
+    }
+
+    fn add(&mut self, samples: impl IntoIterator<Item = Sample>, now: RealTime) {
+        self.0.extend(samples);
+        self.0.sort_by_key(|sample| std::cmp::Reverse(sample.age(now)));
+        self.0.dedup_by(|younger, older| younger.closed <= older.closed);
+        let mut index = 1;
+        while let Some([older, _, younger]) = self.0.get(index - 1..=index + 1) {
+            match older.age(now) - younger.age(now) <= younger.age(now) / AGE_PARTS {
+                true => drop(self.0.remove(index)),
+                false => index += 1,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::secs;
+
+    fn at(seconds: u64) -> RealTime {
+        RealTime::from_micros(seconds * 1_000_000)
+    }
+
+    /// Each second closes its number, times `rate`.
+    fn after(seconds: u64, rate: u64) -> Dates {
+        let mut dates = Dates::default();
+        (1..=seconds).for_each(|second| dates.note_closed(Tick(second * rate), at(second)));
+        dates
+    }
+
+    #[test]
+    fn a_tick_is_never_younger_than_was_asked_and_seldom_much_older() {
+        let dates = after(20_000, 1);
+        assert!(dates.0.len() < 150, "{}", dates.0.len());
+        for age in [10, 40, 330, 5_000] {
+            let found = 20_000 - dates.closed_before(secs(age), at(20_000)).0;
+            assert!((age * 13 / 11..=age * 3 / 2).contains(&found), "{found} for {age}");
+        }
+        assert_eq!(dates.closed_before(secs(19_000), at(20_000)), Tick(0));
+    }
+
+    #[test]
+    fn what_another_orderer_told_grows_older_from_when_it_was_heard() {
+        let mut dates = Dates::default();
+        dates.note_past(Past { recent: Tick(7), old: Tick(3) }, at(5));
+        let asked = |age, now| dates.closed_before(secs(age), at(now)).0;
+        assert_eq!([asked(40, 5), asked(41, 5), asked(331, 5), asked(41, 7)], [7, 3, 0, 7]);
+    }
+
+    #[test]
+    fn spans_that_join_are_dated_by_the_one_whose_ticks_were_behind() {
+        let (mut ahead, behind) = (after(100, 1000), after(100, 1));
+        ahead.join(&behind, at(100));
+        assert_eq!(ahead.past(at(100)), behind.past(at(100)));
+    }
+}
