@@ -89,13 +89,28 @@ impl World {
         ends.max().filter(|_| can_lose_two(replicas - 1, replicas)).unwrap_or(0)
     }
 
-    /// The spans that seat such a node, and could lose two more members and still serve.
+    /// The spans in which only the copy for such a node's stand-in is missing. Every seat votes, and the full copies
+    /// could lose two more and still serve.
     pub(crate) fn waiting_spans(&self) -> Vec<Span> {
         let is_awaited = |seat: &Peer| self.machines_of(seat).any(|it| self.end_of_wait(it).is_some());
-        let waits = |(_, roster): &(Span, &Roster)| {
-            let sound = roster.seats.iter().filter(|seat| self.is_fresh(seat)).count();
-            roster.seats.iter().any(is_awaited) && can_lose_two(sound, roster.seats.len())
+        let waits = |(span, roster): &(Span, &Roster)| {
+            let is_full = |machine: &Machine| {
+                let held = machine.disk.holdings();
+                held.iter().any(|(part, it)| part.contains(span.last) && it.roster == **roster && !it.hollow)
+            };
+            let stands_in = |seat: &Peer| {
+                let before = self.rosters_since(span.last, 0).find(|it| it.seat_of(seat.id()).is_none());
+                before.is_some_and(|it| it.seats.iter().any(is_awaited))
+            };
+            let hollow =
+                Vec::from_iter(roster.seats.iter().filter(|seat| !self.machines_of(seat).any(is_full)));
+            roster.seats.iter().all(|seat| self.is_fresh(seat))
+                && matches!(hollow[..], [seat] if stands_in(seat))
+                && can_lose_two(roster.seats.len() - 1, roster.seats.len())
         };
+        if self.end_of_waits() == 0 {
+            return Vec::new();
+        }
         self.ledger.iter().flat_map(Ledger::spans).filter(waits).map(|(span, _)| span).collect()
     }
 }

@@ -222,29 +222,6 @@ fn known_issue_a_newcomer_forgets_the_run_that_one_members_seal_names() {
 }
 
 #[test]
-#[should_panic(expected = "a dead member is still seated")]
-fn known_issue_a_member_that_dies_just_after_its_reboot_is_still_waited_for() {
-    tell(|seed| {
-        let (mut ring, key) = filled(seed, 10, 20, Settings { replicas: 7, ..Settings::default() })?;
-        let id = ring.world.machines[2].id();
-        ring.world.shut_down(2);
-        ring.wait(|ring| !ring.world.machines[2].is_running())?;
-        ring.run_for(5 * SECOND)?;
-        // Of its next run, the others hear only pulses.
-        ring.world.screen(0..10, |message| !is!(Pulse(_))(message));
-        ring.world.start(2);
-        ring.run_for(200 * MS)?;
-        ring.world.destroy(2);
-        ring.run_for(50 * MS)?;
-        ring.world.lift_snares();
-        ring.run_for(30 * SECOND)?;
-        let members = ring.range_at(0, &key).unwrap().members;
-        assert!(members.iter().all(|member| member.id() != id), "a dead member is still seated");
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "the put waits for the copy")]
 fn known_issue_a_full_disk_stops_puts_during_a_copy() {
     tell(|seed| {

@@ -2,7 +2,7 @@
 
 use ringkeep_core::{Failure, Id, Intake, RangePhase, Tuning};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Stream, is};
 
 fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
     let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
@@ -108,34 +108,79 @@ fn a_node_that_is_back_in_two_minutes_is_sent_only_what_it_missed() -> Checked {
     demand_no_worse(12, Measured { misses: 1, seeds: 92 }, is_a_reboot_cheap)
 }
 
+/// Machine 1 has shut down 9 s ago. Returns a key of machine 0, whose range machine 7 now has a seat in.
+fn ring_with_a_stand_in(seed: u64) -> Checked<(Ring, String)> {
+    let mut ring = ring_of(seed, Latency::Flat(20 * MS), 12)?;
+    ring.fill(300)?;
+    let key = ring.keys_of(0).next().unwrap();
+    shut_down(&mut ring, 1)?;
+    ring.run_for(9 * SECOND)?;
+    let id = ring.world.machines[1].id();
+    assert!(!has_seat(&mut ring, id) && is_copy_awaited(&mut ring, &key));
+    Ok((ring, key))
+}
+
+fn is_copy_awaited(ring: &mut Ring, key: &str) -> bool {
+    ring.range_at(7, key).expect("the stand-in has a seat").phase == RangePhase::Copying
+}
+
 #[test]
-fn a_node_that_has_shut_down_is_waited_for_three_minutes_at_most() -> Checked {
-    let mut ring = ring_of(1, Latency::Flat(20 * MS), 9)?;
-    let id = ring.world.machines[0].id();
-    shut_down(&mut ring, 0)?;
-    ring.run_for(150 * SECOND)?;
-    assert!(has_seat(&mut ring, id));
+fn the_copy_for_a_node_that_has_shut_down_waits_three_minutes_at_most() -> Checked {
+    let (mut ring, key) = ring_with_a_stand_in(1)?;
+    ring.run_for(140 * SECOND)?;
+    assert!(is_copy_awaited(&mut ring, &key));
     ring.run_for(30 * SECOND)?;
-    assert!(!has_seat(&mut ring, id));
+    assert!(!is_copy_awaited(&mut ring, &key));
     ring.finish()
+}
+
+#[test]
+fn a_range_survives_three_deaths_while_it_waits_for_a_reboot() -> Checked {
+    for dead in [[2, 3, 4], [0, 2, 6]] {
+        let (mut ring, key) = ring_with_a_stand_in(1)?;
+        dead.into_iter().for_each(|m| ring.world.destroy(m));
+        ring.run_for(3 * SECOND)?;
+        assert!(ring.version(9, &key)?.is_some() && ring.put(9, &key)?.is_ok());
+        ring.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
 fn a_second_absence_ends_the_wait() -> Checked {
     for is_clean in [false, true] {
-        let mut ring = ring_of(1, Latency::Flat(20 * MS), 12)?;
-        let key = ring.keys_of(0).next().unwrap();
-        let id = ring.world.machines[1].id();
-        shut_down(&mut ring, 1)?;
-        ring.run_for(30 * SECOND)?;
+        let (mut ring, key) = ring_with_a_stand_in(1)?;
+        ring.run_for(20 * SECOND)?;
         if is_clean {
             ring.world.shut_down(2)
         } else {
             ring.world.crash(2)
         }
         ring.run_for(6 * SECOND)?;
-        assert!(ring.range_at(0, &key).unwrap().members.iter().all(|member| member.id() != id));
+        assert!(!is_copy_awaited(&mut ring, &key));
         ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_dies_just_after_its_reboot_is_not_waited_for() -> Checked {
+    for seed in 1..=6 {
+        let mut ring = Ring::formed(seed, Settings { replicas: 7, ..Settings::default() }, 0..10)?;
+        ring.fill(200)?;
+        ring.run_for(10 * SECOND)?;
+        let key = ring.keys_of(0).next().unwrap();
+        shut_down(&mut ring, 2)?;
+        ring.run_for(5 * SECOND)?;
+        // Of its next run, the others hear only pulses.
+        ring.world.screen(0..10, |message| !is!(Pulse(_))(message));
+        ring.world.start(2);
+        ring.run_for(200 * MS)?;
+        ring.world.destroy(2);
+        ring.run_for(50 * MS)?;
+        ring.world.lift_snares();
+        ring.run_for(30 * SECOND)?;
+        assert!(!is_copy_awaited(&mut ring, &key), "seed {seed}");
     }
     Ok(())
 }
@@ -143,11 +188,37 @@ fn a_second_absence_ends_the_wait() -> Checked {
 #[test]
 fn a_range_that_could_not_lose_two_more_does_not_wait() -> Checked {
     let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..9)?;
-    let id = ring.world.machines[0].id();
+    ring.fill(300)?;
+    let (id, key) = (ring.world.machines[0].id(), ring.keys_of(0).next().unwrap());
     shut_down(&mut ring, 0)?;
     ring.run_for(8 * SECOND)?;
     assert!(!has_seat(&mut ring, id));
+    assert!(ring.range_at(5, &key).is_some_and(|range| range.phase != RangePhase::Copying));
     ring.finish()
+}
+
+#[test]
+fn a_copy_is_called_off_when_the_member_that_crashed_returns() -> Checked {
+    for latency in [Latency::Flat(20 * MS), Latency::Wan] {
+        let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
+        let mut ring = Ring::formed(1, Settings { copy_rate: Some(40), ..settings }, 0..14)?;
+        ring.run_for(100 * SECOND)?;
+        ring.settle()?;
+        ring.fill(5_000)?;
+        ring.run_for(10 * SECOND)?;
+        let held: u64 = ring.world.machines[0].status().unwrap().ranges.iter().map(|range| range.bytes).sum();
+        ring.world.crash(0);
+        ring.run_for(15 * SECOND)?;
+        let before = received(&mut ring);
+        ring.world.start(0);
+        ring.run_for(15 * SECOND)?;
+        let copied = received(&mut ring) - before;
+        let statuses = Vec::from_iter(ring.world.machines.iter_mut().filter_map(|machine| machine.status()));
+        assert!(statuses.iter().flat_map(|it| &it.ranges).all(|range| range.phase != RangePhase::Copying));
+        assert!(copied < held / 10, "{copied} bytes of {held}");
+        ring.finish()?;
+    }
+    Ok(())
 }
 
 /// Newcomers vote before they have their copies, but a get can count them only for keys that they have been sent.

@@ -40,23 +40,26 @@ impl Claim {
             is_full && !member.is_silent(env) && member.peer.id() != peer.id()
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
+        let has_sources = !sources.is_empty();
+        // With no source named, a node of any release makes room for the copy, and pulls nothing.
+        let sources = if self.is_copy_put_off(peer.id()) { Vec::new() } else { sources };
         let (route, may_retire) =
             (self.route(), self.roster.seat_of(peer.id()).is_none() && self.is_in_step());
         let unproven = self.unproven();
         let index = self.fills.0.iter().position(|filling| filling.node == peer.id()).unwrap_or_else(|| {
             let (node, tag) = (peer.id(), env.cx.next_serial());
-            self.fills.0.push(Filling { node, tag, sources: Vec::new(), asked_at: now, answer: None });
+            self.fills.0.push(Filling { node, tag, sources: None, asked_at: now, answer: None });
             self.fills.0.len() - 1
         });
         let filling = &mut self.fills.0[index];
         filling.answer.take_if(|(_, at)| now - *at > ANSWER_LIFE);
         let is_answered = filling.answer.is_some_and(|(_, at)| at >= filling.asked_at);
         let wait = if is_answered { REPEAT_INTERVAL } else { env.cx.links.timeout(peer.id()).max(ms(100)) };
-        if !sources.is_empty()
-            && (sources != filling.sources || env.cx.is_due(filling.asked_at + wait))
+        if has_sources
+            && (Some(&sources) != filling.sources.as_ref() || env.cx.is_due(filling.asked_at + wait))
             && let Some(summary) = env.disk.summary(self.span)
         {
-            (filling.sources, filling.asked_at) = (sources.clone(), now);
+            (filling.sources, filling.asked_at) = (Some(sources.clone()), now);
             env.cx.wake_after(wait);
             if may_retire && filling.answer.is_none() {
                 // It may still hold the span under an earlier roster. The job keeps its records from being purged.

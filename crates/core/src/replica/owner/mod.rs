@@ -18,6 +18,7 @@ mod pages;
 mod phase;
 mod plan;
 mod proposals;
+mod reboots;
 mod refresh;
 mod requests;
 mod seal;

@@ -61,6 +61,7 @@ impl Claim {
         } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
         }
+        self.follow_reboot(env);
         self.keep_copies_going(env);
         self.make_way_if_slow(env);
         if self.catch_up.is_done()

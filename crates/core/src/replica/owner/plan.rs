@@ -13,8 +13,8 @@ pub(super) struct Member {
     pub peer: Peer,
     /// It answers, and has every record.
     pub is_ready: bool,
-    /// It has shut down, and keeps its seat for now.
-    pub is_awaited: bool,
+    /// It has yet to pull the records.
+    pub is_pulling: bool,
     /// It has been dead for long enough to be worth a copy.
     pub is_lost: bool,
     /// It is lost, or its disk takes no more writes.
@@ -49,8 +49,15 @@ impl Situation<'_> {
     }
 
     /// Where a span that starts at `first` belongs. A member counts until it is lost, whatever the ring says, so
-    /// neither a restart nor a poor view of the ring costs a copy.
-    pub fn goals(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Goals {
+    /// neither a restart nor a poor view of the ring costs a copy. A former member that is back and `has_copy` is due
+    /// in place of one that is still pulling, unless that belongs here too.
+    pub fn goals(
+        &self,
+        first: Id,
+        successors: &[Peer],
+        is_available: impl Fn(&Peer) -> bool,
+        has_copy: impl Fn(&Peer) -> bool,
+    ) -> Goals {
         let stays = |member: &&Member| !member.is_lost && !member.peer.intake.is_closed();
         // Of two members on one host, the one that has the records keeps its seat. A roster of three may have
         // grown from a pair on purpose, to move to the other.
@@ -64,7 +71,15 @@ impl Situation<'_> {
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
         nodes.sort_by_key(|peer| first.distance_to(peer.id()));
         let best = placement::replicas(nodes.iter().copied(), self.replicas.into(), |_| true);
-        let due = placement::interim(nodes, |_| true, &best, |peer| self.member(peer).is_some());
+        let is_short = self.members.iter().any(|member| member.is_pulling);
+        let is_back =
+            |peer: &Peer| is_short && self.member(peer).is_none() && best.contains(peer) && has_copy(peer);
+        let has_return = best.iter().any(is_back);
+        let may_stay = |peer: &Peer| match self.member(peer) {
+            Some(member) => !(has_return && member.is_pulling) || best.contains(peer),
+            None => is_back(peer),
+        };
+        let due = placement::interim(nodes, |_| true, &best, may_stay);
         Goals { due, best }
     }
 
@@ -187,7 +202,7 @@ mod tests {
             Member {
                 peer: peer(name),
                 is_ready: !name.ends_with(['!', '?']),
-                is_awaited: false,
+                is_pulling: name.ends_with('?'),
                 is_lost,
                 is_broken: is_lost,
             }
@@ -195,7 +210,7 @@ mod tests {
         let members: Vec<Member> = members.split_whitespace().map(member).collect();
         let ring: Vec<Peer> = others.split_whitespace().map(peer).collect();
         let situation = Situation { me: members[0].peer.id(), members: &members, replicas, serving: true };
-        let wanted = situation.goals(Id::MIN, &ring, |peer| peer.intake == Intake::Open).due;
+        let wanted = situation.goals(Id::MIN, &ring, |peer| peer.intake == Intake::Open, |_| false).due;
         let volunteer = |name: &str| Volunteer { peer: peer(name), is_filled: name.ends_with('+') };
         let volunteers: Vec<Volunteer> =
             others.split_whitespace().map(volunteer).filter(|it| wanted.contains(&it.peer)).collect();

@@ -109,6 +109,7 @@ impl Claim {
         }
         claim.ticker.inherit(&claim.roster, &self.ticker);
         claim.bearings.inherit(&self.bearings);
+        claim.bearings.reboot = self.reboot_under(&claim.roster.seats);
         claim.fills = self.fills.without_seated(&claim.roster);
         Some(claim)
     }

@@ -10,8 +10,7 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept,
-    majority, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, secs,
 };
 use crate::wire::Priority;
 
@@ -23,18 +22,6 @@ const VOTE_GRACE: Duration = secs(20);
 
 /// How long a round of heartbeats shows that a quorum is in reach, beyond the time that it takes.
 const QUORUM_WORD_LIFE: Duration = Duration::from_millis(200);
-
-/// How long a member that has shut down keeps its seat, if the range can spare it. A reboot then costs no copy.
-const SHUTDOWN_GRACE: Duration = secs(170);
-
-fn is_expected_back(env: &Env, peer: &Peer) -> bool {
-    env.ring.shut_down_since(peer).is_some_and(|since| env.cx.now - since < SHUTDOWN_GRACE)
-}
-
-/// Whether so many members could lose two more, and still serve.
-fn can_wait(sound: usize, seats: usize) -> bool {
-    sound >= majority(seats) + 2
-}
 
 /// Those that this node would rather see order the writes, the best first.
 fn heirs(me: &Peer, due: &[Peer]) -> Vec<Peer> {
@@ -61,16 +48,16 @@ impl Follower {
         !self.in_step && self.unanswered_since.is_some() || self.is_silent(env)
     }
 
-    fn assess(&self, env: &Env, may_wait: bool) -> Member {
+    fn assess(&self, env: &Env) -> Member {
         let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
-        let is_awaited = may_wait && is_expected_back(env, &self.peer);
         // The ring holds it alive, but its votes are refused.
         let is_refused = self.is_silent(env) && env.latest(&self.peer).is_outdated();
-        let is_lost = is_refused || !is_awaited && self.is_dead_for(env, GRACE);
+        let is_lost = is_refused || self.is_dead_for(env, GRACE);
         // A node that is leaving is closed too, but goes on syncing.
         let is_stalled = intake.is_closed() && (self.sweeps.is_overdue() || self.is_silent(env));
         let is_broken = is_lost || is_stalled || intake == Intake::Spent;
-        Member { peer: self.peer.clone(), is_ready, is_awaited, is_lost, is_broken }
+        let is_pulling = self.sweeps.pulling == Pulling::UnderWay;
+        Member { peer: self.peer.clone(), is_ready, is_pulling, is_lost, is_broken }
     }
 }
 
@@ -109,13 +96,7 @@ impl Claim {
     }
 
     fn members(&self, env: &Env) -> Vec<Member> {
-        let is_sound = |it: &&Follower| {
-            let is_there = !it.is_silent(env) && env.ring.dead_since(it.peer.id()).is_none();
-            let is_fresh = self.roster.vote_of(&it.peer).is_some_and(|vote| vote.fresh);
-            is_there && is_fresh && it.sweeps.pulling != Pulling::UnderWay
-        };
-        let may_wait = can_wait(self.followers.iter().filter(is_sound).count(), self.followers.len());
-        self.followers.iter().map(|follower| follower.assess(env, may_wait)).collect()
+        self.followers.iter().map(|follower| follower.assess(env)).collect()
     }
 
     fn situation<'a>(&self, env: &Env, members: &'a [Member]) -> Situation<'a> {
@@ -159,14 +140,16 @@ impl Claim {
         };
         let is_available =
             |peer: &Peer| is_willing(peer) && self.roster.admits(peer) && !candidates.is_shunned(peer.id());
-        let Goals { due, best } = situation.goals(self.span.first, &around.successors, is_available);
+        let has_copy = |peer: &Peer| self.witnesses.iter().any(|witness| witness.id() == peer.id());
+        let goals = |nodes: &[Peer]| situation.goals(self.span.first, nodes, is_available, has_copy);
+        let Goals { due, best } = goals(&around.successors);
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
-        let differs_with = |all: Vec<Peer>| situation.goals(self.span.first, &all, is_available).best != best;
-        let awaits_reboot =
-            best != due && self.with_rebooting_candidates(env, around).is_some_and(differs_with);
+        let differs_with = |all: Vec<Peer>| goals(&all).best != best;
+        let awaits_reboot = self.bearings.reboot.is_some()
+            || best != due && self.with_rebooting_candidates(env, around).is_some_and(differs_with);
         if awaits_reboot {
             // The table may show the node back a moment before the successors do.
             self.bearings.best.0 = 0;
@@ -192,7 +175,7 @@ impl Claim {
         // An heir would count a missing member's grace from the start, so that is seen to first.
         let can_replace = situation.newcomers(&due).iter().any(|peer| !peer.shares_host(&env.cx.me));
         let is_pending = |(member, follower): (&Member, &Follower)| {
-            follower.is_missing(env) && !member.is_awaited && (!member.is_broken || can_replace)
+            follower.is_missing(env) && (!member.is_broken || can_replace)
         };
         // Writes wait while a host has two seats, and only an heir can drop this node's.
         let is_in_the_way = self.seats_a_host_twice() && !due.iter().any(|peer| env.cx.is_me(peer));
@@ -232,16 +215,6 @@ impl Claim {
                     && placement::orderer(&due).is_some_and(|it| env.cx.is_me(it))
             }
         }
-    }
-
-    /// The candidates as they will be again, if some are only rebooting. The return of one that would change nothing
-    /// may never be heard of, so it must not be waited for.
-    fn with_rebooting_candidates(&self, env: &Env, around: &Neighbourhood) -> Option<Vec<Peer>> {
-        let is_away = |old: &&Peer| around.successors.iter().all(|new| new.id() != old.id());
-        let away = self.bearings.candidates.iter().filter(is_away).filter(|it| is_expected_back(env, it));
-        let replicas = usize::from(env.cx.config.replicas);
-        (can_wait(replicas - 1, replicas) && away.clone().next().is_some())
-            .then(|| around.successors.iter().chain(away).cloned().collect())
     }
 
     /// If not, it asks. Members that hear a seal and are not heard finish it by themselves, and may have no quorum in

@@ -174,6 +174,7 @@ impl Claim {
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let may_rewrite = self.may_rewrite();
+        let is_put_off = self.is_copy_put_off(from.id());
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {
             return self.beat.hasten(env);
@@ -190,7 +191,7 @@ impl Claim {
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
                 let sketches = own.sketches(records_max).max(theirs.sketches(records_max));
                 let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
-                if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
+                if may_pull && (buckets > 1 || is_put_off) && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));
                 } else if matches!(means, Means::Rewrite(_)) && sweeps.is_long() {

@@ -46,6 +46,7 @@ struct Job {
     unproven: Option<Unproven>,
     /// A seated node is sent every write. One that has just been seated missed some, so it goes over the span again.
     is_seated: bool,
+    epoch: u64,
     /// Chunks end at multiples of two to this power, as buckets do.
     chunk_bits: u32,
     /// What a chunk should hold, as keys are spread evenly.
@@ -96,6 +97,12 @@ pub(super) struct Puller {
 }
 
 impl Job {
+    /// As to the member that it stood in for.
+    fn has_lost_its_seat(&self, env: &Env) -> bool {
+        let later = env.disk.slots.held(self.span).filter_map(|(_, held)| held.superseded.as_ref());
+        self.is_seated && later.map(|roster| roster.epoch).max() > Some(self.epoch)
+    }
+
     /// Cuts the start of a span into chunks.
     fn chunks(&self, span: Span) -> impl Iterator<Item = Span> {
         let low_bits = (1u128 << self.chunk_bits) - 1;
@@ -164,6 +171,7 @@ impl Puller {
             priority,
             unproven: unproven.or((roster.recovered_at != 0).then_some(Unproven::Salvaged)),
             is_seated,
+            epoch: roster.epoch,
             chunk_bits,
             chunk_len: (chunk_len as usize).min(CHUNK_LEN_MAX),
             needed_len,
@@ -263,7 +271,8 @@ impl Puller {
 
     /// Gives up what is overdue, asks for what the windows allow, and reports the jobs that have just ended.
     pub fn pursue(&mut self, env: &mut Env) {
-        for job in self.jobs.extract_if(.., |job| job.expires_at <= env.cx.now) {
+        for job in self.jobs.extract_if(.., |job| job.expires_at <= env.cx.now || job.has_lost_its_seat(env))
+        {
             self.missing.remove(job.span.range());
         }
         for flight in self.flights.extract_if(.., |flight| env.cx.is_due(flight.give_up_at)) {

@@ -9,6 +9,15 @@ use crate::types::{Id, Neighbourhood, Peer, Position, Time, ms, secs};
 
 const STEADY_TIME: Duration = secs(6);
 
+/// A member that has shut down, and for whose return a copy waits.
+#[derive(Clone, Debug)]
+pub struct Reboot {
+    pub member: Peer,
+    /// The node that has taken its seat.
+    pub stand_in: Option<Id>,
+    pub until: Time,
+}
+
 /// What a claim knows of its place on the ring.
 #[derive(Clone, Debug)]
 pub struct Bearings {
@@ -28,6 +37,7 @@ pub struct Bearings {
     pub best: (u64, Time),
     /// Those that the best holders were last chosen from.
     pub candidates: Vec<Peer>,
+    pub reboot: Option<Reboot>,
 }
 
 impl Bearings {
@@ -43,6 +53,7 @@ impl Bearings {
             is_ring_short_of_hosts: false,
             best: (0, now),
             candidates: Vec::new(),
+            reboot: None,
         }
     }
 

@@ -15,7 +15,8 @@ pub struct Fills(pub Vec<Filling>);
 pub struct Filling {
     pub node: Id,
     pub tag: u64,
-    pub sources: Vec<u8>,
+    /// Those that it was last told of.
+    pub sources: Option<Vec<u8>>,
     pub asked_at: Time,
     pub answer: Option<(Progress, Time)>,
 }
