@@ -201,21 +201,25 @@ fn a_range_that_could_not_lose_two_more_does_not_wait() -> Checked {
 fn a_copy_is_called_off_when_the_member_that_crashed_returns() -> Checked {
     for latency in [Latency::Flat(20 * MS), Latency::Wan] {
         let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
-        let mut ring = Ring::formed(1, Settings { copy_rate: Some(40), ..settings }, 0..14)?;
+        let mut ring = Ring::formed(1, Settings { copy_rate: Some(60), ..settings }, 0..14)?;
         ring.run_for(100 * SECOND)?;
         ring.settle()?;
         ring.fill(5_000)?;
         ring.run_for(10 * SECOND)?;
-        let held: u64 = ring.world.machines[0].status().unwrap().ranges.iter().map(|range| range.bytes).sum();
         ring.world.crash(0);
         ring.run_for(15 * SECOND)?;
-        let before = received(&mut ring);
+        let is_copying = |ring: &mut Ring| {
+            let statuses = ring.world.machines[1..].iter_mut().filter_map(|machine| machine.status());
+            statuses.flat_map(|status| status.ranges).any(|range| range.phase == RangePhase::Copying)
+        };
+        assert!(is_copying(&mut ring));
         ring.world.start(0);
+        // A move to a better place would only begin by then.
+        ring.run_for(6 * SECOND)?;
+        assert!(!is_copying(&mut ring));
+        let before = received(&mut ring);
         ring.run_for(15 * SECOND)?;
-        let copied = received(&mut ring) - before;
-        let statuses = Vec::from_iter(ring.world.machines.iter_mut().filter_map(|machine| machine.status()));
-        assert!(statuses.iter().flat_map(|it| &it.ranges).all(|range| range.phase != RangePhase::Copying));
-        assert!(copied < held / 10, "{copied} bytes of {held}");
+        assert_eq!(received(&mut ring), before);
         ring.finish()?;
     }
     Ok(())

@@ -308,7 +308,9 @@ impl Puller {
 
     fn may_ask(&self, env: &mut Env, job: &Job) -> bool {
         let ahead = || self.flights.iter().filter(|flight| flight.priority <= job.priority);
+        let is_wanted = env.cx.now + JOB_LIFE < job.expires_at + WANTED_GAP_MAX;
         (job.is_seated || !env.cx.me.intake.is_closed())
+            && (is_wanted || job.priority != Priority::GENTLE)
             && env.disk.room.may_grow_by(job.needed_len)
             && env.disk.backlog() < DISK_BACKLOG_MAX
             && self.flights.len() < FLIGHTS_MAX
