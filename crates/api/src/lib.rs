@@ -1,6 +1,7 @@
 //! Ringkeep's client ports: HTTP and the Redis protocol, on top of a node's [`ringkeep_node::Handle`].
 
 mod access;
+mod alarms;
 mod args;
 mod arrival;
 mod check;

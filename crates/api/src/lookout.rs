@@ -15,7 +15,7 @@ use ringkeep_node::{Deadline, Handle};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::check;
+use crate::{alarms, check};
 
 const READ_WAIT: Duration = Duration::from_secs(3);
 const PEER_WAIT: Duration = Duration::from_millis(1500);
@@ -50,6 +50,7 @@ pub(crate) struct Lookout {
 impl Lookout {
     pub fn start(node: Handle) -> Arc<Lookout> {
         let lookout = Arc::<Lookout>::default();
+        tokio::spawn(alarms::raise_in_outages(node.clone(), SWEEP_KEYS));
         tokio::spawn(Arc::clone(&lookout).run(node));
         lookout
     }
@@ -159,23 +160,31 @@ pub(crate) fn spread_keys(parts: usize) -> Vec<Bytes> {
 }
 
 /// A range may be too narrow for any key that could be found, so its last ID is listed.
-fn reads_of_lost(check: &Check) -> Vec<Request> {
+fn reads_at(ends: impl IntoIterator<Item = Id>) -> Vec<Request> {
     let read = |end: Id| Request::Scan {
         span: Span::point(end),
         limit: 1,
         keys_only: true,
         filter: Filter::default(),
     };
-    check.no_quorum.iter().take(FAILING_MAX).map(|range| read(range.end.0)).collect()
+    ends.into_iter().take(FAILING_MAX).map(read).collect()
+}
+
+fn reads_of_lost(check: &Check) -> Vec<Request> {
+    reads_at(check.no_quorum.iter().map(|range| range.end.0))
 }
 
 /// Nodes are seen at different moments, so a range that looks lost counts only if it doesn't answer either.
 async fn find_narrow_outage(node: &Handle) -> Vec<Request> {
-    if !node.is_ready() || node.known_peers().await.len() > SWEEP_KEYS {
+    if !node.is_ready() {
         return Vec::new();
     }
-    let suspects = check::glance(node).await.map(|check| reads_of_lost(&check));
-    unanswered(node, suspects.unwrap_or_default(), PEER_WAIT).await
+    let peers = node.known_peers().await;
+    let suspects = match peers.len() > SWEEP_KEYS {
+        true => reads_at(alarms::reported(node, &peers).await),
+        false => check::glance(node).await.map(|check| reads_of_lost(&check)).unwrap_or_default(),
+    };
+    unanswered(node, suspects, PEER_WAIT).await
 }
 
 /// A node that is starting, stopping or busy says nothing about the ring by refusing.

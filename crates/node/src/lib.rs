@@ -4,6 +4,7 @@
 //! another, each with a new boot, for as long as they end in disk faults. Client ports reach whichever is
 //! running through a [`Handle`].
 
+mod alarm;
 mod allowance;
 mod args;
 mod courier;
@@ -30,6 +31,7 @@ mod sleeper;
 mod storage;
 mod trim;
 
+pub use alarm::Alarm;
 pub use args::{Args, parse_deadline};
 pub use error::Error;
 pub use folder::Folder;

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Change, Condition, Failure, Id, RESERVED_KEYS, Record, Release, Request, Response, Write, codec,
-    reserved_key,
+    Change, Condition, Failure, Id, Record, Release, Request, Response, Write, codec, reserved_key,
 };
 use ringkeep_net::{Ledger, Notice, Unauthorized};
 use rustc_hash::FxHashSet;
@@ -20,6 +19,8 @@ use crate::moment::Moment;
 
 /// A page this long is never changed again. It leaves room for the longest notice.
 const FULL_LEN: usize = 256 << 10;
+/// The reserved keys after them are the alarms.
+pub(crate) const PAGES_MAX: u8 = ringkeep_core::RESERVED_KEYS - 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// There is no log until the ring requires this release. An earlier owner would show the pages to its clients.
 pub const NOTICE_LOG_SINCE: Release = Release(4 << 8);
@@ -95,7 +96,7 @@ impl<'a> NoticeLog<'a> {
 
     /// Reads to the end, and puts it all in force on this node. Returns the node's notices.
     async fn read(&mut self) -> Result<Ledger, OrderError> {
-        while self.index < RESERVED_KEYS {
+        while self.index < PAGES_MAX {
             self.page = match self.call(Request::Get { key: reserved_key(self.index) }).await? {
                 Some(Response::Value(page)) => page,
                 _ => continue,

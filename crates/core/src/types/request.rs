@@ -11,7 +11,7 @@ pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
 
 /// How many keys the ring has for records of its own.
-pub const RESERVED_KEYS: u8 = 16;
+pub const RESERVED_KEYS: u8 = 18;
 
 /// It is too long for a client of any release to name. Scans and counts leave its record out.
 pub fn reserved_key(index: u8) -> Bytes {

@@ -1,0 +1,59 @@
+//! Word of an outage that is too narrow for a sample of keys to find, in a ring that is too large to walk.
+
+use std::time::Duration;
+
+use ringkeep_core::{Id, Peer, RangePhase, Request, Response, Status};
+use ringkeep_node::{Alarm, Deadline, Handle};
+use tokio::time::sleep;
+
+const PEER_WAIT: Duration = Duration::from_millis(1500);
+const GLANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// In a wide outage, thousands of survivors read the same two keys.
+const REREAD_PAUSE: Duration = Duration::from_secs(8);
+
+fn lost_ends(status: &Status) -> Vec<Id> {
+    status.ranges.iter().filter(|range| range.phase == RangePhase::NoQuorum).map(|range| range.end).collect()
+}
+
+fn raiser<'a>(alarm: &Alarm, peers: &'a [Peer]) -> Option<&'a Peer> {
+    peers.binary_search_by_key(&alarm.raised_by()?, Peer::id).ok().map(|at| &peers[at])
+}
+
+/// Keeps some live node's name posted while one of this node's ranges has no quorum.
+pub(crate) async fn raise_in_outages(node: Handle, walked_max: usize) {
+    let mut has_raised = false;
+    loop {
+        sleep(GLANCE_INTERVAL).await;
+        let Some(status) = node.report().last_status else { continue };
+        let (me, is_down) = (status.me.id(), !lost_ends(&status).is_empty());
+        if !has_raised && (!is_down || status.known_peers as usize <= walked_max) {
+            continue;
+        }
+        let peers = node.known_peers().await;
+        for alarm in Alarm::read_all(&node).await {
+            let is_mine = alarm.raised_by() == Some(me);
+            if is_down && !is_mine && raiser(&alarm, &peers).is_none() {
+                alarm.set(&node, Some(me)).await;
+                has_raised = true;
+            } else if !is_down && is_mine {
+                alarm.set(&node, None).await;
+            }
+        }
+        has_raised &= is_down;
+        sleep(REREAD_PAUSE).await;
+    }
+}
+
+/// The last IDs of the ranges that the posted nodes now call lost. A name that its node left behind is cleared.
+pub(crate) async fn reported(node: &Handle, peers: &[Peer]) -> Vec<Id> {
+    for alarm in Alarm::read_all(node).await {
+        let Some(peer) = raiser(&alarm, peers) else { continue };
+        let asked = node.call_by(Request::Inspect(Some(peer.contact)), Deadline::within(PEER_WAIT));
+        let Ok(Response::Status(status)) = asked.await else { continue };
+        match lost_ends(&status) {
+            ends if ends.is_empty() => alarm.set(node, None).await,
+            ends => return ends,
+        }
+    }
+    Vec::new()
+}
