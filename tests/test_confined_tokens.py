@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 import redis
-
 from harness import RINGKEEP, Node, Ring, run, wait_for
 
 BOT, OPEN = {"Authorization": "Bearer bot-token"}, {"Authorization": "Bearer open-token"}

@@ -72,7 +72,7 @@ def test_every_operation_answers_as_described(tmp_path: Path) -> None:
         expect(200, "get /v1/locate/{key}?route=fingers")
         for path in ("ids/{id}", "status", "peers", "peers/{id}/status", "check", "ring", "notices"):
             expect(200, f"get /v1/{path}")
-        for path in ("v1/invitations", "metrics", "healthz", "readyz"):
+        for path in ("v1/invitations", "v1/token", "metrics", "healthz", "readyz"):
             expect(200, f"get /{path}")
         expect(403, "post /v1/recover", {"first": node_id, "last": node_id, "order": binary})
         expect(403, "post /v1/announce", {"order": binary})

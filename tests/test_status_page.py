@@ -6,10 +6,11 @@ import re
 import shutil
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import READ_TOKEN, RINGKEEP, Node, dev_ring, free_ports, run, wait_for
+from harness import READ_TOKEN, RINGKEEP, Node, Ring, dev_ring, free_ports, run, wait_for
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
 MARKUP = '<img src=x onerror="document.title=1">'
@@ -129,18 +130,23 @@ def test_an_outage_shows_steadily_on_nodes_that_it_does_not_touch(page: Page, tm
         expect(page.locator("#state")).to_have_text("Ready")
 
 
+def all_but_one_of_the_narrowest_range(ring: Ring) -> tuple[list[int], list[Node]]:
+    """Their processes, and the nodes that are not its members."""
+    statuses = [node.http("GET", "/v1/status").json for node in ring.nodes]
+    ids = [status["id"] for status in statuses]
+    ranges = [held for status in statuses for held in status["ranges"]]
+    narrowest = min(ranges, key=lambda held: (int(held["end"], 16) - int(held["start"], 16)) % 2**128)
+    # Its first and last members share no other range.
+    members = {member["id"] for member in narrowest["members"]}
+    first, _, last = sorted(members, key=lambda id: (int(id, 16) - int(narrowest["end"], 16)) % 2**128)
+    others = [node for node, id in zip(ring.nodes, ids, strict=True) if id not in members]
+    return [ring.pids()[ids.index(id)] for id in (first, last)], others
+
+
 def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page, tmp_path: Path) -> None:
     with dev_ring(tmp_path, 14, 3, "--id-choices=1") as ring:
         ring.wait_until_sound(14)
-        statuses = [node.http("GET", "/v1/status").json for node in ring.nodes]
-        ids = [status["id"] for status in statuses]
-        ranges = [held for status in statuses for held in status["ranges"]]
-        narrowest = min(ranges, key=lambda held: (int(held["end"], 16) - int(held["start"], 16)) % 2**128)
-        # Its first and last members share no other range.
-        members = {member["id"] for member in narrowest["members"]}
-        first, _, last = sorted(members, key=lambda id: (int(id, 16) - int(narrowest["end"], 16)) % 2**128)
-        watched, checked, *_ = (node for node, id in zip(ring.nodes, ids, strict=True) if id not in members)
-        pids = [ring.pids()[ids.index(id)] for id in (first, last)]
+        pids, (watched, checked, *_) = all_but_one_of_the_narrowest_range(ring)
         page.goto(watched.url)
         expect(page.locator("#state")).to_have_text("Ready")
         try:
@@ -155,6 +161,55 @@ def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page,
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
         expect(page.locator("#state")).to_have_text("Ready")
+
+
+def test_every_node_of_a_large_ring_shows_a_narrow_outage(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, 40, 3, "--id-choices=1") as ring:
+        ring.wait_until_sound(40)
+        pids, others = all_but_one_of_the_narrowest_range(ring)
+
+        def outages() -> set[str | None]:
+            with ThreadPoolExecutor(len(others)) as pool:
+                replies = pool.map(lambda node: node.http("GET", "/v1/status?probe=true"), others)
+                return {reply.json["process"].get("outage") for reply in replies}
+
+        page.goto(others[0].url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            wait_for(lambda: outages() == {"no_quorum"}, "word of the outage", 60)
+            expect(page.locator("#state")).to_have_text("Ranges have no quorum")
+            expect(page.locator("#problems code").first).to_contain_text("ringkeep")
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        wait_for(lambda: outages() == {None}, "its end")
+        assert others[0].http("GET", "/v1/keys").json["records"] == []
+
+
+def test_a_ring_with_no_copy_to_spare_says_so(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, 3, 3) as ring:
+        ring.wait_until_sound(3)
+        page.goto(ring.nodes[0].url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        os.kill(ring.pids()[2], signal.SIGKILL)
+        expect(page.locator("#state")).to_have_text("No copy to spare")
+        os.kill(ring.pids()[0], signal.SIGKILL)
+        expect(page.locator("#problems")).to_contain_text("See that it is running")
+
+
+def test_a_trace_reads_no_value_and_ends_with_its_field(page: Page, node: Node, key: str) -> None:
+    assert node.redis().set(key, "v")
+    methods: list[str] = []
+    page.on("request", lambda request: methods.extend([request.method] * ("/v1/keys/" in request.url)))
+    page.goto(node.url)
+    trace(page, key)
+    expect(page.locator("#traced")).to_contain_text("It has a record.")
+    assert set(methods) == {"HEAD"}
+    page.get_by_label("Trace a key").fill("")
+    page.wait_for_timeout(3000)
+    expect(page.locator("#traced")).to_be_empty()
 
 
 def test_copies_and_caps_are_true_and_a_leave_ends_well(page: Page, tmp_path: Path) -> None:
@@ -229,6 +284,7 @@ def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
     page.goto(locked.url)
     for token, place, words in [
         ("wrong", "#problems", "did not accept"),
+        ("wrong", "#problems", "try 2"),
         (READ_TOKEN, "#identity", "locked"),
     ]:
         expect(page.locator("#dashboard")).to_be_hidden()

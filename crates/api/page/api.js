@@ -13,14 +13,16 @@ export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 
 /** @param {string} path */
-export async function request(path, waitMs = WAIT_MS) {
+export async function request(path, waitMs = WAIT_MS, method = "GET") {
   const response = await fetch(path, {
+    method,
     headers: hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {},
     signal: AbortSignal.timeout(waitMs),
   });
   if (response.status === 401) throw new NeedsToken("a valid token is needed");
-  if (!response.ok) throw new (response.status === 404 ? NotFound : Refused)((await response.json()).detail);
-  return response;
+  if (response.ok) return response;
+  const detail = method === "HEAD" ? "" : (await response.json()).detail;
+  throw new (response.status === 404 ? NotFound : Refused)(detail);
 }
 
 /** @type {(path: string, waitMs?: number) => Promise<any>} */

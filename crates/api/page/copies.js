@@ -50,3 +50,10 @@ export function fewestCopies(status) {
   const fewest = Math.min(...current.map((range) => wholeCopies(range, status)));
   return Number.isNaN(fewest) ? "Counting…" : `${fewest} of ${status.replicas}`;
 }
+
+/** @param {Status} status */
+export const hasNoCopyToSpare = (status) =>
+  status.ranges.some((range) => {
+    const [copies, seats] = [wholeCopies(range, status), range.members.length];
+    return copies < seats && copies - 1 <= seats / 2;
+  });

@@ -44,6 +44,13 @@ export function show(id, ...children) {
   if (!fresh.isEqualNode(target)) target.replaceChildren(...fresh.childNodes);
 }
 
+/**
+ * A node's messages put commands between backticks.
+ * @param {string} text
+ */
+export const withCode = (text) =>
+  text.split(/`([^`]*)`/).map((part, at) => (at % 2 ? html("code", "", part) : part));
+
 /** @type {(...children: Child[]) => HTMLElement} */
 export const cell = (...children) => html("td", "", ...children);
 

@@ -1,7 +1,7 @@
 // Keeps the page up to date.
 
 import { getJson, hasToken, keepToken, NeedsToken, Refused, reason, request } from "./api.js";
-import { askMembers, fewestCopies } from "./copies.js";
+import { askMembers, fewestCopies, hasNoCopyToSpare } from "./copies.js";
 import {
   byId,
   capSize,
@@ -18,6 +18,7 @@ import {
   show,
   size,
   typedIn,
+  withCode,
 } from "./dom.js";
 import { check, sumUp, trace } from "./probes.js";
 import { drawRing, idBeside, idUnder } from "./ring.js";
@@ -34,12 +35,18 @@ const REFRESH_MS_PER_PEER = 3;
 /** After this, what a check or a summary found is dimmed, and taken off the ring. */
 const FINDINGS_LIFE_MS = 60_000;
 const OUTAGES = { no_quorum: "Ranges have no quorum", cut_off: "Can't reach the ring" };
+const NO_COPY_TO_SPARE =
+  "One more loss could stop a range here. If that lasts, bring its members back, or add nodes on other hosts.";
+const NO_ANSWER =
+  "See that it is running, with `ringkeep status` on its machine, and that this browser can reach it.";
 
 /** @type {Scene | undefined} */
 let scene;
 let peersDue = 0;
 /** A node that is cut off can't tell from its own state, so it is not called ready before it has read the ring. */
 let hasProbed = false;
+let isPolling = false;
+let tokensTried = 0;
 /** When each output was found, and the node's health then. */
 const findings = /** @type {Map<string, {at: number, health: string}>} */ (new Map());
 let tracedKey = /** @type {string | undefined} */ (undefined);
@@ -53,7 +60,7 @@ function changeScene(changes) {
 function showState(tone, words, problems) {
   byId("state").className = `badge ${tone}`;
   show("state", words);
-  show("problems", ...problems.map((problem) => html("li", "", problem)));
+  show("problems", ...problems.map((problem) => html("li", "", ...withCode(problem))));
 }
 
 /** @type {(used: number, cap: number | null) => string} */
@@ -63,11 +70,12 @@ const against = (used, cap) => `${size(used)}${cap === null ? "" : ` of ${capSiz
 const healthOf = ({ problems, ranges, process }) =>
   `${problems.length > 0} ${process.outage} ${ranges.every(({ phase }) => phase === "settled")}`;
 
-/** @param {Status} status */
-function ageFindings(status) {
+/** @type {(status: Status, askedAt: number) => void} */
+function ageFindings(status, askedAt) {
   for (const [output, { at, health }] of findings) {
     const age = Date.now() - at;
-    if (age > FINDINGS_LIFE_MS || health !== healthOf(status)) byId(output).classList.add("stale");
+    if (age > FINDINGS_LIFE_MS || (askedAt > at && health !== healthOf(status)))
+      byId(output).classList.add("stale");
     const isOld = byId(output).classList.contains("stale");
     show(
       `${output}-age`,
@@ -80,6 +88,7 @@ function ageFindings(status) {
 /** @param {Status} status */
 function showNode(status) {
   const { ranges, process, problems } = status;
+  hasProbed &&= status.ready;
   document.title = `${status.host} · Ringkeep`;
   show(
     "identity",
@@ -91,6 +100,7 @@ function showNode(status) {
   else if (ranges.some(({ phase }) => phase === "no_quorum")) showState("bad", OUTAGES.no_quorum, problems);
   else if (problems.length > 0) showState("bad", "Needs attention", problems);
   else if (status.leaving) showState("busy", "Leaving", []);
+  else if (hasNoCopyToSpare(status)) showState("busy", "No copy to spare", [NO_COPY_TO_SPARE]);
   else showState(hasProbed ? "good" : "busy", hasProbed ? "Ready" : "Connecting", []);
 
   const settled = ranges.filter(({ phase }) => phase === "settled").length;
@@ -149,6 +159,7 @@ function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for
 }
 
 async function refresh() {
+  const askedAt = Date.now();
   const overdue = setTimeout(() => showTrouble("It has not answered for over two seconds."), PATIENCE_MS);
   /** @type {[Status, string]} */
   const [status, metrics] = await Promise.all([
@@ -159,7 +170,7 @@ async function refresh() {
   scene ??= { status, peers: [], hosts: 0, focus: status.id, findings: [] };
   showNode(status);
   drawTraffic();
-  ageFindings(status);
+  ageFindings(status, askedAt);
   changeScene({ status });
   byId("dashboard").classList.remove("stale");
 }
@@ -177,16 +188,19 @@ function showFailure(error) {
   hasProbed = false;
   if (last?.leaving && last.ranges.length === 0 && !last.leave_waits) showState("good", "Left the ring", []);
   else if (error instanceof Refused) showState("bad", "Not serving", [error.message]);
-  else showTrouble(reason(error));
+  else showTrouble(NO_ANSWER);
 }
 
 async function keepFresh() {
   let needsToken = false;
+  const tokensBefore = tokensTried;
+  isPolling = true;
   try {
     if (!document.hidden || !scene) await refresh();
   } catch (error) {
     needsToken = error instanceof NeedsToken;
-    if (needsToken) showState("busy", "Locked", hasToken() ? ["The node did not accept that token."] : []);
+    const refusal = `The node did not accept that token${tokensTried > 1 ? ` (try ${tokensTried})` : ""}.`;
+    if (needsToken) showState("busy", "Locked", hasToken() ? [refusal] : []);
     else showFailure(error);
   }
   const [wasLocked, wasHidden] = [!byId("login").hidden, byId("dashboard").hidden];
@@ -195,7 +209,8 @@ async function keepFresh() {
   if (needsToken && !wasLocked) byId("token").focus();
   else if (wasLocked && wasHidden && !byId("dashboard").hidden) byId("state").focus();
   // Signing in starts this again.
-  if (!needsToken) setTimeout(keepFresh, REFRESH_MS);
+  isPolling = !needsToken || tokensTried > tokensBefore;
+  if (isPolling) setTimeout(keepFresh, REFRESH_MS);
 }
 
 /**
@@ -249,7 +264,9 @@ function offerWalk(button, output, work) {
       show(`${output}-age`);
       byId(output).classList.remove("stale");
       await work();
-      if (scene) findings.set(output, { at: Date.now(), health: healthOf(scene.status) });
+      // The node learns from a check, so the status from before it would outdate it at once.
+      const health = healthOf(await getJson("/v1/status"));
+      findings.set(output, { at: Date.now(), health });
     }),
   );
 }
@@ -257,7 +274,8 @@ function offerWalk(button, output, work) {
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
   keepToken(typedIn("token").trim());
-  keepFresh();
+  tokensTried += 1;
+  if (!isPolling) keepFresh();
 });
 byId("trace").addEventListener("submit", (event) =>
   probe(event, "trace-button", "traced", async () => {
@@ -266,6 +284,12 @@ byId("trace").addEventListener("submit", (event) =>
     if (scene?.traced) changeScene({ focus: scene.traced.key_id });
   }),
 );
+byId("key").addEventListener("input", () => {
+  if (typedIn("key") !== "") return;
+  tracedKey = undefined;
+  show("traced");
+  if (scene) delete scene.traced;
+});
 offerWalk("check", "checked", async () => changeScene({ findings: await check() }));
 offerWalk("sum-up", "summed", sumUp);
 byId("ring").addEventListener("click", (event) => changeScene({ focus: idUnder(event) }));
@@ -277,7 +301,8 @@ keepProbing(readPeers);
 keepProbing(retrace);
 keepProbing(async () => scene && askMembers(scene.status));
 keepProbing(async () => {
+  const wasReady = scene?.status.ready;
   const status = await getJson("/v1/status?probe=true");
-  hasProbed = true;
+  hasProbed = Boolean(wasReady);
   showNode(status);
 });

@@ -2,7 +2,19 @@
 
 import { getJson, NotFound, reason, request } from "./api.js";
 import { isWithin } from "./copies.js";
-import { cell, count, counted, hostChip, html, numberCell, phaseBadge, shortId, show, size } from "./dom.js";
+import {
+  cell,
+  count,
+  counted,
+  hostChip,
+  html,
+  numberCell,
+  phaseBadge,
+  shortId,
+  show,
+  size,
+  withCode,
+} from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
 
@@ -28,8 +40,8 @@ async function replicaRow(peer, { key_id, owner }) {
 
 /** @param {string} path */
 const presence = (path) =>
-  request(`/v1/keys/${path}`, REPLICA_WAIT_MS).then(
-    (reply) => reply.body?.cancel().then(() => "It has a record."),
+  request(`/v1/keys/${path}`, REPLICA_WAIT_MS, "HEAD").then(
+    () => "It has a record.",
     (error) => (error instanceof NotFound ? "It has no record." : "It can't be read now."),
   );
 
@@ -73,8 +85,8 @@ export async function check() {
     ),
     ` ${counted(found.nodes, "node")} on ${counted(found.hosts, "host")} answered,`,
     ` with ${counted(found.healthy_ranges, "sound range")} and ${found.totals_are_partial ? "at least " : ""}${counted(found.keys, "record")}.`,
-    ...shown.map(({ detail }) => html("p", "", detail)),
-    ...(more > 0 ? [html("p", "note", `And ${count(more)} more; run \`ringkeep check\`.`)] : []),
+    ...shown.map(({ detail }) => html("p", "", ...withCode(detail))),
+    ...(more > 0 ? [html("p", "note", ...withCode(`And ${count(more)} more; run \`ringkeep check\`.`))] : []),
   );
   return found.problems;
 }
@@ -116,6 +128,6 @@ export async function sumUp() {
   show(
     "summed",
     html("table", "", html("tbody", "", ...rows)),
-    ...attention.map(({ node, problems }) => html("p", "", hostChip(node), problems.join(" "))),
+    ...attention.map(({ node, problems }) => html("p", "", hostChip(node), ...withCode(problems.join(" ")))),
   );
 }

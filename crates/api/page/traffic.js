@@ -99,7 +99,7 @@ export function drawTraffic() {
   show(
     "rates",
     ...rules,
-    svg("text", { y: 12, class: "faint" }, `${count(peak)} a second`),
+    svg("text", { y: 16, class: "faint" }, `${count(peak)} a second`),
     ...lines.reverse(),
   );
 }

@@ -16,7 +16,7 @@ fn lost_ends(status: &Status) -> Vec<Id> {
 }
 
 fn raiser<'a>(alarm: &Alarm, peers: &'a [Peer]) -> Option<&'a Peer> {
-    peers.binary_search_by_key(&alarm.raised_by()?, Peer::id).ok().map(|at| &peers[at])
+    peers.binary_search_by_key(&alarm.raised_by()?, |peer| peer.id()).ok().map(|at| &peers[at])
 }
 
 /// Keeps some live node's name posted while one of this node's ranges has no quorum.

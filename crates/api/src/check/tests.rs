@@ -126,8 +126,13 @@ fn first_node(ring: Ring, live: fn(&mut Status, Duration)) -> Handle {
                     let is_lost = |it: &RangeStatus| it.phase == RangePhase::NoQuorum;
                     let survivor = ring.values().find(|status| status.ranges.iter().any(is_lost));
                     let name = survivor.map(|status| status.me.id().0.to_be_bytes().to_vec());
-                    let post =
-                        |name: Vec<u8>| ringkeep_core::Record::new(key, name.into(), Default::default());
+                    let post = |name: Vec<u8>| {
+                        ringkeep_core::Record::new(
+                            key,
+                            name.into(),
+                            ringkeep_core::Version { boot: Boot(1), serial: 1 },
+                        )
+                    };
                     Ok(Response::Value(name.map(post)))
                 }
                 Request::Get { key } => {

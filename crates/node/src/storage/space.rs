@@ -142,7 +142,7 @@ impl IntakePolicy {
         let effect = match self.intake {
             Intake::Open => return None,
             Intake::Full => "takes no new ranges",
-            Intake::Closed => "is handing its ranges to others",
+            Intake::Closed => "takes no ranges, and hands over any that it has",
             Intake::Spent => "is full, and refuses puts to the ranges that no other node has room for",
         };
         if space.lacks_files && space.free > space.margin() {
@@ -150,10 +150,10 @@ impl IntakePolicy {
                 "the disk has no inode left, so this node {effect}; delete some files on it"
             ));
         }
-        let [used, reserved, cap, free] = [space.used - space.held, space.reserved, self.cap, space.free]
-            .map(|bytes| ByteSize(bytes).display().si());
+        let [used, reserved, cap, free] =
+            [space.used, space.reserved, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
         Some(format!(
-            "disk space is low ({used} used and {reserved} kept for compaction, of the {cap} allowed; {free} free), \
+            "disk space is low ({used} used of the {cap} allowed, which must leave {reserved} for compaction; {free} free), \
              so this node {effect}; free some space or raise --max-disk"
         ))
     }
