@@ -428,7 +428,7 @@ impl<'a> Driver<'a> {
             !ranges.is_empty() && ranges.iter().all(|range| ranges.iter().any(|it| it.end == range.start));
         let has_fellows = ranges.iter().flat_map(|range| &range.members).any(|peer| is_other(&peer.contact));
         let is_alone = others.is_empty() && holds_all && !has_fellows;
-        let confirmed = (!is_alone).then(|| transport.notices_confirmed(others, NOTICE_CONFIRM_WAIT));
+        let confirmed = (!is_alone).then(|| transport.notices_confirmed(others, 1, NOTICE_CONFIRM_WAIT));
         async {
             let Some(confirmed) = confirmed else { return true };
             confirmed.await
@@ -551,7 +551,7 @@ impl<'a> Driver<'a> {
         let status = (now >= self.next_status).then(|| self.core.status());
         if status.is_some() {
             self.next_status = now + STATUS_INTERVAL;
-            // A ring that has shut this node out is as silent as one that is dead.
+            // Nodes of 0.3.0 that have shut this one out are as silent as the dead.
             self.around.transport.ask_if_put_out(fastrand::choice(self.core.seeds()));
         }
         board.update(|report| {

@@ -169,6 +169,7 @@ pub const ALL: &[Scenario] = &[
     full("founder-first-day", 3, identity::founder_first_day, "the founder is restored from its first day").short(),
     full("founder-second-archive", 3, identity::second_archive, "that old founder gathers nodes of its own"),
     full("recover", 3, recovery::recover, "a lost quorum is recovered; the missing nodes return").short(),
+    full("recover-revoked", 3, recovery::revoked_behind_a_cut, "the missing members are revoked while they serve behind a cut"),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
     full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").known_issue(),

@@ -1,11 +1,13 @@
 //! The operator's way out of a lost quorum.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ringkeep_load::Action;
 use serde::Deserialize;
 
+use super::upgrade;
 use crate::audit::Service;
 use crate::survey::{Id, Peer, id_of_key, is_within};
 use crate::trial::{HEALING, Trial};
@@ -98,7 +100,7 @@ pub fn recover(trial: &mut Trial) -> Result<()> {
         "`recover` ended with {}: {said}",
         output.status
     );
-    trial.await_healed_among(survivors, std::time::Duration::ZERO)?;
+    trial.await_healed_among(survivors, Duration::ZERO)?;
     trial.expect(Service::Available);
     trial.get_all(survivors, &trial.history.keys_held())?;
 
@@ -113,5 +115,54 @@ pub fn recover(trial: &mut Trial) -> Result<()> {
         trial.start(node)?;
         trial.await_healed()?;
     }
+    Ok(())
+}
+
+/// Two of a range's three members serve it behind a cut, while the rest recover it and shut them out. Most of the nodes
+/// that they remember then leave. They may go on only until they next call one that is left.
+pub fn revoked_behind_a_cut(trial: &mut Trial) -> Result<()> {
+    /// Each calls every node that it has lost once in 21 s, and so one of the three survivors well within this.
+    const CALL_GAP_MAX: Duration = Duration::from_secs(20);
+    trial.begin(10)?;
+    trial.await_in_step()?;
+    let order = trial.ring_order_from_longest()?;
+    let (missing, survivors) = order.split_at(2);
+    let (start, end) = trial.range_of(missing[0])?;
+    let key = (0..).map(|n| format!("stale-{n}")).find(|key| is_within(&id_of_key(key), &start, &end));
+    let key = key.expect("the search has no end");
+    let ids: Vec<Id> = missing.iter().map(|&node| Ok(trial.status(node)?.id)).collect::<Result<_>>()?;
+    let (via, authority) = (survivors[0], trial.spec(0).data.display().to_string());
+    let get = |trial: &mut Trial, node| exchange(trial.spec(node).endpoint.http, "GET", &key, b"");
+
+    trial.expect(Service::Honest);
+    trial.isolate(missing)?;
+    missing.iter().for_each(|&node| trial.ring.targets().remove(trial.ring.nodes[node].spec.endpoint));
+    trial.start_traffic();
+    trial.within(HEALING, "`check` names the range with no quorum", |trial| {
+        ensure_named_as_lost(trial, via, &[ids[0].clone(), ids[1].clone()])
+    })?;
+    trial.fault("recover, and revoke");
+    upgrade::order(trial, via, &["recover", "--data", &authority, "--yes"], None)?;
+    for id in &ids {
+        upgrade::order(trial, via, &["revoke", "node", id, "--now", "--unseen", "--data", &authority], None)?;
+    }
+    for &leaver in &survivors[3..] {
+        trial.hand_over(&[leaver])?;
+        trial.await_clean_exit(leaver)?;
+    }
+    let (status, body) = exchange(trial.spec(via).endpoint.http, "PUT", &key, b"new")?;
+    ensure!(status < 300, "the recovered range took no write: {body}");
+    ensure!(get(trial, missing[0])?.0 == 404, "the old members don't serve behind the cut");
+
+    trial.mend_cuts()?;
+    trial.within(CALL_GAP_MAX, "the revoked members stop serving (promise 1)", |trial| {
+        for &node in missing {
+            let status = get(trial, node)?.0;
+            ensure!(status == 503, "node {node} answers {status}");
+        }
+        Ok(())
+    })?;
+    trial.kill(missing);
+    ensure!(exchange(trial.spec(via).endpoint.http, "DELETE", &key, b"")?.0 < 300, "the key is not deleted");
     Ok(())
 }

@@ -175,7 +175,12 @@ impl Membership {
     /// Whether the ring would turn this very node away.
     pub fn is_put_out(&mut self) -> bool {
         let own = self.identity.credential;
-        self.judge(&own, true, SystemTime::UNIX_EPOCH) == Err(Refusal::NodeRevoked)
+        self.puts_out(&own)
+    }
+
+    /// Whether the credential is a genuine one that the ring no longer accepts.
+    pub fn puts_out(&mut self, credential: &Credential) -> bool {
+        self.judge(credential, true, SystemTime::UNIX_EPOCH) == Err(Refusal::NodeRevoked)
     }
 
     /// Whether a node that says hello may come in.

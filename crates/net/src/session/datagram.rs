@@ -10,6 +10,8 @@ use crate::wire::{AddrBytes, addr_bytes, addr_from, take};
 
 /// Both versions use it.
 pub const CHALLENGE: u8 = 0x13;
+/// Release 0.3.0 drops it.
+const DISMISSAL: u8 = 0x1f;
 
 /// Sealed ahead of the payload: the digest of notices and the frame's kind.
 const PREAMBLE_LEN: usize = 4 + 1;
@@ -121,7 +123,8 @@ pub struct Challenge {
     pub from: u64,
     /// The name of the datagram's sender.
     pub subject: u64,
-    pub cookie: Mac,
+    /// `None` in a dismissal, as no proof would help. It is only a hint to ask why: those who are put out can forge one.
+    pub cookie: Option<Mac>,
 }
 
 impl Challenge {
@@ -129,15 +132,17 @@ impl Challenge {
     pub const LEN: usize = 1 + 8 + 8 + MAC_LEN;
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&[CHALLENGE][..], &self.from.to_be_bytes(), &self.subject.to_be_bytes(), &self.cookie].concat()
+        let (kind, cookie) = self.cookie.map_or((DISMISSAL, Mac::default()), |cookie| (CHALLENGE, cookie));
+        [&[kind][..], &self.from.to_be_bytes(), &self.subject.to_be_bytes(), &cookie].concat()
     }
 
-    pub fn read(datagram: &[u8]) -> Option<Challenge> {
-        let bytes = &mut datagram.strip_prefix(&[CHALLENGE])?;
+    pub fn read(mut datagram: &[u8]) -> Option<Challenge> {
+        let bytes = &mut datagram;
+        let [kind @ (CHALLENGE | DISMISSAL)] = take(bytes)? else { return None };
         Some(Challenge {
             from: u64::from_be_bytes(take(bytes)?),
             subject: u64::from_be_bytes(take(bytes)?),
-            cookie: take(bytes)?,
+            cookie: Some(take(bytes)?).filter(|_| kind == CHALLENGE),
         })
     }
 }

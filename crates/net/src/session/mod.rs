@@ -58,6 +58,8 @@ pub struct Sessions {
     pub own_link: OwnLink,
     /// Where a node listens that has the ring's secret, and whose credential did not hold.
     pub unverified: Option<SocketAddr>,
+    /// Where a node listens that takes none of this one's datagrams.
+    pub dismissed_by: Option<SocketAddr>,
     /// When a datagram last came from a peer that no NAT would have expected.
     pub stranger_called_at: Option<Tick>,
     soundings: Soundings,
@@ -85,6 +87,7 @@ impl Sessions {
             missed: 0,
             own_link: OwnLink::default(),
             unverified: None,
+            dismissed_by: None,
             stranger_called_at: None,
             soundings: Soundings::default(),
             directory: Directory::default(),

@@ -37,6 +37,7 @@ pub enum Output<'a> {
 /// What comes of a datagram that is not rejected outright.
 enum Unsealed<'a> {
     Doubtful { subject: u64, cookie: Mac },
+    Unwelcome { subject: u64 },
     Authentic(Authentic<'a>),
 }
 
@@ -74,16 +75,24 @@ impl Sessions {
         let result = unsealed.and_then(|unsealed| match unsealed {
             Unsealed::Authentic(authentic) => self.deliver(authentic, now, out),
             Unsealed::Doubtful { subject, cookie } => {
-                let mut bytes = Challenge { from: name_of(&self.me.key), subject, cookie }.to_bytes();
-                let mac = self.membership.ring_mac()?.mac(Purpose::Challenge, &[&bytes]);
-                bytes.extend(mac);
+                let bytes = self.challenge(subject, Some(cookie))?;
                 self.parked.park(subject, source, datagram, now);
                 out(Output::Datagram { to: source, bytes: &bytes });
                 Some(())
             }
+            Unsealed::Unwelcome { subject } => {
+                out(Output::Datagram { to: source, bytes: &self.challenge(subject, None)? });
+                None
+            }
         });
         self.opened = copy;
         result
+    }
+
+    fn challenge(&self, subject: u64, cookie: Option<Mac>) -> Option<Vec<u8>> {
+        let mut bytes = Challenge { from: name_of(&self.me.key), subject, cookie }.to_bytes();
+        bytes.extend(self.membership.ring_mac()?.mac(Purpose::Challenge, &[&bytes]));
+        Some(bytes)
     }
 
     fn unseal<'a>(
@@ -98,7 +107,9 @@ impl Sessions {
         let is_stranger = self.peers.peek(subject).is_none_or(|(_, used)| now > used + MAPPING_LIFE_MAX);
         let may_vouch =
             !self.membership.demands_credentials() && known.is_none_or(|peer| !peer.owes_credential);
-        known.is_none_or(|peer| !self.membership.is_shut_out(&peer.key, peer.invitation)).then_some(())?;
+        if known.is_some_and(|peer| self.membership.is_shut_out(&peer.key, peer.invitation)) {
+            return Some(Unsealed::Unwelcome { subject });
+        }
         let held = known.filter(|peer| peer.inbound != 0);
         let held_session = held.map_or(0, |peer| peer.inbound);
         let session = header.opening.as_ref().map_or(held_session, |opening| opening.session);
@@ -132,7 +143,7 @@ impl Sessions {
             announced = Some(*addr);
             let Some(peer) = self.admit(credential, now) else {
                 self.unverified = Some(SocketAddr::new(source.ip(), addr.port()));
-                return None;
+                return self.membership.puts_out(credential).then_some(Unsealed::Unwelcome { subject });
             };
             peer.key
         } else if let Some(peer) = held.filter(|peer| was_proven && (may_vouch || peer.invitation.is_some()))
@@ -257,11 +268,15 @@ impl Sessions {
         self.membership.ring_mac()?.matches(Purpose::Challenge, &[covered], mac).then_some(())?;
         (challenge.subject == name_of(&self.me.key)).then_some(())?;
         let peer = self.peers.touch(challenge.from, now)?;
+        if challenge.cookie.is_none() {
+            self.dismissed_by = Some(addr_from(peer.sent_to)).filter(|addr| addr.port() != 0);
+            return Some(());
+        }
         peer.is_acknowledged = false;
         peer.wants_credential = true;
         if std::mem::replace(&mut peer.proved, now) != now {
             let to = Contact { key: peer.key, addr: addr_from(peer.sent_to) };
-            let (cookie, ping) = (Some(challenge.cookie), codec::encode(&Control::Ping));
+            let (cookie, ping) = (challenge.cookie, codec::encode(&Control::Ping));
             self.prepare(&to, DATAGRAM_LEN_MAX, now)?;
             let bytes = self.seal_one(&to, cookie, &[frame::CONTROL], &ping, now)?;
             out(Output::Datagram { to: to.addr, bytes });

@@ -350,7 +350,12 @@ fn a_place_in_the_table_does_not_save_a_node_whose_invitation_is_shut_out() {
     let subject = Subject::Invitation(a.membership.credential().invitation());
     assert_eq!(b.membership.learn(ring.authority.sign_decree(Decree::ShutOut(subject))), Ok(true));
     let (source, next) = (a.me.addr, a.sealed(b.me, b"y", LATER).remove(0));
-    assert!(after_proof(&mut a, source, &mut b, &next).is_ignored());
+    let outcome = after_proof(&mut a, source, &mut b, &next);
+    let [(_, dismissal)] = &outcome.sent[..] else { panic!("expected one dismissal") };
+    assert!(outcome.is_rejected && outcome.packets.is_empty() && dismissal.len() < Form::Short.overhead());
+    // It earns no reply, and leads only to where the node was sending.
+    assert!(a.hear(([192, 0, 2, 9], 9).into(), dismissal).sent.is_empty());
+    assert_eq!(a.dismissed_by, Some(b.me.addr));
 }
 
 #[test]

@@ -230,6 +230,9 @@ impl Shared {
         if let Some(caller) = sessions.unverified.take() {
             self.ask_for_notices(state, caller);
         }
+        if let Some(peer) = state.sessions.dismissed_by.take() {
+            self.ask_why_dismissed(state, peer);
+        }
         if let Some((peer, digest)) = differing {
             self.compare_notices(state, peer, digest);
         }

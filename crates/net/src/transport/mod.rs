@@ -312,8 +312,7 @@ impl Transport {
         self.shared.greet_ring(seed, false).await
     }
 
-    /// Greets peers in the background. They would drop this node's datagrams unanswered if it had been put out while
-    /// it was off, but they answer a hello with the notice.
+    /// Greets peers in the background. If this node was put out while it was away, they answer with the notice.
     pub fn ask_if_put_out(&self, peers: impl IntoIterator<Item = Contact>) {
         for peer in peers {
             let shared = self.shared.clone();
@@ -405,12 +404,13 @@ impl Transport {
     pub fn notices_confirmed(
         &self,
         members: Vec<Contact>,
+        enough: usize,
         patience: Duration,
     ) -> impl Future<Output = bool> + use<> {
         let ((confirm, confirmed), shared) = (oneshot::channel(), self.shared.clone());
         // As one of the transport's tasks, it keeps no socket open.
         self.shared.spawn(async move {
-            let _ = confirm.send(timeout(patience, shared.await_confirmation(members)).await.is_ok());
+            let _ = confirm.send(timeout(patience, shared.await_confirmation(members, enough)).await.is_ok());
         });
         async { confirmed.await == Ok(true) }
     }

@@ -19,6 +19,7 @@ const REPAIR_BYTES_A_TICK: usize = 2000;
 /// How long news has to spread before a difference is mended with the whole list.
 const SPREAD_TIME: Tick = 2 * TICKS_A_SECOND;
 const ASK_INTERVAL: Tick = 10 * TICKS_A_SECOND;
+const APPEAL_INTERVAL: Tick = TICKS_A_SECOND / 2;
 
 const CONFIRM_POLL: Duration = Duration::from_millis(20);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
@@ -34,6 +35,7 @@ pub(super) struct Versions {
 pub(super) struct Repairs {
     push_due: Tick,
     ask_due: Tick,
+    appeal_due: Tick,
     /// Since when some peer has held notices that this node lacks.
     behind_since: Option<Tick>,
 }
@@ -65,14 +67,15 @@ impl Shared {
         async move { matches!(timeout(patience, versions.wait_for(|it| it.saved >= version)).await, Ok(Ok(_))) }
     }
 
-    /// Asks `members`, a few at a time, until one shows that it has this node's notices.
-    pub async fn await_confirmation(self: Arc<Self>, members: Vec<Contact>) {
+    /// Asks `members`, a few at a time, until enough show that they have this node's notices.
+    pub async fn await_confirmation(self: Arc<Self>, members: Vec<Contact>, enough: usize) {
         // One that was last heard before a cut may have more by now.
         members
             .iter()
             .for_each(|member| self.state.lock().sessions.forget_notices_of(&member.key, self.now()));
         let (mut unasked, mut asked_at) = (members.iter().cycle(), 0);
-        while !members.iter().any(|member| self.state.lock().sessions.has_same_notices(&member.key)) {
+        let has_them = |member: &&Contact| self.state.lock().sessions.has_same_notices(&member.key);
+        while members.iter().filter(has_them).count() < enough {
             if std::mem::replace(&mut asked_at, self.now()) != asked_at {
                 for member in unasked.by_ref().take(FANOUT.min(members.len())) {
                     // Every release answers this, and the digests then bring on a repair.
@@ -143,6 +146,15 @@ impl Shared {
         let payload = codec::encode(&control);
         repairs.push_due = now + payload.len().div_ceil(REPAIR_BYTES_A_TICK) as Tick;
         self.send_frame(state, peer, frame::CONTROL, payload);
+    }
+
+    /// The reply has the notices that put this node out. Until then it may be serving a range that has been recovered.
+    pub fn ask_why_dismissed(self: &Arc<Self>, state: &mut State, peer: SocketAddr) {
+        if self.now() >= state.repairs.appeal_due && !state.sessions.membership.is_put_out() {
+            state.repairs.appeal_due = self.now() + APPEAL_INTERVAL;
+            let shared = self.clone();
+            self.spawn(async move { drop(shared.hello(peer, None).await) });
+        }
     }
 
     /// Greets a caller that may have been invited with a key of which this node has not heard.

@@ -180,6 +180,20 @@ async fn a_revoked_node_is_told_and_heard_until_it_is_shut_out() {
 }
 
 #[tokio::test]
+async fn a_node_that_was_shut_out_unheard_learns_so_from_its_next_datagram() {
+    for has_met in [false, true] {
+        let ring = Ring::found();
+        let node = ring.join().await;
+        if has_met {
+            node.deliver(&ring.founder, &packet(10)).await;
+        }
+        decree(&ring.authority, &ring.founder, Decree::ShutOut(Subject::Node(node.contact().id()))).unwrap();
+        node.tell(ring.founder.contact(), &packet(10));
+        assert_eq!(run_until(&[&ring.founder, &node], || node.is_put_out()).await[0], []);
+    }
+}
+
+#[tokio::test]
 async fn an_authority_key_is_replaced_and_its_members_stay() {
     let ring = Ring::found();
     let (old, new, member) = (&ring.authority, ring.authority.another(), ring.join().await);
