@@ -139,7 +139,8 @@ impl Clients {
         ticks: &mut Ticks,
     ) -> Option<Value> {
         let (id, horizon) = (origin.id, ticks.offered().horizon);
-        let turn = Turn { tick: ticks.take(), horizon, notes_from: Tick(0), notes_max: 1, tags_from };
+        let tick = ticks.take();
+        let turn = Turn { tick, time: tick, horizon, notes_from: Tick(0), notes_max: 1, tags_from };
         let before = self.trails.record(tip);
         let (record, told) = apply(&request, origin, before.clone(), turn).ok()?;
         let (answer, is_repeat) = self.trails.truth(write, id, tip);

@@ -6,7 +6,7 @@ use super::Node;
 use crate::context::{Context, parcels};
 use crate::replica::Replica;
 use crate::ring::OverlayEvent;
-use crate::serve::{Entry, Env, LocalReplica};
+use crate::serve::{Entry, Env, Feed, LocalReplica};
 use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Status, Time, secs};
 use crate::wire::ring::OverlayMessage;
 use crate::wire::{Class, Message, Packet, Route, ToEntry};
@@ -146,9 +146,13 @@ impl Node {
                 let status = Box::new(Status { spending: Default::default(), ..self.status() });
                 self.cx.send(&from.contact, ToEntry::Inspected { tag, status });
             }
+            Message::Entry(ToEntry::Polled { tag, reply }) => {
+                self.follow(|feed, env| feed.handle_polled(env, from, tag, reply));
+            }
             Message::Entry(message) => {
                 if let ToEntry::Report(report) = &message {
                     self.replica.handle_report(&mut self.cx, &mut self.ring, from, report);
+                    self.follow(|feed, env| feed.handle_report(env, from, report));
                 }
                 self.serve(|entry, env| entry.handle(env, from, message));
             }
@@ -163,6 +167,7 @@ impl Node {
         match event {
             OverlayEvent::Found { tag, result, hops } => {
                 self.serve(|entry, env| entry.handle_found(env, tag, &result, hops));
+                self.follow(|feed, env| feed.handle_found(env, tag, &result));
                 self.replica.handle_found(&mut self.cx, &mut self.ring, tag, &result);
             }
             OverlayEvent::Lost | OverlayEvent::NeighboursChanged => _ = self.cx.wake_after(Duration::ZERO),
@@ -172,6 +177,11 @@ impl Node {
     pub(super) fn serve<T>(&mut self, step: impl FnOnce(&mut Entry, &mut Env) -> T) -> T {
         let Node { cx, ring, hints, grants, replica, entry, .. } = self;
         step(entry, &mut Env { cx, ring, hints, grants, replica })
+    }
+
+    pub(super) fn follow<T>(&mut self, step: impl FnOnce(&mut Feed, &mut Env) -> T) -> T {
+        let Node { cx, ring, hints, grants, replica, feed, .. } = self;
+        step(feed, &mut Env { cx, ring, hints, grants, replica })
     }
 }
 

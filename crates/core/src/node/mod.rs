@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::{Directory, Overlay};
-use crate::serve::{Entry, Grants};
+use crate::serve::{Entry, Feed, Grants};
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
     Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
@@ -48,6 +48,7 @@ pub struct Node {
     relays: Relays,
     replica: Replica,
     entry: Entry,
+    feed: Feed,
     hints: Routes,
     grants: Grants,
     /// What the driver has asked for. Leaving, or a stalled disk, overrides it.
@@ -106,6 +107,7 @@ impl Node {
             relays,
             replica,
             entry: Entry::default(),
+            feed: Feed::default(),
             hints: Routes::default(),
             grants: Grants::default(),
             intake,
@@ -207,6 +209,10 @@ impl Node {
             _ if self.replica.departure().is_some_and(|departure| departure.refuses_clients(now)) => {
                 Some(Err(Failure::Stopping))
             }
+            Request::Follow(follow) => {
+                let lineage = self.replica.lineage();
+                self.follow(|feed, env| feed.submit(env, (ticket, lineage), follow, time_left))
+            }
             request => self
                 .serve(|entry, env| entry.submit(env, ticket, request, time_to_begin, time_left))
                 .err()
@@ -245,6 +251,9 @@ impl Node {
         }
         if now >= self.entry.next_timer() {
             self.serve(Entry::handle_timer);
+        }
+        if now >= self.feed.next_timer() {
+            self.follow(Feed::handle_timer);
         }
         if now < self.next_tick() {
             return;
@@ -292,7 +301,10 @@ impl Node {
                 self.handle_message(&me, message);
             } else if let Some(event) = self.ring.poll_event() {
                 self.handle_overlay_event(event);
-            } else if !self.replica.advance(&mut self.cx, &mut self.ring) && !self.serve(Entry::advance) {
+            } else if !self.replica.advance(&mut self.cx, &mut self.ring)
+                && !self.serve(Entry::advance)
+                && !self.follow(Feed::advance)
+            {
                 break;
             }
         }
@@ -333,6 +345,7 @@ impl Node {
             .min(self.ring.next_timer())
             .min(self.relays.next_timer())
             .min(self.entry.next_timer())
+            .min(self.feed.next_timer())
     }
 
     pub fn next_timer(&self) -> Time {

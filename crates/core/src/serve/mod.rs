@@ -12,6 +12,7 @@ mod batches;
 #[cfg(test)]
 mod bench;
 mod env;
+mod feed;
 mod grants;
 mod hot;
 mod paths;
@@ -28,6 +29,7 @@ pub use self::admission::Line;
 use self::admission::{Admission, Decision, Queued};
 use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
+pub(crate) use self::feed::Feed;
 pub(crate) use self::grants::Grants;
 use self::hot::{Asker, Gets};
 use self::rounds::{Reader, Round, Rounds};
@@ -180,6 +182,7 @@ impl Entry {
                 let scan = Command::Scan { span, limit, keys_only, filter };
                 return self.forwards.begin(env, caller, scan, deadline);
             }
+            Request::Follow(_) => unreachable!("the node gives it to the feed"),
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),
             Request::Recover(order) => Inquiry::recover(order),

@@ -38,6 +38,10 @@ pub fn is_false(flag: &bool) -> bool {
     !flag
 }
 
+pub fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
+}
+
 /// An immutable value that is cheap to clone, and encodes as the value itself.
 #[derive(Debug, Eq)]
 pub struct Shared<T>(pub Arc<T>);

@@ -3,6 +3,7 @@
 mod clause;
 pub mod codec;
 mod event;
+mod feed;
 mod filter;
 mod fitness;
 mod id;
@@ -32,6 +33,7 @@ mod vitals;
 
 pub use self::clause::*;
 pub use self::event::*;
+pub use self::feed::*;
 pub use self::filter::*;
 pub use self::fitness::Fitness;
 pub use self::id::*;

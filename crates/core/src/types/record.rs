@@ -9,7 +9,7 @@ use minicbor::encode::{Error, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
 use crate::types::codec::Shared;
-use crate::types::{Boot, Note, Trail, kept};
+use crate::types::{Boot, Note, Tick, Trail, kept};
 
 const SHORT_VALUE_LEN_MAX: usize = 3000;
 
@@ -130,6 +130,11 @@ impl Record {
         let salt =
             self.trail.as_ref().filter(|_| kept("a-name-covers-the-notes")).map_or(0, |trail| trail.salt);
         Version { serial: self.version.serial ^ salt, ..self.version }
+    }
+
+    /// The tick of its last change. Zero if it has had none under a roster that keeps trails.
+    pub fn changed_at(&self) -> Tick {
+        self.trail.as_ref().map_or(Tick(0), |trail| trail.tick)
     }
 
     /// The oldest first.

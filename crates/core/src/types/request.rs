@@ -4,7 +4,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Contact, Filter, Id, LeftOut, Peer, Record, RecoveryOrder, Span, Status, Tag, TagRefusal, Version,
+    Changes, Contact, FeedRefusal, Filter, Follow, Id, LeftOut, Peer, Record, RecoveryOrder, Span, Status,
+    Tag, TagRefusal, Version,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -113,6 +114,8 @@ pub enum Request {
     Write(Write),
     /// The next records of a span in ID order, from its first ID. Answered by [`Response::Page`].
     Scan { span: Span, limit: u32, keys_only: bool, filter: Filter },
+    /// Answered by [`Response::Changes`].
+    Follow(Follow),
     /// Answered by [`Response::Located`].
     Locate { id: Id, by_fingers: bool },
     /// This node's status, or another's. Answered by [`Response::Status`].
@@ -146,6 +149,7 @@ pub enum Response {
     },
     Written(Written),
     Page(Page),
+    Changes(Result<Changes, FeedRefusal>),
     Located(Located),
     Status(Box<Status>),
     /// Only the nodes' statuses show what came of an order that was taken.

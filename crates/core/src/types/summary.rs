@@ -4,7 +4,8 @@ use std::fmt;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Record};
+use crate::types::codec::is_zero;
+use crate::types::{Id, Record, Tick};
 
 /// The most bytes in a bucket, and in one message of a copy, unless one record is longer.
 pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
@@ -26,13 +27,12 @@ pub struct Summary {
     /// The records that have yet to be trimmed. Members differ in this, so it is not compared.
     #[cbor(n(4), default, skip_if = "is_zero")]
     pub long_trails: u64,
+    /// No record's last change is above it. It never falls, so it is not compared either.
+    #[cbor(n(5), default, skip_if = "is_zero")]
+    pub newest: Tick,
     /// The length of the graves' keys, which is in the bytes too.
     #[cbor(n(6), default, skip_if = "is_zero")]
     pub grave_bytes: u64,
-}
-
-fn is_zero(count: &u64) -> bool {
-    *count == 0
 }
 
 impl PartialEq for Summary {
@@ -50,6 +50,7 @@ impl Summary {
             bytes: record.len() as u64,
             graves: record.is_grave().into(),
             long_trails: record.needs_trimming().into(),
+            newest: record.changed_at(),
             grave_bytes: if record.is_grave() { record.len() as u64 } else { 0 },
         }
     }
@@ -61,6 +62,7 @@ impl Summary {
             bytes: self.bytes.wrapping_add(other.bytes),
             graves: self.graves.wrapping_add(other.graves),
             long_trails: self.long_trails.wrapping_add(other.long_trails),
+            newest: self.newest.max(other.newest),
             grave_bytes: self.grave_bytes.wrapping_add(other.grave_bytes),
         }
     }
@@ -72,6 +74,7 @@ impl Summary {
             bytes: self.bytes.wrapping_sub(other.bytes),
             graves: self.graves.wrapping_sub(other.graves),
             long_trails: self.long_trails.wrapping_sub(other.long_trails),
+            newest: self.newest,
             grave_bytes: self.grave_bytes.wrapping_sub(other.grave_bytes),
         }
     }

@@ -73,6 +73,8 @@ struct BriefNote {
     #[cbor(n(5), default, skip_if = "Vec::is_empty")] result: Vec<i64>,
 }
 
+/// Microseconds. The ten minutes that ticks may leap then take three bytes.
+const LEAD_UNIT: i64 = 10_000;
 const APPLIED: u8 = 1;
 const EXISTED: u8 = 2;
 const EXISTS: u8 = 4;
@@ -90,12 +92,28 @@ pub struct Trail {
     #[n(3)] notes: Vec<BriefNote>,
     /// The name of the token that made the last change.
     #[n(4)] pub writer: Option<Box<str>>,
+    /// Since the key was last absent with no grave.
+    #[cbor(n(5), default, skip_if = "codec::is_zero")] pub earlier_changes: u64,
+    /// How far the tick was ahead of the members' clocks, in [`LEAD_UNIT`]s.
+    #[cbor(n(6), default, skip_if = "codec::is_zero")] lead: i64,
 }
 
 impl Trail {
     /// For a key that has none.
     pub fn above(floor: Tick) -> Trail {
         Trail { floor, ..Trail::default() }
+    }
+
+    /// `existed` is for a record that was written before it had a trail.
+    pub(crate) fn note_change(&mut self, tick: Tick, time: Tick, writer: Option<Box<str>>, existed: bool) {
+        self.earlier_changes = self.earlier_changes.saturating_add((existed || self.tick > Tick(0)).into());
+        (self.tick, self.writer, self.lead) = (tick, writer, tick.0.wrapping_sub(time.0) as i64 / LEAD_UNIT);
+    }
+
+    /// That of the last change by the members' clocks, if it has seen one.
+    pub fn time(&self) -> Option<Tick> {
+        let time = self.tick.0.wrapping_add_signed(self.lead.saturating_mul(-LEAD_UNIT));
+        (self.tick > Tick(0)).then_some(Tick(time))
     }
 
     /// `own` is its record's version.

@@ -57,7 +57,9 @@ impl Message {
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
             Message::Member(ToMember::Read(_))
-            | Message::Owner(ToOwner::Submit(_) | ToOwner::Withdraw(_) | ToOwner::GetMany { .. })
+            | Message::Owner(
+                ToOwner::Submit(_) | ToOwner::Withdraw(_) | ToOwner::GetMany { .. } | ToOwner::Poll(_),
+            )
             | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
             Message::Recovery(

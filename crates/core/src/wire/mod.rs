@@ -1,5 +1,6 @@
 //! What travels between nodes.
 
+mod feed;
 mod kind;
 mod parcel;
 mod pulse;
@@ -15,6 +16,7 @@ mod transfer;
 
 use minicbor::{Decode, Decoder, Encode};
 
+pub use self::feed::*;
 pub use self::kind::*;
 pub use self::parcel::*;
 pub use self::pulse::*;

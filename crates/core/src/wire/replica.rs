@@ -81,6 +81,7 @@ pub enum ToOwner {
     #[n(12)] GetMany { #[n(0)] batch: u64, #[n(1)] ids: Vec<Id> },
     /// Asks for a write to be refused, if its long value is still on the way. The command only names the key.
     #[n(20)] Withdraw(#[n(0)] Submit),
+    #[n(34)] Poll(#[n(0)] super::Poll),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -90,6 +91,7 @@ pub enum ToEntry {
     /// A member's word, straight to the entry node, that it has synced the write.
     #[n(1)] Receipt { #[n(0)] serial: u64, #[n(1)] size: u8, #[n(2)] vote: Vote, #[n(3)] written: Written },
     #[n(2)] Outcome { #[n(0)] serial: u64, #[n(1)] outcome: Outcome },
+    #[n(34)] Polled { #[n(0)] tag: u64, #[n(1)] reply: super::Polled },
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
     /// The answer to a [`ToElection::Recover`].

@@ -72,7 +72,7 @@ impl Claim {
         self.catch_up.is_chosen || self.is_in_step()
     }
 
-    fn vouches_for_its_copy(&self, env: &Env) -> bool {
+    pub fn vouches_for_its_copy(&self, env: &Env) -> bool {
         self.roster.serving
             && self.takes_requests()
             && !self.is_out_of_touch(env)

@@ -17,6 +17,7 @@ mod merge;
 mod pages;
 mod phase;
 mod plan;
+mod polls;
 mod proposals;
 mod reboots;
 mod refresh;
@@ -40,6 +41,7 @@ use self::candidates::Candidates;
 use self::checks::Checks;
 use self::claim::Claim;
 use self::phase::{Common, Fate};
+use self::polls::Polls;
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
 use self::state::phase::Phase;
@@ -58,6 +60,7 @@ pub(crate) struct Owner {
     claims: BTreeMap<Id, Claim>,
     requests: Requests,
     checks: Checks,
+    polls: Polls,
     candidates: Candidates,
     withdrawals: Withdrawals,
     /// Claims to advance before the node next sleeps, each by some ID in it.
@@ -161,6 +164,7 @@ impl Owner {
                 }
                 let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
                 self.checks.stir();
+                self.polls.stir();
                 if self.requests.pages.has_any()
                     || claim_at(&mut self.claims, id).is_some_and(|claim| !claim.takes_requests())
                 {
@@ -171,6 +175,7 @@ impl Owner {
                 let claim = ids.first().and_then(|id| claim_at(&mut self.claims, *id));
                 self.checks.receive(env, claim.as_deref(), from.contact, batch, ids);
             }
+            ToOwner::Poll(poll) => self.polls.receive(from.contact, poll, env.cx.now),
             ToOwner::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
             ToOwner::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),
             ToOwner::Volunteer(peer) if peer.id() == from.id() => {
@@ -375,8 +380,13 @@ impl Owner {
         }
         if !stirred.is_empty() {
             self.checks.stir();
+            self.polls.stir();
         }
-        self.checks.advance(env, &mut self.claims, || self.requests.unchosen()) || !stirred.is_empty()
+        let has_polled =
+            self.polls.advance(env, &mut self.claims, &self.requests.proposals, &mut self.stirred);
+        self.checks.advance(env, &mut self.claims, || self.requests.unchosen())
+            || has_polled
+            || !stirred.is_empty()
     }
 
     pub fn describe(&self) -> String {

@@ -84,7 +84,7 @@ impl Pages {
             read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
         page.next = (covered.last < span.last).then(|| covered.last.next());
         if !is_local {
-            pacer.charge(env, &page, keys_only);
+            pacer.charge(env, codec::encoded_len(&page), keys_only);
         }
         let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + requests::WAIT_MAX);
         self.snapshots.push(Snapshot {
@@ -187,7 +187,7 @@ fn without_value(record: Record) -> Record {
 /// Pages for other nodes share the upload cap with copies. They take what copies leave, and at least half, or a quarter
 /// if they are of keys alone.
 #[derive(Default)]
-struct PagePacer {
+pub(super) struct PagePacer {
     /// When the latest pages would have left at their share of the capped rate.
     clear_at: Time,
     /// The latest time at which an asker has been told to come back.
@@ -203,7 +203,7 @@ fn time_for(env: &Env, len: usize) -> Duration {
 
 impl PagePacer {
     /// The length of a page that may be sent now, or else how long to wait. Askers are given a turn each.
-    fn admit(&mut self, env: &Env) -> Result<usize, Duration> {
+    pub fn admit(&mut self, env: &Env) -> Result<usize, Duration> {
         let Some(rate) = env.cx.config.copy_rate else { return Ok(PAGE_LEN_MAX) };
         let len = ((rate as f32 * PAGE_TIME.as_secs_f32()) as usize).clamp(PAGE_LEN_MIN, PAGE_LEN_MAX);
         let now = env.cx.now;
@@ -217,8 +217,8 @@ impl PagePacer {
         Err(wait)
     }
 
-    fn charge(&mut self, env: &mut Env, page: &Page, keys_only: bool) {
-        let (now, len, parts) = (env.cx.now, codec::encoded_len(page), if keys_only { 4 } else { 2 });
+    pub fn charge(&mut self, env: &mut Env, len: usize, keys_only: bool) {
+        let (now, parts) = (env.cx.now, if keys_only { 4 } else { 2 });
         self.clear_at = self.clear_at.clamp(now, now + time_for(env, BURST_LEN)) + parts * time_for(env, len);
         env.pacer.charge(env.cx, len);
     }

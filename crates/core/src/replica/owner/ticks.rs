@@ -67,6 +67,7 @@ impl Claim {
         let closed = write.tag.map(|tag| ticker.dates.closed_before(age(tag), now));
         Some(Turn {
             tick: ticker.ticks.take(),
+            time: Some(ticker.median_clock()).filter(|clock| clock.0 > 0).unwrap_or(env.cx.mark().into()),
             horizon: ticker.ticks.offered().horizon,
             // Ticks leap when the owner changes, which is just when the notes are needed. And the next owner must
             // know that those which have gone were old.

@@ -28,6 +28,8 @@ impl Origin {
 #[derive(Clone, Copy, Debug)]
 pub struct Turn {
     pub tick: Tick,
+    /// By the members' clocks. Ticks may be far from it.
+    pub time: Tick,
     /// The span's.
     pub horizon: Tick,
     /// Earlier notes are dropped.
@@ -89,7 +91,7 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
     let (next, written) = apply_without_trail(write, id, tip);
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
     if *applied && (existed || version.is_some()) {
-        (trail.tick, trail.writer) = (tick, write.writer.clone());
+        trail.note_change(tick, turn.time, write.writer.clone(), existed);
     } else if !kept("a-write-that-changes-nothing-is-noted") {
         return Ok((next, written));
     }

@@ -24,6 +24,7 @@ fn origin(serial: u64) -> Origin {
 fn turn(step: u64) -> Turn {
     Turn {
         tick: Tick(TODAY + step),
+        time: Tick(TODAY + step),
         horizon: Tick(TODAY),
         notes_from: Tick(0),
         notes_max: 16,
@@ -95,11 +96,11 @@ fn a_record_at_rest_grows_by_at_most_fifty_bytes() {
         .map(|it| it.unwrap().0.unwrap());
     let (busy, _) = history(&vec![put(); 20]);
     let records = [plain, tagged, named, busy];
-    assert_eq!(records.each_ref().map(growth), [31, 44, 65, 496]);
+    assert_eq!(records.each_ref().map(growth), [31, 44, 65, 498]);
     let at_rest = records
         .each_ref()
         .map(|record| if record.needs_trimming() { record.without_notes() } else { record.clone() });
-    assert_eq!(at_rest.each_ref().map(growth), [31, 44, RESTING_TRAIL_LEN_MAX, 29]);
+    assert_eq!(at_rest.each_ref().map(growth), [31, 44, RESTING_TRAIL_LEN_MAX, 31]);
     assert_eq!(at_rest.each_ref().map(Record::name), records.each_ref().map(Record::name));
 }
 

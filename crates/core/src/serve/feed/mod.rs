@@ -1,0 +1,269 @@
+//! The change feed at the node that is followed. It shares nothing with the serving of other requests.
+//!
+//! While anybody follows, each orderer's span, a [`places::Place`], is polled once a *lap*. [`polling`] makes one poll do
+//! for all followers that are close to one another. Its page waits in each [`follower`]'s queue for the next request.
+//! A cursor that this node has just given finds that queue. Any other begins from its steps, which [`rounding`] made.
+
+mod follower;
+mod places;
+mod polling;
+mod rounding;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use self::follower::{Follower, Frontier, push_joined};
+use self::places::Places;
+use super::Env;
+use crate::context::pace::RealTime;
+use crate::types::{
+    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Id, Lineage, Response, Since,
+    Span, Ticket, Time, ms, secs,
+};
+
+/// A lap takes so long for each node of the ring, within these bounds. Each costs a volunteer a round of heartbeats.
+const LAP_A_NODE: Duration = ms(50);
+const LAP_MIN: Duration = ms(200);
+const LAP_MAX: Duration = secs(3);
+/// A reply that is not full waits one part in so many of a lap for more.
+const LINGER_PARTS: u32 = 20;
+/// For the last polls of a lap.
+const LAP_SLACK: Duration = ms(500);
+/// The longest that a request waits to learn that there is nothing new.
+const WAIT_MAX: Duration = secs(6);
+const REVIEW_GAP: Duration = ms(100);
+/// Nothing more is read for a follower that has been away so long.
+const ABSENCE_MAX: Duration = secs(10);
+/// Its exact place is kept so long.
+const MEMORY: Duration = secs(600);
+/// Polls stop while a follower's queue has its share of this, and pages are dropped at twice that.
+const QUEUES_LEN: usize = 32 << 20;
+const QUEUE_LEN_MAX: usize = 8 << 20;
+/// Followers times ranges. Each takes about 300 bytes.
+const FOLLOWED_MAX: usize = 1 << 18;
+const FOLLOWERS_MAX: usize = 256;
+/// The last that is named takes in all after it.
+const LAGGING_MAX: usize = 1000;
+
+struct Session {
+    follower: Follower,
+    state: State,
+}
+
+enum State {
+    Asking(Asking),
+    Away { cursor: Cursor, since: Time },
+}
+
+struct Asking {
+    ticket: Ticket,
+    lineage: Lineage,
+    limit: usize,
+    is_start: bool,
+    /// A span that is read from then on has all that was acknowledged before the request.
+    came_at: Time,
+    /// Every ID before it has been, or is silent.
+    unchecked: Option<Id>,
+    linger_until: Time,
+    answer_by: RealTime,
+}
+
+#[derive(Default)]
+pub(crate) struct Feed {
+    sessions: BTreeMap<u64, Session>,
+    /// The followers that have been away for long, the latest last.
+    absent: VecDeque<(Cursor, Frontier, Time)>,
+    places: Places,
+    /// How many polls in flight followed hard on another.
+    hurried: usize,
+    has_news: bool,
+    review_at: Time,
+}
+
+impl Feed {
+    fn lap(&self, env: &Env) -> Duration {
+        (LAP_A_NODE * env.ring.listed_peer_count().max(self.places.len()) as u32).clamp(LAP_MIN, LAP_MAX)
+    }
+
+    fn room(&self) -> usize {
+        QUEUE_LEN_MAX.min(QUEUES_LEN / self.sessions.len().max(1))
+    }
+
+    /// Returns the answer, unless an event will bring it within `time_left`.
+    pub fn submit(
+        &mut self,
+        env: &mut Env,
+        (ticket, lineage): (Ticket, Option<Lineage>),
+        follow: Follow,
+        time_left: Duration,
+    ) -> Option<Answer> {
+        let refusal = |why| Some(Ok(Response::Changes(Err(why))));
+        let Some(lineage) = lineage.filter(|_| env.ring.is_joined()) else {
+            return Some(Err(if env.ring.is_joined() { Failure::TooFewHosts } else { Failure::NotJoined }));
+        };
+        match &follow.start {
+            FeedStart::At(cursor) if !cursor.is_well_formed() => return refusal(FeedRefusal::DamagedCursor),
+            FeedStart::At(cursor) if cursor.lineage != lineage => return refusal(FeedRefusal::ForeignCursor),
+            _ if !env.cx.config.begins_trails => return refusal(FeedRefusal::NoTrails),
+            _ => {}
+        }
+        let (now, lap) = (env.cx.now, self.lap(env));
+        let asking = Asking {
+            ticket,
+            lineage,
+            limit: follow.limit.max(1) as usize,
+            is_start: follow.start == FeedStart::Now,
+            came_at: now + Duration::from_micros(1),
+            unchecked: Some(Id::MIN),
+            linger_until: now + lap / LINGER_PARTS,
+            answer_by: env.cx.pace.real_now() + WAIT_MAX.min(time_left * 3 / 4),
+        };
+        self.has_news = true;
+        if let Some(session) = self.sessions.values_mut().find(|session| session.is_resumed_by(&follow)) {
+            session.state = State::Asking(asking);
+            return None;
+        }
+        if !self.make_room(env) {
+            return Some(Err(Failure::Overloaded));
+        }
+        let follower = Follower::new(follow.interest, self.frontier(follow.start));
+        self.places.open(follower.furthest_behind(), now, lap);
+        // It may never come back to this node, so one reply should bring it a whole lap.
+        let asking = Asking { came_at: now, linger_until: now + lap + LAP_SLACK, ..asking };
+        self.sessions.insert(env.cx.next_serial(), Session { follower, state: State::Asking(asking) });
+        None
+    }
+
+    fn frontier(&mut self, start: FeedStart) -> Frontier {
+        let cursor = match start {
+            FeedStart::Now => return Frontier::from_iter([(Span::ALL.range(), Since::Now)]),
+            FeedStart::Beginning => return Frontier::from_iter([(Span::ALL.range(), Since::Ever)]),
+            FeedStart::At(cursor) => cursor,
+        };
+        let known = self.absent.iter().position(|(last, ..)| *last == cursor);
+        if let Some((_, exact, _)) = known.and_then(|at| self.absent.remove(at)) {
+            return exact;
+        }
+        let lasts = cursor.steps.iter().skip(1).map(|(next, _)| next.previous()).chain([Id::MAX]);
+        cursor.steps.iter().zip(lasts).map(|((first, since), last)| (*first..=last, *since)).collect()
+    }
+
+    fn followers_max(&self, env: &Env) -> usize {
+        (FOLLOWED_MAX / env.ring.listed_peer_count().max(self.places.len()).max(1)).clamp(4, FOLLOWERS_MAX)
+    }
+
+    /// For one more follower. The one that has been away for longest gives way.
+    fn make_room(&mut self, env: &Env) -> bool {
+        if self.sessions.len() >= self.followers_max(env) {
+            let away = self.sessions.iter().filter_map(|(id, session)| Some((session.away_since()?, *id)));
+            let Some((_, id)) = away.min() else { return false };
+            self.set_aside(env, id);
+        }
+        true
+    }
+
+    fn set_aside(&mut self, env: &Env, id: u64) {
+        if let Some(Session { follower, state: State::Away { cursor, .. } }) = self.sessions.remove(&id) {
+            self.absent.push_back((cursor, follower.into_frontier(), env.cx.now));
+            self.absent.drain(..self.absent.len().saturating_sub(self.followers_max(env)));
+        }
+    }
+
+    /// Gives the answers that inputs have made ready. Returns whether it had to look.
+    pub fn advance(&mut self, env: &mut Env) -> bool {
+        if !std::mem::take(&mut self.has_news) {
+            return false;
+        }
+        let (now, room) = (env.cx.now, self.room());
+        self.review_at = now + ABSENCE_MAX / 10;
+        self.sessions.retain(|_, Session { follower, state }| {
+            let State::Asking(asking) = state else { return true };
+            if !asking.is_ready(env, follower, &self.places, room) {
+                let lingers = Some(asking.linger_until).filter(|until| *until > now).unwrap_or(Time::NEVER);
+                let overdue_at = env.cx.pace.paced(asking.answer_by);
+                self.review_at = self.review_at.min(now + REVIEW_GAP).min(lingers).min(overdue_at);
+                return true;
+            }
+            let (ticket, changes) = (asking.ticket, asking.answer(env, follower, &self.places));
+            if let Ok(changes) = &changes {
+                *state = State::Away { cursor: changes.cursor.clone(), since: now };
+            }
+            let goes_on = changes.is_ok();
+            env.cx.events.push_back(Event::Answer(ticket, changes.map(|it| Response::Changes(Ok(it)))));
+            goes_on
+        });
+        let is_gone =
+            |session: &Session| session.away_since().is_some_and(|since| now - since >= ABSENCE_MAX);
+        for id in Vec::from_iter(self.sessions.iter().filter(|(_, it)| is_gone(it)).map(|(id, _)| *id)) {
+            self.set_aside(env, id);
+        }
+        self.absent.retain(|(.., since)| now - *since < MEMORY);
+        if self.sessions.is_empty() {
+            (self.places, self.hurried, self.review_at) = (Places::default(), 0, now + MEMORY);
+        }
+        true
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let is_idle = self.sessions.is_empty() && self.absent.is_empty();
+        if is_idle { Time::NEVER } else { self.review_at.min(self.places.next_timer()) }
+    }
+
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        self.has_news |= env.cx.now >= self.review_at;
+        self.poll_due(env);
+    }
+}
+
+impl Session {
+    fn away_since(&self) -> Option<Time> {
+        if let State::Away { since, .. } = self.state { Some(since) } else { None }
+    }
+
+    /// Only by its latest cursor. Whoever brings an earlier one may have seen later states than its queue has.
+    fn is_resumed_by(&self, follow: &Follow) -> bool {
+        matches!((&self.state, &follow.start), (State::Away { cursor, .. }, FeedStart::At(given)) if cursor == given)
+            && self.follower.interest == follow.interest
+    }
+}
+
+impl Asking {
+    fn is_ready(&mut self, env: &Env, follower: &Follower, places: &Places, room: usize) -> bool {
+        let now = env.cx.now;
+        while let Some(from) = self.unchecked {
+            let last = match follower.first_unread(from, self.came_at) {
+                Some(part) => {
+                    places.silent_until(part.first, now).filter(|_| !self.is_start).ok_or(part.first)
+                }
+                None => Ok(Id::MAX),
+            };
+            self.unchecked = last.map_or_else(Some, |last| (last < Id::MAX).then(|| last.next()));
+            if last.is_err() {
+                break;
+            }
+        }
+        let has_enough = now >= self.linger_until || follower.can_fill(self.limit, room);
+        self.unchecked.is_none()
+            || now >= env.cx.pace.paced(self.answer_by)
+            || !self.is_start && follower.has_news() && has_enough
+    }
+
+    fn answer(&self, env: &mut Env, follower: &mut Follower, places: &Places) -> Result<Changes, Failure> {
+        if self.is_start && !follower.settle_start() {
+            return Err(Failure::Unavailable);
+        }
+        let (records, reread) = if self.is_start { Default::default() } else { follower.give(self.limit) };
+        let mut lagging = Vec::new();
+        if records.is_empty() && reread.is_empty() {
+            follower.unread(Span::ALL, self.came_at).for_each(|span| push_joined(&mut lagging, span));
+        } else {
+            places.silent(env.cx.now).for_each(|span| push_joined(&mut lagging, span));
+        }
+        if let Some(&Span { last, .. }) = lagging.get(LAGGING_MAX..).and_then(<[Span]>::last) {
+            lagging.truncate(LAGGING_MAX);
+            lagging[LAGGING_MAX - 1].last = last;
+        }
+        let (serial, steps) = (env.cx.next_serial(), follower.steps(env.cx.now));
+        Ok(Changes { records, reread, lagging, cursor: Cursor { lineage: self.lineage, serial, steps } })
+    }
+}

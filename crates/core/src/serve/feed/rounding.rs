@@ -1,0 +1,121 @@
+//! Fits a follower's place in every range into a cursor. Rounding down is safe, and costs repeats.
+
+use crate::types::{CURSOR_STEPS_MAX, Id, Since, Span, Tick};
+
+/// So many fit a URL, and are never rounded.
+pub(super) const STEPS_SHORT: usize = 128;
+/// A cursor is longer than that only if it would otherwise repeat more seconds of the whole ring's changes.
+const REPEATS_MAX: f64 = 30.0;
+const TOLERANCE_MIN: f64 = 0.002;
+/// What it costs to send a span again whole, in seconds of its changes.
+const REREAD_COST: f64 = 1e6;
+
+/// The share of the ring that a span is.
+pub(super) fn share(span: Span) -> f64 {
+    ((span.last.0 - span.first.0) >> 64) as u64 as f64 / u64::MAX as f64
+}
+
+/// `places` must tile the ring.
+pub(super) fn round_down(places: &[(Span, Since)]) -> Vec<(Id, Since)> {
+    let mut steps = Vec::from_iter(places.iter().map(|(span, since)| (span.first, *since)));
+    let mut tolerance = TOLERANCE_MIN;
+    while steps.len() > STEPS_SHORT {
+        let (fewer, repeats) = join(places, tolerance);
+        if repeats > REPEATS_MAX && steps.len() <= CURSOR_STEPS_MAX {
+            break;
+        }
+        (steps, tolerance) = (fewer, 4.0 * tolerance);
+    }
+    steps
+}
+
+/// Joins neighbours while each step repeats no more than `tolerance`. Also returns what all of them repeat.
+fn join(places: &[(Span, Since)], tolerance: f64) -> (Vec<(Id, Since)>, f64) {
+    let (mut steps, mut total) = (Vec::<(Id, Since)>::new(), 0.0);
+    let (mut width, mut repeats) = (0.0, 0.0);
+    for &(span, since) in places {
+        if let Some((_, step)) = steps.last_mut() {
+            let lower = lowest(*step, since);
+            let more = width * gap(*step, lower) + share(span) * gap(since, lower);
+            if repeats + more <= tolerance {
+                (*step, width, repeats, total) = (lower, width + share(span), repeats + more, total + more);
+                continue;
+            }
+        }
+        steps.push((span.first, since));
+        (width, repeats) = (share(span), 0.0);
+    }
+    (steps, total)
+}
+
+/// The two ticks, if they can be compared.
+pub(super) fn ticks(one: Since, other: Since) -> Option<(Tick, Tick)> {
+    match (one, other) {
+        (Since::Tick { tick, recovered_at }, Since::Tick { tick: theirs, recovered_at: same }) => {
+            (recovered_at == same).then_some((tick, theirs))
+        }
+        _ => None,
+    }
+}
+
+/// What brings all that either lacks.
+pub(super) fn lowest(one: Since, other: Since) -> Since {
+    let is_comparable = ticks(one, other).is_some() || one == Since::Now || other == Since::Now;
+    if is_comparable { one.min(other) } else { Since::Ever }
+}
+
+fn gap(since: Since, lower: Since) -> f64 {
+    match ticks(since, lower) {
+        Some((high, low)) => (high - low).as_secs_f64(),
+        None if since == lower => 0.0,
+        None => REREAD_COST,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: f64, recovered_at: u64) -> Since {
+        Since::Tick { tick: Tick(1 << 50) + std::time::Duration::from_secs_f64(seconds), recovered_at }
+    }
+
+    /// The steps for so many ranges, and the seconds of the ring's changes that they repeat.
+    fn rounded(ranges: u128, mut since: impl FnMut(u128) -> Since) -> (usize, f64) {
+        let width = u128::MAX / ranges;
+        let span =
+            |n| Span::new(Id(n * width), if n + 1 == ranges { Id::MAX } else { Id((n + 1) * width - 1) });
+        let places = Vec::from_iter((0..ranges).map(|n| (span(n), since(n))));
+        let steps = round_down(&places);
+        let repeats = places.iter().map(|&(span, exact)| {
+            let (_, step) = steps[steps.partition_point(|(first, _)| *first <= span.first) - 1];
+            assert_eq!(lowest(exact, step), step, "a step is ahead of a range");
+            share(span) * gap(exact, step)
+        });
+        (steps.len(), repeats.sum())
+    }
+
+    #[test]
+    fn a_small_ring_is_not_rounded() {
+        assert_eq!(rounded(128, |n| at(n as f64, 0)), (128, 0.0));
+    }
+
+    #[test]
+    fn ranges_that_are_down_ahead_or_recovered_leave_a_cursor_short() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (steps, repeats) = rounded(20_000, |n| match n {
+            _ if n % 4000 == 7 => at(0.0, 0),
+            _ if n % 4000 == 900 => at(86_400.0, 9),
+            _ if n % 60 == 0 => at(86_400.0 + 600.0 * rng.f64(), 0),
+            _ => at(86_400.0 + 3.0 * rng.f64(), 0),
+        });
+        assert!(steps <= STEPS_SHORT && repeats <= REPEATS_MAX, "{steps} steps repeat {repeats} s");
+    }
+
+    #[test]
+    fn an_outage_makes_it_longer_and_nothing_too_long() {
+        let (steps, repeats) = rounded(20_000, |n| at(if n % 143 == 0 { 0.0 } else { 3600.0 }, 0));
+        assert!(steps > STEPS_SHORT && repeats <= REPEATS_MAX, "{steps} steps repeat {repeats} s");
+        assert!(rounded(20_000, |n| at(0.0, n as u64)).0 <= CURSOR_STEPS_MAX);
+    }
+}

@@ -1,0 +1,89 @@
+//! The change feed, as its followers see it.
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use crate::types::{Id, Lineage, Record, Span, Tick};
+
+/// No cursor has more steps.
+pub const CURSOR_STEPS_MAX: usize = 1024;
+
+/// What a follower has yet to be sent of some span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Since {
+    /// Every record.
+    #[n(0)] Ever,
+    /// The changes above a tick. That holds only while the span's roster descends from the same recovery.
+    #[n(1)] Tick { #[n(0)] tick: Tick, #[n(1)] recovered_at: u64 },
+    /// What changes once its orderer has been asked. No cursor has this.
+    #[n(2)] Now,
+}
+
+/// Where a follower stands. It means the same to every node of its ring.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Cursor {
+    #[n(0)] pub lineage: Lineage,
+    /// Lets the node that gave it out find the follower, whose place it knows exactly.
+    #[n(1)] pub serial: u64,
+    /// Each runs from its ID to the next one's. They may be rounded down.
+    #[n(2)] pub steps: Vec<(Id, Since)>,
+}
+
+impl Cursor {
+    pub fn is_well_formed(&self) -> bool {
+        self.steps.first().is_some_and(|(first, _)| *first == Id::MIN)
+            && self.steps.len() <= CURSOR_STEPS_MAX
+            && self.steps.is_sorted_by(|(one, _), (next, _)| one < next)
+            && self.steps.iter().all(|(_, since)| *since != Since::Now)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FeedStart {
+    /// With no changes, and a cursor for now.
+    Now,
+    /// With every record.
+    Beginning,
+    At(Cursor),
+}
+
+/// Which changes are wanted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Interest {
+    #[cbor(n(0), with = "crate::types::codec::blob")] pub prefix: Bytes,
+    /// Values may then be left empty.
+    #[n(1)] pub keys_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Follow {
+    pub start: FeedStart,
+    pub interest: Interest,
+    pub limit: u32,
+}
+
+/// With no records and no rereads, the follower has all that was acknowledged before it asked, but for what lags.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Changes {
+    /// Graves too. Each key's are in order. They have their trails, without the notes.
+    pub records: Vec<Record>,
+    /// `records` has every record of these spans.
+    pub reread: Vec<Span>,
+    pub lagging: Vec<Span>,
+    pub cursor: Cursor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FeedRefusal {
+    #[error(
+        "this ring does not record its changes yet; upgrade every node, and run `ringkeep require-version 0.4.0`"
+    )]
+    NoTrails,
+    #[error("the cursor is damaged; send one exactly as a reply gave it, or begin again with none")]
+    DamagedCursor,
+    #[error("the cursor is another ring's; use a node of that ring, or begin again with no cursor")]
+    ForeignCursor,
+}
