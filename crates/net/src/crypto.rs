@@ -39,6 +39,7 @@ pub enum Purpose {
     Cookie = 9,
     Admitted = 10,
     Pair = 11,
+    Envelope = 13,
 }
 
 impl Purpose {
@@ -116,6 +117,7 @@ impl AgreementKey {
     }
 }
 
+#[derive(Clone)]
 pub struct MacKey(hmac::Key);
 
 impl MacKey {

@@ -64,6 +64,10 @@ impl Path {
         Path { to, relay: None }
     }
 
+    pub fn next(&self) -> SocketAddr {
+        self.relay.map_or(self.to, |(relay, _)| relay)
+    }
+
     /// The way back for a datagram that has just come from `source`.
     pub fn back(source: SocketAddr, passed: Option<&Passed>, to: u64) -> Path {
         let Some(passed) = passed else { return Path::direct(source) };

@@ -133,7 +133,7 @@ impl Caller {
 
     fn next(&mut self, cargo: Cargo, is_silent: bool, at_ms: u64) -> Vec<SocketAddr> {
         let paths = self.paths(cargo, is_silent, at_ms);
-        let mut next: Vec<_> = paths.iter().map(|it| it.relay.map_or(it.to, |(relay, _)| relay)).collect();
+        let mut next: Vec<_> = paths.iter().map(Path::next).collect();
         next.sort();
         next
     }

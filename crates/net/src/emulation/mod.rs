@@ -20,6 +20,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a NAT lets in answers.
+const MAPPING_LIFE: Duration = Duration::from_secs(30);
 const DELAYED_MAX: usize = 65_536;
 /// Of IPv4 and UDP.
 const HEADERS_LEN: usize = 28;
@@ -39,6 +41,8 @@ struct State {
     uplink: Queue,
     delayed: BTreeMap<(Instant, u64), (SocketAddr, Vec<u8>)>,
     serial: u64,
+    /// When a hidden node last sent to each address.
+    mappings: BTreeMap<SocketAddr, Instant>,
 }
 
 fn stamp(path: &Path) -> io::Result<(u64, SystemTime)> {
@@ -98,6 +102,7 @@ impl Emulator {
             uplink: Queue::default(),
             delayed: BTreeMap::new(),
             serial: 0,
+            mappings: BTreeMap::new(),
         };
         Ok(Emulator { state: Mutex::new(state), sooner: Notify::new(), line })
     }
@@ -117,9 +122,21 @@ impl Emulator {
         self.current().plan.wan.is_some()
     }
 
+    pub fn is_hidden(&self, local: SocketAddr) -> bool {
+        self.current().plan.hidden.contains(&local.port())
+    }
+
+    pub fn lets_in(&self, local: SocketAddr, source: SocketAddr) -> bool {
+        !self.is_hidden(local)
+            || self.state.lock().mappings.get(&source).is_some_and(|at| at.elapsed() < MAPPING_LIFE)
+    }
+
     /// Drops or keeps a datagram. Returns true if it should be sent at once instead.
     pub fn passes(&self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) -> bool {
         let (mut state, now) = (self.current(), Instant::now());
+        if state.plan.hidden.contains(&from.port()) {
+            state.mappings.insert(to, now);
+        }
         if state.plan.is_blocked(from, to) || state.uplink.wait(now - state.origin) > Queue::BUFFER {
             return false;
         }
@@ -155,10 +172,11 @@ impl Emulator {
         }
     }
 
-    /// `None` if a block stops TCP between the two, as one in either direction does.
+    /// `None` if a NAT on this machine stops TCP between the two, or a block in either direction.
     pub fn round_trip(&self, from: SocketAddr, to: SocketAddr) -> Option<Duration> {
         let state = self.current();
         let is_blocked = state.plan.is_blocked(from, to) || state.plan.is_blocked(to, from);
-        (!is_blocked).then(|| state.one_way(from, to) + state.one_way(to, from))
+        let is_hidden = to.ip() == from.ip() && state.plan.hidden.contains(&to.port());
+        (!is_blocked && !is_hidden).then(|| state.one_way(from, to) + state.one_way(to, from))
     }
 }

@@ -1,6 +1,6 @@
 //! The file that describes an emulated network. Every process that reads it draws the same network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
@@ -29,6 +29,9 @@ pub struct Emulation {
     /// By peer port.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub bad_lines: BTreeMap<u16, BadLine>,
+    /// The peer ports of the nodes that are behind a NAT, which lets in only answers.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub hidden: BTreeSet<u16>,
     /// Whether to follow changes to the file, which then take up to 100 ms.
     pub watch: bool,
 }

@@ -84,7 +84,7 @@ pub struct Sender {
 
 pub enum Next {
     /// A piece for this peer has been written.
-    Piece(Contact),
+    Piece(Contact, Lane),
     /// Until then, or until there is a message to send.
     Wait(Option<Seconds>),
 }
@@ -250,6 +250,7 @@ impl Sender {
         out: &mut Vec<u8>,
     ) -> Next {
         let path = &mut self.paths[place];
+        let lane = at.map_or(Lane::Probe, |at| path.messages[at].lane);
         if let Some(message) = at.map(|at| &path.messages[at]) {
             let len = ON_WIRE_LEN - PIECE_LEN.saturating_sub(message.bytes.len());
             let rate_min = if self.strain.is_flooded() { 0.0 } else { limits(message.lane).rate_min };
@@ -268,7 +269,7 @@ impl Sender {
             Mark { at: now, on_path: path.pacer.total, on_uplink: self.uplink.total },
             out,
         );
-        Next::Piece(path.to)
+        Next::Piece(path.to, lane)
     }
 
     pub fn handle_ack(&mut self, from: NodeKey, ack: &Ack, now: Seconds) {

@@ -8,6 +8,7 @@
 
 mod ciphers;
 mod datagram;
+mod envelope;
 mod holding;
 mod open;
 mod peers;
@@ -23,6 +24,7 @@ use std::net::SocketAddr;
 
 use ciphers::Ciphers;
 use datagram::{Form, Header, Opening, name_of};
+pub use envelope::{Unwrapped, is_wrapped, sender_of, unwrap, wrap};
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments, Parked};
 pub use open::Output;
 use peers::{PEER_LIFE, PEERS_MAX, Peer};

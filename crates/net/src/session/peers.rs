@@ -168,9 +168,10 @@ impl Sessions {
         self.heard_since(now.saturating_sub(MAPPING_LIFE)).map(|(peer, _)| peer).collect()
     }
 
-    /// The same from a given time on, at the ports that they listen on.
+    /// The same from a given time on, but for the hidden, at the ports that they listen on.
     pub fn listeners_since(&self, since: Tick) -> impl Iterator<Item = Contact> {
         self.heard_since(since)
+            .filter(|(peer, _)| !self.is_hidden(&peer.key))
             .map(|(peer, port)| Contact { addr: SocketAddr::new(peer.addr.ip(), port), ..peer })
     }
 

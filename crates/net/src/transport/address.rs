@@ -185,9 +185,9 @@ impl State {
     /// At distinct addresses, the last heard first.
     pub fn outsiders_called_lately(&self, count: usize, now: Tick) -> Vec<Contact> {
         let mut chosen: Vec<Contact> = Vec::new();
-        for peer in
-            self.sessions.called_since(now.saturating_sub(VOTE_LIFE)).filter(|peer| self.is_outside(peer))
-        {
+        let is_direct =
+            |peer: &Contact| self.is_outside(peer) && !self.relaying.switchboard.is_indirect(peer);
+        for peer in self.sessions.called_since(now.saturating_sub(VOTE_LIFE)).filter(is_direct) {
             if chosen.len() < count && chosen.iter().all(|other| other.addr.ip() != peer.addr.ip()) {
                 chosen.push(peer);
             }

@@ -1,17 +1,22 @@
 //! Sending and receiving on the caller's own task.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
+use ringkeep_core::relays::{Path, Paths};
+use ringkeep_core::wire::{Cargo, Envelope, Passed};
 use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
 use super::udp::{Received, Route, Run};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
-use crate::session::{DATAGRAM_LEN_MAX, Output, Sessions, TICKS_A_SECOND, Tick};
+use crate::session::{
+    DATAGRAM_LEN_MAX, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, sender_of, unwrap,
+};
 use crate::wire::{Control, Lane, canonical, frame};
 
 /// So that a flood of rubbish can't keep the caller from its other work.
@@ -26,10 +31,28 @@ enum Deferred {
     Acknowledged(Sender, Vec<u8>),
 }
 
+/// A peer whose session is ready for a message.
+struct Prepared {
+    to: Contact,
+    paths: Paths,
+    /// In one datagram.
+    room: usize,
+}
+
+/// How a datagram came.
+#[derive(Clone, Copy)]
+struct Arrival {
+    /// Its sender, or the relay that passed it on.
+    source: SocketAddr,
+    passed: Option<Passed>,
+    local_ip: Option<IpAddr>,
+    age: Duration,
+}
+
 impl Shared {
     pub fn send(self: &Arc<Self>, Transmit { to, packet, bulk }: &Transmit) {
         let (to, state) = (Contact { key: to.key, addr: canonical(to.addr) }, &mut *self.state.lock());
-        let Some((_, room)) = self.prepare(state, to) else { return };
+        let Some(Prepared { room, .. }) = self.prepare(state, to, Cargo::Short) else { return };
         for payload in packet.encode(if *bulk { BULK_PACKET_LEN } else { room }) {
             if *bulk {
                 self.send_long(state, to, Lane::Bulk, frame::PACKET, payload);
@@ -44,54 +67,64 @@ impl Shared {
     }
 
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
-        let Some((via, room)) = self.prepare(state, to) else { return };
-        if Sessions::fits(payload.len(), room) {
+        let Some(prepared) = self.prepare(state, to, Cargo::Short) else { return };
+        if Sessions::fits(payload.len(), prepared.room) {
             state.flows.sender.note_datagram(payload.len(), self.seconds());
-            self.seal_prepared(state, via, room, kind, &payload);
+            self.seal(state, &prepared, kind, &payload);
         } else {
             self.send_long(state, to, Lane::Requests, kind, payload);
         }
     }
 
-    /// Where to send to, and the room in one datagram.
-    fn prepare(&self, state: &mut State, to: Contact) -> Option<(Contact, usize)> {
-        let is_local = self.is_on_this_machine(to.addr);
+    fn prepare(&self, state: &mut State, to: Contact, cargo: Cargo) -> Option<Prepared> {
+        let is_local = self.is_local(state, &to);
         let len_max = if is_local { self.sockets.loopback_datagram_len_max } else { DATAGRAM_LEN_MAX };
-        let now = self.now();
-        let to = state.housemates.inside(state.sessions.me.addr, state.around_stale_flows(to, now), now);
+        let (now, mut paths) = (self.now(), self.paths(state, &to, cargo));
+        let mut to = Contact { addr: paths[0].to, ..to };
+        if paths[0].relay.is_none() {
+            to = state.housemates.inside(state.sessions.me.addr, state.around_stale_flows(to, now), now);
+            paths[0].to = to.addr;
+        }
         let room = state.sessions.prepare(&to, len_max, now);
         state.meter.counts.dropped += u64::from(room.is_none());
-        Some((to, room?))
+        Some(Prepared { to, paths, room: room? })
     }
 
-    /// For a payload that fits.
-    pub fn seal(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: &[u8]) {
-        if let Some((via, room)) = self.prepare(state, to) {
-            self.seal_prepared(state, via, room, kind, payload);
+    pub fn seal_piece(self: &Arc<Self>, state: &mut State, to: Contact, cargo: Cargo, piece: &[u8]) {
+        if let Some(prepared) = self.prepare(state, to, cargo) {
+            self.seal(state, &prepared, frame::PIECE, piece);
         }
     }
 
-    fn seal_prepared(
-        self: &Arc<Self>,
-        state: &mut State,
-        to: Contact,
-        room: usize,
-        kind: u8,
-        payload: &[u8],
-    ) {
-        let (now, me) = (self.now(), state.sessions.me.addr);
+    /// For a payload that fits.
+    fn seal(self: &Arc<Self>, state: &mut State, prepared: &Prepared, kind: u8, payload: &[u8]) {
+        let (now, me, Prepared { to, paths, room }) = (self.now(), state.sessions.me.addr, prepared);
         self.watch_for_silence(state, now);
-        let route =
-            Route { to: to.addr, from: state.meter.meet(to.addr, None, now).or(state.source_for(to.addr)) };
-        let emit = |datagram: &[u8]| self.emit(&mut state.meter, &mut state.run, me, route, datagram);
-        state.sessions.seal(&to, (kind, payload), room, now, emit);
+        let source = state.source_for(paths[0].next());
+        let State { sessions, meter, run, relaying, .. } = state;
+        let emit = |datagram: &[u8]| {
+            for path in paths {
+                let from = meter.meet(path.next(), None, now).or(source);
+                self.emit_along((meter, run, relaying.key()), (me, from), path, datagram);
+            }
+        };
+        sessions.seal(to, (kind, payload), *room, now, emit);
+    }
+
+    /// Whether nothing but this machine lies between the node and that peer.
+    pub fn is_local(&self, state: &State, to: &Contact) -> bool {
+        self.is_on_this_machine(to.addr) && !state.relaying.switchboard.is_indirect(to)
+    }
+
+    pub fn has_emulated_nat(&self) -> bool {
+        self.emulator.as_ref().is_some_and(|emulator| emulator.is_hidden(self.sockets.local))
     }
 
     pub fn is_on_this_machine(&self, addr: SocketAddr) -> bool {
         addr.ip().is_loopback() && !self.emulator.as_ref().is_some_and(|emulator| emulator.is_wan())
     }
 
-    fn emit(&self, meter: &mut Meter, run: &mut Run, me: SocketAddr, route: Route, datagram: &[u8]) {
+    pub fn emit(&self, meter: &mut Meter, run: &mut Run, me: SocketAddr, route: Route, datagram: &[u8]) {
         meter.counts.datagrams_sent += 1;
         meter.counts.bytes_sent += datagram.len() as u64;
         if self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, route.to, datagram)) {
@@ -178,29 +211,82 @@ impl Shared {
     }
 
     fn open(self: &Arc<Self>, state: &mut State, received: Received, now: Tick) -> Vec<Deferred> {
-        if let Some(number) = knock::number_in(received.bytes) {
+        let Received { source, local_ip, age, bytes } = received;
+        let (source, bytes) = if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
+        if self.emulator.as_ref().is_some_and(|emulator| !emulator.lets_in(self.sockets.local, source)) {
+            return Vec::new();
+        }
+        if let Some(number) = knock::number_in(bytes) {
             state.probes.note(number, |it| it.reached.udp = true);
             return Vec::new();
         }
-        let State { sessions, flows, inbox, meter, run, votes, housemates, .. } = state;
-        let Received { source, local_ip, age, bytes } = received;
-        let (source, datagram) =
-            if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
+        state.meter.counts.datagrams_received += 1;
+        state.meter.counts.bytes_received += bytes.len() as u64;
         let local_ip = local_ip.filter(|_| self.sockets.local.ip().is_unspecified());
+        let arrival = Arrival { source, passed: None, local_ip, age };
+        if !is_wrapped(bytes) {
+            return self.open_sealed(state, arrival, bytes, now);
+        }
+        state.fetch_envelope_key();
+        let taken =
+            state.relaying.key().and_then(|key| unwrap(key, bytes)).and_then(|it| match it.envelope {
+                Envelope::Pass(pass) => {
+                    self.forward(state, source, pass, &it, now)?;
+                    state.meter.meet(source, local_ip, now);
+                    Some(Vec::new())
+                }
+                Envelope::Passed(passed) => {
+                    // A stranger that calls through a relay shows nothing of this node's port.
+                    let stranger_called_at = state.sessions.stranger_called_at;
+                    let deferred = self.open_sealed(
+                        state,
+                        Arrival { passed: Some(passed), ..arrival },
+                        it.datagram,
+                        now,
+                    );
+                    state.sessions.stranger_called_at = stranger_called_at;
+                    Some(deferred)
+                }
+            });
+        state.meter.counts.rejected += u64::from(taken.is_none());
+        taken.unwrap_or_default()
+    }
+
+    fn open_sealed(
+        self: &Arc<Self>,
+        state: &mut State,
+        arrival: Arrival,
+        datagram: &[u8],
+        now: Tick,
+    ) -> Vec<Deferred> {
+        let Arrival { source: hop, passed, local_ip, age } = arrival;
+        let source = passed.map_or(hop, |passed| passed.origin);
+        let State { sessions, flows, inbox, meter, run, votes, housemates, relaying, .. } = state;
         let (me, own_digest) = (sessions.me.addr, sessions.membership.digest());
-        meter.counts.datagrams_received += 1;
-        meter.counts.bytes_received += datagram.len() as u64;
+        let challenger = sessions.challenger(datagram);
 
         let (mut deferred, mut differing) = (Vec::new(), None);
         let opened = sessions.open(source, datagram, now, &mut |output| match output {
             Output::Datagram { to, bytes } => {
-                self.emit(meter, run, me, Route { to, from: local_ip.filter(|_| to == source) }, bytes)
+                // A proof goes the way that this node was sending, and all else the way that the datagram came.
+                let path = match challenger {
+                    Some(key) => {
+                        relaying.switchboard.paths(&Contact { key, addr: to }, Cargo::Short, self.time())[0]
+                    }
+                    None => Path::back(hop, passed.as_ref(), sender_of(datagram).unwrap_or_default()),
+                };
+                let from = local_ip.filter(|_| path.next() == hop);
+                self.emit_along((meter, run, relaying.key()), (me, from), &path, bytes)
             }
             Output::Frame { mut from, shared_ip_port, kind, payload, digest } => {
-                meter.meet(source, local_ip, now);
+                meter.meet(hop, local_ip, now);
                 votes.note_heard(me.ip(), source.ip(), now);
                 if let Some(port) = shared_ip_port {
                     from.contact = housemates.outside(SocketAddr::new(me.ip(), port), from.contact, now);
+                }
+                if passed.is_some() || !relaying.switchboard.is_idle() {
+                    let passed = passed.as_ref().map(|passed| (hop, passed));
+                    relaying.switchboard.note_heard(&from.contact, passed, self.time());
                 }
                 if digest != own_digest {
                     differing = Some((from.contact, digest));
@@ -221,12 +307,14 @@ impl Shared {
                 match frame {
                     Some(Frame::Packet(_)) if inbox.is_full() => meter.counts.dropped += 1,
                     Some(Frame::Packet(packet)) => inbox.push(Incoming::Packet(from, packet)),
+                    Some(Frame::Control(Control::Probe(_))) if passed.is_some() => {}
                     Some(Frame::Control(control)) => deferred.push(Deferred::Control(from, control)),
                     None => {}
                 }
             }
         });
-        meter.counts.rejected += u64::from(opened.is_none());
+        // A silent node is sent the same datagram through each of its relays.
+        meter.counts.rejected += u64::from(opened.is_none() && passed.is_none());
         if let Some(caller) = sessions.unverified.take() {
             self.ask_for_notices(state, caller);
         }
@@ -245,6 +333,9 @@ impl Shared {
             // A peer may still hold notices that a retirement has dropped here.
             Control::Notices(notices) => self.learn(state, notices).unwrap_or_default(),
             Control::Seen(ip) => self.note_seen(state, from.contact.key, ip),
+            // Its own router would be what failed them.
+            Control::PleaseProbe(..) | Control::PleaseKnock(..)
+                if state.relaying.switchboard.is_tunnelled() => {}
             Control::PleaseProbe(target, nonce) => self.probe(state, target, nonce),
             Control::PleaseKnock(addr, number) => self.knock(state, from.contact, addr, number),
             Control::ShowCredential => {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ringkeep_core::wire::Cargo;
 use ringkeep_core::{Contact, NodeKey, Queue, Uplink};
 use tokio::time::timeout_at;
 
 use super::{Shared, State};
 use crate::flow::{self, Ack, Next, Seconds};
-use crate::wire::{Lane, frame};
+use crate::wire::Lane;
 
 /// So that a fast link can't keep the caller from its other work.
 const PIECES_A_TURN: usize = 256;
@@ -51,7 +52,7 @@ impl Shared {
 
     /// A message goes by TCP if its peer is on this machine, where there is no link to share.
     pub fn send_long(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>) {
-        if self.is_on_this_machine(to.addr) {
+        if self.is_local(state, &to) {
             self.enqueue(state, to, lane, kind, bytes);
         } else {
             self.send_in_pieces(state, to, lane, kind, bytes);
@@ -86,7 +87,8 @@ impl Shared {
         for _ in 0..PIECES_A_TURN {
             // With one reading for all, a wait for the processor would pass for a queue on the line.
             match state.flows.sender.next(self.seconds(), &mut piece) {
-                Next::Piece(to) => self.seal(state, to, frame::PIECE, &piece),
+                Next::Piece(to, Lane::Bulk) => self.seal_piece(state, to, Cargo::Copy, &piece),
+                Next::Piece(to, _) => self.seal_piece(state, to, Cargo::Value, &piece),
                 Next::Wait(until) => {
                     wake_at = until;
                     break;

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ringkeep_core::wire::Cargo;
 use ringkeep_core::{Contact, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -139,7 +140,7 @@ impl Shared {
             write_probe(flow, serial, true, &mut probe);
             probe.resize(probe.len().max(train.len), 0);
             sent_at.push(Instant::now());
-            self.seal(&mut self.state.lock(), peer, frame::PIECE, &probe);
+            self.seal_piece(&mut self.state.lock(), peer, Cargo::Value, &probe);
         }
         let (mut answers, mut round_trip) = (Vec::new(), ANSWER_TIMEOUT);
         while let Ok(Some((ack, at))) =

@@ -15,6 +15,7 @@ mod line;
 mod links;
 mod notices;
 mod reach;
+mod relaying;
 mod router;
 mod sockets;
 mod streams;
@@ -37,6 +38,7 @@ pub use line::LineFault;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
+use ringkeep_core::relays::{Duties, Hint};
 use ringkeep_core::{Boot, Contact, Directory, Packet, Sender, Transmit, Uplink};
 pub use router::PortMapping;
 use sockets::Sockets;
@@ -142,6 +144,7 @@ struct State {
     /// The announced address, if it is one of several that this machine may have.
     own_ip: Option<IpAddr>,
     housemates: housemates::Housemates,
+    relaying: relaying::Relaying,
     probes: reach::Probes,
     trains: line::Trains,
     streams_seen: Recent<()>,
@@ -204,6 +207,7 @@ impl Transport {
             votes: AddressVotes::new(is_open, remembered.is_some()),
             own_ip: None,
             housemates: housemates::Housemates::default(),
+            relaying: relaying::Relaying::default(),
             probes: reach::Probes::default(),
             trains: line::Trains::default(),
             streams_seen: Recent::new(streams::REMEMBERED_MAX),
@@ -266,6 +270,25 @@ impl Transport {
     /// Under three signed copies, a new member is admitted only if the ring has several already.
     pub fn set_ring_lone(&self, is_lone: Option<bool>) {
         self.shared.state.lock().is_ring_lone = is_lone;
+    }
+
+    pub fn set_duties(&self, duties: Duties) {
+        self.shared.state.lock().relaying.switchboard.set_duties(duties);
+    }
+
+    /// Comes before the packet that it is for.
+    pub fn note_hint(&self, to: &Contact, hint: Hint) {
+        self.shared.state.lock().relaying.switchboard.note_hint(to, hint, self.shared.time());
+    }
+
+    /// Whether it calls nobody but its relays.
+    pub fn is_tunnelled(&self) -> bool {
+        self.shared.state.lock().relaying.switchboard.is_tunnelled()
+    }
+
+    /// Whether an [`Emulation`](crate::Emulation) has put it behind a NAT.
+    pub fn has_emulated_nat(&self) -> bool {
+        self.shared.has_emulated_nat()
     }
 
     /// Never waits. What can't be sent is dropped and counted.
@@ -353,6 +376,8 @@ impl Transport {
         Traffic {
             datagrams_missed: sessions.missed.max(0) as u64 + state.flows.sender.pieces_lost(),
             first_contacts: sessions.first_contacts,
+            forwarded_bytes: state.relaying.switchboard.traffic.forwarded,
+            shed_bytes: state.relaying.switchboard.traffic.shed,
             dropped: counts.dropped + state.flows.sender.dropped,
             is_link_narrow: sessions.own_link.is_narrow(now),
             ..counts

@@ -50,6 +50,9 @@ impl Shared {
                     continue;
                 }
             };
+            if self.has_emulated_nat() {
+                continue;
+            }
             strangers.retain(|stranger| !stranger.is_closed());
             if strangers.len() == STRANGERS_MAX {
                 strangers.pop_front();

@@ -26,6 +26,11 @@ pub struct Traffic {
     /// Packets lost to full queues and failed connections.
     pub dropped: u64,
     pub streams_open: u64,
+    /// The part of `bytes_sent` that went to relays, for other nodes to receive.
+    pub relayed_bytes_sent: u64,
+    /// What this node has passed on as a relay, and what it has shed for want of budget, with their headers.
+    pub forwarded_bytes: u64,
+    pub shed_bytes: u64,
     /// Whether this node has found that its own link drops long datagrams.
     pub is_link_narrow: bool,
     /// Distinct remote addresses in the last 30 s, up to 14,000.

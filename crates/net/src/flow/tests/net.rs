@@ -135,7 +135,7 @@ impl Net {
         if runs && self.starvation > 0.0 {
             self.runs_at = self.now + self.starvation * self.rng.f64();
         }
-        while runs && let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
+        while runs && let Next::Piece(to, _) = self.sender.next(self.now, &mut piece) {
             let len = piece.len() + OVERHEAD;
             let jitter = self.ordered_jitter * self.jitter_rng.f64();
             let peer = usize::from(to.key.0[0]);
