@@ -14,7 +14,7 @@ Every recovery that may lose writes now merges. A full member's floor stands aga
 
 **Weighed and left.** Versions order only the writes of one entry node. Beside a full member, spare copies are not listed: they come and go, and a listed copy that goes stops the recovery.
 
-**What stays.** Salvage can't tell a deleted key from a lost row, so a key that only a salvaged copy saw deleted comes back. A row that an earlier release copied is still taken to be recent.
+**What stayed,** until [salvage kept deletions](a-salvaged-copy-proves-absences.md). Salvage can't tell a deleted key from a lost row, so a key that only a salvaged copy saw deleted comes back. A row that an earlier release copied is still taken to be recent.
 An order to copy dates all its rows from its start, so a write from during the copy outranks a later one that was copied.
 
 **Why the deletion can't always be kept.** In one world a key is deleted while member A is down, and B sweeps its tombstone away within 5 s. In another the key is never deleted.

@@ -35,12 +35,7 @@ the members returned in full reach, acknowledged a put, and lost it. They announ
 ## A deletion that only a salvaged copy saw: it stands in part
 
 The argument was that the damage may take the only evidence. Where it has, a lost row and a deleted key [leave the same disk](an-older-salvage-won.md), and that is a limit.
-But most damage takes other pages, and the test of this bug has the tombstone whole. So the rest is merely hard, and stays a bug. Neither of these was built, as each changes the disk format.
-
-| attempt | what it covers | what it takes |
-| --- | --- | --- |
-| Salvage tombstones as dates with no vote, those that a journal later removed too | Deletions since the last flush | A kind of row that hides no record, is listed in plans, and is purged |
-| Date each bucket's digest in its own row. If the salvaged rows match it, they deny the keys that they lack, as of that date. | Every undamaged bucket | A stamp in each digest, which must hold for all of the bucket's keys |
+But most damage takes other pages, so the rest was merely hard. [It is mended](a-salvaged-copy-proves-absences.md).
 
 ## Other faults that were found
 
@@ -54,7 +49,7 @@ But most damage takes other pages, and the test of this bug has the tombstone wh
 | A pledged newcomer whose fellow seats were destroyed kept its draft for good, unless an owner wanted it. | Reading | It looks the roster up, as a node with salvaged records does. |
 
 **Cutting the index has a bug of its own.** With it, a story of salvaged disks and cold reads leaves a range off its owner in 16 of 16 reshuffles. By reading, the cut comes after the first status, and the listed copy vanishes after all.
-Taking the cut out (2a85f42) was worse: a test on real processes then failed beside a loose copy. So it stays, and the story is expected to fail. Next to try: `recover` stops waiting for a listed copy whose node answers and has none.
+Taking the cut out (2a85f42) was worse: a test on real processes then failed beside a loose copy. It went once [the agent could tell](a-salvaged-copy-proves-absences.md#a-listed-copy-that-goes) a copy that is gone from one that is silent.
 
 **Not settled.** In two of 22 runs with a lone survivor and two nearly full newcomers, `recover` recovered nothing and exited 4. The survivor had probably filled both already, as an owner.
 In one, a newcomer then called itself full, and such a node is not seated though it lacks nothing. The other left no such sign, and did not recur. Both came before the index was cut, which may have been the cause.

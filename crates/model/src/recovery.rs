@@ -134,7 +134,8 @@ impl Exploration {
             held.sweep(world.stamp, self.old_roster(world.moves + 1));
         }
         copy.slot = Some(Slot::Held(held));
-        copy.trace = Trace { stamp: world.stamp, date: None, record: Some(world.puts).filter(|it| *it > 0) };
+        copy.trace =
+            Trace { stamp: world.stamp, record: Some(world.puts).filter(|it| *it > 0), ..Trace::default() };
         if world.votes.is_quorum(size) {
             world.acknowledged = world.puts;
             if std::mem::take(&mut world.is_sealing) {

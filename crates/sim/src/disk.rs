@@ -208,9 +208,11 @@ impl Disk {
 
     /// What the real node saves from a damaged store.
     pub fn salvage(&self) -> Rows {
-        let mut rows = self.copy();
-        rows.retain(|row, _| matches!(row.table, Table::Records | Table::SetAside | Table::Meta));
-        rows
+        let kept = |(row, value): (Row, Bytes)| {
+            let (_, table) = Table::SALVAGED.into_iter().find(|(from, _)| *from == row.table)?;
+            Some((Row { table, ..row }, value))
+        };
+        self.copy().into_iter().filter_map(kept).collect()
     }
 
     pub(crate) fn is_fenced(&self, id: Id) -> bool {

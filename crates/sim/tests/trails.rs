@@ -239,6 +239,7 @@ fn ten_changes_of_owner_put_the_ticks_little_further_ahead_than_one() -> Checked
 }
 
 /// Salvage keeps the records and loses the bounds, so the ticks start again from the clocks.
+#[test]
 fn a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = with_trails(seed, 3, LIFE)?;
@@ -258,10 +259,4 @@ fn a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time() -> Checked {
         ring.settle()?;
         ring.clear_away()
     })
-}
-
-#[test]
-#[should_panic(expected = "a range is not on its owner")]
-fn known_issue_a_recovery_from_cold_salvage_leaves_a_range_alone() {
-    a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time().unwrap();
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Census, Held, Stretch};
 use crate::rules::succession::may_write;
-use crate::types::{Features, Id, Peer, RecoveryPlan, Risk, Status, kept};
+use crate::types::{Features, Id, Peer, RecoveryPlan, Risk, Span, Status, kept};
 
 impl Stretch<'_> {
     fn has_full_member(&self) -> bool {
@@ -44,8 +44,13 @@ impl<'a> Census<'a> {
         let count = |status: &&'a Status| {
             let stock = &status.stock;
             let loose = if stretch.has_full_member() { &stock.salvaged } else { &stock.loose }.iter();
-            let within = loose.filter(|(loose, _)| spans.iter().any(|span| span.overlap(*loose).is_some()));
-            Some((&status.me, within.map(|(_, keys)| *keys).reduce(u64::saturating_add)?))
+            let is_within = |other: &Span| spans.iter().any(|span| span.overlap(*other).is_some());
+            let keys = loose.filter(|(span, _)| is_within(span)).map(|(_, keys)| *keys);
+            let has_absences = stock
+                .salvaged_absences
+                .iter()
+                .any(|(span, epoch)| is_within(span) && *epoch >= stretch.epoch);
+            Some((&status.me, keys.reduce(u64::saturating_add).or(has_absences.then_some(0))?))
         };
         self.nodes.values().filter_map(count).collect()
     }
@@ -74,8 +79,11 @@ impl<'a> Census<'a> {
     fn plan_for_any_release(&self, stretch: &Stretch<'a>) -> Option<RecoveryPlan> {
         let merges = stretch.merges() && kept("a-recovery-reads-every-copy");
         let members: Vec<_> = stretch.members.iter().map(|member| member.node.id()).collect();
+        // One with no keys may still know of deletions.
+        let is_telling =
+            |copy: &Held| copy.range.digest != 0 || copy.range.tombstones > 0 || !copy.is(|it| it.is_hollow);
         let older =
-            stretch.older.iter().filter(|copy| merges && !stretch.has_full_member() && copy.range.keys > 0);
+            stretch.older.iter().filter(|copy| merges && !stretch.has_full_member() && is_telling(copy));
         let others: BTreeMap<_, _> = (older.map(|copy| (copy.node, copy.range.keys)))
             .chain(self.loose_copies(stretch))
             .filter(|(node, _)| !members.contains(&node.id()))
@@ -99,6 +107,7 @@ impl<'a> Census<'a> {
             epoch_max: self.epoch_max,
             members,
             merges,
+            runs: others.values().map(|(_, node)| node.boot).collect(),
             others: others.into_values().map(|(_, node)| node.contact).collect(),
             risk: stretch.risk(),
         })

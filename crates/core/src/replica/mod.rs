@@ -285,7 +285,7 @@ impl Replica {
     }
 
     pub fn take_stock(&mut self, cx: &mut Context, ring: &mut Overlay) -> Stock {
-        ranges::take_stock(&mut self.holdings.env(cx, ring))
+        ranges::take_stock(&self.holdings.env(cx, ring))
     }
 
     /// The slots, claims and doubts, for a person who is debugging.

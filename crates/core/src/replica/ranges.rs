@@ -9,6 +9,8 @@ use crate::replica::recovery::is_under_way;
 use crate::rules::recovery::may_have_written;
 use crate::types::{Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock};
 
+const ABSENCES_MAX: usize = 8;
+
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
     for (span, holding) in env.disk.slots.pieces(Span::ALL) {
@@ -92,26 +94,23 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
     ranges.into_iter().map(|(_, range)| range).collect()
 }
 
-/// A bucket of loose records is listed for every range that it reaches into, and a recovery waits for a listed copy that
-/// then goes. So this cuts the digest index where other ranges are known to end.
-fn cut_loose_records(env: &mut Env) {
-    for (part, slot) in env.disk.slots.parts(Span::ALL) {
-        let is_loose = slot.is_none_or(|slot| slot.holding().is_none());
-        if is_loose && env.disk.summary(part).is_some_and(|own| own.count > 0) {
-            let ends = env.ring.successors().into_iter().map(|peer| peer.id()).chain([env.cx.me.id()]);
-            for end in ends.filter(|end| part.contains(*end)) {
-                env.disk.summary(Span::new(part.first, end));
-            }
-        }
-    }
+/// The runs of a span in which salvage has shown which keys were absent, joined into a few, each with its latest epoch.
+fn absences(env: &Env, span: Span) -> Vec<(Span, u64)> {
+    let parts = Vec::from_iter(env.disk.as_of(span).map(|(part, stamp)| (part, stamp.ballot.epoch)));
+    let join = |run: &[(Span, u64)]| {
+        let epoch = run.iter().map(|(_, epoch)| *epoch).max().unwrap_or(0);
+        (Span::new(run[0].0.first, run[run.len() - 1].0.last), epoch)
+    };
+    let runs = Vec::from_iter(parts.chunk_by(|(one, _), (next, _)| one.abuts(*next)).map(join));
+    runs.chunks(runs.len() / ABSENCES_MAX + 1).map(join).collect()
 }
 
 /// Call it after [`report`], which cuts the digest index where the ranges end.
-pub(crate) fn take_stock(env: &mut Env) -> Stock {
-    cut_loose_records(env);
+pub(crate) fn take_stock(env: &Env) -> Stock {
     let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
     let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
-    let unslotted = env.disk.slots.parts(Span::ALL).into_iter().filter(|(_, slot)| slot.is_none());
+    let unslotted =
+        env.disk.slots.parts(Span::ALL).into_iter().filter(|(_, slot)| slot.is_none()).map(|(part, _)| part);
     let pledges = env.disk.drafts.all.iter().filter(|draft| draft.is_pledged);
     Stock {
         clock: env.cx.pace.real_now().as_micros(),
@@ -120,7 +119,8 @@ pub(crate) fn take_stock(env: &mut Env) -> Stock {
             .fold(env.disk.slots.epoch_max(Span::ALL), u64::max),
         recovering: env.disk.drafts.all.iter().filter(|it| is_under_way(env, it)).map(|it| it.span).collect(),
         loose,
-        salvaged: unslotted.flat_map(|(part, _)| env.disk.stretches(part)).collect(),
+        salvaged: unslotted.clone().flat_map(|part| env.disk.stretches(part)).collect(),
+        salvaged_absences: unslotted.flat_map(|part| absences(env, part)).collect(),
         awaits_room: env.disk.awaits_room && env.cx.me.intake == Intake::Spent,
     }
 }

@@ -5,9 +5,10 @@
 
 use minicbor::{Decode, Encode};
 
-use super::{Holding, Slot, Votes};
+use super::{Cell, Holding, Slot, Votes};
 use crate::types::{
-    Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, TickBounds, Vote, is_excused, kept, majority,
+    Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, Summary, TickBounds, Vote, is_excused, kept,
+    majority,
 };
 
 /// What one disk has of a key.
@@ -19,6 +20,17 @@ pub struct Trace {
     #[n(1)] pub date: Option<Stamp>,
     /// The digest of its record, if it has one.
     #[n(2)] pub record: Option<u64>,
+    #[cbor(n(3), default)] pub has_trail: bool,
+    /// A stamp that it is known to be as new as, present or not. It is sent for a whole stretch.
+    #[cbor(skip)] pub as_of: Option<Stamp>,
+}
+
+impl Trace {
+    pub(crate) fn of(id: Id, Cell { stamp, record }: &Cell, date: Option<Stamp>) -> Trace {
+        let has_trail = record.as_ref().is_some_and(|record| record.trail.is_some());
+        let record = record.as_ref().map(|record| Summary::of(id, record).digest as u64);
+        Trace { stamp: *stamp, date, record, has_trail, as_of: None }
+    }
 }
 
 /// What the survivors amount to. The gravest comes last.
@@ -83,31 +95,43 @@ impl<'a> Survivors<'a> {
 
     /// Rule R2: which of them has a key's newest state, given what each has. With `intact_only`, only votes count.
     pub fn newest(&self, traces: &[Trace], intact_only: bool) -> Option<usize> {
+        let copies = || self.0.iter().zip(traces);
+        let has_undated = copies()
+            .any(|((_, slot), it)| it.record.is_some() && self.date(*slot, it).or(it.as_of).is_none());
         let date = |(place, ((node, slot), trace)): (usize, (&(&PeerInfo, Option<&Slot>), &Trace))| {
             let is_vote = |held: &Holding| {
                 self.intact_vote(node, held).is_some() && (!held.hollow || trace.stamp > held.floor)
             };
             let is_heeded = !intact_only || slot.and_then(Slot::holding).is_some_and(is_vote);
-            Some((self.date(*slot, trace).filter(|_| is_heeded)?, trace.record.is_some(), place))
+            // A record with no date may be later than any absence.
+            let as_of = trace.as_of.filter(|_| trace.record.is_some() || !has_undated);
+            let date = self.date(*slot, trace).max(as_of).or_else(|| self.guess_date(*slot, trace, traces));
+            Some((date.filter(|_| is_heeded)?, trace.record.is_some(), place))
         };
-        self.0.iter().zip(traces).enumerate().filter_map(date).max().map(|(.., place)| place)
+        copies().enumerate().filter_map(date).max().map(|(.., place)| place)
     }
 
     /// A stamp at which the key had that state. Only a full copy denies a key that it merely lacks.
     fn date(&self, slot: Option<&Slot>, trace: &Trace) -> Option<Stamp> {
         let (epoch, nonce) = self.roster().map_or((0, 0), |roster| (roster.epoch, roster.nonce));
-        // Earlier releases copied records with no date. Those go after all that is dated, but before the roster.
-        let recent = Ballot { round: u32::MAX, ..Ballot::first(epoch.saturating_sub(1)) };
         match slot {
             Some(Slot::Held(held)) if held.is_sealed_into(nonce) => Some(Stamp::first(epoch)),
             Some(Slot::Held(held)) if !held.hollow || !kept("a-partial-copy-denies-no-key") => {
                 Some(trace.stamp.max(held.floor))
             }
             _ if trace.stamp > Stamp::salvaged() => Some(trace.stamp),
-            _ if trace.record.is_none() => None,
-            Some(Slot::Fence(1..)) => trace.date.or(Some(trace.stamp)),
-            _ => trace.date.or(Some(Stamp { ballot: recent, seq: 0 })),
+            _ => trace.date,
         }
+    }
+
+    /// Earlier releases copied records with no date. Those go after all that is dated, but before the roster. A former
+    /// member's go first, and so do any whose key has since been given a trail.
+    fn guess_date(&self, slot: Option<&Slot>, trace: &Trace, all: &[Trace]) -> Option<Stamp> {
+        let epoch = self.roster().map_or(0, |roster| roster.epoch);
+        let recent = Ballot { round: u32::MAX, ..Ballot::first(epoch.saturating_sub(1)) };
+        let is_old =
+            matches!(slot, Some(Slot::Fence(1..))) || all.iter().any(|it| it.has_trail && !trace.has_trail);
+        trace.record.map(|_| if is_old { trace.stamp } else { Stamp { ballot: recent, seq: 0 } })
     }
 }
 
@@ -216,5 +240,22 @@ mod tests {
             Survivors(slots[..count].iter().map(|slot| (&*node, Some(slot))).collect()).ticks()
         };
         assert_eq!([1, 2, 3].map(ticks), [None, bounds(5, 4), bounds(9, 4)]);
+    }
+
+    #[test]
+    fn a_record_with_no_date_gives_way_only_to_what_is_known_to_be_later() {
+        let node = test_peer(1, "a");
+        let roster = Roster::new(RosterInfo { epoch: 9, ..RosterInfo::first(vec![node.clone()]) });
+        let hollow = Slot::Held(Holding::new(roster, true));
+        let newest = |undated, other| {
+            Survivors(vec![(&*node, Some(&hollow)), (&*node, None)]).newest(&[undated, other], false)
+        };
+        let undated = Trace { record: Some(1), ..Trace::default() };
+        let dated = Trace { record: Some(2), date: Some(Stamp::first(5)), ..Trace::default() };
+        let absent = Trace { as_of: Some(Stamp::first(9)), ..Trace::default() };
+        assert_eq!([dated, absent].map(|other| newest(undated, other)), [Some(0); 2]);
+        assert_eq!(newest(undated, Trace { has_trail: true, ..dated }), Some(1));
+        let in_whole_bucket = Trace { as_of: Some(Stamp::first(4)), ..undated };
+        assert_eq!([dated, absent].map(|other| newest(in_whole_bucket, other)), [Some(1); 2]);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Boot, Contact, Id, Span, kept};
+use crate::types::{Boot, Contact, Id, PeerInfo, Span, kept};
 
 /// Far more epochs than the missing members can go through by themselves.
 pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
@@ -51,6 +51,9 @@ pub struct RecoveryPlan {
     pub others: Vec<Contact>,
     #[n(7)]
     pub risk: Risk,
+    /// The runs of those others. Another run may have another disk.
+    #[cbor(n(8), default)]
+    pub runs: Vec<Boot>,
 }
 
 /// What the ring's authority signs.
@@ -78,19 +81,38 @@ impl RecoveryPlan {
         self.members.iter().copied().chain(self.others.iter().map(Contact::id))
     }
 
+    /// Whether it lists a node only as some other run.
+    pub(crate) fn lists_another_run(&self, node: &PeerInfo) -> bool {
+        self.others.iter().zip(&self.runs).any(|(other, run)| other.id() == node.id() && *run != node.boot)
+    }
+
+    /// A walk can't tell a node that is silent from one that had no records of the span after all: a status lists them
+    /// only roughly. So the order still names that run, and the agent goes on only if it answers.
+    fn with_others_of(&self, agreed: &RecoveryPlan) -> RecoveryPlan {
+        let mut plan = self.clone();
+        for (other, run) in agreed.others.iter().zip(&agreed.runs) {
+            if plan.copies().all(|copy| copy != other.id()) {
+                plan.others.push(*other);
+                plan.runs.push(*run);
+            }
+        }
+        plan
+    }
+
     /// The order to carry this plan out, unless it is worse than the one that the operator agreed to, or the span has
     /// been recovered since.
     ///
     /// Two recoveries may share no node, so only the operator's clock can tell which is the later.
     pub fn order(&self, span: Span, agreed: &RecoveryPlan, since_1970: Duration) -> Option<RecoveryOrder> {
+        let plan = self.with_others_of(agreed);
         let is_agreed = self.risk <= agreed.risk
             && self.epoch.saturating_sub(agreed.epoch) < RECOVERY_LEAP
-            && agreed.copies().all(|agreed| self.copies().any(|copy| copy == agreed));
+            && agreed.copies().all(|agreed| plan.copies().any(|copy| copy == agreed));
         let by_clock = since_1970.as_secs().saturating_sub(LEAPS_BEGAN).min(LEAPS_MAX) * RECOVERY_LEAP;
         let by_clock = if kept("a-later-recovery-wins") { by_clock } else { 0 };
         (is_agreed || !kept("an-order-keeps-to-what-was-shown")).then(|| RecoveryOrder {
             span,
-            plan: self.clone(),
+            plan,
             is_intact: agreed.risk == Risk::NoneUnlessRestored,
             epoch_min: by_clock.max(self.epoch_max.saturating_add(RECOVERY_LEAP)),
         })

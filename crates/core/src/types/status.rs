@@ -77,6 +77,9 @@ pub struct Stock {
     /// The spans in which it stands still for a recovery that is under way.
     #[cbor(n(5), default)]
     pub recovering: Vec<Span>,
+    /// The spans in which salvage has shown which keys were absent, and the latest epoch of that.
+    #[cbor(n(6), default)]
+    pub salvaged_absences: Vec<(Span, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

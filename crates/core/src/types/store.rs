@@ -24,6 +24,23 @@ pub enum Table {
     SetAside = 5,
     /// What a recovery that has yet to be decided would change among the records.
     Drafts = 6,
+    /// A damaged store's digests and tombstones, until the first start has checked them against its records.
+    SalvagedBuckets = 7,
+    SalvagedTombstones = 8,
+}
+
+impl Table {
+    /// Where salvage puts each table's rows. It keeps no vote or promise: a missing record under an intact floor would
+    /// pass for a delete.
+    pub const SALVAGED: [(Table, Table); 7] = [
+        (Table::Meta, Table::Meta),
+        (Table::Records, Table::Records),
+        (Table::SetAside, Table::SetAside),
+        (Table::Buckets, Table::SalvagedBuckets),
+        (Table::Tombstones, Table::SalvagedTombstones),
+        (Table::SalvagedBuckets, Table::SalvagedBuckets),
+        (Table::SalvagedTombstones, Table::SalvagedTombstones),
+    ];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

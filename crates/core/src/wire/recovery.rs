@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 
 use crate::rules::Slot;
 use crate::rules::recovery::{Motion, Trace};
-use crate::types::{Boot, Id, Peer, Record, Span, Summary};
+use crate::types::{Boot, Id, Peer, Record, Span, Stamp, Summary};
 use crate::wire::Unproven;
 
 /// `nonce` names one attempt, and is that of the roster which it draws up.
@@ -53,8 +53,8 @@ pub struct Hold {
 pub enum Done {
     #[n(0)] Present(#[n(0)] Presence),
     #[n(1)] Held(#[n(0)] Presence),
-    /// Only a short span has its keys listed.
-    #[n(2)] Listed(#[n(0)] Summary, #[n(1)] Option<BTreeMap<Id, Trace>>),
+    /// Only a short span has its keys listed, and the stamps that they are as new as.
+    #[n(2)] Listed(#[n(0)] Summary, #[n(1)] Option<BTreeMap<Id, Trace>>, #[cbor(n(2), default)] Vec<(Span, Stamp)>),
     #[n(3)] Lent(#[n(0)] Vec<Record>),
     #[n(4)] Drafted,
     #[n(5)] Pledged,
@@ -70,4 +70,6 @@ pub struct Presence {
     #[n(2)] pub slots: Vec<(Span, Slot)>,
     /// It may be off by a bucket at each end.
     #[n(3)] pub summary: Summary,
+    /// The latest epoch that its records there are known to be of. Salvage leaves no slot to show it.
+    #[cbor(n(4), default)] pub epoch_as_of: u64,
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ringkeep_core::Table;
-use ringkeep_store::{DiskFolder, Error};
+use ringkeep_store::{DiskFolder, Error, Key};
 
 use super::Result;
 use super::filling::Filling;
@@ -16,8 +16,6 @@ use super::format1::{self, OldStore};
 pub const DAMAGED: &str = "store.damaged";
 /// In a damaged store, once a salvage has read all of it. Any other may have records that the node lacks.
 const READ_WHOLE: &str = "salvaged";
-/// Never votes or promises: a missing record under an intact floor would pass for a delete.
-const SALVAGED: [u8; 3] = [Table::Meta as u8, Table::Records as u8, Table::SetAside as u8];
 
 fn is_damaged_store(name: &str) -> bool {
     name == DAMAGED
@@ -59,12 +57,17 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     remove_if_present(&damaged.join(READ_WHOLE))?;
     if format1::is_at(&damaged)? {
         // Its engine passes over what it can't read, and doesn't say.
-        return OldStore::salvage(&damaged, &SALVAGED, new).map(|()| false);
+        return OldStore::salvage(&damaged, new).map(|()| false);
     }
     let (folder, mut rows) = (DiskFolder::lock(&damaged)?, 0);
     let failed_reads = ringkeep_store::salvage(&folder, |key, value| {
         rows += 1;
-        if SALVAGED.contains(&key.kind()) { new.add(key, value) } else { Ok(()) }
+        match Table::SALVAGED.into_iter().find(|(from, _)| *from as u8 == key.kind()) {
+            // A tombstone that was swept still tells when its key was absent.
+            Some((Table::Tombstones, _)) if value.is_none() => Ok(()),
+            Some((_, to)) => new.add(Key::new(to as u8, key.id()), value),
+            None => Ok(()),
+        }
     })?;
     if failed_reads > 0 && rows == 0 {
         let cure = format!("to start empty instead, move {DAMAGED} out of the data folder");

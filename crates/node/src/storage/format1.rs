@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError};
+use ringkeep_core::Table;
 use ringkeep_store::{Error, Key};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -57,12 +58,12 @@ impl OldStore {
         Ok(())
     }
 
-    /// Copies the rows of these kinds that can still be read.
-    pub fn salvage(path: &Path, kinds: &[u8], to: &mut Filling) -> Result<()> {
+    /// Copies the rows that salvage keeps, as far as they can still be read.
+    pub fn salvage(path: &Path, to: &mut Filling) -> Result<()> {
         let Some(old) = OldStore::open(path).ok().or_else(|| OldStore::open_without_journals(path)) else {
             return Ok(());
         };
-        kinds.iter().try_for_each(|kind| old.salvage_kind(*kind, to))
+        Table::SALVAGED.into_iter().try_for_each(|(from, into)| old.salvage_kind(from as u8, into as u8, to))
     }
 
     fn open_without_journals(path: &Path) -> Option<OldStore> {
@@ -74,7 +75,7 @@ impl OldStore {
         OldStore::open(path).ok()
     }
 
-    fn salvage_kind(&self, kind: u8, to: &mut Filling) -> Result<()> {
+    fn salvage_kind(&self, kind: u8, new_kind: u8, to: &mut Filling) -> Result<()> {
         let bytes = |id: u128| [&[kind][..], &id.to_be_bytes()].concat();
         let (mut next, mut jump) = (Some(0), JUMP_MIN);
         'stretches: while let Some(mut reached) = next {
@@ -85,7 +86,7 @@ impl OldStore {
                     (next, jump) = (reached.checked_add(jump), jump.saturating_mul(2));
                     continue 'stretches;
                 };
-                to.add(key, Some(&value))?;
+                to.add(Key::new(new_kind, key.id()), Some(&value))?;
                 (reached, jump) = (key.id(), JUMP_MIN);
             }
             break;

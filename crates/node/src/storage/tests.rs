@@ -324,3 +324,21 @@ fn a_copy_needs_little_more_room_than_its_rows_and_takes_no_more_than_it_asks_fo
     });
     assert!(taken_max <= Some(filling::room_to_fill(rows_len)), "{taken_max:?}");
 }
+
+#[test]
+fn salvage_keeps_digests_and_tombstones_apart_and_swept_tombstones_too() {
+    let folder = tempdir().unwrap();
+    let (data, mut store) = (folder.path(), open(folder.path(), None, false).unwrap());
+    let written = [Table::Buckets, Table::Tombstones].map(|table| rows(table, 0..10));
+    let removed = [Table::Buckets, Table::Tombstones].map(|table| rows(table, 4..10).into_keys());
+    commit(&mut store.writer, written.iter().flatten()).unwrap();
+    commit(&mut store.writer, Rows::from_iter(removed.into_iter().flatten().map(|row| (row, None))).iter())
+        .unwrap();
+    drop(store);
+    set_aside(data).unwrap();
+    let store = open(data, None, false).unwrap();
+    assert!([Table::Buckets, Table::Tombstones].iter().all(|table| read(&store, *table).is_empty()));
+    for (table, count) in [(Table::SalvagedBuckets, 4), (Table::SalvagedTombstones, 10)] {
+        assert_eq!(read(&store, table), rows(table, 0..count));
+    }
+}

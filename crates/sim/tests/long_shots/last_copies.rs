@@ -1,11 +1,17 @@
 //! A node destroys a record only on proof that its span has it elsewhere.
 
-use ringkeep_core::{Intake, Span, Table, Version};
-use ringkeep_sim::{Checked, Cut, Fate, Ring, SECOND, Settings};
+use std::time::Duration;
+
+use ringkeep_core::{Id, Intake, Span, Table, TrailTuning, Version};
+use ringkeep_sim::{Checked, Cut, Fate, Micros, Ring, Rows, SECOND, Settings};
 
 /// Six machines, and twenty keys of the range that machines 1 to 3 hold.
 fn filled() -> Checked<(Ring, Span, Vec<String>)> {
-    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
+    filled_with(Settings::default())
+}
+
+fn filled_with(settings: Settings) -> Checked<(Ring, Span, Vec<String>)> {
+    let mut ring = Ring::formed(1, settings, 0..6)?;
     ring.clear_away()?;
     let span = Span::new(ring.world.machines[0].id().next(), ring.world.machines[1].id());
     let keys: Vec<String> = ring.keys_of(1).take(20).collect();
@@ -45,15 +51,35 @@ fn salvaged_records_of_a_lost_range_wait_for_the_operator() -> Checked {
     Ok(())
 }
 
-/// It would drop out of a later plan, and the recovery would then wait for it.
-#[test]
-fn a_salvaged_node_is_not_listed_for_the_next_range_of_which_it_has_nothing() -> Checked {
+/// A bucket of machine 3 reaches into the next range, and is cut while the operator reads the plan. Returns whether that
+/// range is recovered.
+fn recover_once_a_listed_copy_has_gone(meanwhile: fn(&mut Ring)) -> Checked<bool> {
     let (mut ring, ..) = filled()?;
     let next = Span::new(ring.world.machines[3].id().next(), ring.world.machines[4].id());
     [1, 2, 4, 5].into_iter().for_each(|m| ring.world.destroy(m));
     salvage(&mut ring, 3);
+    let newcomers = [6, 7].map(|host| ring.join_at(Id(ring.world.machines[0].id().0 - host as u128), host));
+    newcomers.into_iter().for_each(|m| ring.world.offer_seed(m, 0));
     ring.run_for(15 * SECOND)?;
+    let agreed = ring.draft_orders(0, &[next])?;
+    assert_eq!(agreed[0].plan.others, [ring.world.machines[3].contact]);
+    ring.allow_loss();
+    assert!(ring.recover(0, Span::new(ring.world.machines[0].id().next(), ring.world.machines[3].id()))?);
     assert_eq!(ring.draft_orders(0, &[next])?[0].plan.others, []);
+    meanwhile(&mut ring);
+    ring.carry_out(0, &agreed)
+}
+
+#[test]
+fn a_recovery_does_without_a_listed_copy_only_if_the_run_that_was_listed_answers_and_has_none() -> Checked {
+    assert!(recover_once_a_listed_copy_has_gone(|_| ())?);
+    assert!(!recover_once_a_listed_copy_has_gone(|ring| ring.world.crash(3))?);
+    assert!(!recover_once_a_listed_copy_has_gone(|ring| {
+        ring.world.crash(3);
+        ring.world.replace_disk(3, Rows::new());
+        ring.world.start(3);
+        ring.world.offer_seed(3, 0);
+    })?);
     Ok(())
 }
 
@@ -162,7 +188,7 @@ fn salvaged_records_that_missed_a_recovery_are_set_aside_whether_or_not_their_no
         ring.world.cuts.push(Cut::Apart(vec![3]));
         salvage(&mut ring, 3);
         for n in 0..newcomers {
-            ring.join_at(ringkeep_core::Id(span.last.0 + 1 + n as u128), 6 + n);
+            ring.join_at(Id(span.last.0 + 1 + n as u128), 6 + n);
         }
         ring.run_for(20 * SECOND)?;
         ring.allow_loss();
@@ -249,7 +275,8 @@ fn a_row_that_salvage_lacks_is_taken_from_a_stale_member_whether_it_was_lost_or_
     ring.world.destroy(2);
     ring.world.crash(3);
     let mut rows = ring.world.machines[3].disk.salvage();
-    rows.retain(|row, _| keys[..2].iter().all(|key| row.id != ringkeep_core::Id::of_key(key.as_bytes())));
+    rows.retain(|row, _| keys[..2].iter().all(|key| row.id != Id::of_key(key.as_bytes())));
+    rows.retain(|row, _| row.table != Table::SalvagedBuckets);
     ring.world.replace_disk(3, rows);
     [1, 3].into_iter().for_each(|m| ring.world.start(m));
     ring.run_for(15 * SECOND)?;
@@ -259,18 +286,106 @@ fn a_row_that_salvage_lacks_is_taken_from_a_stale_member_whether_it_was_lost_or_
     Ok(())
 }
 
-/// The tombstone and the digests are still on the disk, but salvage keeps neither.
-#[test]
-#[should_panic(expected = "a deleted key is back")]
-fn known_issue_a_key_that_only_a_salvaged_copy_saw_deleted_comes_back() {
-    let (mut ring, span, keys) = filled().unwrap();
+/// Machine 1 misses the deletion of each of `deleted`, and is full when it returns. `holder` has salvaged what `harm`
+/// leaves of a disk that ran for a `time` more. Returns whether each key is there after a recovery.
+fn recover_from_salvaged_deletions(
+    (trails_from, holder): (Option<Micros>, usize),
+    (deleted, time): (usize, Micros),
+    harm: impl Fn(&mut Rows, &[Id]),
+) -> Checked<Vec<bool>> {
+    let trails = TrailTuning { grave_life: Duration::from_secs(30), ..TrailTuning::default() };
+    let (mut ring, span, keys) = filled_with(Settings { trails_from, trails, ..Settings::default() })?;
     ring.world.crash(1);
-    assert!(ring.delete(0, &keys[0]).unwrap().is_ok());
-    ring.world.destroy(2);
-    salvage(&mut ring, 3);
-    ring.world.start(1);
-    ring.run_for(15 * SECOND).unwrap();
+    if holder != 3 {
+        ring.world.crash(holder);
+    }
+    for key in &keys[..deleted] {
+        // The write that finds an owner dead may end unknown.
+        assert!(ring.delete(0, key)?.is_ok() || ring.delete(0, key)?.is_ok());
+    }
+    ring.run_for(time)?;
+    if holder != 3 {
+        ring.world.start(holder);
+        ring.wait(|ring| ring.range_at(holder, &keys[0]).is_some_and(|range| range.settled))?;
+    }
+    (2..6).filter(|m| *m != holder).for_each(|m| ring.world.destroy(m));
+    ring.world.crash(holder);
+    let mut rows = ring.world.machines[holder].disk.salvage();
+    harm(&mut rows, &Vec::from_iter(keys.iter().map(|key| Id::of_key(key.as_bytes()))));
+    ring.world.replace_disk(holder, rows);
+    // What salvage has proven must outlast a restart.
+    for _ in 0..2 {
+        ring.world.crash(holder);
+        [1, holder].into_iter().for_each(|m| ring.world.start(m));
+        ring.world.offer_seed(holder, 0);
+        ring.run_for(15 * SECOND)?;
+    }
     ring.allow_loss();
-    assert!(ring.recover(0, span).unwrap());
-    assert!(ring.version(0, &keys[0]).unwrap().is_none(), "a deleted key is back");
+    assert!(ring.recover(0, span)?);
+    Ok(versions(&mut ring, &keys)?.iter().map(Option::is_some).collect())
+}
+
+fn all_but_the_first(deleted: usize) -> Vec<bool> {
+    (0..20).map(|key| key >= deleted).collect()
+}
+
+/// As a tombstone or a grave, and once those are gone.
+#[test]
+fn a_key_that_only_a_salvaged_copy_saw_deleted_stays_deleted() -> Checked {
+    for (trails, time) in [None, Some(0)].into_iter().flat_map(|it| [0, 8, 120].map(|time| (it, time))) {
+        let found = recover_from_salvaged_deletions((trails, 3), (5, time * SECOND), |_, _| ())?;
+        assert_eq!(found, all_but_the_first(5), "after {time} s, with trails from {trails:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_salvaged_copy_that_was_made_after_the_deletions_shows_them_even_if_it_has_no_record() -> Checked {
+    for deleted in [5, 20] {
+        let found = recover_from_salvaged_deletions((None, 4), (deleted, 8 * SECOND), |_, _| ())?;
+        assert_eq!(found, all_but_the_first(deleted));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tombstone_or_a_grave_shows_its_deletion_though_every_other_row_is_lost() -> Checked {
+    for trails in [None, Some(0)] {
+        let harm = |rows: &mut Rows, keys: &[Id]| {
+            rows.retain(|row, _| row.table == Table::Meta || row.id == keys[0])
+        };
+        assert_eq!(recover_from_salvaged_deletions((trails, 3), (1, 0), harm)?, all_but_the_first(1));
+    }
+    Ok(())
+}
+
+/// Any key of its bucket could be the one whose row was lost.
+#[test]
+fn a_digest_that_misses_a_row_denies_no_key_of_its_bucket_and_leaves_the_others_their_say() -> Checked {
+    let harm = |rows: &mut Rows, keys: &[Id]| rows.retain(|row, _| row.id != keys[19]);
+    let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm)?;
+    assert!(found[10..].iter().all(|it| *it) && found[..10].contains(&false), "{found:?}");
+    Ok(())
+}
+
+/// The stale member's records are no ancestors of the salvaged copy, so they are not known to be older.
+#[test]
+fn records_that_a_salvaged_copy_of_a_later_recovery_denies_are_set_aside() -> Checked {
+    let (mut ring, span, keys) = filled()?;
+    ring.world.crash(1);
+    (2..4).for_each(|m| ring.world.destroy(m));
+    ring.run_for(20 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.run_for(20 * SECOND)?;
+    [0, 5].into_iter().for_each(|m| ring.world.destroy(m));
+    ring.world.crash(4);
+    ring.world.replace_disk(4, ring.world.machines[4].disk.salvage());
+    [1, 4].into_iter().for_each(|m| ring.world.start(m));
+    let newcomer = ring.join_at(ring.world.machines[4].id().next(), 6);
+    [1, newcomer].into_iter().for_each(|m| ring.world.offer_seed(m, 4));
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.recover(4, span)?);
+    assert_eq!(count(&ring, 1, Table::SetAside), keys.len());
+    Ok(())
 }

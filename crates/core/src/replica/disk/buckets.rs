@@ -4,15 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use super::Stored;
+use super::as_of::{AsOf, BucketRow};
 use super::rows::Rows;
 use crate::types::{
-    BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Summary, Table, is_reserved, reserved_key,
+    BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Stamp, Summary, Table, is_reserved, reserved_key,
 };
 
 const STRETCHES_MAX: usize = 8;
 /// One read ends after this many buckets' worth of records, or this many bytes, which is more than any one record.
 const STEP_BUCKETS: usize = 8;
 const STEP_LEN: usize = 2 << 20;
+/// Of the rows that only their stamps have outdated, a batch takes so many.
+const RESTAMPED_MAX: usize = 256;
+/// A row lists about this many stamps at most. Each salvaged tombstone adds two.
+const STAMPS_MAX: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
@@ -34,6 +39,7 @@ pub(super) struct Buckets {
     total: Summary,
     /// The records under reserved keys, which the sums include.
     reserved: BTreeMap<Id, Summary>,
+    pub as_of: AsOf,
 }
 
 /// The ID after `low`, up to `high`, with the most trailing zeros. Nodes with like records pick the same.
@@ -50,15 +56,37 @@ fn sum(records: &[(Id, Summary)]) -> Summary {
     records.iter().map(|(_, one)| *one).fold(Summary::default(), Summary::plus)
 }
 
+/// It may wait for the device, so it is for a node that starts.
+pub(super) fn read_summary(rows: &mut Rows, span: Span) -> Summary {
+    let mut sum = Summary::default();
+    rows.scan(Table::Records, span, |id, Stored { record, .. }| {
+        sum = sum.plus(Summary::of(id, &record));
+        ControlFlow::Continue(())
+    });
+    sum
+}
+
+fn bounds(buckets: &BTreeMap<Id, Summary>, id: Id) -> Span {
+    let first = buckets.range(..=id).next_back().map_or(Id::MIN, |(first, _)| *first);
+    Span::new(first, buckets.range(first..).nth(1).map_or(Id::MAX, |(next, _)| next.previous()))
+}
+
 impl Buckets {
     pub fn load(rows: &mut Rows, records_max: u64) -> Buckets {
-        let (buckets, (extents, unfinished, changed, total)) =
-            (rows.load(Table::Buckets), Default::default());
+        let (mut buckets, mut stamps, (extents, unfinished, changed, total)) =
+            (BTreeMap::new(), Vec::new(), Default::default());
+        rows.scan(Table::Buckets, Span::ALL, |first, row: BucketRow| {
+            buckets.insert(first, row.summary);
+            stamps.extend(row.stamps(first));
+            ControlFlow::Continue(())
+        });
+        let as_of = if buckets.is_empty() { AsOf::salvage(rows) } else { AsOf::new(stamps) };
         let reserved = (0..RESERVED_KEYS).map(|index| Id::of_key(&reserved_key(index)));
         let reserved = reserved
             .filter_map(|id| Some((id, Summary::of(id, &rows.get::<Stored>(Table::Records, id)?.record))))
             .collect();
-        let mut index = Buckets { buckets, extents, unfinished, changed, records_max, total, reserved };
+        let mut index =
+            Buckets { buckets, extents, unfinished, changed, records_max, total, reserved, as_of };
         if index.buckets.is_empty() {
             index.rebuild(rows);
         }
@@ -83,6 +111,12 @@ impl Buckets {
             ControlFlow::Continue(())
         });
         self.set(first, sum);
+        let cuts = self.as_of.within(Span::ALL).map(|(span, _)| span.first).step_by(STAMPS_MAX);
+        for at in Vec::from_iter(cuts.skip(1)) {
+            if let Some(before) = bounds(&self.buckets, at).without(Span::new(at, Id::MAX)).next() {
+                self.cut(at, read_summary(rows, before));
+            }
+        }
     }
 
     fn set(&mut self, first: Id, summary: Summary) {
@@ -98,8 +132,12 @@ impl Buckets {
     }
 
     fn extent(&self, first: Id) -> Span {
-        let last = || self.buckets.range(first..).nth(1).map_or(Id::MAX, |(next, _)| next.previous());
-        self.extents.get(&first).copied().unwrap_or_else(|| Span::new(first, last()))
+        self.extents.get(&first).copied().unwrap_or_else(|| bounds(&self.buckets, first))
+    }
+
+    /// Call it when a key takes its state of some stamp.
+    pub fn note_change(&mut self, id: Id, at: Stamp) {
+        self.as_of.note_change(id, at, || bounds(&self.buckets, id));
     }
 
     /// Call once the row itself has been written.
@@ -228,14 +266,17 @@ impl Buckets {
         self.buckets.range(span.range()).map(|(_, summary)| *summary).fold(Summary::default(), Summary::plus)
     }
 
-    /// The buckets that begin in a span and have records, joined into a few stretches. Graves are not counted.
+    /// The buckets that reach into a span and have records, joined into a few stretches. Graves are not counted.
     pub fn stretches(&self, span: Span) -> Vec<(Span, u64)> {
-        let buckets = self.buckets.range(span.range());
+        let buckets = self.buckets.range(self.holding(span.first).0..=span.last);
         let lasts = buckets.clone().skip(1).map(|(next, _)| next.previous()).chain([span.last]);
         let filled: Vec<_> = buckets.zip(lasts).filter(|((_, summary), _)| summary.count > 0).collect();
         let stretch = |run: &[((&Id, &Summary), Id)]| {
             let (((first, _), _), (_, last)) = (run[0], run[run.len() - 1]);
-            (Span::new(*first, last), run.iter().map(|((_, summary), _)| summary.live()).sum())
+            (
+                Span::new(span.first.max(*first), last),
+                run.iter().map(|((_, summary), _)| summary.live()).sum(),
+            )
         };
         filled.chunks(filled.len() / STRETCHES_MAX + 1).map(stretch).collect()
     }
@@ -263,6 +304,7 @@ impl Buckets {
 
     /// Joins small neighbours, so that the index follows the data and not its history.
     pub fn tidy(&mut self, is_bound: impl Fn(Id) -> bool) {
+        let is_bound = |id| is_bound(id) || self.as_of.is_bound(id);
         let mut joins = Vec::new();
         let mut run: Option<(Id, Summary)> = None;
         for (&first, &summary) in &self.buckets {
@@ -289,14 +331,23 @@ impl Buckets {
         summary.count <= self.records_max / 4 && summary.bytes <= BUCKET_LEN_MAX / 4
     }
 
-    pub fn touch_first(&mut self) {
-        self.changed.insert(Id::MIN, self.buckets.get(&Id::MIN).copied());
+    /// Has the row of a key's bucket written again, with the stamps that it has by then.
+    pub fn touch(&mut self, id: Id) {
+        let (first, summary) = self.holding(id);
+        self.changed.insert(first, Some(summary));
     }
 
     pub fn write_changes(&mut self, rows: &mut Rows) {
+        for _ in 0..RESTAMPED_MAX {
+            let Some(&id) = self.as_of.unsaved.first().map(|span| span.start()) else { break };
+            self.touch(id);
+            self.as_of.unsaved.remove(bounds(&self.buckets, id).range());
+        }
         for (first, summary) in std::mem::take(&mut self.changed) {
             match summary {
-                Some(summary) => rows.put(Table::Buckets, first, &summary),
+                Some(summary) => {
+                    rows.put(Table::Buckets, first, &self.as_of.row(bounds(&self.buckets, first), summary))
+                }
                 None => rows.remove(Table::Buckets, first),
             }
         }

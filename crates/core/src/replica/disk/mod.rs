@@ -3,12 +3,15 @@
 //! No read of records waits for the device. One that would gives `None`, and has them fetched. The node's alarm rings
 //! when they have come.
 
+mod as_of;
 mod buckets;
 mod drafts;
 mod fetches;
 mod history;
 mod room;
 mod rows;
+#[cfg(test)]
+mod salvage_model;
 mod slots;
 #[cfg(test)]
 mod tests;
@@ -30,7 +33,7 @@ pub(crate) use self::slots::Slots;
 use crate::context::config::Config;
 use crate::rules::{Cell, Holding};
 use crate::types::{
-    Batch, Fetch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning,
+    Batch, Fetch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning, kept,
 };
 
 const CACHE_ENTRY_COST: usize = 300;
@@ -54,6 +57,11 @@ struct Stored {
 }
 
 impl Stored {
+    /// It is no more than [`Stamp::salvaged`] if an earlier release copied the record.
+    fn date(&self) -> Stamp {
+        self.copied_at.unwrap_or(self.stamp)
+    }
+
     /// A salvaged record has lost the promises that went with its stamp, so the stamp is void.
     fn open(self, generation: u32) -> (Stamp, Record) {
         (if self.generation == generation { self.stamp } else { Stamp::salvaged() }, self.record)
@@ -134,16 +142,18 @@ impl Disk {
             ControlFlow::Break(())
         });
         let row = Meta::Generation.row();
-        let buckets = Buckets::load(&mut rows, config.tuning.bucket_records_max);
+        let mut buckets = Buckets::load(&mut rows, config.tuning.bucket_records_max);
         if buckets.was_rebuilt() {
             rows.put(Table::Meta, row, &(config.me.boot.0 as u32));
         }
         let slots = Slots::load(&mut rows);
         let seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
         let seated = seats.filter(|seat| seat.id() == config.me.id()).map(|seat| seat.boot).collect();
+        let drafts = Drafts::load(&mut rows, buckets.was_rebuilt());
+        buckets.as_of.follow_floors(&slots, &drafts);
         Disk {
             history: History::open(&mut rows, config, buckets.was_rebuilt(), seated),
-            drafts: Drafts::load(&mut rows, buckets.was_rebuilt()),
+            drafts,
             generation: rows.get(Table::Meta, row).unwrap_or_default(),
             slots,
             room: Room::default(),
@@ -207,7 +217,8 @@ impl Disk {
                 }
             }
             None => {
-                self.replace_record(id, old, None);
+                self.buckets.note_change(id, cell.stamp);
+                self.replace_row(id, old, None);
                 self.tombstones.insert(id, cell.stamp);
                 self.rows.put(Table::Tombstones, id, &cell.stamp);
             }
@@ -216,6 +227,7 @@ impl Disk {
 
     /// Stores or removes a record, and leaves no tombstone.
     pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<(Stamp, Record)>) {
+        self.buckets.note_change(id, new.as_ref().map(|(stamp, _)| *stamp).unwrap_or_default());
         self.replace_row(id, old, new.map(|(stamp, record)| self.row(stamp, record)));
     }
 
@@ -227,7 +239,9 @@ impl Disk {
         new: Option<Record>,
         at: impl Into<Option<Stamp>>,
     ) {
-        let new = new.map(|record| Stored { copied_at: at.into(), ..self.row(Stamp::default(), record) });
+        let copied_at = at.into();
+        self.buckets.note_change(id, copied_at.unwrap_or_default());
+        let new = new.map(|record| Stored { copied_at, ..self.row(Stamp::default(), record) });
         self.replace_row(id, old, new);
     }
 
@@ -266,6 +280,7 @@ impl Disk {
     fn replace_row(&mut self, id: Id, old: Option<&Record>, new: Option<Stored>) {
         if self.tombstones.remove(&id).is_some() {
             self.rows.remove(Table::Tombstones, id);
+            self.buckets.touch(id);
         }
         match &new {
             Some(stored) => self.rows.put(Table::Records, id, stored),
@@ -316,7 +331,7 @@ impl Disk {
         let mut cells: BTreeMap<_, _> = self.tombstones(span).map(tombstone).collect();
         let Some(span) = self.buckets.occupied(span) else { return Some(cells) };
         self.rows.scan_records(Fetch::all(span), |id, stored: Stored| {
-            let date = stored.copied_at.unwrap_or(stored.stamp);
+            let date = stored.date();
             let (stamp, record) = stored.open(self.generation);
             cells.insert(id, (Cell { stamp, record: Some(record) }, Some(date).filter(|date| *date > stamp)));
             ControlFlow::Continue(())
@@ -331,7 +346,15 @@ impl Disk {
     pub fn remove_tombstones(&mut self, span: Span, is_spent: impl Fn(Stamp) -> bool) {
         for (id, _) in self.tombstones.extract_if(span.range(), |_, stamp| is_spent(*stamp)) {
             self.rows.remove(Table::Tombstones, id);
+            if kept("a-bucket-outlasts-its-tombstones") {
+                self.buckets.touch(id);
+            }
         }
+    }
+
+    /// The parts of a span whose keys, absent ones too, are known to be as new as some stamp.
+    pub fn as_of(&self, span: Span) -> impl Iterator<Item = (Span, Stamp)> {
+        self.buckets.as_of.within(span)
     }
 
     pub fn bucket_records_max(&self) -> u64 {
@@ -457,11 +480,14 @@ impl Disk {
         if !self.has_trails && self.slots.has_changed() && self.slots.has_trails() {
             self.note_trails();
         }
+        if self.slots.has_changed() || !self.drafts.all.is_empty() {
+            self.buckets.as_of.follow_floors(&self.slots, &self.drafts);
+        }
         self.slots_barrier = self.slots_barrier();
         self.slots.write_changes(&mut self.rows);
         if !self.rows.is_synced(self.slots_barrier) {
             // Changes that cancelled out wrote no row, yet replies wait for this batch.
-            self.buckets.touch_first();
+            self.buckets.touch(Id::MIN);
         }
         self.buckets.write_changes(&mut self.rows);
         if self.has_unbatched() {

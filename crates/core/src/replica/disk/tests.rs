@@ -22,13 +22,29 @@ struct Shelf {
 }
 
 #[derive(Clone, Default)]
-struct Shared(Arc<Mutex<Shelf>>);
+pub(super) struct Shared(Arc<Mutex<Shelf>>);
 
 type Visitor<'a> = &'a mut dyn FnMut(Id, Bytes) -> ControlFlow<()>;
 
 impl Shared {
     fn shelf(&self) -> MutexGuard<'_, Shelf> {
         self.0.lock().unwrap()
+    }
+
+    pub fn holding(rows: BTreeMap<Row, Bytes>) -> Shared {
+        Shared(Arc::new(Mutex::new(Shelf { rows, ..Shelf::default() })))
+    }
+
+    pub fn sync(&self, disk: &mut Disk) -> Batch {
+        let batch = disk.take_batch().unwrap_or_default();
+        for (row, value) in batch.iter() {
+            match value {
+                Some(value) => drop(self.shelf().rows.insert(*row, value.clone())),
+                None => drop(self.shelf().rows.remove(row)),
+            }
+        }
+        disk.note_synced();
+        batch
     }
 }
 
@@ -98,14 +114,7 @@ impl Case {
             None => self.records.remove(&id),
         };
         self.disk.replace_record(id, old.as_ref(), new.map(|record| (Stamp::default(), record)));
-        let mut shelf = self.store.shelf();
-        for (row, value) in self.disk.take_batch().unwrap_or_default().iter() {
-            match value {
-                Some(value) => drop(shelf.rows.insert(*row, value.clone())),
-                None => drop(shelf.rows.remove(row)),
-            }
-        }
-        self.disk.note_synced();
+        self.store.sync(&mut self.disk);
     }
 
     /// Carries out fetches until no more are asked for, and keeps each only until the node has heard of it.

@@ -172,7 +172,7 @@ impl Agent {
                     motion: motion.clone(),
                     is_intact: self.order.is_intact,
                     unproven: self.parties.unproven_at(party, &self.order),
-                    needed_len: self.parties.room_needed_at(party, &self.order),
+                    needed_len: self.parties.room_needed_at(party, &self.order, &motion.roster),
                 })),
                 Stage::Pledging => Errand::Pledge,
                 _ => return,

@@ -9,7 +9,7 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
-use crate::types::{BUCKET_LEN_MAX, Id, Record, RecoveryOrder, Roster, Span, Summary, Time, ms, secs};
+use crate::types::{BUCKET_LEN_MAX, Id, Record, RecoveryOrder, Roster, Span, Stamp, Summary, Time, ms, secs};
 use crate::wire::{Done, Errand, ToRecovery};
 
 const PAGES_AT_ONCE: usize = 16;
@@ -44,7 +44,7 @@ struct Page {
     send_at: Time,
 }
 
-type Listings = BTreeMap<Id, (Summary, Option<BTreeMap<Id, Trace>>)>;
+type Listings = BTreeMap<Id, (Summary, Option<BTreeMap<Id, Trace>>, Vec<(Span, Stamp)>)>;
 
 #[derive(Debug)]
 enum Step {
@@ -113,8 +113,8 @@ impl Merge {
         let Some(place) = self.pages.iter().position(is_asked) else { return };
         let page = &mut self.pages[place];
         match (&mut page.step, done) {
-            (Step::Listing(listings), Done::Listed(summary, keys)) => {
-                _ = listings.insert(from, (summary, keys))
+            (Step::Listing(listings), Done::Listed(summary, keys, as_of)) => {
+                _ = listings.insert(from, (summary, keys, as_of))
             }
             (Step::Borrowing { records, .. }, Done::Lent(lent)) => {
                 records.extend(lent.into_iter().map(|record| (Id::of_key(&record.key), record)))
@@ -135,7 +135,7 @@ impl Merge {
     fn follow(&mut self, env: &Env, parties: &Roll, Page { span, step, len, .. }: Page) -> Option<Page> {
         match step {
             Step::Listing(listings) => {
-                let summaries = || listings.values().map(|(summary, _)| *summary);
+                let summaries = || listings.values().map(|(summary, ..)| *summary);
                 if summaries().all(|summary| Some(summary) == summaries().next()) {
                     return None;
                 }
@@ -164,7 +164,11 @@ impl Merge {
         let keys: BTreeSet<Id> = listed.iter().flat_map(|keys| keys.keys().copied()).collect();
         let [mut differences, mut loans]: [BTreeMap<Id, Vec<Id>>; 2] = Default::default();
         for &id in &keys {
-            let traces = Vec::from_iter(listed.iter().map(|keys| keys.get(&id).copied().unwrap_or_default()));
+            let trace = |(node, keys): (&Id, &&BTreeMap<Id, Trace>)| Trace {
+                as_of: listings[node].2.iter().find(|(part, _)| part.contains(id)).map(|(_, stamp)| *stamp),
+                ..keys.get(&id).copied().unwrap_or_default()
+            };
+            let traces = Vec::from_iter(nodes.iter().zip(&listed).map(trace));
             let newest =
                 parties.survivors_at(id).newest(&traces, self.intact_only).and_then(|at| traces[at].record);
             let (have, mut lack): (Vec<_>, Vec<_>) =

@@ -64,7 +64,7 @@ pub(super) fn run(
         }
     };
     match done {
-        Some(done @ (Done::Listed(_, Some(_)) | Done::Lent(_))) => {
+        Some(done @ (Done::Listed(_, Some(_), _) | Done::Lent(_))) => {
             send_long(env, agent, ToRecovery::Done { span, nonce, done })
         }
         Some(done) => env.send_synced(env.disk.full_barrier(), agent, ToRecovery::Done { span, nonce, done }),
@@ -104,7 +104,14 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
     };
     let slots = env.disk.slots.parts(span).into_iter().filter_map(shown).collect();
     let summary = env.disk.rough_summary(span);
-    Presence { peer: env.cx.me.clone(), clock: env.cx.pace.real_now().as_micros(), slots, summary }
+    let epoch_as_of = env.disk.as_of(span).map(|(_, stamp)| stamp.ballot.epoch).max().unwrap_or(0);
+    Presence {
+        peer: env.cx.me.clone(),
+        clock: env.cx.pace.real_now().as_micros(),
+        slots,
+        summary,
+        epoch_as_of,
+    }
 }
 
 /// A request is good for less time than the lease that it begins, so a late copy can't hide that one has lapsed.
@@ -150,7 +157,8 @@ type Cells = BTreeMap<Id, (Cell, Option<Stamp>)>;
 /// A span's summary, and its cells if they are few. `None` while they are fetched.
 fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>)> {
     let summary = disk.summary(span)?;
-    let with_tombstones = Summary { count: summary.count + disk.tombstones(span).count() as u64, ..summary };
+    let lines = disk.tombstones(span).count() + disk.as_of(span).skip(1).count();
+    let with_tombstones = Summary { count: summary.count + lines as u64, ..summary };
     let is_short = with_tombstones.buckets(disk.bucket_records_max()) <= LISTED_BUCKETS_MAX;
     Some((summary, if is_short { Some(disk.dated_cells(span)?) } else { None }))
 }
@@ -162,10 +170,9 @@ pub(crate) fn warm_up(disk: &mut Disk, span: Span, errand: &Errand) -> Option<()
 
 fn list(env: &mut Env, span: Span) -> Option<Done> {
     let (summary, cells) = read(env.disk, span)?;
-    let trace = |(id, (Cell { stamp, record }, date))| {
-        (id, Trace { stamp, date, record: record.map(|record| Summary::of(id, &record).digest as u64) })
-    };
-    Some(Done::Listed(summary, cells.map(|cells| cells.into_iter().map(trace).collect())))
+    let trace = |(id, (cell, date))| (id, Trace::of(id, &cell, date));
+    let as_of = cells.iter().flat_map(|_| env.disk.as_of(span)).collect();
+    Some(Done::Listed(summary, cells.map(|cells| cells.into_iter().map(trace).collect()), as_of))
 }
 
 /// All of the records, or none.

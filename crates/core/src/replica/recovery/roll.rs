@@ -6,6 +6,7 @@ use super::party::LEASE;
 use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::rules::recovery::{Motion, Survivors, Verdict};
+use crate::rules::succession::is_a_recovery_ahead;
 use crate::rules::{Holding, Slot};
 use crate::types::{
     Contact, Features, Id, Intake, Peer, RECOVERY_LEAP, RecoveryOrder, Roster, RosterInfo, Span, TickBounds,
@@ -29,6 +30,11 @@ fn holdings(node: &Presence) -> impl Iterator<Item = &Holding> {
 
 fn is_listed(node: &Presence, order: &RecoveryOrder) -> bool {
     order.plan.copies().any(|id| id == node.peer.id())
+}
+
+/// A listed node may turn out to have no records of the span.
+fn has_copy(node: &Presence, order: &RecoveryOrder) -> bool {
+    is_listed(node, order) && (node.summary.count > 0 || holdings(node).next().is_some())
 }
 
 /// Adds a node unless its host has one there.
@@ -129,6 +135,7 @@ impl Roll {
         let verdict = self.survivors().map(|part| part.verdict()).max();
         verdict.is_some_and(|verdict| (Verdict::Intact..=worst).contains(&verdict))
             && !self.has_moved_on(order)
+            && !self.peers().any(|peer| order.plan.lists_another_run(peer))
             && (order.plan.copies().all(|id| self.has(id)) || !kept("a-roll-call-needs-every-listed-member"))
     }
 
@@ -175,9 +182,9 @@ impl Roll {
             add_host(&mut seats, &node.peer);
         }
         let is_open = |node: &Presence| node.peer.intake == Intake::Open;
-        let mut others = Vec::from_iter(self.iter().filter(|node| is_open(node) || is_listed(node, order)));
+        let mut others = Vec::from_iter(self.iter().filter(|node| is_open(node) || has_copy(node, order)));
         others.sort_by_key(|node| {
-            (!is_open(node), !is_listed(node, order), self.span.last.distance_to(node.peer.id()))
+            (!is_open(node), !has_copy(node, order), self.span.last.distance_to(node.peer.id()))
         });
         for node in others {
             if seats.len() < needed {
@@ -197,16 +204,20 @@ impl Roll {
     }
 
     /// For a newcomer, what it lacks of the largest copy.
-    pub fn room_needed_at(&self, party: &Presence, order: &RecoveryOrder) -> u64 {
+    pub fn room_needed_at(&self, party: &Presence, order: &RecoveryOrder, roster: &Roster) -> u64 {
+        let is_newcomer = !has_copy(party, order) && roster.seat_of(party.peer.id()).is_some();
         let lacks = self.iter().map(|other| Room::needed(other.summary, party.summary));
-        lacks.max().filter(|_| !is_listed(party, order)).unwrap_or(0)
+        lacks.max().filter(|_| is_newcomer).unwrap_or(0)
     }
 
     /// Which of a party's records the draft may replace without knowing them to be older.
     pub fn unproven_at(&self, party: &Presence, order: &RecoveryOrder) -> Unproven {
         let is_half_recovered =
             self.iter().flat_map(holdings).any(|held| held.seal_state.is_under_recovery());
+        let epoch_held = self.rosters().iter().map(|roster| roster.epoch).min().unwrap_or(0);
+        let is_recovered_since = self.iter().any(|node| is_a_recovery_ahead(node.epoch_as_of, epoch_held));
         match self.seats_held(party).next() {
+            Some(_) if is_recovered_since => Unproven::All,
             Some(_) if !is_half_recovered && self.seats_held(party).count() == holdings(party).count() => {
                 Unproven::Uncounted
             }
