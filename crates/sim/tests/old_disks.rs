@@ -199,8 +199,8 @@ fn a_roster_that_has_ended_does_not_leap_over_a_recruits_fence() -> Checked {
 }
 
 /// The range of machines 1 to 3 moves on without them, and machine 7 is left with a fence at the live epoch. The three
-/// return on old or emptied disks, reach only machine 7, and recruit it.
-fn old_disks_recruit_a_former_member(seed: u64, is_upgraded_since: bool, old_disks: usize) -> Checked {
+/// return on old or emptied disks, reach only machine 7, and recruit it. Returns whether their ended roster overtakes the live one.
+fn old_disks_recruit_a_former_member(seed: u64, is_upgraded_since: bool, old_disks: usize) -> Checked<bool> {
     let mut ring = Ring::formed(seed, Settings::default(), 0..8)?;
     let key = ring.keys_of(1).next().unwrap();
     let backups =
@@ -232,19 +232,27 @@ fn old_disks_recruit_a_former_member(seed: u64, is_upgraded_since: bool, old_dis
     ring.run_for(60 * SECOND)?;
     ring.stop_faults();
     ring.run_for(60 * SECOND)?;
-    assert_ne!(ring.get(4, &key)?, Ok(Response::Value(None)), "the ended roster has overtaken the live one");
-    Ok(())
+    Ok(ring.get(4, &key)? == Ok(Response::Value(None)))
+}
+
+fn count_leaps(is_upgraded_since: bool, old_disks: usize) -> Checked<usize> {
+    let leaps = |seed| old_disks_recruit_a_former_member(seed, is_upgraded_since, old_disks).map(usize::from);
+    (0..8).map(leaps).sum()
 }
 
 #[test]
 fn old_disks_do_not_leap_a_fence_of_this_release() -> Checked {
-    (0..8).try_for_each(|seed| old_disks_recruit_a_former_member(seed, false, 3))
+    assert_eq!(count_leaps(false, 3)?, 0);
+    Ok(())
 }
 
-/// The fence may be one that the first release joined, and so shows nothing. It takes a quorum of old disks to leap it.
+/// The fence may be one that the first release joined, and so shows nothing. Three old disks are past the promised limit,
+/// and show that the story reaches the fence.
 #[test]
-fn one_old_disk_beside_emptied_ones_does_not_leap_a_fence_of_an_earlier_release() -> Checked {
-    (0..8).try_for_each(|seed| old_disks_recruit_a_former_member(seed, true, 1))
+fn it_takes_a_quorum_of_old_disks_to_leap_a_fence_of_an_earlier_release() -> Checked {
+    assert_eq!(count_leaps(true, 1)?, 0);
+    assert_ne!(count_leaps(true, 3)?, 0);
+    Ok(())
 }
 
 #[test]

@@ -77,22 +77,35 @@ impl Outage {
         self.ring.world.machines.iter().map(|machine| machine.disk.ids(table).len()).sum()
     }
 
-    /// Starts every machine. Returns how many of the last writes are then served, and set aside.
-    fn end(mut self) -> Checked<[usize; 2]> {
-        self.start(self.ring.world.select(|machine| !machine.is_running()), 30)?;
+    fn set_aside(&self) -> Vec<Vec<Id>> {
+        self.ring.world.machines.iter().map(|machine| machine.disk.ids(Table::SetAside)).collect()
+    }
+
+    /// Of the last writes.
+    fn count_served_and_set_aside(&mut self) -> Checked<[usize; 2]> {
         let served = self.versions()?;
         let rows = self.ring.world.machines.iter().flat_map(|machine| machine.disk.copy());
         let rows = rows.filter(|(row, _)| row.table == Table::SetAside);
         let aside: Vec<_> = rows.map(|(_, row)| Some(decode_set_aside(&row).unwrap().1.version)).collect();
+        Ok([served, aside].map(|found| self.written.iter().filter(|version| found.contains(version)).count()))
+    }
+
+    /// Starts every machine, and counts those. Later writes must all hold.
+    fn end(mut self) -> Checked<[usize; 2]> {
+        self.start(self.ring.world.select(|machine| !machine.is_running()), 30)?;
+        let end = self.count_served_and_set_aside()?;
         assert_eq!(self.rows(Table::Drafts), 0);
         self.ring.settle()?;
-        Ok([served, aside].map(|found| self.written.iter().filter(|version| found.contains(version)).count()))
+        self.ring.allow_no_more_loss();
+        self.write()?;
+        self.ring.finish()?;
+        Ok(end)
     }
 }
 
 /// From the end of the roll call until after the decision.
 fn steps() -> impl Iterator<Item = Micros> {
-    (2900 * MS..3500 * MS).step_by(80_000).chain((4100 * MS..4700 * MS).step_by(30_000))
+    (2900 * MS..4100 * MS).step_by(40_000).chain((4100 * MS..4700 * MS).step_by(30_000))
 }
 
 fn assert_decided_at_one_step(story: impl Fn(Micros) -> Checked<[usize; 2]>) -> Checked {
@@ -105,19 +118,23 @@ fn assert_decided_at_one_step(story: impl Fn(Micros) -> Checked<[usize; 2]>) -> 
 #[test]
 fn whichever_seat_goes_off_at_any_step_the_members_that_return_serve_and_nothing_is_undone_later() -> Checked
 {
-    let story = |seat: usize, time| {
+    let story = |seat: usize, wait, time| {
         let mut it = Outage::of(5, 1)?;
         let gone = it.begin()?[seat];
         it.ring.run_for(time)?;
         it.ring.world.crash(gone);
-        it.ring.run_for(SECOND)?;
+        it.ring.run_for(wait * SECOND)?;
         it.start(0..3, 30)?;
-        let (first, served) = (it.written.clone(), it.versions()?);
+        it.ring.allow_no_more_loss();
+        let end = it.count_served_and_set_aside()?;
         it.write()?;
         assert_eq!(it.end()?, [4, 0], "seat {seat} went off after {time}");
-        Ok(if served == first { [4, 0] } else { [0, 4] })
+        Ok(end)
     };
-    (0..3).try_for_each(|seat| assert_decided_at_one_step(|time| story(seat, time)))
+    // The members return at once, before the agent gives up, and after.
+    [(0, 1), (1, 0), (1, 1), (1, 15), (2, 1)]
+        .into_iter()
+        .try_for_each(|(seat, wait)| assert_decided_at_one_step(|time| story(seat, wait, time)))
 }
 
 #[test]
@@ -127,6 +144,21 @@ fn a_power_cut_at_any_step_leaves_each_write_served_or_set_aside() -> Checked {
         let seats = it.begin()?;
         it.ring.run_for(time)?;
         seats.into_iter().for_each(|m| it.ring.world.crash(m));
+        it.end()
+    })
+}
+
+#[test]
+fn an_owner_whose_quorum_needs_the_survivors_of_a_recovery_cut_short_at_any_step_destroys_no_write() -> Checked
+{
+    assert_decided_at_one_step(|time| {
+        let mut it = Outage::of(5, 1)?;
+        let seats = it.begin()?;
+        it.ring.run_for(time)?;
+        seats.into_iter().for_each(|m| it.ring.world.crash(m));
+        it.ring.run_for(15 * SECOND)?;
+        it.start([4, 3, 1, 0], 15)?;
+        it.start([2], 15)?;
         it.end()
     })
 }
@@ -149,7 +181,7 @@ fn a_second_recovery_at_any_step_of_the_first_leaves_each_write_served_or_set_as
 
 #[test]
 fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
-    for time in steps() {
+    assert_decided_at_one_step(|time| {
         let mut it = Outage::of(5, 1)?;
         let seats = it.begin()?;
         it.ring.run_for(time)?;
@@ -160,13 +192,24 @@ fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
             .holdings()
             .iter()
             .any(|(_, held)| held.newest_roster().recovered_at > 0);
+        let mut expected = it.set_aside();
+        assert!(is_chosen || it.rows(Table::SetAside) == 0, "after {time}: writes are replaced undecided");
         let is_recovered = it.ring.recover_intact(0, it.span)?;
         it.ring.run_for(15 * SECOND)?;
-        assert!(is_chosen || it.rows(Table::SetAside) == 0, "after {time}: it has replaced writes");
+        // What the first recovery passed over is set aside once its roster serves.
+        if is_chosen {
+            let row = |(key, version): (&String, &Option<Version>)| {
+                Id(Id::of_key(key.as_bytes()).0 ^ version.unwrap().bits())
+            };
+            expected[0] = it.keys.iter().zip(&it.written).map(row).collect();
+            expected[0].sort();
+        }
+        assert_eq!(it.set_aside(), expected, "after {time}: it has replaced writes");
         let [served, aside] = it.end()?;
-        assert!(served == 4 || aside == 4 && (is_chosen || !is_recovered), "after {time}");
-    }
-    Ok(())
+        assert!(served == 4 || is_chosen || !is_recovered, "after {time}");
+        // Members that miss the second recovery set aside their copies of what it serves.
+        Ok([served, if served == 4 { 0 } else { aside }])
+    })
 }
 
 #[test]
