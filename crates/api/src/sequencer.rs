@@ -83,7 +83,7 @@ impl Action {
     }
 
     fn is_plain_put(&self) -> bool {
-        matches!(self, Action::Write(Write { change: Change::Put(_), conditions, wants_previous: false, .. })
+        matches!(self, Action::Write(Write { change: Change::Put(_), conditions, wants_previous: false, tag: None, .. })
             if conditions.is_empty())
     }
 }

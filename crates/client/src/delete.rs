@@ -60,7 +60,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         input: InputOptions { wants_keys: true, ..args.input },
     };
     if args.from.is_some() {
-        return import::apply(client, import::Source::open(&job.file)?, job, None, json, &mut None).await;
+        return import::apply(client, import::Source::open(&job.file)?, job, None, json).await;
     }
     let prefix = job.prefix.clone().expect("clap asks for a key, --from or --prefix");
     if !(args.yes || args.dry_run) {
@@ -73,7 +73,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         unread: Default::default(),
         runtime: tokio::runtime::Handle::current(),
     };
-    import::apply(client, import::Source::piped(listing), job, None, json, &mut None).await
+    import::apply(client, import::Source::piped(listing), job, None, json).await
 }
 
 fn confirm(prefix: &Blob) -> anyhow::Result<()> {

@@ -143,21 +143,12 @@ pub fn run(command: Command) -> ExitCode {
         Command::Ring(call) => call.run(ring::run),
         Command::Leave(call) => call.run(leave::run),
         Command::Recover(call) => call.run(recover::run),
-        Command::Import(call) => run_import(call),
+        Command::Import(call) => call.run(import::run),
         Command::Export(call) => call.run(export::run),
         Command::Diff(call) => call.run(export::diff::run),
         Command::Verify(args) => backup::verify::run(args),
     };
     ExitCode::from(exit.unwrap_or_else(|error| report(&error)) as u8)
-}
-
-fn run_import(call: Call<import::Args>) -> anyhow::Result<Exit> {
-    let mut spent = None;
-    let exit = call.run(async |client, args, json| import::run(client, args, json, &mut spent).await)?;
-    if let Some(Err(error)) = spent.filter(|_| exit != Exit::Interrupted).as_deref().map(checkpoint::remove) {
-        words::note(&format!("{error:#}"));
-    }
-    Ok(exit)
 }
 
 impl<A: clap::Args> Call<A> {

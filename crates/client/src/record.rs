@@ -101,7 +101,7 @@ pub async fn put(client: Client, args: Put, json: bool) -> anyhow::Result<Exit> 
     );
     let absent = args.if_absent.then(|| (IF_NONE_MATCH, HeaderValue::from_static("*")));
     let headers = Vec::from_iter(absent.or(if_match(args.if_version)));
-    let reply = client.send(&Request { headers, body: value.into(), ..request }).await?;
+    let reply = client.write_once(&Request { headers, body: value.into(), ..request }).await?;
     let version = reply.version.context(NO_ETAG)?;
     if json {
         print_receipt(&Record { key: args.key.blob(), value: None, version });
@@ -127,7 +127,7 @@ fn read_value() -> io::Result<Vec<u8>> {
 
 pub async fn delete(client: Client, key: Key, version: Option<Version>, json: bool) -> anyhow::Result<Exit> {
     let request = key.request(Method::DELETE, "keys")?;
-    client.send(&Request { headers: Vec::from_iter(if_match(version)), ..request }).await?;
+    client.write_once(&Request { headers: Vec::from_iter(if_match(version)), ..request }).await?;
     if json {
         print_receipt(&json!({ "key": key.blob(), "deleted": true }));
     }

@@ -28,6 +28,7 @@ mod records;
 mod ring;
 mod scalars;
 mod status;
+pub mod tries;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -37,7 +38,7 @@ pub use check::{
 };
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
-    LeftOut, ListQuery, ListRequest, Listing, NO_VALUES_HEADER, Outcome, Put, Record,
+    LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,
 };
 pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};

@@ -3,6 +3,7 @@
 use http::{HeaderMap, Method, Uri};
 
 use crate::fence::{UNTIL_HEADER, WRITE_ID_HEADER};
+use crate::tries::{FIRST_TRY_HEADER, IDEMPOTENCY_KEY_HEADER};
 use crate::{KEY_ID_HEADER, LINEAGE_HEADER};
 
 /// In a request: a word that no other request has. It asks for [`RECEIPT_HEADER`].
@@ -13,8 +14,16 @@ pub const CHECKSUM_HEADER: &str = "ringkeep-checksum";
 pub const RECEIPT_HEADER: &str = "ringkeep-receipt";
 
 /// Those whose loss would change what a request does.
-const GUARDED_HEADERS: [&str; 6] =
-    ["if-match", "if-none-match", KEY_ID_HEADER, LINEAGE_HEADER, UNTIL_HEADER, WRITE_ID_HEADER];
+const GUARDED_HEADERS: [&str; 8] = [
+    IDEMPOTENCY_KEY_HEADER,
+    "if-match",
+    "if-none-match",
+    FIRST_TRY_HEADER,
+    KEY_ID_HEADER,
+    LINEAGE_HEADER,
+    UNTIL_HEADER,
+    WRITE_ID_HEADER,
+];
 
 pub use crc32fast::hash as crc;
 

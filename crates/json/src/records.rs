@@ -101,9 +101,6 @@ pub struct Record {
     pub version: String,
 }
 
-/// Has a [`BatchGet`] answered with versions alone. Release 0.3.0 ignores a header, and would refuse a field.
-pub const NO_VALUES_HEADER: (&str, &str) = ("prefer", "return=minimal");
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchGet {
@@ -132,6 +129,10 @@ pub struct Put {
     /// Write only if the key is missing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub if_absent: bool,
+    /// As the `Idempotency-Key` header of a single write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 255)]
+    pub idempotency_key: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -149,6 +150,10 @@ pub struct Delete {
     /// Delete only this version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_version: Option<String>,
+    /// As the `Idempotency-Key` header of a single write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 255)]
+    pub idempotency_key: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -159,7 +164,7 @@ pub struct BatchReply {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outcome {
-    /// What the same request alone would have got: 200, 201, 204, 404, 412, 413, 414, 503 or 504.
+    /// What the same request alone would have got: 200, 201, 204, 404, 412, 413, 414, 422, 501, 503 or 504.
     pub status: u16,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub value: Option<Blob>,

@@ -93,6 +93,7 @@ impl<'a> Driver<'a> {
     pub fn new(config: Config, engine: Engine, around: Surroundings<'a>) -> Result<Driver<'a>, StoreError> {
         let intake = config.me.intake;
         let failed = |error: std::io::Error| StoreError::Failed(error.to_string());
+        around.inbox.board.set_takes_tags(config.begins_trails);
         Ok(Driver {
             core: Node::new(config, Box::new(engine), Time(0))?,
             sleeper: Sleeper::new(around.transport.socket()).map_err(failed)?,
@@ -497,6 +498,7 @@ impl<'a> Driver<'a> {
     fn review_release(&mut self) -> Intake {
         if self.around.transport.release_min() >= Some(Release::TRAILS) {
             self.core.begin_trails();
+            self.around.inbox.board.set_takes_tags(true);
         }
         let board = &self.around.inbox.board;
         let Some(needed) = self.around.transport.release_min().filter(|needed| *needed > Release::CURRENT)

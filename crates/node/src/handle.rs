@@ -244,6 +244,11 @@ impl Handle {
         self.board.is_read_only.load(Ordering::Relaxed)
     }
 
+    /// Whether its ring requires a release that keeps trails.
+    pub fn takes_tags(&self) -> bool {
+        self.board.takes_tags()
+    }
+
     /// Never waits for the protocol or the disk.
     pub fn report(&self) -> Report {
         self.board.report()

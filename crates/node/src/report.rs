@@ -100,6 +100,7 @@ pub(crate) enum Topic {
 #[derive(Debug)]
 pub(crate) struct Board {
     ready: AtomicBool,
+    takes_tags: AtomicBool,
     pub is_read_only: AtomicBool,
     started: Instant,
     /// When the driver means to wake next, in milliseconds from `started`.
@@ -117,6 +118,7 @@ impl Board {
             started: Instant::now(),
             due: u64::MAX.into(),
             line: 0.into(),
+            takes_tags: false.into(),
             posted: Mutex::new((report, BTreeMap::new())),
         }
     }
@@ -143,6 +145,14 @@ impl Board {
     pub fn line(&self) -> Line {
         let line = self.line.load(Ordering::Relaxed);
         Line { len: (line >> 32) as u32, gap_nanos: line as u32 }
+    }
+
+    pub fn takes_tags(&self) -> bool {
+        self.takes_tags.load(Ordering::Relaxed)
+    }
+
+    pub fn set_takes_tags(&self, takes_tags: bool) {
+        self.takes_tags.store(takes_tags, Ordering::Relaxed);
     }
 
     pub fn set_ready(&self, ready: bool) {

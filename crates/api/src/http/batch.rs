@@ -4,13 +4,12 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
 use ringkeep_json::{
-    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, NO_VALUES_HEADER, Outcome,
-    Put,
+    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Put,
 };
 use ringkeep_node::Deadline;
 use tokio::time::timeout;
@@ -19,8 +18,9 @@ use super::conditions::parse_version;
 use super::keys::{put_status, valid_key};
 use super::refusal::Refusal;
 use super::refusal::parse_json;
+use super::tries::Tries;
 use super::{Due, Permitted, Shared};
-use crate::expected::{Measure, expect};
+use crate::expected::expect;
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, write};
@@ -33,24 +33,18 @@ const WAIT_PARTS: u32 = 4;
 ///
 /// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, or less if they are
 /// full of control characters, the remaining items get 503 and can be asked for again.
-/// With `Prefer: return=minimal`, the outcomes have versions and no values.
 #[utoipa::path(post, path = "/v1/batch/get", operation_id = "batch_get", tag = "records", request_body = BatchGet,
     responses((status = 200, description = "An outcome for each key.", body = BatchReply)))]
 pub(super) async fn get(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
-    headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
-    if headers.get(NO_VALUES_HEADER.0).is_some_and(|wish| wish == NO_VALUES_HEADER.1) {
-        let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Measure));
-        return run(service, &permit, deadline, actions, version_alone).await;
-    }
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
-    run(service, &permit, deadline, actions, |answer| {
+    run(service, &permit, deadline, actions, &[], |answer| {
         let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
         let weight = weight(&record.value);
         if weighed + weight > REPLY_VALUE_BYTES_MAX {
@@ -65,11 +59,6 @@ pub(super) async fn get(
         Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, problem: None })
     })
     .await
-}
-
-fn version_alone(answer: Answer) -> Result<Outcome, Refusal> {
-    let Measure { version, .. } = expect::<Option<Measure>>(answer)?.ok_or_else(Refusal::no_such_key)?;
-    Ok(Outcome { status: StatusCode::OK.as_u16(), version: Some(version.to_string()), ..Outcome::default() })
 }
 
 /// A value's length, or more if JSON's escapes make it longer than base64 would.
@@ -92,11 +81,14 @@ pub(super) async fn put(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
+    Extension(tries): Extension<Tries>,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchPut { records } = parse_json(&body)?;
     drop(body);
-    run(service, &permit, deadline, records.into_iter().map(put_action), |answer| {
+    let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
+    let actions = records.into_iter().map(|put| put_action(put, tries));
+    run(service, &permit, deadline, actions, &unseen, |answer| {
         let written: Written = expect(answer)?;
         let version = written.version.map(|version| version.to_string());
         Ok(Outcome { status: put_status(&written)?.as_u16(), version, ..Outcome::default() })
@@ -114,14 +106,17 @@ pub(super) async fn delete(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
+    Extension(tries): Extension<Tries>,
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchDelete { records } = parse_json(&body)?;
-    let actions = records.into_iter().map(|Delete { key, if_version }| {
+    let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
+    let actions = records.into_iter().map(|Delete { key, if_version, idempotency_key }| {
         let conditions = if_version.map(version_is).into_iter().collect();
-        Ok(Action::Write(write(valid_key(key.0)?, Change::Delete, conditions)))
+        let write = write(valid_key(key.0)?, Change::Delete, conditions);
+        tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
     });
-    run(service, &permit, deadline, actions, |answer| match expect::<Written>(answer)?.applied {
+    run(service, &permit, deadline, actions, &unseen, |answer| match expect::<Written>(answer)?.applied {
         true => Ok(Outcome { status: StatusCode::NO_CONTENT.as_u16(), ..Outcome::default() }),
         false => Err(Refusal::condition_failed()),
     })
@@ -132,36 +127,41 @@ fn version_is(text: String) -> Condition {
     Condition::VersionIn(Vec::from_iter(parse_version(text.as_bytes())))
 }
 
-fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, Refusal> {
+fn put_action(put: Put, tries: Tries) -> Result<Action, Refusal> {
+    let Put { key, value, if_version, if_absent, idempotency_key } = put;
     if value.0.len() > VALUE_LEN_MAX {
         return Err(Failure::ValueLength.into());
     }
     let conditions =
         if_version.map(version_is).into_iter().chain(if_absent.then_some(Condition::Absent)).collect();
-    Ok(Action::Write(write(valid_key(key.0)?, Change::Put(value.0), conditions)))
+    let write = write(valid_key(key.0)?, Change::Put(value.0), conditions);
+    tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
 }
 
+/// `unseen` says of each write whether it may be a later try, unknown to its client.
 async fn run(
     service: Arc<Service>,
     permit: &Permit,
     deadline: Deadline,
     actions: impl ExactSizeIterator<Item = Result<Action, Refusal>>,
+    unseen: &[bool],
     mut outcome: impl FnMut(Answer) -> Result<Outcome, Refusal>,
 ) -> Result<Json<BatchReply>, Refusal> {
     if actions.len() > BATCH_ITEMS_MAX {
         let detail = format!("a batch is at most {BATCH_ITEMS_MAX} items; split it up");
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
     }
+    let overloaded = || Refusal::from(Failure::Overloaded).for_all_tries(unseen.contains(&true));
     let mut lease = service.pool.lease();
     if !lease.resize_if_next(actions.len() * BOOKKEEPING_BYTES) {
-        return Err(Failure::Overloaded.into());
+        return Err(overloaded());
     }
     let failed =
         |Refusal(problem)| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
     let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
     let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
-        return Err(Failure::Overloaded.into());
+        return Err(overloaded());
     };
     let mut sequencer = Sequencer::new(service.clone(), service.pool.clone());
     for (place, action) in actions.enumerate() {
@@ -171,7 +171,9 @@ async fn run(
         }
     }
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
-        results[place as usize] = outcome(answer).unwrap_or_else(failed);
+        let may_be_unseen = unseen.get(place as usize) == Some(&true);
+        results[place as usize] =
+            outcome(answer).unwrap_or_else(|it| failed(it.for_all_tries(may_be_unseen)));
         // One slow item must not keep the whole batch's room.
         drop(room.split(1));
     }

@@ -32,6 +32,16 @@ pub(super) struct ConditionParams {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header, rename_all = "kebab-case")]
 #[expect(dead_code, reason = "only described")]
+pub(super) struct TryParams {
+    /// A new name for each write. For 30 s or more, the same write to the same key, through any node, gets the first
+    /// one's status and ETag and changes nothing. A node that honours it replies with `Ringkeep-Idempotency`.
+    #[param(nullable = false, min_length = 1, max_length = 255)]
+    idempotency_key: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, rename_all = "kebab-case")]
+#[expect(dead_code, reason = "only described")]
 pub(super) struct ReceiptParams {
     /// A word that is new for each try. The reply's `Ringkeep-Receipt` repeats it, and adds the status, the body's
     /// CRC-32 and any version.

@@ -15,12 +15,14 @@ use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
 use ringkeep_json::fence::UNTIL_HEADER;
+use ringkeep_json::tries::IDEMPOTENCY_KEY_HEADER;
 use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
 use tokio::time::timeout;
 
 use super::fragments::Fragments;
 use super::refusal::Refusal;
+use super::tries::{self, Tries};
 use super::{Port, keys, receipts, site, token};
 use crate::arrival::Dated;
 use crate::listener::{Activity, PATIENCE};
@@ -53,8 +55,14 @@ pub(super) async fn handle(
     let lineage = request.headers().get(LINEAGE_HEADER).cloned();
     let had_fragment = caller.fragments.is_in_next(request.method(), request.body().size_hint().exact());
     let receipt = receipts::Wanted::by(&request);
-    let mut response =
-        pass(port, caller, lease, request, had_fragment).await.unwrap_or_else(Refusal::into_response);
+    let is_keyed = request.headers().contains_key(IDEMPOTENCY_KEY_HEADER);
+    let may_be_unseen = !request.method().is_safe() && tries::may_be_unseen(request.headers());
+    let passed = pass(port, caller, lease, request, had_fragment).await;
+    let is_refused = passed.as_ref().map_or_else(|Refusal(it)| it.status, |it| it.status().as_u16()) == 503;
+    let mut response = passed.unwrap_or_else(|refusal| refusal.for_all_tries(may_be_unseen).into_response());
+    if (wants_clock || is_keyed) && port.service.node.takes_tags() {
+        tries::tell_life(response.headers_mut());
+    }
     if wants_clock {
         port.clock.tell(port.service.node.deadline(), response.headers_mut());
     }
@@ -62,8 +70,7 @@ pub(super) async fn handle(
         response.headers_mut().insert(LINEAGE_HEADER, lineage);
     }
     // A connection that has fallen behind begins no more writes, so its client should start afresh.
-    let is_behind =
-        response.status() == StatusCode::SERVICE_UNAVAILABLE && caller.arrival.behind_since().is_some();
+    let is_behind = is_refused && caller.arrival.behind_since().is_some();
     // A value with no length must not be read as requests.
     if is_behind || had_fragment || response.status() == StatusCode::LENGTH_REQUIRED {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -112,6 +119,7 @@ async fn pass(
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
     let until = if needs == Right::None { None } else { port.clock.limit_in(&head.headers)? };
     let deadline = until.map_or(deadline, |until| limit.cut_short(deadline, until));
+    let tries = Tries::of(&head.headers, deadline, until)?;
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;
     }
@@ -123,12 +131,13 @@ async fn pass(
     if needs == Right::Write && deadline.is_too_late() {
         return Err(Failure::Overdue.into());
     }
+    let call = Call { permit, deadline, tries };
     let mark_busy = |busy| (needs > Right::None).then(|| caller.activity.set_busy(busy));
     mark_busy(true);
     // The replies to writes are small, and must not be turned into "not applied".
     let response = match needs {
-        Right::Read => read(port, &permit, &head, &body, lease, deadline).await,
-        _ => Ok(route(port, &permit, &head, &body, deadline).await),
+        Right::Read => read(port, &call, &head, &body, lease).await,
+        _ => route(port, &call, &head, &body).await,
     };
     mark_busy(false);
     response
@@ -164,6 +173,12 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
             "If-Match and If-None-Match are for one key; give each item of a batch its if_version or if_absent",
         ));
     }
+    let is_for_many = matches!(head.uri.path(), "/v1/batch/put" | "/v1/batch/delete");
+    if is_for_many && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
+        return Err(Refusal::bad_request(
+            "Idempotency-Key is for one key; give each item of a batch its idempotency_key",
+        ));
+    }
     // HTTP gives such a put an empty value, but its sender may only have forgotten the length.
     let has_length =
         [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
@@ -192,38 +207,37 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
     Ok(())
 }
 
+/// What a request that has passed goes on with.
+pub(super) struct Call {
+    pub permit: Arc<Permit>,
+    pub deadline: Deadline,
+    pub tries: Tries,
+}
+
 /// Nearly all requests are for one key, and the router would cost those a dozen allocations.
-async fn route(
-    port: &Port,
-    permit: &Arc<Permit>,
-    head: &Parts,
-    body: &Bytes,
-    deadline: Deadline,
-) -> Response {
+async fn route(port: &Port, call: &Call, head: &Parts, body: &Bytes) -> Result<Response, Refusal> {
     if head.uri.path().starts_with(keys::PATH) {
-        return keys::serve(&port.service, permit, head, body, deadline)
-            .await
-            .unwrap_or_else(Refusal::into_response);
+        return keys::serve(&port.service, call, head, body).await;
     }
     let mut request = Request::from_parts(head.clone(), Body::from(body.clone()));
-    request.extensions_mut().insert(deadline);
-    request.extensions_mut().insert(permit.clone());
+    request.extensions_mut().insert(call.deadline);
+    request.extensions_mut().insert(call.permit.clone());
+    request.extensions_mut().insert(call.tries);
     let Ok(response) = Box::pin(port.router.call(request)).await;
-    response
+    Ok(response)
 }
 
 async fn read(
     port: &Port,
-    permit: &Arc<Permit>,
+    call: &Call,
     head: &Parts,
     body: &Bytes,
     lease: Lease,
-    deadline: Deadline,
 ) -> Result<Response, Refusal> {
-    let response = route(port, permit, head, body, deadline).await;
+    let response = route(port, call, head, body).await?;
     match size(&response) <= ALLOWANCE {
         true => Ok(response),
-        false => Box::pin(lease_reply(port, permit, head, body, lease, deadline, response)).await,
+        false => Box::pin(lease_reply(port, call, head, body, lease, response)).await,
     }
 }
 
@@ -234,24 +248,23 @@ fn size(response: &Response) -> usize {
 /// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
 async fn lease_reply(
     port: &Port,
-    permit: &Arc<Permit>,
+    call: &Call,
     head: &Parts,
     body: &Bytes,
     mut lease: Lease,
-    deadline: Deadline,
     mut response: Response,
 ) -> Result<Response, Refusal> {
-    let expiry = deadline.answer_by;
+    let expiry = call.deadline.answer_by;
     while !lease.resize_if_next(size(&response)) {
         let wanted = size(&response);
         drop(response);
         lease.resize(body.len().min(wanted));
-        if !lease.resize_in_turn(wanted, deadline.begin_by).await {
+        if !lease.resize_in_turn(wanted, call.deadline.begin_by).await {
             return Err(Failure::Overloaded.into());
         }
-        response = timeout(expiry.left(), route(port, permit, head, body, deadline))
+        response = timeout(expiry.left(), route(port, call, head, body))
             .await
-            .map_err(|_| Failure::Overloaded)?;
+            .map_err(|_| Failure::Overloaded)??;
     }
     let (head, body) = response.into_parts();
     let bytes = body.collect().await.map_err(|_| Failure::Unavailable)?.to_bytes();

@@ -12,10 +12,12 @@ use ringkeep_json::{KEY_ID_HEADER, RingId};
 use ringkeep_node::Deadline;
 
 use super::conditions::{Preconditions, failure};
-use super::described::{ConditionParams, KeyParam, ValueBytes};
+use super::described::{ConditionParams, KeyParam, TryParams, ValueBytes};
+use super::guard::Call;
 use super::refusal::Refusal;
+use super::tries::name_in;
 use crate::expected::Measure;
-use crate::permit::{Permit, has_stray_percent};
+use crate::permit::has_stray_percent;
 use crate::service::{Service, check_key, write};
 
 pub(super) const PATH: &str = "/v1/keys/";
@@ -24,15 +26,14 @@ const HEADER_COUNT: usize = 7;
 
 pub(super) async fn serve(
     service: &Service,
-    permit: &Permit,
+    call: &Call,
     head: &Parts,
     body: &Bytes,
-    deadline: Deadline,
 ) -> Result<Response, Refusal> {
     match head.method {
-        Method::GET | Method::HEAD => get(service, permit, head, deadline).await,
-        Method::PUT => put(service, permit, head, body.clone(), deadline).await,
-        Method::DELETE => delete(service, permit, head, deadline).await,
+        Method::GET | Method::HEAD => get(service, call, head).await,
+        Method::PUT => put(service, call, head, body.clone()).await,
+        Method::DELETE => delete(service, call, head).await,
         _ => Ok(([(header::ALLOW, "GET,HEAD,PUT,DELETE")], Refusal::bad_method()).into_response()),
     }
 }
@@ -90,15 +91,10 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
         (status = 404, description = "No record has this key."),
         (status = 412, description = "`If-Match` does not name the record's version."),
     ))]
-async fn get(
-    service: &Service,
-    permit: &Permit,
-    head: &Parts,
-    deadline: Deadline,
-) -> Result<Response, Refusal> {
+async fn get(service: &Service, call: &Call, head: &Parts) -> Result<Response, Refusal> {
     let (key, conditions) = (key_of(&head.uri)?, Preconditions::parse(&head.headers)?);
-    permit.check(&key)?;
-    let (record, len) = read(service, head, key, deadline).await?.ok_or_else(Refusal::no_such_key)?;
+    call.permit.check(&key)?;
+    let (record, len) = read(service, head, key, call.deadline).await?.ok_or_else(Refusal::no_such_key)?;
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
     let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
@@ -135,55 +131,39 @@ async fn read(
 
 /// Write a record
 #[utoipa::path(put, path = "/v1/keys/{key}", operation_id = "put", tag = "records",
-    params(KeyParam, ConditionParams),
+    params(KeyParam, ConditionParams, TryParams),
     request_body(description = "Up to 1 MiB of any bytes.", content((inline(ValueBytes) = "application/octet-stream"))),
     responses(
         (status = 201, description = "Saved, under a new key.", headers(("ETag" = String))),
         (status = 204, description = "Saved.", headers(("ETag" = String))),
         (status = 412, description = "A condition failed, and nothing was written."),
     ))]
-async fn put(
-    service: &Service,
-    permit: &Permit,
-    head: &Parts,
-    value: Bytes,
-    deadline: Deadline,
-) -> Result<Response, Refusal> {
+async fn put(service: &Service, call: &Call, head: &Parts, value: Bytes) -> Result<Response, Refusal> {
     if head.headers.contains_key(header::CONTENT_RANGE) {
         return Err(Refusal::bad_request("a put replaces the whole value; send it without Content-Range"));
     }
-    let written = apply(service, permit, head, Change::Put(value), deadline).await?;
+    let written = apply(service, call, head, Change::Put(value)).await?;
     Ok((etag(written.version), put_status(&written).map_err(|_| failure(&head.headers))).into_response())
 }
 
 /// Delete a record
 #[utoipa::path(delete, path = "/v1/keys/{key}", operation_id = "delete", tag = "records",
-    params(KeyParam, ConditionParams),
+    params(KeyParam, ConditionParams, TryParams),
     responses(
         (status = 204, description = "The key is gone, or was never there."),
         (status = 412, description = "A condition failed, and nothing was deleted."),
     ))]
-async fn delete(
-    service: &Service,
-    permit: &Permit,
-    head: &Parts,
-    deadline: Deadline,
-) -> Result<Response, Refusal> {
-    let written = apply(service, permit, head, Change::Delete, deadline).await?;
+async fn delete(service: &Service, call: &Call, head: &Parts) -> Result<Response, Refusal> {
+    let written = apply(service, call, head, Change::Delete).await?;
     Ok(match written.applied {
         true => StatusCode::NO_CONTENT.into_response(),
         false => (etag(written.version), failure(&head.headers)).into_response(),
     })
 }
 
-async fn apply(
-    service: &Service,
-    permit: &Permit,
-    head: &Parts,
-    change: Change,
-    deadline: Deadline,
-) -> Result<Written, Refusal> {
-    let mut write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
-    permit.sign(&mut write)?;
-    Ok(service.call(Request::Write(write), deadline).await?)
+async fn apply(service: &Service, call: &Call, head: &Parts, change: Change) -> Result<Written, Refusal> {
+    let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
+    let mut write = call.tries.tag(write, name_in(&head.headers)?)?;
+    call.permit.sign(&mut write)?;
+    Ok(service.call(Request::Write(write), call.deadline).await?)
 }

@@ -15,6 +15,7 @@ mod receipts;
 mod refusal;
 mod site;
 mod token;
+mod tries;
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -6,6 +6,7 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 use ringkeep_json::Problem;
+use ringkeep_json::tries::IDEMPOTENCY_KEY_HEADER;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
@@ -47,6 +48,11 @@ const COMMON_ERRORS: [(&str, &str); 9] = [
     ("504", "The outcome is unknown: the write may or may not take effect."),
 ];
 
+const TRY_ERRORS: [(&str, &str); 2] = [
+    ("422", "Another write to this key had this `Idempotency-Key`."),
+    ("501", "The ring takes no `Idempotency-Key` until `ringkeep require-version 0.4.0`."),
+];
+
 pub(super) fn routes() -> Router<Arc<Service>> {
     static JSON: LazyLock<String> = LazyLock::new(|| describe().to_json().expect("it has only string keys"));
     let description = async || ([(header::CONTENT_TYPE, "application/json")], JSON.as_str());
@@ -67,9 +73,10 @@ fn describe() -> utoipa::openapi::OpenApi {
 }
 
 fn add_common_parts(operation: &mut Operation) {
+    let is_keyed = operation.parameters.iter().flatten().any(|it| it.name == IDEMPOTENCY_KEY_HEADER);
     operation.parameters.get_or_insert_default().extend(ReceiptParams::into_params(|| None));
     let responses = &mut operation.responses.responses;
-    for (status, meaning) in COMMON_ERRORS {
+    for (status, meaning) in COMMON_ERRORS.into_iter().chain(TRY_ERRORS.into_iter().filter(|_| is_keyed)) {
         responses.entry(status.to_owned()).or_insert_with(|| Response::new(meaning).into());
     }
     for (_, response) in responses.range_mut("400".to_owned()..) {

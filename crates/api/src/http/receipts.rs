@@ -61,7 +61,7 @@ pub(super) fn refuse_altered(head: &Parts, body: &[u8]) -> Result<(), Refusal> {
     let sent = head.headers.get(CHECKSUM_HEADER);
     if sent.is_some_and(|sent| *sent != checksum(&head.method, &head.uri, &head.headers, body)) {
         let detail = "the request was changed on its way; have the proxy pass on its method, query and body, \
-            If-Match, If-None-Match and every Ringkeep- header";
+            If-Match, If-None-Match, Idempotency-Key and every Ringkeep- header";
         return Err(Refusal::new(StatusCode::BAD_REQUEST, "altered", detail));
     }
     Ok(())

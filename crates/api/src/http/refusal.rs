@@ -6,6 +6,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use ringkeep_core::{Failure, TagRefusal};
 use ringkeep_json::Problem;
+use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use ringkeep_node::OrderError;
 use serde::de::DeserializeOwned;
 
@@ -67,8 +68,8 @@ impl From<Failure> for Refusal {
             Failure::Stopping => (not_applied, "stopping"),
             Failure::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
             Failure::Tag(TagRefusal::Reused) => (StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused"),
-            Failure::Tag(TagRefusal::CannotTell) => (StatusCode::GATEWAY_TIMEOUT, "cannot_tell"),
-            Failure::Tag(TagRefusal::NoTrails) => (StatusCode::NOT_IMPLEMENTED, "needs_require_version"),
+            Failure::Tag(TagRefusal::CannotTell) => (not_applied, CANNOT_TELL),
+            Failure::Tag(TagRefusal::NoTrails) => (StatusCode::NOT_IMPLEMENTED, NO_TRAILS),
         };
         Refusal::new(status, code, failure)
     }

@@ -1,10 +1,10 @@
 use std::fs::{self, File};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Id;
 
 use crate::shell::{Ran, Shell, records, sorted, wait_until};
-use crate::stand_in::{DEADLINE, StandIn};
+use crate::stand_in::{FORGOTTEN, StandIn};
 
 #[test]
 fn the_last_line_of_a_key_wins_through_refusals() {
@@ -167,9 +167,9 @@ fn an_import_outwaits_one_of_that_file_with_other_options_or_of_a_release() {
 #[test]
 fn an_import_that_is_killed_in_its_last_wait_leaves_its_checkpoint() {
     let (node, shell) = StandIn::start();
-    shell.write("in.csv", "key,value\na,1\n");
-    node.world().refuse_put = Some(|nth, _| (nth == 1).then_some(504));
-    let mut command = shell.command(["import", "in.csv", "--checkpoint", "mark"]);
+    shell.write("in.csv", "key,value\na,1\nb,1\n");
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "b").then_some(504));
+    let mut command = shell.command(["import", "in.csv", "--checkpoint", "mark", "--retry-for", "1"]);
     let mut import = command.stderr(fs::File::create(shell.path("errors")).unwrap()).spawn().unwrap();
     wait_until("it waits", || shell.read("errors").contains("until no write that got no answer"));
     import.kill().and_then(|()| import.wait()).unwrap();
@@ -275,16 +275,35 @@ fn keys_that_collide_or_look_mangled_are_reported() {
 }
 
 #[test]
-fn a_later_line_is_sent_only_once_an_unanswered_one_is_void() {
-    let (node, shell) = StandIn::start();
-    node.world().refuse_put = Some(|nth, _| (nth == 1).then_some(504));
-    let rows = format!("{}{{\"key\":\"k0\",\"value\":\"last\"}}\n", records("k", 1));
-    let began = Instant::now();
+fn an_import_stops_where_the_ring_cannot_tell_whether_a_line_was_stored() {
+    type Refuse = fn(usize, &ringkeep_json::Put) -> Option<u16>;
+    let cases: [(bool, Refuse, usize, &str); 3] = [
+        (true, |nth, _| (nth == 1).then_some(504), 1, "require-version"),
+        (false, |_, put| Some(if put.idempotency_key.is_some() { 501 } else { 504 }), 2, "require-version"),
+        (false, |nth, _| [504, FORGOTTEN].get(nth - 1).copied(), 2, "no longer tell"),
+    ];
     std::thread::scope(|scope| {
-        scope.spawn(|| shell.run_with_input("import", rows).exits(0));
-        wait_until("the later line was stored", || node.value("k0") == "last");
-        assert!(began.elapsed() >= DEADLINE);
+        for (takes_no_keys, refuse, puts, words) in cases {
+            scope.spawn(move || {
+                let (node, shell) = StandIn::start();
+                (node.world().takes_no_keys) = takes_no_keys;
+                node.world().refuse_put = Some(refuse);
+                shell.run_with_input("import", records("k", 1)).exits(3).says("line 1").says(words);
+                assert_eq!(node.world().puts, puts);
+            });
+        }
     });
+}
+
+#[test]
+fn a_line_that_was_surely_not_stored_is_sent_again_with_or_without_its_key() {
+    let (node, shell) = StandIn::start();
+    node.world().refuse_put = Some(|nth, put| match put.idempotency_key {
+        Some(_) => Some(if nth == 1 { FORGOTTEN } else { 501 }),
+        None => (nth == 3).then_some(503),
+    });
+    shell.run_with_input("import", records("k", 1)).exits(0);
+    assert_eq!(node.world().puts, 4);
 }
 
 #[test]
@@ -321,6 +340,7 @@ fn the_token_comes_from_a_file_or_the_environment() {
 #[test]
 fn only_a_missing_key_exits_one() {
     let (node, shell) = StandIn::start();
+    node.world().takes_no_keys = true;
     shell.run("get k").exits(2).says("HTTP 405");
     shell.run("put k v").exits(3);
     drop(node);
@@ -337,6 +357,7 @@ fn a_frozen_node_is_passed_over_and_gets_no_write() {
     let nodes = format!("--timeout 3600 --node {},{}", frozen.local_addr().unwrap(), shell.node);
     shell.run_with_input(&format!("import {nodes}"), records("k", 3000)).exits(0);
     assert_eq!(node.world().puts, 3000);
+    node.world().takes_no_keys = true;
     shell.run(&format!("put k v {nodes}")).exits(3).says("refused with 504");
     assert_eq!(shell.run(&format!("export {nodes}")).exits(0).text().lines().count(), 3000);
 

@@ -78,7 +78,11 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
     let shell = &ring.shell;
     shell.write("in.csv", "key,value\nb,older\nb,later\n");
     shell.run("put c taken").exits(0);
-    let commands = [("a", "put a older", 3), ("b", "import in.csv", 0), ("c", "put c older --if-absent", 3)];
+    let commands = [
+        ("a", "put a older --timeout 10", 3),
+        ("b", "import in.csv", 0),
+        ("c", "put c older --if-absent --timeout 10", 3),
+    ];
     thread::scope(|scope| {
         for (key, line, code) in commands {
             // The first node keeps each write unread, and the second is asked too.
@@ -89,22 +93,27 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
                 if !is_write(request) {
                     return ask(&first, request);
                 }
-                let held = &mut *held.lock().unwrap();
+                let (held, reply) = (&mut *held.lock().unwrap(), ask(&second, request));
+                held.push(request.into());
                 if request.contains("later") {
                     let older = held.extract_if(.., |copy| copy.contains("older"));
-                    older.for_each(|copy| assert!(ask(&first, &copy).contains("overdue")));
+                    older.for_each(|copy| drop(ask(&first, &copy)));
                 }
-                held.push(request.into());
-                ask(&second, request)
+                reply
             });
             scope.spawn(move || {
                 shell.run(&format!("{line} --node {address}")).exits(code);
+                assert!(key != "b" || shell.run("get b").exits(0).text() == "later");
                 shell.run(&format!("put {key} newer")).exits(0);
                 let mut ids = HashSet::new();
                 for copy in copies.lock().unwrap().iter() {
                     let id = copy.lines().find(|line| line.starts_with(WRITE_ID_HEADER)).unwrap();
-                    let code = if ids.insert(id.to_owned()) { "overdue" } else { "outcome_unknown" };
-                    assert!(ask(&slow, copy).contains(code));
+                    let (reply, is_first) = (ask(&slow, copy), ids.insert(id.to_owned()));
+                    // A write that has had its answer is void by its key, and any other by its fence.
+                    assert!(
+                        is_first && code == 0
+                            || reply.contains(if is_first { "overdue" } else { "outcome_unknown" })
+                    );
                 }
                 assert_eq!(shell.run(&format!("get {key}")).exits(0).text(), "newer");
             });
@@ -222,14 +231,18 @@ fn a_write_that_a_proxy_held_is_void_once_its_command_has_ended() {
     let shell = &ring.shell;
     shell.write("in.jsonl", "{\"key\":\"b\",\"value\":\"older\"}\n");
     shell.write("keys.txt", "c\n");
-    let commands = [("a", "put a older", 3), ("b", "import in.jsonl", 0), ("c", "delete --from keys.txt", 0)];
+    let commands = [
+        ("a", "put a older", "201"),
+        ("b", "import in.jsonl", "200"),
+        ("c", "delete --from keys.txt", "200"),
+    ];
     thread::scope(|scope| {
-        for (key, line, code) in commands {
+        for (key, line, first_answer) in commands {
             let holders = Holders::before([ring.http(0), ring.http(1)]);
             scope.spawn(move || {
-                shell.run(&format!("{line} --node {}", holders.addresses)).exits(code);
+                shell.run(&format!("{line} --node {}", holders.addresses)).exits(0);
                 shell.run(&format!("put {key} newer")).exits(0);
-                assert_eq!(holders.release(), "503");
+                assert!([first_answer, "503"].contains(&&*holders.release()));
                 assert_eq!(shell.run(&format!("get {key}")).exits(0).text(), "newer");
             });
         }

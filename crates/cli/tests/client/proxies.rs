@@ -34,7 +34,9 @@ impl Upstream {
         }
         // Release 0.3.0 judges a fence on `/healthz` too.
         let request = request.replace("GET /healthz", "GET /v1/status");
-        ask(&self.address, &without("ringkeep-checksum", &without("ringkeep-request-id", &request)))
+        let reply =
+            ask(&self.address, &without("ringkeep-checksum", &without("ringkeep-request-id", &request)));
+        without("ringkeep-idempotency", &reply)
     }
 }
 
@@ -70,7 +72,7 @@ impl Trial<'_> {
     }
 }
 
-/// Tries each case with its own key: on today's nodes, and on ones that know no receipts, as those of 0.3.0.
+/// Tries each case with its own key: on today's nodes, and on ones that know no receipts and no idempotency keys, as those of 0.3.0.
 fn try_each<T: Copy + Send>(cases: &[T], test: impl Fn(Trial, T) + Sync) {
     let (ring, test) = (&Ring::start(3), &test);
     thread::scope(|scope| {
@@ -98,9 +100,9 @@ fn a_put_that_a_proxy_gives_to_a_second_node_undoes_no_edit() {
             }
             Some(_) => nodes[usize::from(!takes_turns)].ask(request),
         });
-        let put = trial.run("put KEY draft", &address);
+        let put = trial.run("put KEY draft --timeout 10", &address);
         assert_eq!(trial.value(), "edited");
-        put.exits(3);
+        put.exits(if trial.gives_receipts && takes_turns { 0 } else { 3 });
     });
 }
 
@@ -296,96 +298,113 @@ fn a_node_of_0_2_0_gets_no_write_and_its_upgrade_is_named() {
     assert_eq!(node.world().puts, 0);
 }
 
-/// What a proxy does with the first batch, around another client's edit.
+/// What a proxy does with the first write, around another client's edit.
 #[derive(Clone, Copy)]
 enum Mishap {
     LosesReply,
-    /// And then gives the batch to a second node.
+    /// And then gives the write to a second node.
     Repeats,
-    /// It delivers the batch only after the command's second try.
+    /// It delivers the write only after the command has ended.
     Holds,
 }
 
 /// Runs a command through a proxy that has a mishap.
 fn run_beside_edit(trial: &Trial, line: &str, mishap: Mishap, edit: String) -> Ran {
-    let (nodes, batches) = ([trial.node(0), trial.node(1)], Arc::new(Mutex::new(Vec::new())));
+    let (nodes, first) = ([trial.node(0), trial.node(1)], Arc::new(Mutex::new(None)));
+    let (held, own_edit) = (first.clone(), edit.clone());
     let address = balancer(move |request| {
-        if request.starts_with("GET /healthz") && matches!(mishap, Mishap::Repeats) {
-            return nodes[1].ask(request);
+        if !is_write(request) {
+            // So an import's fence names both, where it may.
+            let is_other = request.starts_with("GET /healthz") && matches!(mishap, Mishap::Repeats);
+            return nodes[usize::from(is_other)].ask(request);
         }
-        let fence = request.lines().find(|line| line.starts_with("ringkeep-until")).unwrap_or_default();
-        if !request.contains("\"records\":[{") || matches!(mishap, Mishap::Repeats) && !fence.contains(',') {
-            let is_cancellation = request.ends_with("[]}");
-            return if is_cancellation { page(502, "") } else { nodes[0].ask(request) };
+        let first = &mut *first.lock().unwrap();
+        let is_named = |node: &Upstream| {
+            let health = node.ask("GET /healthz HTTP/1.0\r\nringkeep-until: ?\r\n\r\n");
+            request.contains(&health.split("ringkeep-clock: ").nth(1).unwrap()[..16])
+        };
+        if request.ends_with("[]}") {
+            return page(502, "");
+        } else if first.is_some() || !is_named(&nodes[0]) {
+            return nodes[0].ask(request);
         }
-        let batches = &mut *batches.lock().unwrap();
-        batches.push(request.to_owned());
-        let apply_and_edit = || [request, &edit].map(|request| nodes[0].ask(request))[0].clone();
-        match (mishap, batches.len()) {
-            (Mishap::LosesReply, 1) => (apply_and_edit(), page(502, "")).1,
-            (Mishap::Repeats, 1) => (apply_and_edit(), nodes[1].ask(request)).1,
-            (Mishap::Holds, 1) => page(504, ""),
-            (Mishap::Holds, 2) => (apply_and_edit(), nodes[0].ask(&batches[0])).0,
-            _ => nodes[0].ask(request),
+        *first = Some(request.to_owned());
+        let apply_and_edit = || [request, &edit].map(|request| nodes[0].ask(request));
+        match mishap {
+            Mishap::LosesReply => (apply_and_edit(), page(502, "")).1,
+            Mishap::Repeats => (apply_and_edit(), nodes[1].ask(request)).1,
+            Mishap::Holds => page(504, ""),
         }
     });
     trial.ring.shell.write(&trial.key, format!("{{\"key\":\"{}\",\"value\":\"draft\"}}\n", trial.key));
-    trial.run(line, &address)
+    let ran = trial.run(line, &address);
+    let held = held.lock().unwrap().take().expect("a write met the mishap");
+    if matches!(mishap, Mishap::Holds) {
+        [own_edit, held].iter().for_each(|request| drop(trial.node(0).ask(request)));
+    }
+    ran
+}
+
+const MISHAPS: [Mishap; 3] = [Mishap::LosesReply, Mishap::Repeats, Mishap::Holds];
+
+/// With keys, a command gets its answer. Without, it says that it has none.
+fn assert_ended_rightly(trial: &Trial, ran: Ran) {
+    ran.exits(if trial.gives_receipts { 0 } else { 3 });
 }
 
 #[test]
-fn no_second_copy_of_a_batch_undoes_an_edit() {
+fn no_second_copy_of_a_write_undoes_an_edit() {
     let jobs = [
         ("import KEY", false),
         ("import KEY", true),
         ("delete --from KEY", false),
         ("delete --from KEY", true),
+        ("put KEY draft --if-absent", false),
+        ("delete KEY", true),
     ];
-    let cases = [(Mishap::LosesReply, 4), (Mishap::Repeats, 4), (Mishap::Holds, 0)]
-        .map(|it| jobs.map(|job| (it, job)));
-    try_each(cases.as_flattened(), |trial, ((mishap, code), (line, exists))| {
+    try_each(
+        MISHAPS.map(|it| jobs.map(|job| (it, job))).as_flattened(),
+        |trial, (mishap, (line, exists))| {
+            if exists {
+                trial.store("old");
+            }
+            let ran = run_beside_edit(&trial, line, mishap, trial.edit());
+            assert_eq!(trial.value(), "edited");
+            assert_ended_rightly(&trial, ran);
+        },
+    );
+}
+
+#[test]
+fn an_import_that_gets_no_answer_undoes_no_deletion() {
+    try_each(MISHAPS.map(|it| [(it, false), (it, true)]).as_flattened(), |trial, (mishap, exists)| {
         if exists {
             trial.store("old");
         }
-        let ran = run_beside_edit(&trial, line, mishap, trial.edit());
-        assert_eq!(trial.value(), "edited");
-        // The deletion of a missing key is confirmed by a read, which finds the edit.
-        let code = if line.starts_with("delete") && !exists { 4 } else { code };
-        ran.exits(code).says(if code == 4 { &trial.key } else { "Waiting" });
-    });
-}
-
-#[test]
-fn an_import_that_gets_no_answer_undoes_no_deletion_of_an_older_key() {
-    try_each(&[Mishap::LosesReply, Mishap::Repeats, Mishap::Holds], |trial, mishap| {
-        trial.store("old");
-        run_beside_edit(&trial, "import KEY", mishap, trial.deletion());
+        let ran = run_beside_edit(&trial, "import KEY", mishap, trial.deletion());
         trial.run("get KEY", &trial.ring.http(2)).exits(1);
+        assert_ended_rightly(&trial, ran);
     });
-}
-
-#[test]
-#[should_panic(expected = "undid the deletion")]
-fn known_issue_an_import_that_gets_no_answer_undoes_the_deletion_of_a_key_that_it_added() {
-    let trial = Trial { ring: &Ring::start(3), key: "k".into(), gives_receipts: true };
-    run_beside_edit(&trial, "import KEY", Mishap::LosesReply, trial.deletion());
-    assert_eq!(trial.value(), "", "undid the deletion");
 }
 
 #[test]
 fn an_import_overwrites_a_key_that_changes_before_each_of_its_writes_but_only_once() {
-    try_each(&[(false, 0, "draft"), (true, 4, "edited")], |trial, (loses_reply, code, value)| {
-        let (node, edit) = (trial.node(0), trial.edit());
+    try_each(&[false, true], |trial, repeats| {
+        let (nodes, edit) = ([trial.node(0), trial.node(1)], trial.edit());
         let address = balancer(move |request| {
-            let is_put = request.contains("batch/put HTTP");
-            if is_put {
-                node.ask(&edit);
+            if !request.contains("POST /v1/batch/put") {
+                return nodes[usize::from(request.starts_with("GET /healthz"))].ask(request);
             }
-            let reply = node.ask(request);
-            if is_put && loses_reply && !reply.contains("problem") { page(502, "") } else { reply }
+            nodes[0].ask(&edit);
+            let reply = nodes[0].ask(request);
+            if !repeats || reply.contains("problem") {
+                return reply;
+            }
+            nodes[0].ask(&edit);
+            nodes[1].ask(request)
         });
         trial.ring.shell.write(&trial.key, format!("key,value\n{},draft\n", trial.key));
-        trial.run("import KEY", &address).exits(code);
-        assert_eq!(trial.value(), value);
+        trial.run("import KEY", &address).exits(if repeats && !trial.gives_receipts { 3 } else { 0 });
+        assert_eq!(trial.value(), if repeats { "edited" } else { "draft" });
     });
 }

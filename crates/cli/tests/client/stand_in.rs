@@ -15,6 +15,7 @@ use axum::{Json, Router};
 use ringkeep_core::{Boot, Filter, Id, Page, Version};
 use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER};
 use ringkeep_json::receipt::{RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, crc};
+use ringkeep_json::tries::{CANNOT_TELL, IDEMPOTENCY_HEADER, NO_TRAILS};
 use ringkeep_json::{
     BatchDelete, BatchGet, BatchPut, BatchReply, Blob, LINEAGE_HEADER, ListQuery, ListRequest, Listing,
     Outcome, Problem, Put, Record, RingId,
@@ -25,6 +26,8 @@ use tokio::runtime::Runtime;
 use crate::shell::Shell;
 
 pub const DEADLINE: Duration = Duration::from_secs(10);
+/// Stands for the 503 of a range that can't tell whether there was an earlier try.
+pub const FORGOTTEN: u16 = 599;
 const PAGE_LEN: usize = 40;
 const LINE_TICK: Duration = Duration::from_millis(50);
 
@@ -49,6 +52,8 @@ pub struct World {
     pub refuses_status: bool,
     /// Like release 0.2.0, it gives neither a receipt nor its clock, and serves requests for any ring.
     pub is_outdated: bool,
+    /// Like a ring that keeps no trails.
+    pub takes_no_keys: bool,
     /// Fields that replace those of a sound node's status.
     pub status: serde_json::Map<String, Value>,
 }
@@ -129,12 +134,18 @@ async fn guard(
         (CLOCK_HEADER, Reading { run, time: started.elapsed() }.to_string()),
         (DEADLINE_HEADER, DEADLINE.as_millis().to_string()),
     ];
-    (head, marks, body).into_response()
+    let takes_keys = !world.lock().unwrap().takes_no_keys;
+    (head, marks, takes_keys.then_some([(IDEMPOTENCY_HEADER, "30")]), body).into_response()
 }
 
 fn problem(status: u16) -> Problem {
-    let code = if status == 503 { "overloaded" } else { "other" }.into();
-    Problem { status, title: String::new(), detail: format!("refused with {status}"), code }
+    let (status, code) = match status {
+        501 => (status, NO_TRAILS),
+        503 => (status, "overloaded"),
+        FORGOTTEN => (503, CANNOT_TELL),
+        _ => (status, "other"),
+    };
+    Problem { status, title: String::new(), detail: format!("refused with {status}"), code: code.into() }
 }
 
 fn refusal(status: u16) -> (StatusCode, Json<Problem>) {
@@ -180,7 +191,8 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
         if refused.is_none() {
             world.records.insert(Id::of_key(&put.key.0), put);
         }
-        Outcome { status: refused.unwrap_or(204), problem: refused.map(problem), ..Outcome::default() }
+        let problem = refused.map(problem);
+        Outcome { status: problem.as_ref().map_or(204, |it| it.status), problem, ..Outcome::default() }
     });
     Json(BatchReply { results: results.collect() })
 }

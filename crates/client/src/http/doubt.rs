@@ -1,5 +1,5 @@
 //! The one record of what a command's writes may have done. A write is in doubt from when it is sent, and only a
-//! clear answer from the one run of a node that could begin it ends that.
+//! clear answer from the one run of a node that could begin it ends that, or any try's answer to a write with a key.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -24,8 +24,6 @@ struct Writes {
     /// The latest fence of all, and of those with no clear answer.
     sent: Option<Instant>,
     unanswered: Option<Instant>,
-    /// Until when a copy of a write that one node has answered may be begun by another.
-    copies_until: Option<Instant>,
     longest: Duration,
     has_changed_records: bool,
 }
@@ -79,7 +77,6 @@ impl Sent<'_> {
         };
         let writes = &mut *self.doubts.lock();
         writes.has_changed_records |= has_changed;
-        writes.copies_until = writes.copies_until.max(may_have_copies.then_some(self.fence));
         self.is_clear = is_clear && !may_have_copies;
     }
 }
@@ -100,12 +97,17 @@ impl Client {
         self.doubts.lock().unanswered
     }
 
-    /// Until when a write may be begun once more, though it has been answered.
-    pub fn copies_until(&self) -> Option<Instant> {
-        self.doubts.lock().copies_until
+    /// Whether one that was sent at that moment, or later, may be among those.
+    pub fn has_doubt_after(&self, moment: Instant) -> bool {
+        self.doubt() > Some(moment)
     }
 
-    /// The same of all writes, were the process to end now.
+    /// Every write has had its answer. Those of its tries that are still on their way have its key, and so are void.
+    pub fn note_all_answered(&self) {
+        self.doubts.lock().unanswered = None;
+    }
+
+    /// The doubt of all writes, were the process to end now.
     pub fn doubt_at_exit(&self) -> Option<Instant> {
         let writes = self.doubts.lock();
         writes.unanswered.max(writes.sent.filter(|_| writes.under_way > 0))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use ringkeep_json::Problem;
+use ringkeep_json::tries::NO_TRAILS;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HttpError {
@@ -21,6 +22,13 @@ pub enum HttpError {
     Ringless { node: String, why: String },
     #[error("the nodes of --node are in different rings")]
     MixedRings,
+    /// Nothing was sent.
+    #[error(
+        "the node at {node} takes no idempotency keys; upgrade it, and run `ringkeep require-version 0.4.0`"
+    )]
+    TakesNoKeys { node: String },
+    #[error("{0}. An earlier try may or may not take effect")]
+    Unsettled(Box<HttpError>),
 }
 
 /// A reply that is not shown to be a node's answer to the request.
@@ -94,6 +102,10 @@ impl HttpError {
         matches!(self, HttpError::Refused { problem, .. } if problem.code == code)
     }
 
+    pub fn is_for_lack_of_keys(&self) -> bool {
+        matches!(self, HttpError::TakesNoKeys { .. }) || self.has_code(NO_TRAILS)
+    }
+
     pub fn foreign(&self) -> Option<&Foreign> {
         match self {
             HttpError::Foreign { reply, .. } => Some(reply),
@@ -134,7 +146,7 @@ impl HttpError {
                 Foreign::Wait(..) | Foreign::Altered => true,
                 Foreign::Unreadable(_) | Foreign::TooLarge(_) | Foreign::Cached | Foreign::Unmarked => false,
             },
-            HttpError::MixedRings => false,
+            HttpError::MixedRings | HttpError::TakesNoKeys { .. } | HttpError::Unsettled(_) => false,
         }
     }
 }

@@ -12,6 +12,7 @@ use hyper::header::{
 };
 use ringkeep_json::fence::{UNTIL_HEADER, WRITE_ID_HEADER};
 use ringkeep_json::receipt::{CHECKSUM_HEADER, REQUEST_ID_HEADER, checksum};
+use ringkeep_json::tries::FIRST_TRY_HEADER;
 use ringkeep_json::{KEY_ID_HEADER, LINEAGE_HEADER, RingId};
 
 use super::fence::Fence;
@@ -151,6 +152,10 @@ impl Client {
                 headers.insert(UNTIL_HEADER, fence.header.clone());
                 if request.is_write {
                     headers.insert(WRITE_ID_HEADER, value(&format!("{:x}", fence.write_id)));
+                }
+                if let Some(first_try) = request.first_try {
+                    headers
+                        .insert(FIRST_TRY_HEADER, ((fence.until - first_try).as_millis() as u64 + 1).into());
                 }
             }
         }

@@ -8,9 +8,11 @@ use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use ringkeep_core::{least_elsewhere, most_elsewhere};
 use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading};
+use ringkeep_json::tries::IDEMPOTENCY_HEADER;
 
-/// How long readings serve without a new one, and how long any is kept.
-const FRESH_TIME: Duration = Duration::from_secs(10);
+/// How long readings serve without a new one, and how long any is kept. The first is too short for another program
+/// to take the address over.
+const FRESH_TIME: Duration = Duration::from_secs(2);
 const KEPT_TIME: Duration = Duration::from_secs(60);
 /// A load balancer may have this many nodes behind one address.
 pub const RUNS_MAX: usize = 64;
@@ -21,12 +23,20 @@ pub struct Clocks(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    /// For each run, a time that its clock had reached by a time on ours.
-    readings: HashMap<u64, (Duration, Instant)>,
+    readings: HashMap<u64, Sighting>,
     deadline: Duration,
     asked_at: Option<Instant>,
     /// Whether a node there gives no receipts.
     is_needed_as_proof: bool,
+}
+
+/// What one run last said.
+#[derive(Clone, Copy)]
+struct Sighting {
+    /// Its clock had reached this by `at` on ours.
+    time: Duration,
+    at: Instant,
+    takes_keys: bool,
 }
 
 pub struct Fence {
@@ -41,6 +51,10 @@ pub struct Fence {
 impl Fence {
     pub fn names(&self, run: u64) -> bool {
         self.runs.contains(&run)
+    }
+
+    pub fn is_for_nobody(&self) -> bool {
+        self.runs.is_empty()
     }
 
     /// Whether a run other than the one that answered may begin the write. A balancer may have given it a copy.
@@ -68,7 +82,7 @@ impl Clocks {
 
     /// Whether the reading can have been taken after `sent`, if its run is known.
     pub fn has_run_on(&self, reading: Reading, sent: Instant) -> Option<bool> {
-        let (time, at) = *self.lock().readings.get(&reading.run)?;
+        let Sighting { time, at, .. } = *self.lock().readings.get(&reading.run)?;
         Some(reading.time + 2 * (at - sent) + Duration::from_millis(1) >= time + (sent - at) / 2)
     }
 
@@ -79,8 +93,10 @@ impl Clocks {
         let deadline: u32 = text(DEADLINE_HEADER)?.parse().ok()?;
         let (known, now) = (&mut *self.lock(), Instant::now());
         let is_full = known.readings.len() >= RUNS_MAX;
-        known.readings.retain(|_, (_, at)| !is_full && now - *at < KEPT_TIME);
-        known.readings.insert(run, (time, now));
+        known.readings.retain(|_, it| !is_full && now - it.at < KEPT_TIME);
+        known
+            .readings
+            .insert(run, Sighting { time, at: now, takes_keys: headers.contains_key(IDEMPOTENCY_HEADER) });
         (known.deadline, known.asked_at) = (Duration::from_millis(deadline.into()), Some(now));
         Some(run)
     }
@@ -90,11 +106,12 @@ impl Clocks {
         self.lock().deadline
     }
 
-    /// One that has ended by `until`, for `only_run` or for all that are known. Any other run refuses it.
-    pub fn fence(&self, until: Instant, only_run: Option<u64>) -> Fence {
+    /// One that has ended by `until`, for the known runs that suit. Any other refuses it. `suits` is told whether
+    /// each takes idempotency keys.
+    pub fn fence(&self, until: Instant, suits: impl Fn(u64, bool) -> bool) -> Fence {
         let known = self.lock();
-        let named = known.readings.iter().filter(|(run, _)| only_run.is_none_or(|only| only == **run));
-        let limit = |(&run, &(time, at)): (&u64, &(Duration, Instant))| {
+        let named = known.readings.iter().filter(|(run, it)| suits(**run, it.takes_keys));
+        let limit = |(&run, &Sighting { time, at, .. }): (&u64, &Sighting)| {
             (
                 run,
                 Reading {
@@ -117,9 +134,9 @@ mod tests {
     #[test]
     fn a_fence_ends_in_time_though_the_nodes_clock_is_slewed_one_way_and_this_one_the_other() {
         let (clocks, at) = (Clocks::default(), Instant::now());
-        clocks.lock().readings.insert(7, (Duration::from_secs(100), at));
+        clocks.lock().readings.insert(7, Sighting { time: Duration::from_secs(100), at, takes_keys: false });
         // Twelve seconds really pass.
-        let fence = clocks.fence(at + Duration::from_secs(13), None);
+        let fence = clocks.fence(at + Duration::from_secs(13), |_, _| true);
         assert_eq!(fence.header, "0000000000000007.111000");
     }
 }

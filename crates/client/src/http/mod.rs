@@ -8,6 +8,7 @@ mod liveness;
 mod proof;
 mod rings;
 mod transport;
+mod tries;
 mod writes;
 
 use std::net::SocketAddr;
@@ -63,8 +64,10 @@ pub struct Request {
     pub body: Bytes,
     /// Whether it may change anything, and so must not be sent twice.
     pub is_write: bool,
-    /// Whether its sender sends it again after no answer. Any node behind a balancer may then take it.
+    /// Whether any node behind a balancer may take it, and not only the one that was greeted.
     pub may_repeat: bool,
+    /// For a write with idempotency keys: no try that may have been applied was sent before this.
+    pub first_try: Option<Instant>,
     /// Time allowed beyond `--timeout`.
     pub patience: Duration,
 }
@@ -76,6 +79,7 @@ impl Request {
             method,
             is_write,
             may_repeat: false,
+            first_try: None,
             path: path.into(),
             headers: Vec::new(),
             key_id: None,
@@ -253,7 +257,7 @@ impl Client {
         // For a node of 0.3.0. Behind a balancer, each refuses the fence until it has told its clock.
         let mut resends = 0..fence::RUNS_MAX;
         loop {
-            let (fence, mut run) = (to.clocks.fence(Instant::now() + READ_FENCE_TIME, None), None);
+            let (fence, mut run) = (to.clocks.fence(Instant::now() + READ_FENCE_TIME, |_, _| true), None);
             let result = self.exchange(to, request, Fencing::By(&fence), &mut run).await;
             if result.is_ok() || run.is_none_or(|run| fence.names(run)) || resends.next().is_none() {
                 return result;

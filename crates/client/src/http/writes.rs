@@ -35,12 +35,18 @@ impl Client {
         } else if !to.clocks.are_fresh() {
             self.greet(to, &request.path).await?;
         }
+        let suits = |run, takes_keys| {
+            only_run.is_none_or(|only| only == run) && (takes_keys || request.first_try.is_none())
+        };
         let mut began = Instant::now();
         let give_up = began + self.timeout;
         let mut upload = Duration::from_secs_f64(request.body.len() as f64 / SLOW_BYTES_A_SECOND);
         let mut resends = 0..RUNS_MAX as u32;
         loop {
-            let fence = to.clocks.fence(began + (to.clocks.deadline() + upload).min(self.timeout), only_run);
+            let fence = to.clocks.fence(began + (to.clocks.deadline() + upload).min(self.timeout), suits);
+            if request.first_try.is_some() && fence.is_for_nobody() {
+                return Err(HttpError::TakesNoKeys { node: to.url.clone() });
+            }
             let mut sent = Sent::once_allowed(self, fence.until).await;
             let (result, run) = self.deliver(to, request, &fence, give_up).await;
             sent.take_in(request, &result, run.is_some() && fence.outlives(run));

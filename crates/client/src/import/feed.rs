@@ -201,7 +201,6 @@ impl Feed {
                 key,
                 value,
                 seen: self.seen.take(),
-                found: None,
                 line,
                 mark,
                 was_stored,

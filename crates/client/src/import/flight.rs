@@ -1,26 +1,25 @@
 //! The requests of one batch.
 //!
 //! A batch may be sent twice, by this command or by a proxy, and the second copy must undo no edit made in between.
-//! So each key is read first, and every copy applies only while the key is as it was then.
+//! So each line has an idempotency key. Where the ring takes none, only one run of one node may take the batch.
 
 use std::time::Instant;
 
-use hyper::header::{HeaderName, HeaderValue};
-use ringkeep_json::{
-    BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, NO_VALUES_HEADER, Outcome, Problem, Put,
-};
+use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Problem, Put};
 
 use super::ledger::Entry;
 use crate::backup::Seen;
 use crate::http::{Client, HttpError, Request};
 
 pub const CONDITION_FAILED: u16 = 412;
-/// No record has it. A deletion on this condition deletes nothing, but settles any write of unknown outcome.
+/// No record has it.
 const NO_VERSION: &str = "00000000000000000000000000000000";
 
 pub struct Flight {
     pub entries: Vec<Entry>,
     pub sent: Instant,
+    /// From when the entries' keys may have reached a node, if they went with any.
+    pub keyed_from: Option<Instant>,
     pub reply: Result<Vec<Outcome>, HttpError>,
 }
 
@@ -28,26 +27,28 @@ pub struct Sender {
     pub client: Client,
     pub turn: usize,
     pub if_absent: bool,
+    /// Sets this run's idempotency keys apart from any other's.
+    pub run: u64,
 }
 
 impl Sender {
     pub async fn look_up(self, entries: Vec<Entry>) -> Flight {
         let mut sent = Instant::now();
         let reply = self.send(&get(&entries), &mut sent).await;
-        Flight { entries, sent, reply }
+        Flight { entries, sent, keyed_from: None, reply }
     }
 
-    /// The entries are all puts, or all deletions.
-    pub async fn store(self, mut entries: Vec<Entry>) -> Flight {
-        let mut sent = Instant::now();
-        let (unread, failures): (Vec<_>, Vec<_>) = match self.read_first(&mut entries, &mut sent).await {
-            Ok(failed) => failed.into_iter().unzip(),
-            Err(error) => return Flight { entries, sent, reply: Err(error) },
-        };
-        let outcomes =
-            if entries.is_empty() { Ok(Vec::new()) } else { self.write(&entries, &mut sent).await };
-        entries.extend(unread);
-        Flight { entries, sent, reply: outcomes.map(|it| it.into_iter().chain(failures).collect()) }
+    /// The entries are [alike](Entry::kind).
+    pub async fn store(self, entries: Vec<Entry>) -> Flight {
+        let (began, earlier) = (Instant::now(), entries.iter().filter_map(|it| it.trouble.first_try).min());
+        let (mut sent, mut keyed_from) = (began, (!entries[0].trouble.goes_without_key).then_some(began));
+        let mut reply =
+            self.write(&entries, keyed_from.map(|began| earlier.unwrap_or(began)), &mut sent).await;
+        let is_untried = earlier.is_none() && !self.client.has_doubt_after(began);
+        if is_untried && reply.as_ref().is_err_and(HttpError::is_for_lack_of_keys) {
+            (keyed_from, reply) = (None, self.write(&entries, None, &mut sent).await);
+        }
+        Flight { entries, sent, keyed_from, reply }
     }
 
     async fn send(&self, request: &Request, sent: &mut Instant) -> Result<Vec<Outcome>, HttpError> {
@@ -56,35 +57,14 @@ impl Sender {
         Ok(reply.json::<BatchReply>()?.results)
     }
 
-    /// Finds a condition for each entry that has none. Takes out those whose keys can't be read.
-    async fn read_first(
+    async fn write(
         &self,
-        entries: &mut Vec<Entry>,
+        entries: &[Entry],
+        first_try: Option<Instant>,
         sent: &mut Instant,
-    ) -> Result<Vec<(Entry, Outcome)>, HttpError> {
-        let is_unread = |entry: &Entry| !self.if_absent && entry.seen.is_none() && entry.found.is_none();
-        if !entries.iter().any(is_unread) {
-            return Ok(Vec::new());
-        }
-        let mut request = get(entries.iter().filter(|entry| is_unread(entry)));
-        let (name, value) = NO_VALUES_HEADER;
-        request.headers.push((HeaderName::from_static(name), HeaderValue::from_static(value)));
-        let (outcomes, mut failures) = (self.send(&request, sent).await?, Vec::new());
-        for (entry, outcome) in entries.iter_mut().filter(|entry| is_unread(entry)).zip(outcomes) {
-            match outcome {
-                Outcome { status: 200, version: Some(it), .. } => entry.found = Some(Seen::Version(it)),
-                Outcome { status: 404, .. } => entry.found = Some(Seen::Absent),
-                Outcome { status: ..400, .. } => failures.push(failure(400, "a read gave no version".into())),
-                failure => failures.push(failure),
-            }
-        }
-        let failures =
-            failures.into_iter().chain(std::iter::repeat(failure(400, "a read was left out".into())));
-        Ok(entries.extract_if(.., |entry| is_unread(entry)).zip(failures).collect())
-    }
-
-    async fn write(&self, entries: &[Entry], sent: &mut Instant) -> Result<Vec<Outcome>, HttpError> {
-        let if_version = |entry: &Entry| match entry.condition() {
+    ) -> Result<Vec<Outcome>, HttpError> {
+        let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
+        let if_version = |entry: &Entry| match &entry.seen {
             Some(Seen::Version(version)) => Some(version.clone()),
             Some(Seen::Absent) if entry.value.is_none() => Some(NO_VERSION.into()),
             _ => None,
@@ -94,10 +74,15 @@ impl Sender {
                 key: Blob(entry.key.clone()),
                 value: Blob(entry.value.clone()?),
                 if_version: if_version(entry),
-                if_absent: self.if_absent || entry.condition() == Some(&Seen::Absent),
+                if_absent: self.if_absent || entry.seen == Some(Seen::Absent),
+                idempotency_key: name(entry),
             })
         };
-        let delete = |entry: &Entry| Delete { key: Blob(entry.key.clone()), if_version: if_version(entry) };
+        let delete = |entry: &Entry| Delete {
+            key: Blob(entry.key.clone()),
+            if_version: if_version(entry),
+            idempotency_key: name(entry),
+        };
         let request = match entries.iter().map(put).collect() {
             Some(records) => Request::post("/v1/batch/put", &BatchPut { records }),
             None => Request::post(
@@ -105,17 +90,18 @@ impl Sender {
                 &BatchDelete { records: entries.iter().map(delete).collect() },
             ),
         };
-        let mut outcomes = self.send(&Request { may_repeat: true, ..request }, sent).await?;
+        let mut outcomes =
+            self.send(&Request { may_repeat: first_try.is_some(), first_try, ..request }, sent).await?;
         self.excuse_those_done(entries, &mut outcomes).await;
         Ok(outcomes)
     }
 
-    /// A condition also fails where an earlier try or run has applied the line. The record then shows it.
+    /// A line's own condition also fails where an earlier run has applied the line. The record then shows it.
     async fn excuse_those_done(&self, entries: &[Entry], outcomes: &mut [Outcome]) {
         let refused: Vec<_> = entries
             .iter()
             .zip(outcomes)
-            .filter(|(entry, it)| it.status == CONDITION_FAILED && (!self.if_absent || entry.is_in_doubt()))
+            .filter(|(_, outcome)| outcome.status == CONDITION_FAILED && !self.if_absent)
             .collect();
         if refused.is_empty() {
             return;

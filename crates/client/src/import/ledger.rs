@@ -30,8 +30,6 @@ pub struct Entry {
     pub value: Option<Bytes>,
     /// The line's own condition.
     pub seen: Option<Seen>,
-    /// How the key was before the first try, if the line has no condition.
-    pub found: Option<Seen>,
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
@@ -44,23 +42,17 @@ pub struct Entry {
 pub struct Trouble {
     failures: u32,
     since: Option<Instant>,
-    /// Until when an earlier try may still land.
-    doubt: Option<Instant>,
-    /// Another client wrote the key between the read and the first try.
-    is_contested: bool,
+    /// When the first try that may have stored it was sent. That had its idempotency key.
+    pub first_try: Option<Instant>,
+    /// Its range keeps no trails.
+    pub goes_without_key: bool,
 }
 
 impl Entry {
-    /// On a busy key every condition would fail, so that is written with none until a try is in doubt.
-    pub fn condition(&self) -> Option<&Seen> {
-        self.seen
-            .as_ref()
-            .or(self.found.as_ref().filter(|_| !self.trouble.is_contested || self.is_in_doubt()))
-    }
-
-    /// Whether an earlier try may have stored it.
-    pub fn is_in_doubt(&self) -> bool {
-        self.trouble.doubt.is_some()
+    /// Only those of one kind share a request.
+    pub fn kind(&self) -> [bool; 4] {
+        let Trouble { first_try, goes_without_key, .. } = self.trouble;
+        [self.was_stored, self.value.is_some() && !self.was_stored, first_try.is_some(), goes_without_key]
     }
 
     pub fn len(&self) -> usize {
@@ -68,29 +60,18 @@ impl Entry {
     }
 }
 
-enum Timer {
-    Retry(Box<Entry>),
-    Release(Bytes),
-}
-
 #[derive(Default)]
 pub struct Ledger {
     ready: VecDeque<Entry>,
     /// Each key with a write under way, and the newest line that waits for it.
     busy: HashMap<Bytes, Option<Box<Entry>>>,
-    timers: BTreeMap<(Instant, u64), Timer>,
+    retries: BTreeMap<(Instant, u64), Entry>,
     unstored: BTreeSet<Mark>,
     held_bytes: usize,
     newest: u64,
-    /// Until when any key may be written once more, by a copy of an answered write.
-    common_doubt: Option<Instant>,
 }
 
 impl Ledger {
-    pub fn handle_copies(&mut self, until: Option<Instant>) {
-        self.common_doubt = self.common_doubt.max(until);
-    }
-
     pub fn has_room(&self) -> bool {
         self.held_bytes < HELD_BYTES_MAX
             && self.oldest().is_none_or(|oldest| self.newest - oldest.records < LEAD_MAX)
@@ -137,50 +118,28 @@ impl Ledger {
         self.ready.drain(..count).collect()
     }
 
-    pub fn handle_stored(&mut self, entry: &Entry, now: Instant) {
+    /// Any other try of it is void, so its key's next line may go.
+    pub fn handle_stored(&mut self, entry: &Entry) {
         self.forget(entry);
-        match entry.trouble.doubt.max(self.common_doubt).filter(|&until| now < until) {
-            Some(until) => {
-                drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key.clone())))
-            }
-            None => self.release(entry.key.clone()),
+        if let Some(Some(next)) = self.busy.remove(&entry.key) {
+            self.busy.insert(next.key.clone(), None);
+            self.ready.push_front(*next);
         }
     }
 
-    /// Whether a copy of the entry that got no answer may have been applied.
-    pub fn may_have_stored(&self, entry: &Entry) -> bool {
-        entry.is_in_doubt() || self.common_doubt.is_some()
-    }
-
-    pub fn handle_contested(&mut self, mut entry: Entry) {
-        entry.trouble.is_contested = true;
-        self.ready.push_front(entry);
-    }
-
     /// Schedules another try, and says how long the record has been failing.
-    pub fn handle_failed(&mut self, mut entry: Entry, doubt: Option<Instant>, now: Instant) -> Duration {
+    pub fn handle_failed(&mut self, mut entry: Entry, now: Instant) -> Duration {
         let trouble = &mut entry.trouble;
         let since = *trouble.since.get_or_insert(now);
         let due = now + backoff(trouble.failures);
         trouble.failures += 1;
-        trouble.doubt = trouble.doubt.max(doubt);
-        self.timers.insert((due, entry.mark.records), Timer::Retry(Box::new(entry)));
+        self.retries.insert((due, entry.mark.records), entry);
         now - since
     }
 
     pub fn handle_time(&mut self, now: Instant) {
-        while let Some(timer) = self.timers.first_entry().filter(|timer| timer.key().0 <= now) {
-            match timer.remove() {
-                Timer::Retry(entry) => self.ready.push_front(*entry),
-                Timer::Release(key) => self.release(key),
-            }
-        }
-    }
-
-    fn release(&mut self, key: Bytes) {
-        if let Some(Some(next)) = self.busy.remove(&key) {
-            self.busy.insert(next.key.clone(), None);
-            self.ready.push_front(*next);
+        while let Some(retry) = self.retries.first_entry().filter(|retry| retry.key().0 <= now) {
+            self.ready.push_front(retry.remove());
         }
     }
 
@@ -194,15 +153,12 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    const DOUBT_TIME: Duration = Duration::from_secs(15);
-
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
         let mark = Mark { records: number, hash: 0 };
         ledger.admit(Entry {
             key: key.into(),
             value: None,
             seen: None,
-            found: None,
             line: number,
             mark,
             was_stored: false,
@@ -220,25 +176,22 @@ mod tests {
         (0..).zip(["a", "a", "b", "a"]).for_each(|(number, key)| admit(&mut ledger, number, key));
         let batch = ledger.take(10, 100);
         assert_eq!(lines(&batch), [0, 2]);
-        batch.into_iter().for_each(|entry| ledger.handle_stored(&entry, Instant::now()));
+        batch.into_iter().for_each(|entry| ledger.handle_stored(&entry));
         assert_eq!(ledger.oldest().map(|mark| mark.records), Some(3));
         assert_eq!(lines(&ledger.take(10, 100)), [3]);
     }
 
     #[test]
-    fn a_later_line_outwaits_a_write_that_may_still_land() {
+    fn a_later_line_waits_until_a_failed_one_has_its_answer() {
         let (mut ledger, start) = (Ledger::default(), Instant::now());
         admit(&mut ledger, 0, "a");
         let first = ledger.take(10, 100).remove(0);
-        ledger.handle_failed(first, Some(start + DOUBT_TIME), start);
-        ledger.handle_time(start + backoff(0));
-        let retried = ledger.take(10, 100).remove(0);
-        ledger.handle_stored(&retried, start + backoff(0));
-
+        ledger.handle_failed(first, start);
         admit(&mut ledger, 1, "a");
-        ledger.handle_time(start + DOUBT_TIME / 2);
-        assert_eq!(ledger.ready(), 0);
-        ledger.handle_time(start + DOUBT_TIME);
+        ledger.handle_time(start + backoff(0));
+        let retried = ledger.take(10, 100);
+        assert_eq!((lines(&retried), ledger.ready()), (vec![0], 0));
+        ledger.handle_stored(&retried[0]);
         assert_eq!(lines(&ledger.take(10, 100)), [1]);
     }
 
@@ -249,7 +202,7 @@ mod tests {
         assert!(ledger.has_room());
         admit(&mut ledger, 7 + LEAD_MAX, "later");
         let later = ledger.take(10, 100).remove(1);
-        ledger.handle_stored(&later, Instant::now());
+        ledger.handle_stored(&later);
         assert_eq!(ledger.oldest().map(|mark| mark.records), Some(7));
         assert!(!ledger.has_room());
     }

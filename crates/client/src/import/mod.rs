@@ -95,13 +95,7 @@ pub struct Job {
     pub input: InputOptions,
 }
 
-/// Sets `spent` to a checkpoint that is to be removed once no write of this run can begin.
-pub async fn run(
-    client: Client,
-    args: Args,
-    json: bool,
-    spent: &mut Option<PathBuf>,
-) -> anyhow::Result<Exit> {
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let mut job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
     let mut source = Source::open(&job.file)?;
     let file = source.size.map(|_| Pinned::open(&job.file)).transpose()?;
@@ -125,7 +119,7 @@ pub async fn run(
     }
     let tally = Arc::clone(&source.tally);
     let changes = manifest.as_ref().filter(|manifest| wants_base && manifest.since.is_some());
-    let exit = apply(client, source, job, changes, json, spent).await?;
+    let exit = apply(client, source, job, changes, json).await?;
     if let (None, bare @ 1..) = (manifest, tally.bare_changes.load(Relaxed))
         && wants_base
     {
@@ -148,7 +142,6 @@ pub async fn apply(
     args: Job,
     changes: Option<&Manifest>,
     json: bool,
-    spent: &mut Option<PathBuf>,
 ) -> anyhow::Result<Exit> {
     if args.dry_run {
         return dry_run(source, &args);
@@ -191,11 +184,10 @@ pub async fn apply(
         import.report_stop();
         return result;
     }
+    import.pump.client.note_all_answered();
     let altered = import.pump.altered.report()?;
-    if let Some(resume) = &import.resume {
-        *spent = resume.finish(import.stored(), import.doubt())?;
-    }
-    rerun.finish(spent.is_some());
+    import.resume.as_ref().map(Resume::finish).transpose()?;
+    rerun.finish();
     let findings = reading.join().expect("the reader has ended well").report();
     if import.outdated > 0 {
         let lines = count(import.outdated, "line");
@@ -271,7 +263,7 @@ struct Import {
     start: Done,
     read: Mark,
     began: Instant,
-    /// Lines whose records have changed since their diff, their first try or an interrupted run.
+    /// Lines whose records have changed since their diff or an interrupted run.
     outdated: u64,
 }
 
@@ -333,14 +325,9 @@ impl Import {
     }
 
     fn report_outdated(&mut self) {
-        for Entry { key, line, seen, .. } in self.pump.outdated.drain(..) {
+        for Entry { key, line, .. } in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
-            let when = if seen.is_some() {
-                "since the diff"
-            } else {
-                "meanwhile, perhaps after the line was applied"
-            };
-            self.progress.note(&format!("line {line} is left out: {key} has changed {when}"));
+            self.progress.note(&format!("line {line} is left out: {key} has changed since the diff"));
             self.outdated += 1;
         }
     }
@@ -369,7 +356,7 @@ impl Import {
         let advice = match self.resume.as_ref().map(|resume| resume.save(stored, self.doubt())) {
             Some(Ok(())) => "The same command carries on from there.".into(),
             Some(Err(error)) => format!("{error:#}"),
-            None => "It is safe to run it again.".into(),
+            None => "Run it again to do the rest.".into(),
         };
         words::note(&format!("Stopped with {done} done. {advice}"));
     }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ringkeep_json::Outcome;
+use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -30,7 +31,7 @@ pub struct Pump {
     pub trouble: Option<String>,
     /// Records that were not stored because their keys exist.
     pub kept: u64,
-    /// Lines whose records have changed since their diff or their first try, until the caller takes them.
+    /// Lines whose records have changed since their diff, until the caller takes them.
     pub outdated: Vec<Entry>,
     pub altered: Altered,
     if_absent: bool,
@@ -42,6 +43,7 @@ pub struct Pump {
     retry_for: Duration,
     load_in_flight: usize,
     turn: usize,
+    run: u64,
 }
 
 /// What a batch takes of the window. A large record counts as several.
@@ -68,6 +70,7 @@ impl Pump {
             retry_for,
             load_in_flight: 0,
             turn: 0,
+            run: fastrand::u64(..),
         }
     }
 
@@ -84,18 +87,17 @@ impl Pump {
             && self.flights.len() < BATCHES_IN_FLIGHT_MAX
             && !self.brake.is_on(Instant::now())
         {
-            let entries = self.ledger.take(batch_len, self.batch_bytes_max);
+            let mut entries = self.ledger.take(batch_len, self.batch_bytes_max);
             self.load_in_flight += load(&entries);
             self.turn += 1;
-            let sender =
-                || Sender { client: self.client.clone(), turn: self.turn, if_absent: self.if_absent };
-            let (stored, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.was_stored);
-            if !stored.is_empty() {
-                self.flights.spawn(sender().look_up(stored));
-            }
-            let (puts, deletions): (Vec<_>, _) = entries.into_iter().partition(|entry| entry.value.is_some());
-            for entries in [puts, deletions].into_iter().filter(|entries| !entries.is_empty()) {
-                self.flights.spawn(sender().store(entries));
+            while let Some(kind) = entries.first().map(Entry::kind) {
+                let alike = Vec::from_iter(entries.extract_if(.., |entry| entry.kind() == kind));
+                let Pump { turn, if_absent, run, .. } = *self;
+                let sender = Sender { client: self.client.clone(), turn, if_absent, run };
+                match alike[0].was_stored {
+                    true => self.flights.spawn(sender.look_up(alike)),
+                    false => self.flights.spawn(sender.store(alike)),
+                };
             }
         }
     }
@@ -111,13 +113,15 @@ impl Pump {
         self.flights.shutdown().await;
     }
 
-    pub fn handle_landed(&mut self, Flight { entries, sent, reply }: Flight) -> anyhow::Result<()> {
+    pub fn handle_landed(
+        &mut self,
+        Flight { entries, sent, keyed_from, reply }: Flight,
+    ) -> anyhow::Result<()> {
         let (now, load) = (Instant::now(), load(&entries));
         self.load_in_flight -= load;
-        self.ledger.handle_copies(self.client.copies_until());
         let results = match reply {
             Ok(results) => results,
-            Err(error) => return self.handle_failed(entries, &error, sent, now),
+            Err(error) => return self.handle_failed(entries, &error, sent, keyed_from),
         };
         ensure!(
             results.len() == entries.len(),
@@ -137,7 +141,7 @@ impl Pump {
         // One line's failure must not hide that the others are stored.
         let mut result = Ok(());
         for (entry, outcome) in entries.into_iter().zip(results) {
-            result = result.and(self.handle_outcome(entry, outcome, now));
+            result = result.and(self.handle_outcome(entry, outcome, keyed_from));
         }
         result
     }
@@ -147,42 +151,44 @@ impl Pump {
         entries: Vec<Entry>,
         error: &HttpError,
         sent: Instant,
-        now: Instant,
+        keyed_from: Option<Instant>,
     ) -> anyhow::Result<()> {
+        let now = Instant::now();
         self.brake.handle_refused(now);
         if let Some(Foreign::TooLarge(_)) = error.foreign() {
             ensure!(entries.len() > 1, "line {} is too long: {error}", entries[0].line);
             self.batch_bytes_max =
                 self.batch_bytes_max.min(entries.iter().map(Entry::len).sum::<usize>() / 2);
         } else {
-            ensure!(error.is_passing(), "{error}");
+            ensure!(error.is_passing() || error.is_for_lack_of_keys(), "{error}");
         }
         // A proxy counts requests, and shorter ones would only be more.
         if error.foreign().is_none() || error.may_be_timeout() {
             self.window.handle_overload(sent, now);
         }
-        entries.into_iter().try_for_each(|entry| self.retry(entry, error, now))
+        entries.into_iter().try_for_each(|entry| self.retry(entry, error, keyed_from))
     }
 
-    fn handle_outcome(&mut self, entry: Entry, outcome: Outcome, now: Instant) -> anyhow::Result<()> {
+    fn handle_outcome(
+        &mut self,
+        entry: Entry,
+        outcome: Outcome,
+        keyed_from: Option<Instant>,
+    ) -> anyhow::Result<()> {
         let is_refused = outcome.status == CONDITION_FAILED;
         let is_altered = match outcome.problem {
             _ if entry.was_stored && self.if_absent && outcome.status == 200 => false,
             _ if entry.was_stored && matches!(outcome.status, 200 | 404) => !is_held(&entry, &outcome),
-            Some(_) if is_refused && entry.found.is_some() && !self.ledger.may_have_stored(&entry) => {
-                self.ledger.handle_contested(entry);
-                return Ok(());
-            }
             Some(_) if is_refused => false,
             Some(problem) => {
                 let error = HttpError::Refused { problem, is_write: !entry.was_stored };
-                ensure!(error.is_passing(), "{error}");
-                return self.retry(entry, &error, now);
+                ensure!(error.is_passing() || error.is_for_lack_of_keys(), "{error}");
+                return self.retry(entry, &error, keyed_from);
             }
             None if (200..300).contains(&outcome.status) => false,
             None => bail!("line {}: the node answered {}", entry.line, outcome.status),
         };
-        self.ledger.handle_stored(&entry, now);
+        self.ledger.handle_stored(&entry);
         self.altered
             .note(&entry, is_altered)
             .context("can't note which records have changed; is there room in TMPDIR?")?;
@@ -194,10 +200,33 @@ impl Pump {
         Ok(())
     }
 
-    fn retry(&mut self, entry: Entry, error: &HttpError, now: Instant) -> anyhow::Result<()> {
-        let line = entry.line;
-        let doubt = self.client.doubt().filter(|_| error.may_have_applied());
-        let failing_for = self.ledger.handle_failed(entry, doubt, now);
+    fn retry(
+        &mut self,
+        mut entry: Entry,
+        error: &HttpError,
+        keyed_from: Option<Instant>,
+    ) -> anyhow::Result<()> {
+        let (line, trouble) = (entry.line, &mut entry.trouble);
+        let why_last = match keyed_from {
+            None if error.may_have_applied() => Some(
+                "Until every node is upgraded and `ringkeep require-version 0.4.0` is run, no ring can tell",
+            ),
+            Some(_) if error.has_code(CANNOT_TELL) && trouble.first_try.is_some() => {
+                Some("The ring can no longer tell")
+            }
+            _ => None,
+        };
+        if let Some(why) = why_last {
+            bail!(
+                "line {line}, and others that were under way, may or may not be stored: {error}. {why}. \
+                 Sending them again would undo any edit to their keys since"
+            );
+        }
+        // Behind a balancer, even a clear refusal says nothing of the copy that another node may have had.
+        trouble.first_try =
+            trouble.first_try.or(keyed_from.filter(|from| self.client.has_doubt_after(*from)));
+        trouble.goes_without_key |= error.has_code(NO_TRAILS) && trouble.first_try.is_none();
+        let failing_for = self.ledger.handle_failed(entry, Instant::now());
         ensure!(
             failing_for < self.retry_for,
             "gave up on line {line} after {} s: {error}",

@@ -40,9 +40,8 @@ impl Rerun {
         let _ = self.base_flag.as_ref().map(File::create);
     }
 
-    /// A run whose checkpoint stands for now may yet be resumed, and so keeps its flag.
-    pub fn finish(&self, has_checkpoint: bool) {
-        let _ = self.base_flag.as_ref().filter(|_| !has_checkpoint).map(fs::remove_file);
+    pub fn finish(&self) {
+        let _ = self.base_flag.as_ref().map(fs::remove_file);
         let Some(stem) = &self.own_stem else { return };
         for flag in files_in(folder_of(stem)).unwrap_or_default() {
             if flag.file_prefix() == stem.file_name() {

@@ -162,13 +162,8 @@ impl Resume {
         checkpoint::save(&self.path, &Saved { job: self.job.clone(), done, at: SystemTime::now(), doubt })
     }
 
-    /// A run that is stopped while it outwaits its own writes leaves that wait to the next. So while there is one,
-    /// this returns the checkpoint, to be removed after it.
-    pub fn finish(&self, done: Done, doubt: Duration) -> anyhow::Result<Option<PathBuf>> {
-        match doubt.is_zero() {
-            true => checkpoint::remove(&self.path).map(|()| None),
-            false => self.save(done, doubt).map(|()| Some(self.path.clone())),
-        }
+    pub fn finish(&self) -> anyhow::Result<()> {
+        checkpoint::remove(&self.path)
     }
 }
 
