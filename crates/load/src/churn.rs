@@ -17,12 +17,13 @@ pub const TICK: Duration = Duration::from_millis(100);
 
 const RETURN_SHARE: f64 = 0.8;
 const NEW_ADDRESS_SHARE: f64 = 0.25;
-/// Pareto, with a median of 20 s.
-const ABSENCE_MIN_SECONDS: f64 = 10.0;
 const ABSENCE_MAX_SECONDS: f64 = 3600.0;
 const REPLACEMENT_DELAY_MAX: Micros = 5 * SECOND;
 /// A node's risk of leaving falls as one over its age plus this, which gives lives a heavy tail.
 const YOUTH_SECONDS: f64 = 60.0;
+const SLEEPER_SHARE: f64 = 0.3;
+const DAY: Micros = 86_400 * SECOND;
+const NIGHT: Micros = DAY / 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,14 +33,25 @@ pub enum Style {
     Steady,
     /// Ten times that. Most come back with their data. 1% of nodes are slow, and 1% of pairs can't talk.
     Rough,
+    /// 5% an hour crash, and most come back in minutes. 30% of nodes also shut down for eight hours of each day.
+    Nightly,
 }
 
 impl Style {
     fn share_per_hour(self) -> f64 {
         match self {
             Style::None => 0.0,
-            Style::Steady => 0.05,
+            Style::Steady | Style::Nightly => 0.05,
             Style::Rough => 0.5,
+        }
+    }
+
+    /// If nodes come back. Absences are Pareto, so their median is twice this.
+    fn absence_min_seconds(self) -> Option<f64> {
+        match self {
+            Style::None | Style::Steady => None,
+            Style::Rough => Some(10.0),
+            Style::Nightly => Some(150.0),
         }
     }
 
@@ -64,13 +76,16 @@ pub struct Churn {
     countdown: f64,
     arrivals: Vec<(Micros, Arrival)>,
     up_since: HashMap<usize, Micros>,
+    /// When each node next shuts down for the night, if it is one that does.
+    bedtimes: HashMap<usize, Option<Micros>>,
 }
 
 impl Churn {
     pub fn new(style: Style, seed: u64) -> Churn {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let (countdown, ticked) = (rng.sample(Exp1), clock::now());
-        Churn { style, departures: 0, rng, ticked, countdown, arrivals: Vec::new(), up_since: HashMap::new() }
+        let (arrivals, up_since, bedtimes) = Default::default();
+        Churn { style, departures: 0, rng, ticked, countdown, arrivals, up_since, bedtimes }
     }
 
     /// Does what is due, and says what that was.
@@ -81,6 +96,9 @@ impl Churn {
         while self.countdown < 0.0 {
             self.countdown += self.rng.sample::<f64, _>(Exp1);
             events.extend(self.depart(ring));
+        }
+        if self.style == Style::Nightly {
+            events.extend(self.switch_off(ring, now));
         }
         for (_, arrival) in self.arrivals.extract_if(.., |(time, _)| *time <= now) {
             let (node, verb) = match arrival {
@@ -96,6 +114,23 @@ impl Churn {
         Ok(events)
     }
 
+    /// Shuts down the nodes whose night has begun.
+    fn switch_off(&mut self, ring: &mut Ring, now: Micros) -> Vec<String> {
+        let mut events = Vec::new();
+        for node in ring.members() {
+            let draw = || self.rng.random_bool(SLEEPER_SHARE).then(|| now + self.rng.random_range(0..DAY));
+            if let Some(bedtime) =
+                self.bedtimes.entry(node).or_insert_with(draw).as_mut().filter(|at| **at <= now)
+            {
+                ring.terminate(node);
+                self.arrivals.push((*bedtime + NIGHT, Arrival::Return { node, moved: false }));
+                *bedtime += DAY;
+                events.push(format!("stop {}", ring.nodes[node].spec.peer));
+            }
+        }
+        events
+    }
+
     /// Kills a node as of the last tick, and plans its return or its replacement.
     pub fn depart(&mut self, ring: &mut Ring) -> Option<String> {
         let (now, rough) = (self.ticked, self.style == Style::Rough);
@@ -108,9 +143,9 @@ impl Churn {
         ring.kill(node);
         self.departures += 1;
         let spec = &ring.nodes[node].spec;
-        self.arrivals.push(if rough && self.rng.random_bool(RETURN_SHARE) {
-            let absence =
-                self.rng.sample(Pareto::new(ABSENCE_MIN_SECONDS, 1.0).ok()?).min(ABSENCE_MAX_SECONDS);
+        let absence_min = self.style.absence_min_seconds().filter(|_| self.rng.random_bool(RETURN_SHARE));
+        self.arrivals.push(if let Some(least) = absence_min {
+            let absence = self.rng.sample(Pareto::new(least, 1.0).ok()?).min(ABSENCE_MAX_SECONDS);
             let moved = self.rng.random_bool(NEW_ADDRESS_SHARE);
             (now + (absence * 1e6) as Micros, Arrival::Return { node, moved })
         } else {

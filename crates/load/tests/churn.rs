@@ -24,18 +24,22 @@ fn sleepers(dir: &Path) -> Ring {
 #[test]
 fn churn_keeps_its_rate_the_ring_its_size_and_the_list_its_nodes() {
     // Each should bring 100 departures.
-    for (style, hours, returns) in [(Style::Steady, 100, 0..1), (Style::Rough, 10, 55..105)] {
+    for (style, hours, returns) in
+        [(Style::Steady, 100, 0..1), (Style::Rough, 10, 55..105), (Style::Nightly, 110, 70..145)]
+    {
         let dir = tempfile::tempdir().unwrap();
         let (mut ring, mut churn, start) = (sleepers(dir.path()), Churn::new(style, 1), clock::now());
         let mut events = Vec::new();
-        for minute in 1..=(hours + 2) * 60 {
+        for minute in 1..=(hours + 9) * 60 {
             churn.style = if minute <= hours * 60 { style } else { Style::None };
             events.extend(churn.tick(&mut ring, start + minute * 60 * SECOND).unwrap());
         }
         let count = |verb| events.iter().filter(|event| event.starts_with(verb)).count();
         assert!((70..130).contains(&count("kill")), "{style:?}: {} kills", count("kill"));
         assert!(returns.contains(&(count("return") + count("move"))));
-        assert_eq!(count("move") > 0, style == Style::Rough);
+        assert_eq!(count("move") > 0, style != Style::Steady);
+        // Six nodes, for four or five nights.
+        assert_eq!((10..50).contains(&count("stop")), style == Style::Nightly, "{}", count("stop"));
 
         let mut members: Vec<_> =
             ring.members().into_iter().map(|n| (ring.nodes[n].spec.endpoint, false)).collect();

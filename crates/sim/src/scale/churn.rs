@@ -9,9 +9,11 @@ use super::shard::{PROBE, poisson_gap};
 use super::{Churn, Options, Strike};
 use crate::audit::covers;
 use crate::queue::Queue;
-use crate::{Checked, MS, Micros, SECOND};
+use crate::{Checked, Fate, MS, Micros, SECOND};
 
 const SEED_RETRY: Micros = 5 * SECOND;
+const DAY: Micros = 86_400 * SECOND;
+const NIGHT: Micros = DAY / 3;
 const THROTTLED_MBIT_S: f64 = 1.0;
 const PROBED_RANGES_MAX: usize = 50;
 const PROBING: Micros = 8 * SECOND;
@@ -19,6 +21,7 @@ const PROBE_EVERY: Micros = 50 * MS;
 
 enum Turn {
     Vanish,
+    Sleep(Place),
     Return(Place),
     Join(Contact),
     /// Gives a node another seed if it isn't ready.
@@ -33,6 +36,7 @@ enum Turn {
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Counts {
     pub vanished: u32,
+    pub shut_down: u32,
     pub returned: u32,
     pub joined: u32,
 }
@@ -67,6 +71,9 @@ impl Churner {
         let mut turns = Queue::new();
         if options.churn != Churn::None {
             turns.push(fleet.now() + poisson_gap(&mut fleet.rng, rate), Turn::Vanish);
+        }
+        for place in fleet.places.clone() {
+            plan_nights(options.churn, fleet, &mut turns, place);
         }
         if options.kill > 0 {
             turns.push(measured_from + length / 3, Turn::Kill(options.kill));
@@ -106,6 +113,15 @@ impl Churner {
     fn take(&mut self, fleet: &mut Fleet, turn: Turn) {
         match turn {
             Turn::Vanish => self.vanish(fleet),
+            Turn::Sleep(place) if fleet.machine(place).fate == Fate::Present => {
+                if fleet.machine(place).is_ready() {
+                    fleet.world(place).shut_down(place.machine);
+                    self.counts.shut_down += 1;
+                    self.turns.push(fleet.now() + NIGHT, Turn::Return(place));
+                }
+                self.turns.push(fleet.now() + DAY, turn);
+            }
+            Turn::Sleep(_) => {}
             Turn::Return(place) => {
                 let world = fleet.world(place);
                 if world.rng.u8(..4) == 0 {
@@ -138,6 +154,7 @@ impl Churner {
     fn join(&mut self, fleet: &mut Fleet, id: Id, seed: Contact) {
         let place = fleet.add(id);
         self.counts.joined += 1;
+        plan_nights(self.churn, fleet, &mut self.turns, place);
         self.start(fleet, place);
         fleet.world(place).offer_contact(place.machine, seed);
     }
@@ -181,10 +198,10 @@ impl Churner {
         let young = fleet.rng.choice(&self.young).filter(|_| rough && fleet.rng.u8(..3) == 0).copied();
         let place = young.filter(|&p| fleet.machine(p).is_running()).unwrap_or_else(|| fleet.random_node());
         self.counts.vanished += 1;
-        if rough && fleet.rng.u8(..4) > 0 {
+        if rough && fleet.rng.u8(..4) > 0 || self.churn == Churn::Nightly && fleet.rng.u8(..5) > 0 {
             fleet.world(place).crash(place.machine);
-            // Pareto: half are back within 20 s, and one in ten stays away for over 100 s.
-            let away = (10 * SECOND) as f64 / (1.0 - fleet.rng.f64());
+            // Pareto: half are back within twice the least, and one in ten stays away for over ten times that.
+            let away = (if rough { 10 } else { 150 } * SECOND) as f64 / (1.0 - fleet.rng.f64());
             self.turns.push(now.saturating_add(away as Micros), Turn::Return(place));
         } else {
             fleet.world(place).destroy(place.machine);
@@ -221,6 +238,12 @@ impl Churner {
             }
         }
         self.turns.push(fleet.now() + PROBE_EVERY, Turn::Probe);
+    }
+}
+
+fn plan_nights(churn: Churn, fleet: &mut Fleet, turns: &mut Queue<Turn>, place: Place) {
+    if churn == Churn::Nightly && fleet.rng.u8(..10) < 3 {
+        turns.push(fleet.now() + fleet.rng.u64(..DAY), Turn::Sleep(place));
     }
 }
 

@@ -170,6 +170,8 @@ pub enum Churn {
     Steady,
     /// Ten times that, and most come back. 1% of nodes are slow by 500 ms, and 1% of pairs can't talk
     Rough,
+    /// 5% an hour crash, and most come back in minutes. 30% of nodes also shut down for eight hours of each day
+    Nightly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
