@@ -7,6 +7,7 @@
 //! off its decision. And a promise that nobody hears is left out, since it could only make a member refuse.
 
 mod bounds;
+pub mod cache;
 mod clients;
 mod member;
 mod owner;

@@ -106,3 +106,11 @@ fn a_recovery_goes_wrong_without_any_one_clause() {
         assert!(finding.fault.is_some(), "{name} is safe without {clause}");
     }
 }
+
+#[test]
+fn a_cache_revives_a_delete_without_any_one_clause() {
+    for clause in ["a-cache-gives-only-what-a-member-has", "a-chunk-redeems-only-its-own-offer"] {
+        let finding = ringkeep_model::cache::explore(move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "a cache is safe without {clause}");
+    }
+}

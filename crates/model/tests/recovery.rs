@@ -9,3 +9,10 @@ fn no_order_of_events_splits_a_recovery_or_makes_it_lose_what_it_need_not() {
         assert!(finding.is_complete, "{}", story.name);
     }
 }
+
+#[test]
+fn a_cache_leaves_nothing_for_a_recovery_to_find_that_a_copy_would_not() {
+    let finding = ringkeep_model::cache::explore(|| ());
+    println!("cache: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}

@@ -517,6 +517,7 @@ impl<'a> Driver<'a> {
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
         self.core.set_room(self.around.policy.room_for_copies(space));
+        self.core.allow_cache(self.around.policy.has_room_for_cache(space));
         let intake = intake.max(self.review_release());
         let intake = if self.is_unreachable { intake.max(Intake::Closed) } else { intake };
         let board = &self.around.inbox.board;

@@ -211,6 +211,12 @@ impl Audit {
             demand!(drafted.is_empty(), "a recovery's draft stays", "{id:?} has {drafted:?}");
             let (held, stray): (Vec<Id>, Vec<Id>) = disk.ids(Table::Records).into_iter().partition(is_held);
             demand!(stray.is_empty(), "promise 8: records stay on a former holder", "{id:?} has {stray:?}");
+            let cached = Vec::from_iter(disk.ids(Table::Cache).into_iter().filter(is_held));
+            demand!(
+                cached.is_empty(),
+                "promise 3: a member keeps a cache of its range",
+                "{id:?} has {cached:?}"
+            );
             let counted: u64 = status.ranges.iter().map(|range| range.keys).sum();
             demand!(
                 counted == held.len() as u64,

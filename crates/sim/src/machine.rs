@@ -113,6 +113,15 @@ impl Machine {
         self.process.iter_mut().for_each(|process| process.node.set_room(for_copies));
     }
 
+    pub fn allow_cache(&mut self, has_room: bool) {
+        self.process.iter_mut().for_each(|process| process.node.allow_cache(has_room));
+    }
+
+    pub fn set_wall_clock_to(&mut self, now: Micros, reading: Micros) {
+        let (now, reading) = (self.clock.read(now), std::time::Duration::from_micros(reading));
+        self.process.iter_mut().for_each(|process| process.node.set_wall_clock(now, reading));
+    }
+
     pub fn status(&mut self) -> Option<Status> {
         self.process.as_mut().map(|process| process.node.status())
     }

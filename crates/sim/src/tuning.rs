@@ -56,5 +56,7 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
         tuning.unfit_after = Duration::from_secs(pick(rng, &[1, 5]));
     }
     tuning.batch_gets_min = pick(rng, &[1, 1, 2, usize::MAX]);
+    tuning.loose_life = Duration::from_secs(pick(rng, &[1, 30]));
+    tuning.cache_life = Duration::from_secs(pick(rng, &[0, 10, 40, 86_000]));
     tuning
 }

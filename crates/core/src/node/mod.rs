@@ -433,6 +433,11 @@ impl Node {
         self.replica.disk_mut().room.for_copies = Some(for_copies);
     }
 
+    /// Whether the disk has room to spare for the records of ranges that have moved away.
+    pub fn allow_cache(&mut self, has_room: bool) {
+        self.replica.disk_mut().room.is_short = !has_room;
+    }
+
     fn review_room(&mut self) {
         let shortfall = self.replica.disk().room.shortfall(self.cx.now);
         if std::mem::replace(&mut self.has_declined, shortfall.is_some()) != self.has_declined {

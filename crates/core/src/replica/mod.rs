@@ -62,7 +62,7 @@ impl Replica {
     pub fn new(cx: &mut Context, ring: &mut Overlay, disk: Disk) -> Replica {
         let mut holdings = Holdings::new(cx, disk);
         holdings.env(cx, ring).outrank_own_seats(Span::ALL);
-        let transfer = Transfer::new(&holdings.env(cx, ring));
+        let transfer = Transfer::new(&mut holdings.env(cx, ring));
         Replica {
             rollback: Rollback::new(&mut holdings.env(cx, ring)),
             holdings,

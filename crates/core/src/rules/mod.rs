@@ -7,6 +7,7 @@
 
 mod acceptor;
 pub mod apply;
+pub mod cache;
 mod promises;
 pub mod proof;
 mod quorum;

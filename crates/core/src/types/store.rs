@@ -27,6 +27,8 @@ pub enum Table {
     /// A damaged store's digests and tombstones, until the first start has checked them against its records.
     SalvagedBuckets = 7,
     SalvagedTombstones = 8,
+    /// Records of ranges that have moved away. They count for nothing, in a salvage or a recovery either.
+    Cache = 9,
 }
 
 impl Table {

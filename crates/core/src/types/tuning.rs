@@ -65,6 +65,11 @@ pub struct Tuning {
     /// A node whose line has been slow for so long gives up its seats.
     pub unfit_after: Duration,
 
+    /// How long records that no owner wants stay where they are.
+    pub loose_life: Duration,
+    /// How long they are then cached. With their deletion, it must stay under a day.
+    pub cache_life: Duration,
+
     /// A bucket of the digest index splits above this many records.
     pub bucket_records_max: u64,
     /// The bytes of records that a member keeps in memory.
@@ -118,6 +123,9 @@ impl Default for Tuning {
             outage_nodes_min: 8,
             unfit_after: Duration::from_secs(300),
 
+            loose_life: Duration::from_secs(30),
+            cache_life: Duration::from_secs(23 * 3600),
+
             bucket_records_max: 128,
             disk_cache_budget: 16 << 20,
             disk_backlog_max: 32 << 20,
@@ -141,6 +149,7 @@ pub enum Mode {
     HubFull,
     SessionsForgotten,
     CombinedWrites,
+    CacheRedeemed,
     Parcel,
     ParcelPulled,
     OwnerFull,
@@ -165,6 +174,7 @@ impl Mode {
         Mode::HubFull,
         Mode::SessionsForgotten,
         Mode::CombinedWrites,
+        Mode::CacheRedeemed,
         Mode::Parcel,
         Mode::ParcelPulled,
         Mode::OwnerFull,

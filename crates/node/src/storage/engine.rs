@@ -50,7 +50,7 @@ impl Engine {
 
     pub fn is_empty(&self) -> Result<bool> {
         let mut is_empty = true;
-        self.0.scan(key(Table::Meta, Id::MIN)..=key(Table::Drafts, Id::MAX), Patience::Full, |_, _| {
+        self.0.scan(key(Table::Meta, Id::MIN)..=key(Table::Cache, Id::MAX), Patience::Full, |_, _| {
             is_empty = false;
             ControlFlow::Break(())
         })?;

@@ -138,6 +138,11 @@ impl IntakePolicy {
         left - (left / 3).min(DISK_CAP_MIN / 2 + left / 32)
     }
 
+    /// It ends well before the node is full, as deleted rows take room until they are merged.
+    pub fn has_room_for_cache(&self, space: Space) -> bool {
+        !space.is_past(self.cap, 50, 8)
+    }
+
     pub fn problem(&self, space: Space) -> Option<String> {
         let effect = match self.intake {
             Intake::Open => return None,
@@ -174,6 +179,17 @@ mod tests {
         let (mut policy, now) = (IntakePolicy::new(GB), Instant::now());
         let decisions = [65, 71, 69, 61, 59].map(|percent| policy.decide(now, using(percent)));
         assert_eq!(decisions, [Intake::Open, Intake::Full, Intake::Full, Intake::Full, Intake::Open]);
+    }
+
+    #[test]
+    fn a_cache_goes_before_the_node_is_full() {
+        let mut policy = IntakePolicy::new(GB);
+        assert!(policy.has_room_for_cache(using(49)));
+        for space in [using(51), Space { free: 2 * GB, ..using(20) }] {
+            assert!(
+                !policy.has_room_for_cache(space) && policy.decide(Instant::now(), space) == Intake::Open
+            );
+        }
     }
 
     #[test]

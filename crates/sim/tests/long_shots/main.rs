@@ -1,6 +1,7 @@
 //! Bugs that took thousands of seeds to find, each told as a script that finds it at once.
 
 mod abandoned;
+mod caches;
 mod intact;
 mod last_copies;
 mod leaving;

@@ -5,6 +5,7 @@
 
 mod as_of;
 mod buckets;
+mod cached;
 mod drafts;
 mod fetches;
 mod history;
@@ -91,6 +92,8 @@ pub(crate) enum Meta {
     HasTrails = 28,
     /// The recoveries whose decision this node waits for.
     Pledges = 25,
+    /// The spans that have cached rows, and until when.
+    CacheExpiries = 32,
 }
 
 impl Meta {

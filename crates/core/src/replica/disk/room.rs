@@ -13,6 +13,8 @@ const DECLINE_LIFE: Duration = secs(3600);
 pub(crate) struct Room {
     /// What copies may add without closing the node, if the driver has said.
     pub for_copies: Option<u64>,
+    /// Whether a cache could bring the node near to being full.
+    pub is_short: bool,
     /// What the copies under way have yet to add.
     pub promised: u64,
     /// While the node is spent: what is left for the writes that had begun, and for small repairs.

@@ -6,8 +6,9 @@
 //! digests, mends what differs, and only then makes the records count. So nothing here can make an answer
 //! wrong, provided that `loose.rs` leaves alone the records that count already.
 //!
-//! Nothing is kept on disk but the records. After any interruption, the chunks that have arrived match by digest.
+//! No progress is kept on disk. After any interruption, the chunks that have arrived match by digest.
 
+mod cache;
 mod loose;
 mod orphans;
 pub(super) mod pacer;
@@ -17,6 +18,7 @@ mod purge;
 mod source;
 mod window;
 
+use self::cache::Cache;
 pub(crate) use self::loose::mark_as_spare;
 use self::orphans::Orphans;
 pub(crate) use self::orphans::has_orphans;
@@ -33,16 +35,18 @@ pub(crate) struct Transfer {
     puller: Puller,
     source: Source,
     purge: Purge,
+    cache: Cache,
     orphans: Orphans,
     is_stirred: bool,
 }
 
 impl Transfer {
-    pub fn new(env: &Env) -> Transfer {
+    pub fn new(env: &mut Env) -> Transfer {
         Transfer {
             puller: Puller::new(env),
             source: Source::default(),
             purge: Purge::default(),
+            cache: Cache::load(env),
             orphans: Orphans::new(env.cx.now),
             is_stirred: false,
         }
@@ -62,13 +66,13 @@ impl Transfer {
             ToTransfer::Compared { tag, alike } => self.puller.handle_compared(tag, &alike),
             ToTransfer::Pull(pull) => self.source.handle_pull(env, from.contact, pull),
             ToTransfer::Coming { tag, len } => self.puller.handle_coming(tag, len),
-            ToTransfer::Chunk(chunk) => self.puller.handle_chunk(env, chunk),
+            ToTransfer::Chunk(chunk) => self.puller.handle_chunk(env, &mut self.cache, chunk),
         }
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         self.is_stirred = true;
-        self.purge.pursue(env, self.puller.spans());
+        self.purge.pursue(env, &mut self.cache, self.puller.spans());
         self.orphans.pursue(env);
     }
 
@@ -89,7 +93,7 @@ impl Transfer {
     pub fn advance(&mut self, env: &mut Env) -> bool {
         let is_stirred = std::mem::take(&mut self.is_stirred);
         if is_stirred {
-            self.puller.pursue(env);
+            self.puller.pursue(env, &mut self.cache);
             self.source.pursue(env);
         }
         is_stirred

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rangemap::RangeInclusiveMap;
 use rustc_hash::FxHashMap;
 
+use super::cache::{Cache, len_of};
 use super::pacer::{Lead, Pacer};
 use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
 use super::window::Window;
@@ -75,6 +76,8 @@ struct Flight {
     chunks: Vec<Span>,
     /// The bytes expected.
     len: usize,
+    /// Those of the cached records that it offers.
+    cached_len: usize,
     priority: Priority,
     sent_at: Time,
     give_up_at: Time,
@@ -240,7 +243,7 @@ impl Puller {
     }
 
     /// A chunk that was given up on is as good as any other.
-    pub fn handle_chunk(&mut self, env: &mut Env, chunk: Chunk) {
+    pub fn handle_chunk(&mut self, env: &mut Env, cache: &mut Cache, chunk: Chunk) {
         let Chunk { tag, span, stale, records, is_deflated, dates } = chunk;
         if let Some(flight) = self.land(tag) {
             let on_order = flight.len + self.on_order(flight.source, Priority::GENTLE);
@@ -250,14 +253,16 @@ impl Puller {
             }
             restep(&mut self.missing, flight.span, Step::Pull);
         }
-        let Some(records) = packing::unpack(&records, is_deflated) else { return };
+        let Some(mut records) = packing::unpack(&records, is_deflated) else { return };
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
+            records.extend(cache.redeem(env, tag, span, &stale));
             let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.unproven)));
             if parts.all(|(part, unproven)| {
                 loose::store(env, part, (&records, dates.as_ref()), &stale, unproven).is_some()
             }) {
                 self.missing.remove(span.range());
+                cache.note_stored(env, tag, span);
             }
         }
     }
@@ -270,7 +275,7 @@ impl Puller {
     }
 
     /// Gives up what is overdue, asks for what the windows allow, and reports the jobs that have just ended.
-    pub fn pursue(&mut self, env: &mut Env) {
+    pub fn pursue(&mut self, env: &mut Env, cache: &mut Cache) {
         for job in self.jobs.extract_if(.., |job| job.expires_at <= env.cx.now || job.has_lost_its_seat(env))
         {
             self.missing.remove(job.span.range());
@@ -283,6 +288,7 @@ impl Puller {
                 if flight.chunks.is_empty() { Step::Pull } else { Step::Compare },
             );
         }
+        cache.retain_offers(|span| self.missing.overlaps(&span.range()));
         let unfinished = self.jobs.iter().filter(|job| self.missing.overlaps(&job.span.range()));
         let drafts = env.disk.drafts.all.iter().map(|draft| draft.needed_len);
         env.disk.room.promised =
@@ -295,7 +301,8 @@ impl Puller {
         for index in 0..self.jobs.len() {
             if self.missing.overlaps(&self.jobs[index].span.range()) {
                 let job = self.jobs[index].clone();
-                while self.may_ask(env, &job) && (self.ask_next(env, &job) || self.double_overdue(env, &job))
+                while self.may_ask(env, &job)
+                    && (self.ask_next(env, cache, &job) || self.double_overdue(env, cache, &job))
                 {
                 }
             } else if !self.jobs[index].is_reported_done
@@ -312,7 +319,7 @@ impl Puller {
         (job.is_seated || !env.cx.me.intake.is_closed())
             && (is_wanted || job.priority != Priority::GENTLE)
             && env.disk.room.may_grow_by(job.needed_len)
-            && env.disk.backlog() < DISK_BACKLOG_MAX
+            && env.disk.backlog() + ahead().map(|flight| flight.cached_len).sum::<usize>() < DISK_BACKLOG_MAX
             && self.flights.len() < FLIGHTS_MAX
             && ahead().map(|flight| flight.len).sum::<usize>() < ON_ORDER_MAX
             && (!self.is_gentle(env, job) || self.gentle_pace.permits(env.cx, Lead::Copy))
@@ -332,7 +339,7 @@ impl Puller {
         best.map(|(source, window, _)| (source, window))
     }
 
-    fn ask_next(&mut self, env: &mut Env, job: &Job) -> bool {
+    fn ask_next(&mut self, env: &mut Env, cache: &mut Cache, job: &Job) -> bool {
         let next = self.missing.overlapping(job.span.range()).find(|(_, step)| **step != Step::Wait);
         let Some((part, step)) = next.and_then(|(part, step)| Some((job.span.overlap(part.into())?, *step)))
         else {
@@ -341,12 +348,12 @@ impl Puller {
         let Some((source, window)) = self.choose_source(env, job, None) else { return false };
         let count = if step == Step::Compare { COMPARED_MAX } else { 1 };
         let last = job.chunks(part).take(count).last().map_or(part.last, |chunk| chunk.last);
-        self.ask(env, job, (source, window), Span::new(part.first, last), step).is_some()
+        self.ask(env, cache, job, (source, window), Span::new(part.first, last), step).is_some()
     }
 
     /// Near the end, one slow source or one lost request would hold the whole job up. So an idle source is
     /// also asked for what another has taken twice as long over as it would have.
-    fn double_overdue(&mut self, env: &mut Env, job: &Job) -> bool {
+    fn double_overdue(&mut self, env: &mut Env, cache: &mut Cache, job: &Job) -> bool {
         let is_open = |flight: &&Flight| {
             flight.may_double
                 && flight.span.overlap(job.span).is_some_and(|part| self.missing.overlaps(&part.range()))
@@ -369,7 +376,7 @@ impl Puller {
         oldest
             .span
             .overlap(job.span)
-            .and_then(|span| self.ask(env, job, (source, window), span, step))
+            .and_then(|span| self.ask(env, cache, job, (source, window), span, step))
             .is_some()
     }
 
@@ -377,12 +384,13 @@ impl Puller {
     fn ask(
         &mut self,
         env: &mut Env,
+        cache: &mut Cache,
         job: &Job,
         (source, window): (Contact, Window),
         span: Span,
         step: Step,
     ) -> Option<()> {
-        let (tag, priority) = (env.cx.next_serial(), job.priority);
+        let (mut tag, priority, mut cached_len) = (env.cx.next_serial(), job.priority, 0);
         let round_trip = env.cx.links.timeout(source.id());
         let (mut span, mut chunks, mut len) = (span, Vec::new(), job.chunk_len / 16 + 1);
         let patience = if step == Step::Compare {
@@ -396,8 +404,15 @@ impl Puller {
         } else {
             let own;
             (span, own) = read_chunk(env, span)?;
-            len = len.max(job.chunk_len.saturating_sub(own.iter().map(|(.., record)| record.len()).sum()));
-            let have = own.into_iter().map(|(print, ..)| print).collect();
+            let own_len: usize = own.iter().map(|(.., record)| record.len()).sum();
+            let mut have = Vec::from_iter(own.into_iter().map(|(print, ..)| print));
+            if cache.overlaps(span) {
+                let offer;
+                (span, offer) = cache.offer(env, span)?;
+                (tag, cached_len) = (offer.tag, len_of(offer));
+                have.extend(offer.records.iter().map(|(print, _)| print));
+            }
+            len = len.max(job.chunk_len.saturating_sub(own_len + cached_len));
             env.cx.send(&source, ToTransfer::Pull(Pull { tag, span, have, priority }));
             QUEUE_LIFE + round_trip + 2 * window.latency
         };
@@ -412,6 +427,7 @@ impl Puller {
             span,
             chunks,
             len,
+            cached_len,
             priority,
             sent_at,
             give_up_at,

@@ -1,18 +1,18 @@
 //! Deletes loose records that nobody wants any more: those of spans that have moved away, and of copies given up.
+//! The cache takes them, if it has room.
 
 use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
+use super::cache::Cache;
 use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::types::{Id, Span, Time, ms, secs};
 
-/// How long loose records are kept, in case their span comes back.
-const DELAY: Duration = secs(30);
 const LOOK_INTERVAL: Duration = secs(1);
-const STEP_RECORDS: usize = 512;
-const STEP_LEN: usize = 1 << 20;
+pub(super) const STEP_RECORDS: usize = 512;
+pub(super) const STEP_LEN: usize = 1 << 20;
 const STEP_INTERVAL: Duration = ms(20);
 
 #[derive(Default)]
@@ -29,15 +29,19 @@ impl Purge {
     }
 
     /// Deletes a little at a time.
-    pub fn pursue(&mut self, env: &mut Env, filling: impl Iterator<Item = Span>) {
+    pub fn pursue(&mut self, env: &mut Env, cache: &mut Cache, filling: impl Iterator<Item = Span>) {
         let now = env.cx.now;
         env.disk.slots.released.drain(..).for_each(|span| self.put_off(span));
-        if now < self.look_at {
+        if now < self.look_at || env.disk.is_congested() {
             return;
         }
-        self.look_at = now + LOOK_INTERVAL;
+        self.look_at = match cache.evict(env) {
+            None => now,
+            Some(true) => env.cx.wake_after(STEP_INTERVAL),
+            Some(false) => now + LOOK_INTERVAL,
+        };
         for gap in self.due.gaps(&Span::ALL.range()).collect::<Vec<_>>() {
-            self.due.insert(gap, now + DELAY);
+            self.due.insert(gap, now + env.cx.config.tuning.loose_life);
         }
         let drafted = env.disk.drafts.all.iter().map(|draft| draft.span);
         for in_use in env.disk.slots.held(Span::ALL).map(|(span, _)| span).chain(filling).chain(drafted) {
@@ -53,6 +57,7 @@ impl Purge {
             };
             env.disk.remove_tombstones(part, |_| true);
             if !records.is_empty() {
+                cache.keep(env, part, records.iter().map(|(id, _, record)| (*id, record)));
                 records.iter().for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
                 self.look_at = env.cx.wake_after(STEP_INTERVAL);
                 return;

@@ -79,7 +79,7 @@ impl Source {
     }
 }
 
-fn chunk_records_max(env: &Env) -> usize {
+pub(super) fn chunk_records_max(env: &Env) -> usize {
     (CHUNK_BUCKETS_MAX * env.cx.config.tuning.bucket_records_max) as usize
 }
 
