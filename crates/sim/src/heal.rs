@@ -151,6 +151,7 @@ impl Ring {
             self.run_for(LOOK_EVERY)?;
         }
         for writes in [false, true] {
+            self.let_followers_catch_up()?;
             // Writes come all at once, unless that would pass this seed's cap on the bytes that a node holds.
             let cap = self.world.settings.tuning.entry_held_len_max;
             let burst =
@@ -163,6 +164,8 @@ impl Ring {
                 }
             }
         }
+        self.let_followers_catch_up()?;
+        self.stop_followers();
         self.clients.check_histories(&self.world)
     }
 

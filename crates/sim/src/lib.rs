@@ -33,7 +33,7 @@ mod uplink;
 mod violation;
 mod world;
 
-pub use clients::Workload;
+pub use clients::{Follower, Habits, Workload};
 pub use disk::{Disk, Rows};
 pub use line::Line;
 pub use machine::{Fate, Machine};

@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use ringkeep_core::Tuning;
 
 use crate::clients::Workload;
-use crate::{Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick, tuning};
+use crate::{Habits, Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick, tuning};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FaultKind {
@@ -124,6 +124,8 @@ pub struct Plan {
     pub is_ruinous: bool,
     /// How long after the faults begin the ring takes to trails.
     pub trails_after: Option<Micros>,
+    /// Those of the change feed. They begin with the faults.
+    pub followers: Vec<Habits>,
 }
 
 impl Plan {
@@ -175,6 +177,7 @@ impl Plan {
             rough_start: rng.u8(..8) == 0,
             is_crushed: false,
             trails_after: None,
+            followers: Vec::new(),
             lingers: rng.u8(..8) == 0,
             is_ruinous: rng.u8(..4) == 0,
         };
@@ -214,6 +217,7 @@ impl Plan {
         tuning.note_life = Duration::from_millis(pick(rng, &[200, 60_000]));
         tuning.notes_max = pick(rng, &[1, 3, 16]);
         tuning.ceiling_lead = Duration::from_secs(pick(rng, &[10, 600]));
+        self.followers = Vec::from_iter((0..pick(rng, &[0, 0, 0, 1, 3])).map(|_| Habits::draw(rng)));
     }
 
     pub fn is_graceful(&self) -> bool {

@@ -109,7 +109,8 @@ impl Ring {
     fn step(&mut self, until: Micros) -> Checked<bool> {
         let next_tick = (self.ticks + 1) * TICK;
         let next_burst = if self.workload.is_some() { self.next_burst } else { Micros::MAX };
-        if let Some((tag, answer)) = self.world.next_answer(until.min(next_tick).min(next_burst))? {
+        let next = until.min(next_tick).min(next_burst).min(self.clients.next_to_follow());
+        if let Some((tag, answer)) = self.world.next_answer(next)? {
             self.clients.take_answer(&mut self.world, tag, &answer)?;
             self.awaited.entry(tag).and_modify(|slot| *slot = Some(answer));
             return Ok(true);
@@ -121,6 +122,7 @@ impl Ring {
             self.clients.burst(&mut self.world, workload);
             self.next_burst = self.world.now + self.world.rng.u64(1..2 * workload.gap);
         }
+        self.clients.follow(&mut self.world);
         Ok(self.world.now < until && self.world.tripped.is_none())
     }
 

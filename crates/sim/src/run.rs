@@ -181,6 +181,7 @@ impl Story {
         if let Some(wait) = plan.trails_after {
             ring.world.settings.trails_from = Some(ring.world.now + wait);
         }
+        plan.followers.iter().for_each(|habits| _ = ring.start_follower(habits.clone()));
         let mut faults = Faults::new(ring, plan, &replay);
         faults.run(halt_at)?;
         Ok(faults.may_be_strangers)

@@ -17,16 +17,20 @@ const MALFORMED: &str = "promise 1: an answer contradicts itself or its request"
 impl Clients {
     pub fn take_answer(&mut self, world: &mut World, tag: u64, answer: &Answer) -> Checked {
         self.order += 1;
-        self.open -= 1;
         let call = &mut self.calls[tag as usize];
         (call.answered_at, call.has_failed) = (Some(world.now), answer.is_err());
         let (request, key, mut step, entry) = (call.request.clone(), call.key, call.step.clone(), call.entry);
         trace!(world, "{:?} ANSWER #{tag} {answer:?}", world.machines[entry].id());
+        self.open -= usize::from(!matches!(request, Request::Follow(_)));
         self.scans_open -= usize::from(matches!(request, Request::Scan { .. }));
         if let Some(key) = key {
             self.keys[key].open -= 1;
         }
         match (&request, key, answer) {
+            (Request::Follow(_), _, Ok(Response::Changes(reply))) => {
+                self.take_changes(world, tag, Some(reply))?
+            }
+            (Request::Follow(_), _, Err(_)) => self.take_changes(world, tag, None)?,
             (_, _, Err(failure)) => return self.take_failure(world, tag, *failure),
             (Request::Get { .. }, Some(key), Ok(Response::Value(record))) => {
                 step.saw.push(Test::exactly(record.as_ref().map(|r| self.identify(key, r)).transpose()?));
@@ -129,7 +133,7 @@ impl Clients {
     }
 
     /// A write that is not judged may still take effect after the recovery.
-    fn record(&mut self, key: usize, tag: u64, step: Step) {
+    pub(super) fn record(&mut self, key: usize, tag: u64, step: Step) {
         let mut entry = Entry { tag, called: self.calls[tag as usize].order, answered: self.order, step };
         if !self.is_judged(key, tag) {
             let has_ended = !entry.is_unknown() && self.keys[key].judged_after == i64::MAX;
@@ -142,7 +146,7 @@ impl Clients {
     }
 
     /// Finds the put that wrote a record.
-    fn identify(&mut self, key: usize, record: &Record) -> Checked<Value> {
+    pub(super) fn identify(&mut self, key: usize, record: &Record) -> Checked<Value> {
         let number = str::from_utf8(&record.value).ok().and_then(|text| text.get(1..text.find(';')?));
         let was_written = |&value: &Value| {
             let put = self.calls.get(value as usize);

@@ -1,6 +1,7 @@
 //! Clients: the record of what they asked and were told, and the checks of it.
 
 mod answers;
+mod follower;
 mod workload;
 
 use std::fmt::Write as _;
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use ringkeep_core::{Change, Condition, Id, Request, Span, Version, Write};
 use rustc_hash::FxHashMap;
 
+pub use self::follower::{Follower, Habits};
 pub use self::workload::Workload;
 use crate::history::{Entry, Step, Test, Value, is_linearizable, shortest_failure};
 use crate::world::trace;
@@ -62,6 +64,8 @@ pub(crate) struct Clients {
     values: FxHashMap<Version, Value>,
     order: i64,
     scans_open: usize,
+    followers: Vec<Follower>,
+    /// But for those of the feed, which has one open nearly always.
     pub open: usize,
     /// Puts are padded to up to this many bytes.
     pub value_len_max: usize,
@@ -174,7 +178,7 @@ impl Clients {
         let id = key.map(|key| self.keys[key].id);
         trace!(world, "{:?} CALL #{tag} {id:?} {request:?}", world.machines[entry].id());
         self.order += 1;
-        self.open += 1;
+        self.open += usize::from(!matches!(request, Request::Follow(_)));
         self.calls.push(Call {
             entry,
             request: request.clone(),
@@ -229,6 +233,7 @@ impl Clients {
             let what = match (&call.request, &entry.step) {
                 (_, Step { is_recovery: true, .. }) => "recovery".into(),
                 (Request::Scan { .. }, _) => "scan".into(),
+                (Request::Follow(_), _) => "feed".into(),
                 (_, Step { writes: None, .. }) => "get".into(),
                 (_, Step { writes: Some(value), conditions, applied, .. }) => {
                     format!("write {value:?} if {conditions:?} applied {applied:?}")

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::claim::Claim;
+use super::claim::{Claim, Follower};
 use super::state::beat::Beat;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
@@ -92,8 +92,8 @@ impl Claim {
     }
 
     /// A round whose votes the caller counts. It is sent once, and shows nothing about who is silent.
-    pub fn send_extra_beats(&self, env: &mut Env, tag: u64) {
-        for follower in &self.followers {
+    pub fn send_extra_beats(&self, env: &mut Env, tag: u64, followers: &[&Follower]) {
+        for follower in followers {
             self.beat_to(env, &follower.peer.contact, &follower.peer, tag, self.is_adrift(env));
         }
     }

@@ -169,7 +169,7 @@ impl Checks {
                 (Some(claim), Stage::Gathering) => {
                     let tag = env.cx.next_serial();
                     check.stage = Stage::Asking { tag, votes: Votes::default() };
-                    claim.send_extra_beats(env, tag);
+                    claim.send_extra_beats(env, tag, &Vec::from_iter(&claim.followers));
                 }
                 _ => {}
             }

@@ -210,6 +210,7 @@ impl Owner {
         if let Reply::Alive { vote, .. } = reply
             && !claim.beat.is_latest(tag)
         {
+            self.polls.handle_alive(claim, tag, vote);
             return self.checks.handle_alive(claim, tag, vote);
         }
         self.stirred.push(at);
@@ -382,8 +383,7 @@ impl Owner {
             self.checks.stir();
             self.polls.stir();
         }
-        let has_polled =
-            self.polls.advance(env, &mut self.claims, &self.requests.proposals, &mut self.stirred);
+        let has_polled = self.polls.advance(env, &mut self.claims, &self.requests.proposals);
         self.checks.advance(env, &mut self.claims, || self.requests.unchosen())
             || has_polled
             || !stirred.is_empty()

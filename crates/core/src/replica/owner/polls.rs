@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::claim::Claim;
+use super::claim::{Claim, Follower};
 use super::claim_at;
 use super::pages::PagePacer;
 use super::proposals::Proposals;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
-use crate::rules::Ticks;
 use crate::rules::proof::owners_copy_stands;
+use crate::rules::{Ticks, Votes};
 use crate::types::{
-    Ballot, Contact, Id, Interest, PAGE_LEN_MAX, Record, Since, Span, Summary, Tick, Time, codec,
-    is_reserved, kept, ms, secs,
+    Ballot, Contact, Id, Interest, PAGE_LEN_MAX, Record, Since, Span, Summary, Tick, Time, Vote, codec,
+    is_reserved, kept, majority, ms, secs,
 };
 use crate::wire::{ChangePage, Class, Poll, Polled, ToEntry};
 
@@ -55,8 +55,16 @@ struct Draft {
     room: usize,
     read_room: usize,
     is_paced: bool,
-    /// The sequence number that followed its last read.
-    seq: Option<u64>,
+    /// Once it has been read.
+    check: Option<Check>,
+}
+
+/// A round of beats of the page's own. If polls hurried the claim's rounds, a far member would never answer the latest.
+struct Check {
+    read_at: u64,
+    tag: u64,
+    votes: Votes,
+    resend_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -64,13 +72,6 @@ pub(super) struct Polls {
     jobs: Vec<Job>,
     pacer: PagePacer,
     has_news: bool,
-}
-
-enum Step {
-    Waiting,
-    /// Its claim must send a round of beats.
-    Read,
-    Done(Polled),
 }
 
 impl Polls {
@@ -87,13 +88,22 @@ impl Polls {
         self.has_news |= !self.jobs.is_empty();
     }
 
-    /// Returns whether there was any work. Adds an ID to `stirred` for each claim that must be advanced.
+    /// Takes a member's answer to a beat.
+    pub fn handle_alive(&mut self, claim: &Claim, tag: u64, vote: Vote) {
+        let drafts =
+            self.jobs.iter_mut().flat_map(|job| &mut job.draft).filter(|it| it.ballot == claim.ballot);
+        for check in drafts.flat_map(|draft| &mut draft.check).filter(|check| check.tag == tag) {
+            check.votes.add(vote);
+            self.has_news |= claim.has_written(check.votes);
+        }
+    }
+
+    /// Returns whether there was any work.
     pub fn advance(
         &mut self,
         env: &mut Env,
         claims: &mut BTreeMap<Id, Claim>,
         proposals: &Proposals,
-        stirred: &mut Vec<Id>,
     ) -> bool {
         if !std::mem::take(&mut self.has_news) {
             return false;
@@ -101,19 +111,11 @@ impl Polls {
         self.jobs.retain_mut(|job| {
             let first = job.poll.span.first;
             let claim = claim_at(claims, first).filter(|_| !env.cx.is_due(job.arrived + WAIT_MAX));
-            let step = match claim {
+            let reply = match claim {
                 Some(claim) => job.advance(env, claim, proposals, &mut self.pacer),
-                None => Step::Done(refusal(env, first)),
+                None => Some(refusal(env, first)),
             };
-            match step {
-                Step::Waiting => {}
-                Step::Read => stirred.push(first),
-                Step::Done(reply) => {
-                    job.answer(env, reply);
-                    return false;
-                }
-            }
-            true
+            reply.map(|reply| job.answer(env, reply)).is_none()
         });
         true
     }
@@ -162,9 +164,9 @@ impl Job {
         claim: &mut Claim,
         proposals: &Proposals,
         pacer: &mut PagePacer,
-    ) -> Step {
+    ) -> Option<Polled> {
         if !claim.roster.keeps_trails() {
-            return Step::Done(Polled::NoTrails);
+            return Some(Polled::NoTrails);
         }
         // The horizon may have passed the follower while the disk was waited for.
         let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.roster.recovered_at);
@@ -174,47 +176,50 @@ impl Job {
         if self.draft.is_none() {
             match self.begin(env, claim, pacer) {
                 Ok(draft) => self.draft = Some(draft),
-                Err(step) => return step,
+                Err(reply) => return reply,
             }
         }
-        let Some(draft) = &mut self.draft else { return Step::Waiting };
-        let Some(seq) = draft.seq else {
-            if draft.read(env, &self.poll.interest).is_none() {
-                return Step::Waiting;
-            }
+        let draft = self.draft.as_mut()?;
+        if draft.check.is_none() {
+            draft.read(env, &self.poll.interest)?;
             // A recovery may lose the bounds and keep the records, which would then be news for ever.
             draft.page.records.iter().for_each(|record| claim.ticker.ticks.advance_to(record.changed_at()));
             if draft.is_paced {
                 pacer.charge(env, codec::encoded_len(&draft.page), false);
             }
-            draft.seq = Some(env.cx.next_serial());
-            claim.beat.hurry();
-            return Step::Read;
-        };
-        let stands = |draft: &mut Draft| {
-            owners_copy_stands(seq, claim.beat.confirmed, || proposals.has_unchosen(draft.span, seq))
-        };
-        let Some(Draft { span, page, .. }) = self.draft.take_if(stands) else { return Step::Waiting };
+            let (read_at, tag) = (env.cx.next_serial(), env.cx.next_serial());
+            draft.check = Some(Check { read_at, tag, votes: Votes::default(), resend_at: None });
+        }
+        let check = draft.check.as_mut()?;
+        let confirmed = if check.pursue(env, claim) { check.tag } else { 0 };
+        let saw_unchosen = || proposals.has_unchosen(draft.span, check.read_at);
+        owners_copy_stands(check.read_at, confirmed, saw_unchosen).then_some(())?;
+        let Draft { span, page, .. } = self.draft.take()?;
         let cut_at = Some(span.last).filter(|last| *last != self.poll.span.last);
         let ordered = Some(claim.span).filter(|ordered| *ordered != self.poll.span);
-        Step::Done(Polled::Page(Box::new(ChangePage { cut_at, ordered, ..page })))
+        Some(Polled::Page(Box::new(ChangePage { cut_at, ordered, ..page })))
     }
 
-    fn begin(&self, env: &mut Env, claim: &mut Claim, pacer: &mut PagePacer) -> Result<Draft, Step> {
+    fn begin(
+        &self,
+        env: &mut Env,
+        claim: &mut Claim,
+        pacer: &mut PagePacer,
+    ) -> Result<Draft, Option<Polled>> {
         if !claim.vouches_for_its_copy(env) {
-            return Err(Step::Waiting);
+            return Err(None);
         }
         claim.ticker.wind(env.cx.pace.real_now());
         let (ticks, recovered_at) = (claim.ticker.ticks, claim.roster.recovered_at);
         if ticks.closed() < ticks.now() && !env.cx.is_due(self.arrived + CEILING_WAIT) {
-            return Err(Step::Waiting);
+            return Err(None);
         }
         let above = changes_above(self.poll.since, &ticks, recovered_at);
         let mut room = (self.poll.len_max as usize).clamp(1, PAGE_LEN_MAX);
         let is_paced = self.from.key != env.cx.me.contact.key
             && above.is_none_or(|tick| ticks.now() - tick > LIVE_LAG_MAX);
         if is_paced && room > DATAGRAMS_LEN_MAX {
-            let later = |wait: Duration| Step::Done(Polled::Later { wait_ms: wait.as_millis() as u32 + 1 });
+            let later = |wait: Duration| Some(Polled::Later { wait_ms: wait.as_millis() as u32 + 1 });
             room = room.min(pacer.admit(env).map_err(later)?);
         } else if !env.cx.has_room_for_value(&self.from, room) {
             room = DATAGRAMS_LEN_MAX;
@@ -238,8 +243,29 @@ impl Job {
             room,
             read_room: READ_LEN_MAX,
             is_paced,
-            seq: None,
+            check: None,
         })
+    }
+}
+
+impl Check {
+    /// Asks the nearest quorum, and after that all the rest. Returns whether a quorum has answered.
+    fn pursue(&mut self, env: &mut Env, claim: &Claim) -> bool {
+        let is_confirmed = claim.has_written(self.votes);
+        if !is_confirmed && self.resend_at.is_none_or(|at| env.cx.is_due(at)) {
+            let unheard = (0..).zip(&claim.followers).filter(|(seat, _)| !self.votes.has(*seat));
+            let mut asked = Vec::from_iter(unheard.map(|(_, follower)| follower));
+            if self.resend_at.is_none() {
+                let rank = |it: &&Follower| {
+                    (!env.cx.is_me(&it.peer), !it.is_ready(env), env.cx.links.timeout(it.peer.id()))
+                };
+                asked.sort_by_cached_key(rank);
+                asked.truncate(majority(asked.len()));
+            }
+            claim.send_extra_beats(env, self.tag, &asked);
+            self.resend_at = Some(env.cx.wake_after(claim.timeout(env)));
+        }
+        is_confirmed
     }
 }
 

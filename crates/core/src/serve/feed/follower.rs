@@ -15,6 +15,9 @@ const OVERHEAD: usize = 200;
 const REPLY_LEN_MAX: usize = 2 << 20;
 /// Followers, and parts of a range, that are no further apart share a poll.
 const CLOSE: Duration = secs(30);
+/// While a range is sent whole, what has been sent is polled so often. On a full disk the horizon would otherwise pass
+/// its start before its end was sent, again and again.
+const REFRESH_GAP: Duration = secs(5);
 /// Older steps only repeat more, and rounding 20,000 ranges takes a millisecond.
 const STEPS_LIFE: Duration = ms(100);
 
@@ -100,9 +103,10 @@ impl Follower {
     }
 
     /// What to poll of a place: from the part that has waited longest, as far as one poll will do.
-    pub fn wanted(&self, place: Span) -> Option<(Span, Since)> {
+    pub fn wanted(&self, place: Span, now: Time) -> Option<(Span, Since)> {
+        let can_wait = |reach: &Reach| reach.read_at.is_none_or(|at| now - at < REFRESH_GAP);
         let (mut span, Reach { mut since, .. }) =
-            self.within(place).min_by_key(|(_, reach)| (reach.read_at, reach.since))?;
+            self.within(place).min_by_key(|(_, reach)| (can_wait(reach), reach.read_at, reach.since))?;
         for (part, reach) in self.within(Span::new(span.first, place.last)) {
             if !are_close(since, reach.since) {
                 break;

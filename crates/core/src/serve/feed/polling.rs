@@ -50,7 +50,7 @@ impl Feed {
         let is_due = |read_at: Option<Time>| read_at.is_none_or(|at| at + lap <= now);
         let leader = able.clone().find(|(_, follower)| is_due(follower.read_at(place)));
         let Some((leader, (span, mut since), follower)) =
-            leader.and_then(|(id, it)| Some((id, it.wanted(place)?, it)))
+            leader.and_then(|(id, it)| Some((id, it.wanted(place, now)?, it)))
         else {
             let due_at = able.filter_map(|(_, it)| it.read_at(place)).min().map(|at| at + lap);
             return self.places.wake_at(first, due_at.unwrap_or_else(|| now + env.cx.jitter(lap)));

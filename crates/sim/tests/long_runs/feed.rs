@@ -1,0 +1,211 @@
+//! The change feed: what it costs, and what it says when it can't tell. The followers' own checks judge promise 12.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ringkeep_core::wire::{Polled, ToEntry, ToOwner};
+use ringkeep_core::{
+    Changes, Cursor, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message, Request, Response, Span,
+    TrailTuning,
+};
+use ringkeep_sim::{Checked, Cut, Habits, MS, Ring, SECOND, Settings, is};
+
+fn settings() -> Settings {
+    Settings { trails_from: Some(0), table_capacity: 1000, cold_reads: true, ..Settings::default() }
+}
+
+fn on_some_seeds(nodes: usize, settings: Settings, story: impl Fn(&mut Ring) -> Checked) -> Checked {
+    (0..3).try_for_each(|seed| story(&mut Ring::formed(seed, settings.clone(), 0..nodes)?))
+}
+
+fn try_to_follow(ring: &mut Ring, entry: usize, start: FeedStart) -> Checked<Result<Changes, FeedRefusal>> {
+    match ring.ask(entry, Request::Follow(Follow { start, interest: Interest::default(), limit: 1000 }))? {
+        Ok(Response::Changes(reply)) => Ok(reply),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn follow(ring: &mut Ring, entry: usize, cursor: Option<&Cursor>) -> Checked<Changes> {
+    Ok(try_to_follow(ring, entry, cursor.cloned().map_or(FeedStart::Now, FeedStart::At))?.unwrap())
+}
+
+/// Adds up a measure of the messages that arrive from now on.
+fn count(ring: &mut Ring, measure: fn(&Message) -> usize) -> impl Fn() -> usize + use<> {
+    let (total, everyone) = (Arc::new(AtomicUsize::new(0)), ring.running());
+    let seen = Arc::clone(&total);
+    ring.world.screen(everyone, move |message| seen.fetch_add(measure(message), Relaxed) == usize::MAX);
+    move || total.swap(0, Relaxed)
+}
+
+fn holds(spans: &[Span], key: &str) -> bool {
+    spans.iter().any(|span| span.contains(Id::of_key(key.as_bytes())))
+}
+
+#[test]
+fn followers_of_one_node_share_its_polls_which_end_with_the_last() -> Checked {
+    on_some_seeds(8, settings(), |ring| {
+        let polls = count(ring, |message| matches!(message, Message::Owner(ToOwner::Poll(_))).into());
+        ring.start_clients(40);
+        let mut costs = Vec::new();
+        for prefixes in [&[][..], &[""], &["k1", "k2", "", "k"]] {
+            for prefix in prefixes {
+                let n = ring.start_follower(Habits { prefix, ..Habits::STEADY });
+                ring.follower(n).entry = Some(0);
+                ring.run_for(700 * MS)?;
+            }
+            polls();
+            ring.run_for(10 * SECOND)?;
+            costs.push(polls());
+        }
+        assert!(costs[0] == 0 && costs[1] > 100 && costs[2] < costs[1] * 11 / 10, "{costs:?}");
+        assert!((0..5).all(|n| ring.follower(n).shown > 5));
+        ring.read_back()?;
+        ring.run_for(12 * SECOND)?;
+        polls();
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(polls(), 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_follower_that_changes_nodes_is_sent_no_span_whole_through_joins_leaves_and_crashes() -> Checked {
+    on_some_seeds(5, Settings { wall_clock_error: 20 * SECOND, ..settings() }, |ring| {
+        ring.fill(40)?;
+        ring.start_follower(Habits { wants_all: false, limit: 3, roam_percent: 100, ..Habits::STEADY });
+        ring.run_for(2 * SECOND)?;
+        ring.start_clients(40);
+        for m in 0..3 {
+            ring.join();
+            ring.run_for(4 * SECOND)?;
+            if m == 1 {
+                ring.world.destroy(m)
+            } else {
+                ring.world.leave(m)
+            }
+            ring.run_for(12 * SECOND)?;
+        }
+        ring.workload = None;
+        ring.let_followers_catch_up()?;
+        assert_eq!(ring.follower(0).rereads, []);
+        ring.stop_faults();
+        ring.settle()?;
+        ring.read_back()
+    })
+}
+
+#[test]
+fn a_range_that_is_down_is_named_and_holds_up_no_other_and_is_sent_whole_once_recovered() -> Checked {
+    on_some_seeds(8, settings(), |ring| {
+        let (down, up) = (ring.keys_of(1).next().unwrap(), ring.keys_of(5).next().unwrap());
+        let cursor = follow(ring, 6, None)?.cursor;
+        ring.start_follower(Habits::STEADY);
+        ring.follower(0).entry = Some(7);
+        // Only the two that are lost have this put, and the follower.
+        ring.world.snare([3], is!(Member(Accept(_) | Sweep(_))));
+        assert!(ring.put(0, &down)?.is_ok());
+        ring.wait(|ring| ring.follower(0).shown == 1)?;
+        ring.world.cuts = vec![Cut::Apart(vec![1, 2])];
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert!(ring.put(0, &up)?.is_ok());
+        ring.run_for(SECOND)?;
+        let follower = ring.follower(0);
+        assert!(follower.shown == 2 && holds(&follower.lagging, &down) && !holds(&follower.lagging, &up));
+
+        // A node that has yet to poll must find where the outage ends.
+        let first = follow(ring, 0, Some(&cursor))?;
+        let second = follow(ring, 0, Some(&first.cursor))?;
+        assert_eq!((first.records.len(), second.records.len()), (1, 0));
+        let ids = [7, 1].map(|m| ring.world.machines[m].id());
+        assert_eq!(second.lagging, Span::of_arc(ids[0], ids[1]));
+
+        (1..3).for_each(|m| ring.world.destroy(m));
+        ring.allow_loss();
+        assert!(ring.recover(0, Span::ALL)?);
+        ring.allow_no_more_loss();
+        ring.let_followers_catch_up()?;
+        assert_eq!(ring.version(0, &down)?, None);
+        ring.stop_faults();
+        ring.settle()?;
+        ring.read_back()
+    })
+}
+
+#[test]
+fn a_cursor_that_is_older_than_the_graves_is_sent_their_span_whole() -> Checked {
+    let trails = TrailTuning { grave_life: Duration::from_secs(20), ..TrailTuning::default() };
+    on_some_seeds(3, Settings { trails, ..settings() }, |ring| {
+        ring.fill(2)?;
+        let cursor = follow(ring, 0, None)?.cursor;
+        assert!(ring.delete(1, "k0")?.is_ok());
+        let soon = follow(ring, 1, Some(&cursor))?;
+        assert!(matches!(&soon.records[..], [grave] if grave.is_grave()) && soon.reread.is_empty());
+        ring.run_for(40 * SECOND)?;
+        let late = follow(ring, 2, Some(&cursor))?;
+        assert!(
+            holds(&late.reread, "k0") && late.records.iter().all(|record| record.key == "k1"),
+            "{late:?}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_change_has_the_true_time_though_its_tick_has_leapt() -> Checked {
+    on_some_seeds(5, Settings { replicas: 5, ..settings() }, |ring| {
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.world.set_wall_clock(2, 86_400 * SECOND);
+        ring.world.destroy(1);
+        ring.run_for(10 * SECOND)?;
+        let cursor = follow(ring, 0, None)?.cursor;
+        assert!(ring.put(0, &key)?.is_ok());
+        let now = ring.world.now;
+        let trail = follow(ring, 0, Some(&cursor))?.records.remove(0).trail.unwrap();
+        assert!(
+            trail.tick.0 > now + 60 * SECOND && trail.time().unwrap().0.abs_diff(now) < 200 * MS,
+            "{trail:?}"
+        );
+        assert_eq!(trail.earlier_changes, 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn little_is_read_ahead_for_a_follower_that_is_slow() -> Checked {
+    let mut ring = Ring::formed(0, Settings { copy_rate: None, ..settings() }, 0..4)?;
+    ring.set_value_len(100_000);
+    for keys in Vec::from_iter(0..400).chunks(20) {
+        let tags = Vec::from_iter(keys.iter().map(|n| ring.begin_write(0, &format!("k{n}"), true)));
+        ring.wait_for(&tags)?;
+    }
+    let fetched = count(&mut ring, |message| match message {
+        Message::Entry(ToEntry::Polled { reply: Polled::Page(page), .. }) => page.records.len(),
+        _ => 0,
+    });
+    let given = try_to_follow(&mut ring, 0, FeedStart::Beginning)?.unwrap().records.len();
+    ring.run_for(9 * SECOND)?;
+    let fetched = fetched();
+    assert!((40..120).contains(&fetched) && given > 0, "{fetched} of 400 records, for {given} given");
+    ring.start_follower(Habits::STEADY);
+    ring.let_followers_catch_up()?;
+    assert_eq!(ring.follower(0).shown, 400);
+    Ok(())
+}
+
+#[test]
+fn a_ring_with_no_trails_and_a_cursor_that_is_not_its_own_are_refused() -> Checked {
+    let mut ring = Ring::formed(0, Settings::default(), 0..3)?;
+    assert_eq!(try_to_follow(&mut ring, 0, FeedStart::Now)?, Err(FeedRefusal::NoTrails));
+    ring.world.settings.trails_from = Some(0);
+    ring.run_for(SECOND)?;
+    let cursor = follow(&mut ring, 0, None)?.cursor;
+    let foreign = Cursor { lineage: Lineage(!cursor.lineage.0), ..cursor.clone() };
+    assert_eq!(try_to_follow(&mut ring, 1, FeedStart::At(foreign))?, Err(FeedRefusal::ForeignCursor));
+    let damaged = Cursor { steps: Vec::new(), ..cursor };
+    assert_eq!(try_to_follow(&mut ring, 1, FeedStart::At(damaged))?, Err(FeedRefusal::DamagedCursor));
+    Ok(())
+}
