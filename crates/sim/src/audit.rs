@@ -1,6 +1,8 @@
 //! Compares what the nodes say, and what their disks hold, with what the ring calls for.
 
-use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Span, Status, Table, placement};
+use ringkeep_core::{
+    Id, Peer, RangePhase, RangeStatus, Row, Span, Status, Table, decode_set_aside, placement,
+};
 
 use crate::violation::demand;
 use crate::{Checked, Fate, Violation, World};
@@ -218,8 +220,12 @@ impl Audit {
                 "{id:?} has {cached:?}"
             );
             let counted: u64 = status.ranges.iter().map(|range| range.keys).sum();
+            let is_grave = |id: &&Id| {
+                let row = disk.synced(Row { table: Table::Records, id: **id });
+                row.is_some_and(|row| decode_set_aside(&row).is_ok_and(|(_, record)| record.is_grave()))
+            };
             demand!(
-                counted == held.len() as u64,
+                counted == (held.len() - held.iter().filter(is_grave).count()) as u64,
                 "a node miscounts its records",
                 "{id:?} says {counted} and has {held:?}"
             );
