@@ -75,6 +75,7 @@ enum Ending {
 fn main() -> Result<ExitCode> {
     let args = Args::parse();
     let is_wanted = |scenario: &&Scenario| match args.filters.as_slice() {
+        filters if scenario.is_long => filters.iter().any(|filter| filter == scenario.name),
         [] if args.known_issues => scenario.has_known_issue,
         [] => scenario.in_short || !args.short,
         filters => filters.iter().any(|filter| scenario.name.contains(filter)),
@@ -143,7 +144,9 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<Ending>> {
     let limit = if args.short { SHORT_TIME_MAX } else { FULL_TIME_MAX };
     let work = |(scenario, site): (&'static Scenario, Site)| {
         let (start, its_site) = (Instant::now(), site.clone());
-        let ending = end_within(limit, move || run_one(scenario, &its_site));
+        let ending = end_within(if scenario.is_long { 2 * limit } else { limit }, move || {
+            run_one(scenario, &its_site)
+        });
         print!("{}", describe(scenario, &site, &ending, start.elapsed().as_secs()));
         if !matches!(ending, Ending::Failed(..)) {
             std::fs::remove_dir_all(&site.dir).ok();

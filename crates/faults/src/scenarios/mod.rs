@@ -2,6 +2,7 @@
 
 mod bad_lines;
 mod bare_majorities;
+mod churn;
 mod cuts;
 mod disks;
 mod handoff;
@@ -31,6 +32,8 @@ pub struct Scenario {
     /// Its nodes have the regions, loss and uplinks of `wan.json`.
     pub is_on_internet: bool,
     pub in_short: bool,
+    /// It takes about an hour, and runs only if its whole name is given.
+    pub is_long: bool,
     /// It breaks promise 9 now and then.
     pub has_known_issue: bool,
     pub need: Option<Need>,
@@ -49,6 +52,7 @@ const fn full(
         replicas,
         is_on_internet: false,
         in_short: false,
+        is_long: false,
         has_known_issue: false,
         need: None,
         script,
@@ -77,6 +81,7 @@ impl Scenario {
 /// Name, R, script and story. The longest come first, so that they don't run alone at the end.
 #[rustfmt::skip]
 pub const ALL: &[Scenario] = &[
+    Scenario { is_long: true, story: "24 nodes with 100,000 keys a range die, join and return for 30 minutes", ..internet("full-size-churn", churn::at_full_size) },
     full("marathon-gentle", 7, marathon::gentle, "thousands of range moves by joins and leaves").short(),
     full("marathon-crowded", 3, marathon::crowded, "the same at R = 3, with several nodes on each host"),
     full("marathon-restarts", 7, marathon::restarts, "thousands of range moves by kills and restarts"),

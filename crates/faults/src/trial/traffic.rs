@@ -29,8 +29,13 @@ impl Trial {
         }
     }
 
+    /// So that millions of keys are written, and read back, in minutes.
+    fn bulk_window(&self) -> usize {
+        self.history.dataset.keys as usize / 1_500
+    }
+
     fn filling_window(&self) -> usize {
-        if self.is_on_internet { INTERNET_WINDOW } else { WINDOW }
+        self.bulk_window().max(if self.is_on_internet { INTERNET_WINDOW } else { WINDOW })
     }
 
     pub(super) fn preload(&mut self) -> Result<()> {
@@ -89,7 +94,7 @@ impl Trial {
     }
 
     pub fn get_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
-        self.apply_to_all(via, keys, WINDOW, || Intent::Get)
+        self.apply_to_all(via, keys, WINDOW.max(self.bulk_window()), || Intent::Get)
     }
 
     /// Tries each key until it is answered. Whether a try was allowed to fail is judged at the end.
