@@ -33,4 +33,4 @@ nothing stale. So an offer is redeemed only under its own tag, and that tag is r
 - **Going back to 0.3.0** would leave the table for ever. So only a folder with trails has one.
 - **A redeemed chunk is short on the wire and long on the disk.** Its offered bytes count as waiting for the disk, or 512 of them could be on order at once.
 
-The core gained about 270 lines for this, and 110 for [stand-ins](a-vote-at-once-and-the-copy-later.md), which took 35 away.
+The core gained about 270 lines for this, and 110 for [substitutes](a-vote-at-once-and-the-copy-later.md), which took 35 away.

@@ -3,7 +3,7 @@
 **Problem.** A node that shut down cleanly kept its seats for 170 s, so that a reboot cost no copy. For that long its ranges survived two more losses, and not three.
 Most clean shutdowns are no reboots. With 30% of 20,000 nodes switched off each night, a model gave 0.33 lost quorums a year, against 0.008 if all had crashed.
 
-**Fix.** The seat goes to a stand-in after the same 6 s as for a crash, and only its copy waits (`owner/reboots.rs`). The stand-in takes every write, and votes.
+**Fix.** The seat goes to a substitute after the same 6 s as for a crash, and only its copy waits (`owner/reboots.rs`). The substitute takes every write, and votes.
 `a_range_survives_three_deaths_while_it_waits_for_a_reboot` shows the gain: three full members and the hollow one serve.
 
 | choice | why |
@@ -11,7 +11,7 @@ Most clean shutdowns are no reboots. With 30% of 20,000 nodes switched off each 
 | 6 s, and not none | A restart for an upgrade takes less, and then changes no members. Quorum losses go with the cube of this time, and are under the target at 9 s already. |
 | The order to copy names no sources | An owner needs the newcomer's answer before it seats it, for its fence and its room. An order that is simply left out afterwards would have run for 10 s. This way needs no new message, and members of 0.3.0 obey it. |
 | The wait is kept in the owner's memory | A flag in the roster would outlast a change of owner, but 0.3.0 drops unknown fields. Forgetting only makes the copy early. |
-| The stand-in waits even if it is the range's new successor | Across an internet the successor often has no seat in the range before it. To copy for it would cost a reboot a seventh of what the node holds. Another member orders the writes meanwhile. |
+| The substitute waits even if it is the range's new successor | Across an internet the successor often has no seat in the range before it. To copy for it would cost a reboot a seventh of what the node holds. Another member orders the writes meanwhile. |
 | Still only while six of seven are full | The vote would allow more, but a quorum that needs a hollow member has [open bugs](ranges-that-still-stop.md). So this change makes no state of that kind more likely: each was a stopped range before. |
 
 ## Calling a copy off

@@ -89,7 +89,7 @@ impl World {
         ends.max().filter(|_| can_lose_two(replicas - 1, replicas)).unwrap_or(0)
     }
 
-    /// The spans in which only the copy for such a node's stand-in is missing. Every seat votes, and the full copies
+    /// The spans in which only the copy for such a node's substitute is missing. Every seat votes, and the full copies
     /// could lose two more and still serve.
     pub(crate) fn waiting_spans(&self) -> Vec<Span> {
         let is_awaited = |seat: &Peer| self.machines_of(seat).any(|it| self.end_of_wait(it).is_some());
@@ -98,14 +98,14 @@ impl World {
                 let held = machine.disk.holdings();
                 held.iter().any(|(part, it)| part.contains(span.last) && it.roster == **roster && !it.hollow)
             };
-            let stands_in = |seat: &Peer| {
+            let is_substitute = |seat: &Peer| {
                 let before = self.rosters_since(span.last, 0).find(|it| it.seat_of(seat.id()).is_none());
                 before.is_some_and(|it| it.seats.iter().any(is_awaited))
             };
             let hollow =
                 Vec::from_iter(roster.seats.iter().filter(|seat| !self.machines_of(seat).any(is_full)));
             roster.seats.iter().all(|seat| self.is_fresh(seat))
-                && matches!(hollow[..], [seat] if stands_in(seat))
+                && matches!(hollow[..], [seat] if is_substitute(seat))
                 && can_lose_two(roster.seats.len() - 1, roster.seats.len())
         };
         if self.end_of_waits() == 0 {

@@ -109,7 +109,7 @@ fn a_node_that_is_back_in_two_minutes_is_sent_only_what_it_missed() -> Checked {
 }
 
 /// Machine 1 has shut down 9 s ago. Returns a key of machine 0, whose range machine 7 now has a seat in.
-fn ring_with_a_stand_in(seed: u64) -> Checked<(Ring, String)> {
+fn ring_with_a_substitute(seed: u64) -> Checked<(Ring, String)> {
     let mut ring = ring_of(seed, Latency::Flat(20 * MS), 12)?;
     ring.fill(300)?;
     let key = ring.keys_of(0).next().unwrap();
@@ -121,12 +121,12 @@ fn ring_with_a_stand_in(seed: u64) -> Checked<(Ring, String)> {
 }
 
 fn is_copy_awaited(ring: &mut Ring, key: &str) -> bool {
-    ring.range_at(7, key).expect("the stand-in has a seat").phase == RangePhase::Copying
+    ring.range_at(7, key).expect("the substitute has a seat").phase == RangePhase::Copying
 }
 
 #[test]
 fn the_copy_for_a_node_that_has_shut_down_waits_three_minutes_at_most() -> Checked {
-    let (mut ring, key) = ring_with_a_stand_in(1)?;
+    let (mut ring, key) = ring_with_a_substitute(1)?;
     ring.run_for(140 * SECOND)?;
     assert!(is_copy_awaited(&mut ring, &key));
     ring.run_for(30 * SECOND)?;
@@ -137,7 +137,7 @@ fn the_copy_for_a_node_that_has_shut_down_waits_three_minutes_at_most() -> Check
 #[test]
 fn a_range_survives_three_deaths_while_it_waits_for_a_reboot() -> Checked {
     for dead in [[2, 3, 4], [0, 2, 6]] {
-        let (mut ring, key) = ring_with_a_stand_in(1)?;
+        let (mut ring, key) = ring_with_a_substitute(1)?;
         dead.into_iter().for_each(|m| ring.world.destroy(m));
         ring.run_for(3 * SECOND)?;
         assert!(ring.version(9, &key)?.is_some() && ring.put(9, &key)?.is_ok());
@@ -149,7 +149,7 @@ fn a_range_survives_three_deaths_while_it_waits_for_a_reboot() -> Checked {
 #[test]
 fn a_second_absence_ends_the_wait() -> Checked {
     for is_clean in [false, true] {
-        let (mut ring, key) = ring_with_a_stand_in(1)?;
+        let (mut ring, key) = ring_with_a_substitute(1)?;
         ring.run_for(20 * SECOND)?;
         if is_clean {
             ring.world.shut_down(2)

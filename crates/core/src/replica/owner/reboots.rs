@@ -1,5 +1,5 @@
-//! A member that shuts down cleanly is likely to be back within minutes. Its seat goes to a stand-in as soon as a
-//! crashed member's would, so that the range has all its votes. Only the stand-in's copy waits.
+//! A member that shuts down cleanly is likely to be back within minutes. Its seat goes to a substitute as soon as a
+//! crashed member's would, so that the range has all its votes. Only the substitute's copy waits.
 //!
 //! An owner that takes over knows nothing of this, and has the copy made at once.
 
@@ -13,7 +13,7 @@ use crate::types::{Id, Neighbourhood, Peer, Time, majority, secs};
 
 /// It leaves the copy room to begin within the three minutes that promise 8 allows.
 const WAIT: Duration = secs(170);
-/// How long a member that has started again has to get what it missed, before its stand-in is copied to as well.
+/// How long a member that has started again has to get what it missed, before its substitute is copied to as well.
 const RETURN_TIME: Duration = secs(15);
 
 /// Until when a run that has shut down is waited for, if no later one has been heard.
@@ -31,43 +31,44 @@ fn can_wait(sound: usize, seats: usize) -> bool {
 impl Claim {
     /// Begins or ends the wait. One that has ended for a second absence does not begin again.
     pub fn follow_reboot(&mut self, env: &Env) {
-        let stand_in = self.bearings.reboot.as_ref().and_then(|reboot| reboot.stand_in);
+        let substitute = self.bearings.reboot.as_ref().and_then(|reboot| reboot.substitute);
         let is_sound = |it: &&Follower| {
             let is_there = !it.is_silent(env) && env.ring.dead_since(it.peer.id()).is_none();
             let is_fresh = self.roster.vote_of(&it.peer).is_some_and(|vote| vote.fresh);
-            is_there && (Some(it.peer.id()) == stand_in || is_fresh && it.sweeps.pulling != Pulling::UnderWay)
+            is_there
+                && (Some(it.peer.id()) == substitute || is_fresh && it.sweeps.pulling != Pulling::UnderWay)
         };
         let sound = self.followers.iter().filter(is_sound).count();
         let may_wait =
-            sound.checked_sub(stand_in.iter().count()).is_some_and(|it| can_wait(it, self.followers.len()));
+            sound.checked_sub(substitute.iter().count()).is_some_and(|it| can_wait(it, self.followers.len()));
         let seated = || {
             let reboot = |it: &Follower| {
-                Some(Reboot { until: expected_by(env, &it.peer)?, member: it.peer.clone(), stand_in: None })
+                Some(Reboot { until: expected_by(env, &it.peer)?, member: it.peer.clone(), substitute: None })
             };
             self.followers.iter().find_map(reboot)
         };
-        let replaced = self.bearings.reboot.clone().filter(|_| stand_in.is_some()).map(|reboot| {
+        let replaced = self.bearings.reboot.clone().filter(|_| substitute.is_some()).map(|reboot| {
             let by = expected_by(env, &reboot.member).unwrap_or(env.cx.now + RETURN_TIME);
             Reboot { until: reboot.until.min(by), ..reboot }
         });
         self.bearings.reboot = replaced.or_else(seated).filter(|it| may_wait && env.cx.now < it.until);
     }
 
-    /// Whether a node is to pull nothing yet. Any newcomer may become the stand-in, until one has.
+    /// Whether a node is to pull nothing yet. Any newcomer may become the substitute, until one has.
     pub fn is_copy_put_off(&self, node: Id) -> bool {
         let is_newcomer = self.roster.seat_of(node).is_none();
-        self.bearings.reboot.as_ref().is_some_and(|it| it.stand_in.map_or(is_newcomer, |id| id == node))
+        self.bearings.reboot.as_ref().is_some_and(|it| it.substitute.map_or(is_newcomer, |id| id == node))
     }
 
-    /// Any change of members but the stand-in's own seating ends the wait.
+    /// Any change of members but the substitute's own seating ends the wait.
     pub fn reboot_under(&self, next: &[Peer]) -> Option<Reboot> {
         let reboot = self.bearings.reboot.clone().filter(|_| next.len() == self.followers.len())?;
         let newcomers = Vec::from_iter(next.iter().filter(|seat| self.roster.seat_of(seat.id()).is_none()));
         let is_out = next.iter().all(|seat| seat.id() != reboot.member.id());
         match newcomers[..] {
             [] => Some(reboot),
-            [seat] if is_out && reboot.stand_in.is_none() => {
-                Some(Reboot { stand_in: Some(seat.id()), ..reboot })
+            [seat] if is_out && reboot.substitute.is_none() => {
+                Some(Reboot { substitute: Some(seat.id()), ..reboot })
             }
             _ => None,
         }

@@ -14,7 +14,7 @@ const STEADY_TIME: Duration = secs(6);
 pub struct Reboot {
     pub member: Peer,
     /// The node that has taken its seat.
-    pub stand_in: Option<Id>,
+    pub substitute: Option<Id>,
     pub until: Time,
 }
 
