@@ -28,6 +28,7 @@ pub const SETTLE_LIMIT: Duration = Duration::from_secs(300);
 pub const WARM_UP: Duration = Duration::from_secs(10);
 /// Enough requests in flight that each sync of each node covers many.
 const BULK_WINDOW_PER_NODE: usize = 256;
+const RATE_PER_THREAD: f64 = 15_000.0;
 const CHOSEN_KEYS_FROM: Key = 1 << 50;
 
 /// Where one of these is not given, the benchmark has its own default, which its report shows.
@@ -48,6 +49,15 @@ pub struct Setup {
     hosts: Option<usize>,
     #[arg(long)]
     replicas: Option<u8>,
+    /// Send all requests through this many gateways in the first region, with 1 Gbit/s each
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8))]
+    gateways: u8,
+    /// The cores of the gateways, as for `taskset -c`. Given again, they go to the gateways in turn
+    #[arg(long, value_name = "LIST", requires = "gateways")]
+    gateway_cpus: Vec<String>,
+    /// The load's threads [default: 2, and more for a high rate through gateways]
+    #[arg(long, value_parser = values::count)]
+    load_threads: Option<usize>,
     /// Records to preload
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..1 << 40))]
     keys: Option<u64>,
@@ -172,7 +182,10 @@ impl Setup {
         let rate = self.rate.unwrap_or(scale * shape.rate.unwrap_or(RATE_PER_NODE * nodes as f64));
         let options = LoadOptions {
             protocol: self.protocol.unwrap_or(shape.protocol),
-            threads: 2,
+            threads: self.load_threads.unwrap_or(match self.gateways {
+                0 => 2,
+                _ => ((rate / RATE_PER_THREAD) as usize).max(2),
+            }),
             window: match shape.network {
                 Network::Loopback => 2048,
                 Network::Emulated(_) => 8 * nodes,
@@ -214,8 +227,11 @@ impl Setup {
         let formed = trial.note("formed");
         trial.write_in_bulk(|targets, options| crate::preload(targets, options, 0..dataset.keys))?;
         let preloaded = trial.note("preloaded");
+        for gateway in 0..self.gateways.into() {
+            trial.ring.open_gateway(self.gateway_cpus.iter().cycle().nth(gateway).cloned())?;
+        }
         let figures = measure(&mut trial).and_then(|figures| trial.ring.ensure_no_crash().map(|()| figures));
-        trial.ring.kill_all(&trial.ring.members());
+        trial.ring.kill_all(&[trial.ring.members(), trial.ring.gateways.clone()].concat());
         let verdict = crate::check(&trial.history, Duration::ZERO);
         eprintln!("{verdict}");
         let passed = verdict.passed() && figures.as_ref().is_ok_and(|figures| figures["passed"] != false);
@@ -232,6 +248,7 @@ impl Setup {
         report["setup"] = json!({
             "nodes": nodes,
             "hosts": hosts,
+            "gateways": self.gateways,
             "replicas": trial.ring.options.replicas,
             "dataset": dataset,
             "rate": rate,

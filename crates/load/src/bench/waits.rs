@@ -11,7 +11,7 @@ use super::trial::{Network, Setup, Shape, WARM_UP};
 use crate::churn::{Churn, Style};
 use crate::cli::values::{self, NetworkFile, WorkloadName};
 use crate::clock::{self, SECOND};
-use crate::ring::{self, Cost, Reading};
+use crate::ring::{self, Cost, Reading, Ring};
 use crate::summary::Figures;
 use crate::{LoadOptions, Workload};
 
@@ -42,6 +42,8 @@ impl Wan {
                 trial.watch(WARM_UP, None)?;
                 let from = trial.note("measuring");
                 let before = Reading::take(trial.ring.meters());
+                let read_gateways = |ring: &Ring| Reading::take(ring.meters_of(&ring.gateways));
+                let gateways_before = read_gateways(&trial.ring);
                 let mut churn = Churn::new(self.churn, trial.options.dataset.seed);
                 trial.watch(trial.seconds / 2, Some(&mut churn))?;
                 // Steady churn takes one of 500 nodes every 144 s, and a short run must not miss it.
@@ -50,12 +52,14 @@ impl Wan {
                 }
                 trial.watch(trial.seconds / 2, Some(&mut churn))?;
                 let costs = Cost::between(&before, &Reading::take(trial.ring.meters()));
+                let gateways = Cost::between(&gateways_before, &read_gateways(&trial.ring));
                 let (cost, cores) =
                     (Cost::spreads(&costs), costs.iter().map(|it| it.cpu_percent / 100.0).sum::<f64>());
                 let share = costs.len() as f64 / trial.ring.members().len() as f64;
                 Ok(json!({
                     "addresses_met_in_30s": cost["addresses_met_in_30s"],
                     "each_node": cost,
+                    "each_gateway": gateways,
                     "server_cpu_us_per_request": (1e6 * cores / share / trial.options.rate).round(),
                     "churn": self.churn,
                     "departures": churn.departures,

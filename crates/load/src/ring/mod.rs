@@ -1,5 +1,6 @@
 //! A ring of real `ringkeep` processes on this machine, or this machine's part of a larger one.
 
+mod gateways;
 mod observe;
 mod process;
 pub mod status;
@@ -96,6 +97,8 @@ pub struct Ring {
     pub nodes: Vec<Node>,
     pub invitation: PathBuf,
     pub links: Option<Links>,
+    /// If there are any, load enters by these nodes alone.
+    pub gateways: Vec<usize>,
     /// Nodes elsewhere. If there are none, newcomers join through this ring's own.
     seeds: Vec<SocketAddr>,
     targets: Targets,
@@ -150,6 +153,7 @@ impl Ring {
             links: options.links.clone().map(Links::new),
             options,
             nodes: Vec::new(),
+            gateways: Vec::new(),
             invitation,
             seeds,
             targets,
@@ -209,9 +213,12 @@ impl Ring {
     /// Starts a node from its spec, after killing it if it runs.
     pub fn restart(&mut self, node: usize) -> Result<()> {
         self.kill(node);
+        let takes_load = self.gateways.is_empty() || self.gateways.contains(&node);
         let node = &mut self.nodes[node];
         (node.process, node.dismissed) = (Some(node.spec.spawn()?), false);
-        self.targets.add(node.spec.endpoint);
+        if takes_load {
+            self.targets.add(node.spec.endpoint);
+        }
         self.publish()
     }
 
@@ -293,9 +300,10 @@ impl Ring {
         self.write_emulation()
     }
 
-    /// The nodes that were started, and not killed or told to stop since.
+    /// The nodes that were started, and not killed or told to stop since. Not the gateways.
     pub fn members(&self) -> Vec<usize> {
-        self.all().filter(|&n| self.nodes[n].process.is_some() && !self.nodes[n].dismissed).collect()
+        let is_running = |&n: &usize| self.nodes[n].process.is_some() && !self.nodes[n].dismissed;
+        self.all().filter(is_running).filter(|node| !self.gateways.contains(node)).collect()
     }
 
     pub fn on_host(&self, host: &str) -> Vec<usize> {

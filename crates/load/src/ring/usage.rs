@@ -140,7 +140,11 @@ impl Ring {
 
     /// Of each member.
     pub fn meters(&self) -> Vec<Meter> {
-        let nodes = self.members().into_iter().map(|node| &self.nodes[node]);
+        self.meters_of(&self.members())
+    }
+
+    pub fn meters_of(&self, nodes: &[usize]) -> Vec<Meter> {
+        let nodes = nodes.iter().map(|&node| &self.nodes[node]);
         nodes
             .filter_map(|node| {
                 Some(Meter { pid: node.process.as_ref()?.pid(), http: node.spec.endpoint.http })

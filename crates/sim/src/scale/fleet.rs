@@ -14,6 +14,8 @@ use super::progress::Progress;
 use super::shard::Shard;
 use super::{Mix, Options};
 use crate::audit::Audit;
+use crate::network::{address, serial_of};
+use crate::violation::demand;
 use crate::world::{Flight, Processors};
 use crate::{Checked, Latency, MS, Machine, Micros, Noise, SECOND, Settings, Totals, World};
 
@@ -24,6 +26,8 @@ const STRIDE_MIN: Micros = 5 * MS;
 const REQUESTS_PER_NODE_S: f64 = 3.4;
 const KEYS_PER_NODE: u64 = 250;
 const RECORDS_PER_NODE: u32 = 50;
+const GATEWAY_MBIT_S: f64 = 1000.0;
+const GATEWAY_JOIN_MAX: Micros = 60 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Place {
@@ -113,6 +117,28 @@ impl Fleet {
         Place { shard, machine }
     }
 
+    /// Returns once they are ready. They have no place, so no churn takes them.
+    pub fn open_gateways(&mut self, count: u32) -> Checked {
+        for number in 0..count as usize {
+            let (id, seed) = (Id(self.rng.u128(..)), self.random_node());
+            let (seed, at) = (self.machine(seed).contact, number % self.shards.len());
+            let Shard { world, gateways, .. } = &mut self.shards[at];
+            let m = world.add(id, usize::MAX - number);
+            world.move_to(m, address(serial_of(world.machines[m].contact.addr), 0));
+            world.machines[m].gateway = true;
+            world.machines[m].uplink.iter_mut().for_each(|uplink| uplink.mbit_s = GATEWAY_MBIT_S);
+            world.start(m);
+            world.offer_contact(m, seed);
+            gateways.push(m);
+        }
+        let give_up = self.now() + GATEWAY_JOIN_MAX;
+        while self.shards.iter().any(|it| it.gateways.iter().any(|&m| !it.world.machines[m].is_ready())) {
+            demand!(self.now() < give_up, "a gateway is not ready", "it did not join");
+            self.run_for(SECOND)?;
+        }
+        Ok(())
+    }
+
     /// One that is running.
     pub fn random_node(&mut self) -> Place {
         loop {
@@ -153,8 +179,12 @@ impl Fleet {
         };
         let rate = options.rate.map_or(REQUESTS_PER_NODE_S * f64::from(options.nodes), f64::from);
         let keys = options.keys.unwrap_or(KEYS_PER_NODE * u64::from(options.nodes));
-        let rate = share * rate / self.shards.len() as f64;
+        let shards = self.shards.len() as f64;
         for shard in &mut self.shards {
+            let rate = match options.gateways {
+                0 => share * rate / shards,
+                gateways => share * rate * shard.gateways.len() as f64 / f64::from(gateways),
+            };
             let generator = |workload| Generator::new(workload, keys, self.rng.u64(..));
             shard.set_load(workload.clone().map(generator).map(|generator| (generator, rate)));
         }

@@ -57,6 +57,9 @@ pub struct Options {
     /// Requests a second, in all [default: 3.4 for each node]
     #[arg(long)]
     pub rate: Option<u32>,
+    /// Send all requests through this many gateways in the first region, with 1 Gbit/s each
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000))]
+    pub gateways: u32,
     /// Spread popularity over this many keys, as the load tool does [default: 250 for each node]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1 << 40))]
     pub keys: Option<u64>,
@@ -199,6 +202,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
     cut_regions.retain(|_| !is_ordeal);
     let mut fleet = start::converged(options, &Arc::new(wan));
     fleet.run_for(3 * SECOND)?;
+    fleet.open_gateways(options.gateways)?;
     let (began, length) = (fleet.now() + (options.ramp + options.warm_up) * SECOND, options.seconds * SECOND);
     let mut churner = Churner::new(options, &mut fleet, began, cut_regions);
     for second in 0..options.ramp {

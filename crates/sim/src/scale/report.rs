@@ -44,6 +44,9 @@ pub struct Report {
     pub bytes_sent_per_s_copying_aside: Spread,
     pub datagrams_sent_per_s: Spread,
     pub addresses_met_in_window: Spread,
+    /// Gateways are in none of those four.
+    pub gateway_bytes_sent_per_s: Spread,
+    pub gateway_datagrams_sent_per_s: Spread,
     pub finger_hops: Hops,
     pub churn: Counts,
     pub roster_changes: u64,
@@ -150,6 +153,7 @@ pub(super) struct Window {
     began: Micros,
     /// Bytes a second, datagrams a second, addresses, and bytes a second less those that copied ranges.
     nodes: Vec<[f64; 4]>,
+    gateways: Vec<[f64; 4]>,
 }
 
 impl Window {
@@ -159,23 +163,23 @@ impl Window {
             (uplink.bytes, uplink.bulk_bytes, uplink.datagrams) = (0, 0, 0);
             uplink.met.clear();
         }
-        Window { began: fleet.now(), nodes: Vec::new() }
+        Window { began: fleet.now(), nodes: Vec::new(), gateways: Vec::new() }
     }
 
     pub fn close(mut self, fleet: &mut Fleet) -> Window {
         let length = seconds(fleet.now() - self.began);
         let machines = fleet.shards.iter().flat_map(|shard| &shard.world.machines);
-        let uplinks =
-            machines.filter(|machine| machine.is_running()).filter_map(|machine| machine.uplink.as_ref());
-        self.nodes.extend(uplinks.map(|u| {
+        for machine in machines.filter(|machine| machine.is_running()) {
+            let Some(u) = &machine.uplink else { continue };
             let openings = u.openings_per_s(length, fleet.places.len());
-            [
+            let rows = if machine.gateway { &mut self.gateways } else { &mut self.nodes };
+            rows.push([
                 u.bytes as f64 / length + openings,
                 u.datagrams as f64 / length,
                 u.met.len() as f64,
                 (u.bytes - u.bulk_bytes) as f64 / length + openings,
-            ]
-        }));
+            ]);
+        }
         self
     }
 }
@@ -217,6 +221,8 @@ impl Report {
         };
         let per_node =
             |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.nodes).map(|node| node[figure]));
+        let per_gateway =
+            |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.gateways).map(|it| it[figure]));
         let step = options.seconds.div_ceil(TIMELINE_ROWS_MAX);
         let row = |second: u64| {
             let within =
@@ -242,6 +248,8 @@ impl Report {
             bytes_sent_per_s_copying_aside: per_node(3),
             datagrams_sent_per_s: per_node(1),
             addresses_met_in_window: per_node(2),
+            gateway_bytes_sent_per_s: per_gateway(0),
+            gateway_datagrams_sent_per_s: per_gateway(1),
             timeline: (0..options.seconds)
                 .step_by(step as usize)
                 .filter(|_| all.count > 0)

@@ -23,6 +23,8 @@ enum Open {
 pub(super) struct Shard {
     pub world: World,
     pub dataset: Dataset,
+    /// If there are any, this shard's requests enter by these machines alone.
+    pub gateways: Vec<usize>,
     pub records: Vec<Record>,
     /// The ends of [`Shard::ask`].
     pub answered: Vec<(Request, Answer)>,
@@ -40,7 +42,16 @@ pub(super) fn poisson_gap(rng: &mut fastrand::Rng, rate: f64) -> Micros {
 impl Shard {
     pub fn new(world: World, dataset: Dataset) -> Shard {
         let (records, answered, open) = (Vec::new(), Vec::new(), Slab::new());
-        Shard { world, dataset, records, answered, load: None, next_request: Micros::MAX, open }
+        Shard {
+            world,
+            dataset,
+            gateways: Vec::new(),
+            records,
+            answered,
+            load: None,
+            next_request: Micros::MAX,
+            open,
+        }
     }
 
     pub fn set_load(&mut self, load: Option<(Generator, f64)>) {
@@ -85,8 +96,9 @@ impl Shard {
     /// Sends a get, a put or a delete through any node here that is ready.
     pub fn send(&mut self, key: Key, action: Action, generator: u16) {
         let World { rng, machines, .. } = &mut self.world;
+        let gateway = rng.choice(&self.gateways).copied();
         let mut draws = std::iter::repeat_with(|| rng.usize(..machines.len())).take(100);
-        let machine = draws.find(|&m| machines[m].is_ready()).unwrap_or(0);
+        let machine = gateway.or_else(|| draws.find(|&m| machines[m].is_ready())).unwrap_or(0);
         let addr = self.world.machines[machine].contact.addr;
         let record = Record {
             key,

@@ -112,3 +112,11 @@ fn a_bad_network_or_region_is_named() {
     assert!(refusal("--network absent.json").contains("absent.json"));
     assert!(refusal(&network("short.json", "0.5, 0.5")).contains("share"));
 }
+
+#[test]
+fn all_requests_can_enter_by_gateways() -> Checked {
+    let report = run("--nodes 100 --gateways 2 --seconds 3")?;
+    assert!(report.gets.count > 500 && report.gets.failed + report.writes.failed == 0);
+    assert!(report.gateway_datagrams_sent_per_s.p50 > 10.0 * report.datagrams_sent_per_s.p50);
+    Ok(())
+}
