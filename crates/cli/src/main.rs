@@ -48,6 +48,8 @@ enum Command {
     Dev(dev::Args),
     /// Found a ring: its authority key and its first node
     Init(ring::InitArgs),
+    /// Let a new ring's first node go on, if it was moved or its machine restarted after `init`
+    Found(ring::FoundArgs),
     /// Write an invitation, with which any number of nodes may join
     Invite(ring::InviteArgs),
     /// Run one node
@@ -108,6 +110,7 @@ fn run() -> anyhow::Result<ExitCode> {
     match command {
         Command::Dev(args) => process::block_on(dev::run(args))?,
         Command::Init(args) => ring::init(&args)?,
+        Command::Found(args) => ring::found(&args)?,
         Command::Invite(args) => process::block_on(ring::invite(args))?,
         Command::Node(args) => process::block_on_resting(ringkeep_node::rest_ports, node::run(*args))?,
         Command::Host(args) => process::block_on(host::run(*args))?,

@@ -4,8 +4,7 @@ use anyhow::ensure;
 use ringkeep_client::{Request, WALK_TIME_MAX};
 use ringkeep_core::Release;
 use ringkeep_json::Ring;
-use ringkeep_net::{Decree, Notice};
-use ringkeep_node::NOTICE_LOG_SINCE;
+use ringkeep_net::Decree;
 
 use crate::process::say;
 use crate::signer::{Signer, SignerArgs};
@@ -15,7 +14,10 @@ use crate::signer::{Signer, SignerArgs};
   ringkeep require-version 0.4.0 --data ./founder
 
 Nodes of earlier versions hand their ranges over, take no more, and ask to be upgraded. They keep what no other \
-host can take, and go on serving their clients.")]
+host can take, and go on serving their clients.
+
+From 0.4.0 on, ranges also keep trails of their writes, and the ring stores its revocations. No node can then go back \
+to 0.3.0.")]
 pub struct Args {
     /// The earliest version that may hold ranges. It can be raised later, but not lowered
     #[arg(value_name = "VERSION")]
@@ -51,17 +53,4 @@ pub async fn count_older(signer: &Signer, release: Release) -> anyhow::Result<(u
     let Ring { nodes, versions, .. } = signer.client.send(&request).await?.json()?;
     let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);
     Ok((versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum(), nodes))
-}
-
-/// Has the ring begin to store revocations, unless that would take some node's ranges. Returns whether it did.
-pub async fn begin_notice_log(signer: &Signer) -> anyhow::Result<bool> {
-    let begins_it = |notice: &Notice| matches!(notice.decree(), Some(Decree::RequireRelease(it)) if it >= NOTICE_LOG_SINCE);
-    if signer.notices().await?.iter().any(begins_it) || count_older(signer, NOTICE_LOG_SINCE).await?.0 > 0 {
-        return Ok(false);
-    }
-    signer.decree(Decree::RequireRelease(NOTICE_LOG_SINCE)).await?;
-    say!(
-        "From now on the ring stores its revocations, and so gives no ranges to nodes before {NOTICE_LOG_SINCE}."
-    );
-    Ok(true)
 }

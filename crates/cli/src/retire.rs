@@ -10,7 +10,6 @@ use ringkeep_client::walk;
 use ringkeep_net::{AuthorityId, Decree, InvitationId, Notice};
 
 use crate::process::say;
-use crate::require_version::begin_notice_log;
 use crate::revoke::invitation_id;
 use crate::signer::{Signer, SignerArgs};
 
@@ -73,8 +72,6 @@ async fn retire(
             && first_refusal.get_or_insert_with(Instant::now).elapsed() < SPREAD_WAIT
         {
             tokio::time::sleep(POLL).await;
-        } else if error.has_code("mixed_ring") && begin_notice_log(signer).await? {
-            first_refusal = None;
         } else if error.has_code("bad_order") {
             return Err(error.into());
         } else if now {

@@ -1,4 +1,4 @@
-//! `ringkeep init` and `ringkeep invite`.
+//! `ringkeep init`, `ringkeep found` and `ringkeep invite`.
 
 use std::fs::Metadata;
 use std::path::{Path, PathBuf};
@@ -47,6 +47,26 @@ pub fn init(args: &InitArgs) -> anyhow::Result<()> {
         say!("This node serves alone. It admits no other member until `ringkeep raise-replicas 3`.");
     }
     say!("\nNext:\n  ringkeep invite --data {data} --out ring.invite\n  ringkeep node --data {data}");
+    Ok(())
+}
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  ringkeep found --data ./founder
+  docker exec ringkeep /ringkeep found
+
+`init` does this by itself. It is needed again if the folder is moved to another machine or container, or the machine \
+restarts, before the ring has had three hosts. Never run it on a backup of a ring that has taken writes: start that \
+with --join.")]
+pub struct FoundArgs {
+    /// The folder that `ringkeep init` made. Its node may be running, or not
+    #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+    data: PathBuf,
+}
+
+pub fn found(args: &FoundArgs) -> anyhow::Result<()> {
+    Folder::permit_founding(&args.data)?;
+    say!("The node in {} may found its archive once, until this machine restarts.", args.data.display());
     Ok(())
 }
 

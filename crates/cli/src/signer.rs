@@ -39,16 +39,12 @@ impl Signer {
     }
 
     pub async fn decree(&self, decree: Decree) -> Result<(), HttpError> {
-        self.announce(&self.authority.sign_decree(decree), false).await
+        self.announce(&self.authority.sign_decree(decree), false).await.map(drop)
     }
 
-    pub async fn announce(&self, notice: &Notice, is_forced: bool) -> Result<(), HttpError> {
+    pub async fn announce(&self, notice: &Notice, is_forced: bool) -> Result<Announced, HttpError> {
         let order = Blob(serde_json::to_vec(notice).expect("a notice always serializes").into());
-        self.client
-            .send(&Request::post("/v1/announce", &Order { order, now: is_forced }))
-            .await?
-            .json()
-            .map(|_: Announced| ())
+        self.client.send(&Request::post("/v1/announce", &Order { order, now: is_forced })).await?.json()
     }
 }
 

@@ -85,23 +85,29 @@ pub struct Survey {
     replicas: usize,
     /// How many of the next hosts may hold a range.
     reach: usize,
-    passed_over: Option<Id>,
+    /// They bound ranges, but are to hold none.
+    passed_over: Vec<Id>,
 }
 
 impl Survey {
     pub fn new(mut nodes: Vec<Status>, replicas: usize) -> Survey {
         nodes.sort_by(|a, b| a.id.cmp(&b.id));
-        Survey { nodes, replicas, reach: replicas, passed_over: None }
+        Survey { nodes, replicas, reach: replicas, passed_over: Vec::new() }
     }
 
     pub fn across_an_internet(self) -> Survey {
         Survey { reach: CANDIDATES_MAX.min(3 * self.replicas - 1), ..self }
     }
 
-    /// Adds a node whose disk has failed. It still bounds a range, but is to hold none.
+    pub fn passing_over(self, passed_over: Vec<Id>) -> Survey {
+        Survey { passed_over, ..self }
+    }
+
+    /// Adds a node whose disk has failed.
     pub fn with_passed_over(mut self, id: Id) -> Survey {
         self.nodes.push(Status { id: id.clone(), ..Status::default() });
-        Survey { passed_over: Some(id), reach: self.reach, ..Survey::new(self.nodes, self.replicas) }
+        self.passed_over.push(id);
+        Survey { passed_over: self.passed_over, reach: self.reach, ..Survey::new(self.nodes, self.replicas) }
     }
 
     fn at(&self, position: usize) -> &Status {
@@ -118,7 +124,7 @@ impl Survey {
         let first = self.nodes.partition_point(|node| *node.id < *id);
         let mut hosts = BTreeSet::new();
         let successors = (first..first + self.nodes.len()).map(|position| self.at(position));
-        let able = successors.filter(|node| Some(&node.id) != self.passed_over.as_ref());
+        let able = successors.filter(|node| !self.passed_over.contains(&node.id));
         able.filter(|node| hosts.insert(&node.host)).take(self.reach).collect()
     }
 
@@ -161,7 +167,7 @@ impl Survey {
     }
 
     pub fn check_location(&self, location: &Location) -> Result<()> {
-        let successor = short(&self.candidates(&location.key_id)[0].id);
+        let successor = short(&self.at(self.nodes.partition_point(|node| node.id < location.key_id)).id);
         let named = location.replicas.iter().map(|peer| short(&peer.id)).collect();
         let (key, owner) = (short(&location.key_id), short(&location.owner.id));
         ensure!(owner == successor, "{key} was routed to {owner}, not {successor}");

@@ -99,6 +99,9 @@ pub struct Order {
 pub struct Announced {
     /// Another node of the ring has the order too, if there is any.
     pub confirmed: bool,
+    /// No retirement of a key can undo it, if it is a revocation. Release 0.3.0 does not see to that.
+    #[serde(default)]
+    pub stored: bool,
 }
 
 /// A request with this header is served only by a node whose [`Status::lineage`] it gives, which repeats it in the

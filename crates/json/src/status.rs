@@ -322,8 +322,13 @@ pub const LACKS_HEIRS: &str = "This node can't finish leaving, while too few oth
 impl Phase {
     /// What a range that doesn't serve yet is waiting for, and what to do about it.
     pub fn founding_awaits(status: &core::Status) -> &'static str {
+        let has_hosts =
+            core::rules::succession::may_write(status.successors.iter().chain([&status.me]), status.replicas);
         match status.replicas {
             1 => "this node reaches a ring, as it was given --join. Start a lone node without that flag",
+            _ if status.lineage.is_none() && has_hosts => {
+                "the founder goes on. `ringkeep status` on that node says what it waits for"
+            }
             _ => "the records are on three hosts. If the ring has fewer, add nodes on other hosts",
         }
     }

@@ -39,6 +39,7 @@ pub enum Purpose {
     Cookie = 9,
     Admitted = 10,
     Pair = 11,
+    Name = 12,
     Envelope = 13,
 }
 

@@ -261,6 +261,11 @@ impl<'a> Driver<'a> {
             }
             self.around.disk.commit(batch);
         }
+        if self.core.shows_lineage()
+            && let Err(fault) = self.around.folder.use_permit_up()
+        {
+            return Break(Stop::Disk(fault));
+        }
         while let Some(fetch) = self.core.poll_fetch() {
             self.around.disk.fetch(fetch);
         }
@@ -368,6 +373,15 @@ impl<'a> Driver<'a> {
             }
             Command::Learn(notices, reply) => drop(reply.send(self.around.transport.learn(notices))),
             Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
+            Command::ConfirmNotices(mut peers, patience, reply) => {
+                let transport = self.around.transport;
+                peers.retain(|peer| !transport.is_shut_out(peer));
+                let (majority, count) = (peers.len() / 2 + 1, peers.len());
+                peers.retain(|peer| peer.key != transport.contact().key);
+                let others = majority - (count - peers.len());
+                let confirmed = transport.notices_confirmed(peers, others, patience);
+                tokio::spawn(async move { reply.send(confirmed.await) });
+            }
             Command::Announce(notice, reply) => {
                 if let Err(refusal) = self.around.transport.publish(notice) {
                     return drop(reply.send(Err(refusal.into())));
@@ -511,9 +525,28 @@ impl<'a> Driver<'a> {
         Intake::Closed
     }
 
+    fn review_founding(&mut self) {
+        let Surroundings { folder, inbox, .. } = &mut self.around;
+        if self.core.awaits_permit() && folder.take_permit() {
+            self.core.permit_founding();
+        }
+        if !self.core.awaits_permit() {
+            inbox.board.clear(Topic::Founding);
+            return;
+        }
+        let path = folder.path.given.display();
+        let problem = format!(
+            "this founder was moved or restored, or its machine restarted, since `ringkeep init`, so it founds no \
+             archive. If the ring has never taken a write, run `ringkeep found --data {path}` on this machine, or in \
+             this container. If it has, give this node --join with the address of a member"
+        );
+        inbox.board.raise(Topic::Founding, problem);
+    }
+
     /// The chores of every few seconds. They ride on the disk's measurements, to wake an idle node less.
     fn review(&mut self, space: Space) {
         self.read_wall_clock();
+        self.review_founding();
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
         self.core.set_room(self.around.policy.room_for_copies(space));

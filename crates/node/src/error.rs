@@ -33,6 +33,10 @@ pub enum Error {
     Left(PathBuf),
     #[error("the node in {} holds ranges, so it cannot be a gateway; use `ringkeep leave` and an empty folder", .0.display())]
     NotAGateway(PathBuf),
+    #[error("the node in {} belongs to an archive already, and founds no other", .0.display())]
+    Founded(PathBuf),
+    #[error("cannot leave the permit to found in /dev/shm: {0}")]
+    Permit(io::Error),
     #[error("cannot listen for peers on {addr}: {cause}; choose another address with --listen")]
     Listen { addr: String, cause: io::Error },
     #[error("{seed} refused this node: {refusal}")]

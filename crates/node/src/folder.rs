@@ -15,6 +15,7 @@ use ringkeep_net::{Authority, Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
+use crate::permit::Permit;
 use crate::pinned::Pinned;
 use crate::storage::{self, Engine, to_core};
 
@@ -77,6 +78,7 @@ pub struct Folder {
     /// Counts the changes to the state, and the last that was saved.
     changes: u64,
     saved: Arc<Mutex<u64>>,
+    permit: Option<Permit>,
 }
 
 impl Folder {
@@ -90,8 +92,39 @@ impl Folder {
         let authority = Authority::found(replicas);
         authority.save(&folder.path.join(Authority::FILE))?;
         Identity::found(&folder.identity_path(), &authority)?;
-        folder.save(|state| state.stage = Stage::Founding).map_err(Error::at(path))?;
+        folder
+            .save(|state| (state.stage, state.format) = (Stage::Founding, FORMAT_WITH_TRAILS))
+            .map_err(Error::at(path))?;
+        if let Err(error) = Folder::permit_founding(path) {
+            tracing::warn!("{error}; run `ringkeep found` where the node is to run");
+        }
         Ok(authority)
+    }
+
+    /// Lets the founder in this folder found its archive once, on this machine, until that restarts. It may be running.
+    pub fn permit_founding(path: &Path) -> Result<(), Error> {
+        let state = read_state(path)?.ok_or_else(|| Error::NotJoined(path.into()))?;
+        let identity = Identity::load(&path.join(Identity::FILE))?;
+        if state.lineage.is_some() || identity.lineage().is_some() {
+            return Err(Error::Founded(path.into()));
+        }
+        Permit::grant(&identity).map_err(Error::Permit)
+    }
+
+    /// Whether the node now holds a permit, which it keeps until it has a lineage.
+    pub(crate) fn take_permit(&mut self) -> bool {
+        if self.permit.is_none() {
+            self.permit = Identity::load(&self.identity_path()).ok().and_then(|it| Permit::take(&it));
+        }
+        self.permit.is_some()
+    }
+
+    /// Call it before anyone is told of a lineage.
+    pub(crate) fn use_permit_up(&mut self) -> Result<(), StoreError> {
+        let used = self.permit.as_ref().map_or(Ok(()), Permit::use_up);
+        used.map_err(|error| StoreError::Failed(format!("cannot use the permit to found up: {error}")))?;
+        self.permit = None;
+        Ok(())
     }
 
     /// Opens a node's folder, or makes one for a node that is about to join.
@@ -271,7 +304,7 @@ impl Folder {
             public_ip: None,
             peers: Vec::new(),
         };
-        Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default() })
+        Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default(), permit: None })
     }
 
     /// `mkdir` and `mount` leave a folder open to every account.

@@ -7,7 +7,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, CannotLeave, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec, is_reserved,
+    Answer, CannotLeave, Contact, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec,
+    is_reserved,
 };
 use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Unauthorized};
 use tokio::sync::mpsc::error::TrySendError;
@@ -52,6 +53,8 @@ pub enum Command {
     /// Takes those of the notices that hold, and gives all that are in force.
     Learn(Vec<Notice>, oneshot::Sender<Ledger>),
     Acquaintances(oneshot::Sender<Vec<Acquaintance>>),
+    /// Whether most of these come to have this node's notices in that time.
+    ConfirmNotices(Vec<Contact>, Duration, oneshot::Sender<bool>),
     /// A notice that the authority signed, to apply and pass on.
     Announce(Notice, oneshot::Sender<Result<(), OrderError>>),
 }
@@ -85,7 +88,7 @@ pub enum OrderError {
     )]
     NoticesDiffer,
     #[error(
-        "revocations could be undone, as the ring stores none until it requires 0.4.0; upgrade its nodes, or run `ringkeep require-version 0.4.0`"
+        "revocations could be undone, as the ring stores none until it requires 0.4.0; upgrade its nodes, and run `ringkeep require-version 0.4.0`"
     )]
     MixedRing,
     #[error(transparent)]
@@ -166,7 +169,11 @@ impl Command {
             Command::Call(.., reply) => drop(reply.send(Err(failure))),
             Command::OpenOrder(_, reply) => drop(reply.send(Err(failure.into()))),
             Command::Announce(_, reply) => drop(reply.send(Err(failure.into()))),
-            Command::KnownPeers(_) | Command::Leave(_) | Command::Learn(..) | Command::Acquaintances(_) => {}
+            Command::KnownPeers(_)
+            | Command::Leave(_)
+            | Command::Learn(..)
+            | Command::Acquaintances(_)
+            | Command::ConfirmNotices(..) => {}
         }
     }
 }
@@ -287,6 +294,10 @@ impl Handle {
 
     pub(crate) async fn learn(&self, notices: Vec<Notice>) -> Result<Ledger, Failure> {
         self.ask(|reply| Command::Learn(notices, reply), LOCAL_DEADLINE).await.ok_or(Failure::Unavailable)
+    }
+
+    pub(crate) async fn confirm_notices(&self, peers: Vec<Contact>, patience: Duration) -> bool {
+        self.ask(|reply| Command::ConfirmNotices(peers, patience, reply), patience).await == Some(true)
     }
 
     /// This node and those that it has met.

@@ -19,6 +19,7 @@ mod lost_time;
 mod machine;
 mod moment;
 mod notice_log;
+mod permit;
 mod pinned;
 mod placing;
 mod reachability;

@@ -145,7 +145,8 @@ impl Life {
         inbox: &mut Inbox,
         mut stop: watch::Receiver<bool>,
     ) -> (Stop, Option<Disk>) {
-        let config = self.config(&link);
+        let may_found = link.lineage.is_none() && self.folder.take_permit();
+        let config = Config { may_found, ..self.config(&link) };
         self.board.is_read_only.store(config.read_only, Ordering::Relaxed);
         let opening = self.open_store(&config, is_after_fault);
         let ended = match while_down(inbox, &mut stop, Failure::NotJoined, opening).await {

@@ -22,6 +22,8 @@ const FULL_LEN: usize = 256 << 10;
 /// The reserved keys after them are the alarms.
 pub(crate) const PAGES_MAX: u8 = ringkeep_core::RESERVED_KEYS - 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// After this, one of them may be dead, so they are looked up again.
+const KEEPER_WAIT: Duration = Duration::from_secs(3);
 /// There is no log until the ring requires this release. An earlier owner would show the pages to its clients.
 pub const NOTICE_LOG_SINCE: Release = Release(4 << 8);
 
@@ -58,12 +60,34 @@ impl<'a> NoticeLog<'a> {
             let mut ledger = self.read().await?;
             // Fails if the log has just shown its signer to be retired.
             ledger.insert(revocation.clone())?;
-            // While there can be no log, the read has at least reached a quorum, which gossip then tells.
-            if self.held.contains(revocation) || !may_exist(&ledger) {
+            if self.held.contains(revocation) {
+                return Ok(());
+            } else if may_exist(&ledger) {
+                self.try_to_append(&ledger).await?;
+            } else if self.tell_keepers().await? && self.is_in_force_with_no_log(revocation).await? {
                 return Ok(());
             }
-            self.try_to_append(&ledger).await?;
         }
+    }
+
+    /// Whether most of the nodes that would keep the log have shown that they hold this node's notices.
+    /// A retirement hears one of them, or of their heirs, since it needs that range's quorum.
+    async fn tell_keepers(&self) -> Result<bool, Failure> {
+        let locate = Request::Locate { id: Id::of_key(&reserved_key(0)), by_fingers: false };
+        let Some(Response::Located(range)) = self.call(locate).await? else { return Ok(false) };
+        let keepers = range.replicas.iter().map(|peer| peer.contact).collect();
+        let is_told = self.node.confirm_notices(keepers, KEEPER_WAIT.min(self.give_up_at.left())).await;
+        if is_told || self.give_up_at.left() > 2 * RETRY_PAUSE {
+            Ok(is_told)
+        } else {
+            Err(Failure::Unavailable)
+        }
+    }
+
+    /// Those keepers had no more notices than this node has now. So no retirement had yet compared theirs with its own.
+    async fn is_in_force_with_no_log(&self, revocation: &Notice) -> Result<bool, Failure> {
+        let ledger = self.node.learn(Vec::new()).await?;
+        Ok(!may_exist(&ledger) && ledger.notices().contains(revocation))
     }
 
     /// For a retirement that no node has put in force.
@@ -146,5 +170,59 @@ impl<'a> NoticeLog<'a> {
             }
             answer => answer.map(Some),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ringkeep_core::{Boot, Contact, Located, NodeKey, Peer, PeerInfo, Version};
+    use ringkeep_net::{Authority, Decree, Subject};
+
+    use super::*;
+    use crate::handle::Command;
+
+    /// In a ring with no log. Each time that the keepers are asked, `confirm` may change the node's notices.
+    async fn revoke(confirm: fn(&Authority, &mut Ledger) -> bool) -> (Result<(), OrderError>, usize) {
+        let (authority, (node, mut inbox)) = (Authority::found(3), Handle::new(Duration::from_secs(1)));
+        let revocation = authority.sign_decree(Decree::ShutOut(Subject::Node(Id::MIN)));
+        let (mut ledger, mut page, mut writes) = (Ledger::new(authority.ring()), None, 0);
+        ledger.insert(revocation.clone()).unwrap();
+        let contact = Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 1).into() };
+        let owner = Peer::new(PeerInfo::new(contact, Boot(1), "host"));
+        let located = Located { replicas: vec![owner.clone()], owner, predecessor: Id::MIN, hops: 0 };
+        let driver = async {
+            loop {
+                match inbox.commands.recv().await.unwrap() {
+                    Command::Learn(_, reply) => drop(reply.send(ledger.clone())),
+                    Command::ConfirmNotices(.., reply) => drop(reply.send(confirm(&authority, &mut ledger))),
+                    Command::Call(Request::Write(Write { key, change: Change::Put(value), .. }), ..) => {
+                        (page, writes) =
+                            (Some(Record::new(key, value, Version { boot: Boot(1), serial: 1 })), writes + 1)
+                    }
+                    Command::Call(Request::Get { .. }, _, reply) => {
+                        drop(reply.send(Ok(Response::Value(page.clone()))))
+                    }
+                    Command::Call(.., reply) => drop(reply.send(Ok(Response::Located(located.clone())))),
+                    other => unreachable!("{other:?}"),
+                }
+            }
+        };
+        let log = NoticeLog::new(&node, Deadline::within(Duration::from_secs(1)));
+        let added = tokio::select! { added = log.add_revocation(&revocation) => added, () = driver => unreachable!() };
+        (added, writes)
+    }
+
+    #[tokio::test]
+    async fn with_no_log_a_revocation_is_done_only_once_the_keepers_have_it() {
+        assert_eq!(revoke(|_, _| true).await, (Ok(()), 0));
+        assert_eq!(revoke(|_, _| false).await, (Err(Failure::Unavailable.into()), 0));
+    }
+
+    #[tokio::test]
+    async fn a_revocation_goes_into_a_log_that_has_begun_meanwhile() {
+        let tell_of_the_log = |authority: &Authority, ledger: &mut Ledger| {
+            ledger.insert(authority.sign_decree(Decree::RequireRelease(NOTICE_LOG_SINCE))).unwrap()
+        };
+        assert_eq!(revoke(tell_of_the_log).await, (Ok(()), 1));
     }
 }

@@ -81,6 +81,7 @@ pub(crate) enum Topic {
     Stall,
     Damage,
     Folder,
+    Founding,
     Space,
     Traffic,
     PutOut,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rangemap::RangeInclusiveSet;
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::rules::succession::count_hosts;
-use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
+use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Release, Span, placement};
 use ringkeep_json::{self as json, Check, Finding, FindingKind, InvitationUse, RingId};
 
 use super::copies::{self, Bounds, Replica, newest};
@@ -158,6 +158,10 @@ impl Judge<'_> {
             (status.awaits_room(), "needs disk space, to set aside records that a recovery passed over"),
             (status.leaving, "is still leaving"),
             (self.walk.revoked.contains(&me.id()), "was revoked, and has not left"),
+            (
+                me.intake.is_closed() && me.release() < Release::CURRENT,
+                "takes no ranges, and runs an earlier release; upgrade it, or else give it disk space",
+            ),
             (me.intake.is_closed(), "is short of disk space, and needs other nodes to take its ranges"),
             (!status.ready, "takes no requests"),
             (status.replicas != self.check.replicas, "has not heard that the count of replicas was raised"),

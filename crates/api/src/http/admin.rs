@@ -276,7 +276,7 @@ pub(super) async fn announce(
 ) -> Result<Json<Announced>, Refusal> {
     let Order { order, now } = parse_json(&body)?;
     service.node.announce(&order.0, now, deadline).await?;
-    Ok(Json(Announced { confirmed: true }))
+    Ok(Json(Announced { confirmed: true, stored: true }))
 }
 
 /// List the orders that have been announced

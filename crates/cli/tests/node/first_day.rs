@@ -1,8 +1,11 @@
 //! A founder whose folder goes back to just after `init`.
 
 use std::fs;
+use std::time::Duration;
 
-use crate::harness::{Place, Process};
+use rustix::process::Signal;
+
+use crate::harness::{Place, Process, signal};
 
 fn founder_put_back(replicas: u8) -> (Place, Vec<Process>) {
     let place = Place::founded(replicas);
@@ -49,13 +52,50 @@ fn with_no_seeds_it_stops_serving_once_it_meets_the_first_archive() {
     assert_eq!(place.http_status(0, "/v1/keys/key0"), 503);
 }
 
+fn await_refusal_to_found(place: &Place) {
+    place.until("the founder has two newcomers, and names the step", || {
+        place.status(0).is_some_and(|status| {
+            status.successors.len() >= 2 && status.problems.concat().contains("`ringkeep found --data ")
+        })
+    });
+    // Founding takes well under a second.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!((place.status(0).unwrap().lineage, place.http_status(0, "/v1/keys/key0")), (None, 503));
+}
+
 /// It sees just what it saw on its first day. So do the newcomers, whose invitation names no archive.
 #[test]
-#[should_panic(expected = "a second archive answers")]
-fn known_issue_a_founder_out_of_reach_founds_a_second_archive_with_newcomers() {
+fn a_founder_out_of_reach_founds_no_second_archive_with_newcomers() {
+    let (place, ring) = founder_put_back(3);
+    ring.iter().for_each(|node| signal(node.pid(), Signal::STOP));
+    let _second_ring = [0, 3, 4].map(|node| place.node(node));
+    await_refusal_to_found(&place);
+
+    ring.iter().for_each(|node| signal(node.pid(), Signal::CONT));
+    place.settle(0..5);
+    assert_eq!([0, 3, 4].map(|node| place.http_status(node, "/v1/keys/key0")), [200; 3]);
+}
+
+#[test]
+fn one_that_has_no_permit_goes_on_after_the_step_that_it_names() {
     let (place, ring) = founder_put_back(3);
     drop(ring);
-    let _second_ring = [0, 3, 4].map(|node| place.node(node));
+    let _ring = [0, 3, 4].map(|node| place.node(node));
+    await_refusal_to_found(&place);
+    let check = String::from_utf8(place.run(&format!("check {}", place.at(3))).stdout).unwrap();
+    assert!(check.contains("the founder goes on"), "{check}");
+
+    place.ok("found --data node0");
     place.settle([0, 3, 4]);
-    assert_ne!(place.http_status(0, "/v1/keys/key0"), 404, "a second archive answers");
+    assert_eq!(place.status(0).unwrap().problems, [""; 0]);
+    place.fails("found --data node0", "belongs to an archive already");
+}
+
+#[test]
+fn a_founder_that_restarts_before_it_has_three_hosts_needs_no_step() {
+    let place = Place::founded(3);
+    let early = [0, 1].map(|node| place.node(node));
+    place.until("two have met", || place.status(0).is_some_and(|status| status.known_peers > 1));
+    drop(early);
+    place.ring(3);
 }

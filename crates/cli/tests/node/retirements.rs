@@ -157,6 +157,29 @@ fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
     assert_eq!(count_decrees(&place, 0, Decree::is_revocation), EARLIER + 1);
 }
 
+/// As a ring of 0.3.0 is once every node has been upgraded.
+fn founded_with_no_log(replicas: u8) -> Place {
+    let place = Place::founded(replicas);
+    edit(&place, "node0/node.key", |key| drop(key["ledger"]["notices"].as_array_mut().unwrap().pop()));
+    assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));
+    place
+}
+
+#[test]
+fn with_no_log_a_revocation_reaches_most_of_its_keepers_and_a_retirement_names_the_step() {
+    let place = founded_with_no_log(7);
+    let mut ring = place.ring(7);
+    let retire = add_second_key(&place);
+    place.ok(&format!("revoke invitation invite --data node0 {}", place.at(6)));
+    ring.pop();
+    place.settle(0..6);
+    place.fails(&retire, "require-version 0.4.0");
+    assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));
+    place.ok(&format!("require-version 0.4.0 --data node0 {}", place.at(0)));
+    place.ok(&retire);
+    assert!(has_revocation(&place, 0));
+}
+
 #[test]
 fn a_revocation_fails_after_a_retirement_that_no_node_in_reach_has_heard() {
     let place = Place::founded(3);

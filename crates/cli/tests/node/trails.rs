@@ -1,6 +1,7 @@
 //! When a ring begins to keep trails.
 
 use ringkeep_json::Ring;
+use ringkeep_net::Identity;
 
 use crate::harness::Place;
 
@@ -22,11 +23,13 @@ fn a_new_rings_first_roster_keeps_trails() {
 fn an_upgraded_ring_keeps_trails_once_it_is_told_to_and_not_before() {
     let place = Place::unpacked("format-2");
     let (_founder, at) = (place.ring(1), place.at(0));
+    place.ok(&format!("revoke invitation invite --data node0 {at}"));
     place.ok(&format!("put gone 1 {at}"));
     place.ok(&format!("delete gone {at}"));
     let before = ring(&place);
     assert_eq!((before.trails, before.ranges_without_trails), (false, 1));
     assert!(place.ok(&format!("ring {at}")).contains("require-version 0.4.0"));
+    assert_eq!(Identity::load(&place.path("node0/node.key")).unwrap().release_min(), None);
     assert!(place.read("node0/state.json").contains(r#""format": 2"#));
 
     place.ok(&format!("require-version 0.4.0 --data node0 {at}"));

@@ -21,6 +21,8 @@ pub struct Config {
     pub gateway: bool,
     /// Whether it was told of nodes to join. The driver offers each only once it has answered.
     pub has_seeds: bool,
+    /// Whether a founder of several hosts may draw the lineage. Its disk can't show that it has never done so.
+    pub may_found: bool,
     /// Whether this identity has run as a member before. If the store is new all the same, seats may have gone with it.
     pub was_member: bool,
     /// Its clients' writes are refused at once. Owners would refuse them anyway.
@@ -54,6 +56,7 @@ impl Config {
             lineage: None,
             gateway: false,
             has_seeds: false,
+            may_found: true,
             was_member: false,
             read_only: false,
             begins_trails: false,

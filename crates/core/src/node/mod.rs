@@ -482,6 +482,21 @@ impl Node {
         self.cx.config.begins_trails = true;
     }
 
+    /// Whether it holds a founder's first roster, and lacks only [`Config::may_found`] and hosts to go on.
+    pub fn awaits_permit(&self) -> bool {
+        let is_founder = self.replica.lineage().is_none() && self.replica.disk().slots.holds_any();
+        is_founder && !self.cx.config.may_found && !self.cx.is_lone()
+    }
+
+    pub fn permit_founding(&mut self) {
+        self.cx.config.may_found = true;
+    }
+
+    /// If so, the driver must see that this node can never found again, before it sends another packet.
+    pub fn shows_lineage(&self) -> bool {
+        self.replica.shown_lineage().is_some()
+    }
+
     /// If so, the driver must bar earlier releases from the store before it commits another batch.
     pub fn has_trails(&self) -> bool {
         self.replica.disk().has_trails()

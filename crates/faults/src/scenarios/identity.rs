@@ -157,6 +157,8 @@ pub fn second_archive(trial: &mut Trial) -> Result<()> {
     let mut other = Ring::attach(other_ring_options(trial), trial.ring.invitation.clone(), Vec::new())?;
     let founder = other.create("host0")?;
     copy_folder(&first_day, &other.nodes[founder].spec.data)?;
+    // Only an operator's mistake lets it found again.
+    other.run(&["found", "--data", &other.nodes[founder].spec.data.to_string_lossy()])?;
     other.restart(founder)?;
     other.add("new1")?;
     other.add("new2")?;

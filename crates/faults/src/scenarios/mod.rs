@@ -90,6 +90,8 @@ pub const ALL: &[Scenario] = &[
     full("upgrade", 7, upgrade::under_load, "an earlier release is replaced node by node, with crashes").short().needs(Need::Previous),
     full("upgrade-three-copies", 3, upgrade::under_load, "the same at R = 3").short().needs(Need::Previous),
     full("upgrade-revocations", 3, upgrade::with_revocations, "a key is retired that revoked before, during and after an upgrade").short().needs(Need::Previous),
+    full("upgrade-switch", 3, upgrade::with_the_switch, "trails are turned on amid crashes, and old nodes and disks come back").short().needs(Need::Previous),
+    full("upgrade-switch-seven-copies", 7, upgrade::with_the_switch, "the same at R = 7").needs(Need::Previous),
     full("migrate-one-copy", 1, migration::node_by_node, "a ring of one copy is upgraded node by node, with crashes, and gets three").needs(Need::Previous),
     full("migrate-two-copies", 2, migration::node_by_node, "the same from two copies").needs(Need::Previous),
     full("migrate-one-copy-at-once", 1, migration::all_at_once, "all nodes of a ring of one copy are killed and upgraded at once").short().needs(Need::Previous),

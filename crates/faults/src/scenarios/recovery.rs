@@ -118,12 +118,12 @@ pub fn recover(trial: &mut Trial) -> Result<()> {
     Ok(())
 }
 
-/// Two of a range's three members serve it behind a cut, while the rest recover it and shut them out. Most of the nodes
-/// that they remember then leave. They may go on only until they next call one that is left.
+/// Two of a range's three members serve it behind a cut, while the rest recover it and shut them out. The cut then
+/// heals toward one node alone. They may go on only until they next call that one.
 pub fn revoked_behind_a_cut(trial: &mut Trial) -> Result<()> {
-    /// Each calls every node that it has lost once in 21 s, and so one of the three survivors well within this.
-    const CALL_GAP_MAX: Duration = Duration::from_secs(20);
-    trial.begin(10)?;
+    /// A node calls each that it has lost once in 21 s.
+    const CALL_GAP_MAX: Duration = Duration::from_secs(23);
+    trial.begin(12)?;
     trial.await_in_step()?;
     let order = trial.ring_order_from_longest()?;
     let (missing, survivors) = order.split_at(2);
@@ -146,15 +146,12 @@ pub fn revoked_behind_a_cut(trial: &mut Trial) -> Result<()> {
     for id in &ids {
         upgrade::order(trial, via, &["revoke", "node", id, "--now", "--unseen", "--data", &authority], None)?;
     }
-    for &leaver in &survivors[3..] {
-        trial.hand_over(&[leaver])?;
-        trial.await_clean_exit(leaver)?;
-    }
     let (status, body) = exchange(trial.spec(via).endpoint.http, "PUT", &key, b"new")?;
     ensure!(status < 300, "the recovered range took no write: {body}");
     ensure!(get(trial, missing[0])?.0 == 404, "the old members don't serve behind the cut");
 
-    trial.mend_cuts()?;
+    trial.ring.heal()?;
+    trial.cut(missing, &survivors[1..])?;
     trial.within(CALL_GAP_MAX, "the revoked members stop serving (promise 1)", |trial| {
         for &node in missing {
             let status = get(trial, node)?.0;

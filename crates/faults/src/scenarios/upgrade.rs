@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::trial::Trial;
+use crate::trial::{HEALING, Trial};
 
 const NODES: usize = 12;
 
@@ -64,6 +64,9 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
 
     (2..4).try_for_each(|node| upgrade(trial, node, 0))?;
     order(trial, 2, &revoke("0000000000000004"), None)?;
+    order(trial, 3, &retire, Some("require-version 0.4.0"))?;
+    ensure!(!has_trails(trial, 0)?, "trails began unasked");
+    order(trial, 1, &["require-version", "0.4.0", "--data", &key], None)?;
     let latecomer = trial.create()?;
     trial.spec(latecomer).binary = old;
     trial.start_and_question(latecomer, &trial.sample_keys())?;
@@ -84,6 +87,88 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
     // With the count of copies, the second key, the least version and the retirement.
     ensure!(notices.len() == 4 + 4, "a revocation was undone: {notices:?}");
     ensure_export_matches_count(trial, latecomer)
+}
+
+/// The ring begins to keep trails while a node of the earlier release runs, another is away, and a third crashes.
+/// Neither of the two, nor a disk from before, may then show a deleted key.
+pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
+    let (old, new) = (trial.ring.options.binary.clone(), trial.binary.clone());
+    trial.begin(usize::from(trial.ring.options.replicas) + 4)?;
+    let keys = trial.new_keys("", "", trial.scaled(3000, 30_000));
+    trial.fill(&keys, 300)?;
+    let (doomed, key) = (&keys[300..1300], trial.spec(0).data.display().to_string());
+    let [laggard, away, restored, victim] = [1, 2, 3, 4];
+    let old_disk = trial.snapshot(restored)?;
+    trial.ring.options.binary = new;
+    for (turn, node) in trial.all_but(&[laggard, away]).into_iter().enumerate() {
+        upgrade(trial, node, turn)?;
+    }
+    // Until the switch, a node can go back.
+    trial.stop(victim)?;
+    trial.spec(victim).binary = old.clone();
+    trial.start_and_question(victim, &trial.sample_keys())?;
+    trial.await_healed()?;
+    upgrade(trial, victim, 0)?;
+    ensure!(!has_trails(trial, 0)?, "trails began unasked");
+
+    trial.kill(&[away]);
+    trial.await_healed()?;
+    trial.fault("require-version");
+    order(trial, 0, &["require-version", "0.4.0", "--data", &key], None)?;
+    trial.barred_binary = Some(old.clone());
+    // Nodes act on it within a few seconds.
+    std::thread::sleep(Duration::from_millis(rand::random_range(0..4000)));
+    trial.kill(&[victim]);
+    trial.delete_all(&trial.members(), &doomed[..500])?;
+    trial.start_and_question(victim, &doomed[..32])?;
+    trial.within(2 * HEALING, "every range keeps trails", |trial| {
+        ensure!(has_trails(trial, 0)?, "some keep none");
+        Ok(())
+    })?;
+    trial.await_healed()?;
+    trial.delete_all(&[0, laggard], &doomed[500..])?;
+
+    trial.stop(victim)?;
+    trial.spec(victim).binary = old.clone();
+    trial.start(victim)?;
+    let (status, log) = (trial.await_exit(victim, HEALING)?, trial.log_of(victim));
+    ensure!(!status.success() && log.contains("disk format 3"), "it took a folder with trails: {log}");
+    trial.spec(victim).binary = trial.binary.clone();
+    trial.start_and_question(victim, &doomed[968..])?;
+    trial.await_healed()?;
+
+    trial.start_and_question(away, &doomed[968..])?;
+    trial.await_healed()?;
+    for binary in [trial.binary.clone(), old.clone()] {
+        trial.restore(restored, &old_disk)?;
+        trial.spec(restored).binary = binary;
+        trial.start_and_question(restored, &doomed[968..])?;
+        trial.get_all(&[restored], &keys[..1500])?;
+        trial.await_healed()?;
+    }
+    let outdated = [laggard, away, restored];
+    for node in outdated {
+        trial.get_all(&[node], &keys[..1500])?;
+        ensure!(trial.status(node)?.ranges.is_empty(), "node {node} of the earlier release holds ranges");
+    }
+    trial.stop_traffic();
+    let counted = trial.within(HEALING, "equal digests, and `check` asks only for upgrades", |trial| {
+        let (survey, said) = (trial.survey()?, trial.command(0, &["check"])?.stdout);
+        let said = String::from_utf8_lossy(&said);
+        ensure!(said.contains("Found 3 problems") && said.matches("upgrade it").count() == 3, "{said}");
+        survey.check_digests().map(|()| survey.keys())
+    })?;
+    trial.ring.options.binary = old;
+    let exported = count_exported(trial, away)?;
+    ensure!(exported == counted, "the earlier release exports {exported} records of {counted}");
+    trial.ring.options.binary = trial.binary.clone();
+    trial.start_traffic();
+    outdated.into_iter().enumerate().try_for_each(|(turn, node)| upgrade(trial, node, turn))
+}
+
+fn has_trails(trial: &mut Trial, via: usize) -> Result<bool> {
+    let ring: serde_json::Value = ringkeep_load::http::get_json(trial.spec(via).endpoint.http, "/v1/ring")?;
+    ring["trails"].as_bool().context("the node does not say whether the ring keeps trails")
 }
 
 /// Runs a command that must succeed, or else fail with those words.

@@ -39,6 +39,8 @@ pub struct Trial {
     pub ring: Ring,
     /// The program under test. New nodes run the one in the ring's options.
     pub binary: PathBuf,
+    /// A release that the ring no longer allows to hold ranges.
+    pub barred_binary: Option<PathBuf>,
     pub short: bool,
     is_on_internet: bool,
     pub history: History,
@@ -71,6 +73,7 @@ impl Trial {
         Ok(Trial {
             ring: Ring::found(options, "host0")?,
             binary: site.binary.clone(),
+            barred_binary: None,
             short: site.short,
             is_on_internet: site.is_on_internet,
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),

@@ -40,8 +40,11 @@ impl Trial {
     }
 
     pub fn survey_of(&mut self, nodes: &[usize]) -> Result<Survey> {
-        let statuses = nodes.iter().map(|&node| self.status(node)).collect::<Result<_>>()?;
-        let survey = Survey::new(statuses, self.ring.options.replicas.into());
+        let statuses: Vec<_> = nodes.iter().map(|&node| self.status(node)).collect::<Result<_>>()?;
+        let is_barred = |node: usize| Some(&self.ring.nodes[node].spec.binary) == self.barred_binary.as_ref();
+        let barred = nodes.iter().zip(&statuses).filter(|(node, _)| is_barred(**node));
+        let barred = barred.map(|(_, status)| status.id.clone()).collect();
+        let survey = Survey::new(statuses, self.ring.options.replicas.into()).passing_over(barred);
         Ok(if self.is_on_internet { survey.across_an_internet() } else { survey })
     }
 

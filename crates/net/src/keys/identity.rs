@@ -9,7 +9,7 @@ use super::ledger::Ledger;
 use super::{
     Authority, Credential, Decree, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file,
 };
-use crate::crypto::{AgreementKey, Secret};
+use crate::crypto::{AgreementKey, Purpose, Secret};
 
 const KIND: &str = "node key";
 
@@ -99,6 +99,11 @@ impl Identity {
 
     pub fn key(&self) -> NodeKey {
         self.credential.node()
+    }
+
+    /// A name that only a holder of this file can work out.
+    pub fn secret_name(&self, occasion: &[u8]) -> [u8; 32] {
+        self.secret.derive(Purpose::Name, &self.key(), &self.key(), occasion).0
     }
 
     pub fn ring(&self) -> RingId {

@@ -229,11 +229,11 @@ impl Claim {
         is_recent && self.beat.is_confirmed() || !kept("a-quorum-is-heard-before-a-swap")
     }
 
-    /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds.
+    /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds or its permit.
     fn seal_with(&mut self, env: &mut Env, mut seats: Vec<Peer>, anchor: Id, serving: bool) {
         if env.archive.lineage().is_none() {
-            let awaits_seeds = env.cx.config.has_seeds && env.cx.is_lone();
-            if seats.len() < hosts_min(env.cx.config.replicas) || awaits_seeds {
+            let may_found = if env.cx.is_lone() { !env.cx.config.has_seeds } else { env.cx.config.may_found };
+            if seats.len() < hosts_min(env.cx.config.replicas) || !may_found {
                 return;
             }
             env.archive.found(env.cx, env.disk);
