@@ -44,7 +44,7 @@ So it stands, as the limit on old disks. Its test now asserts that one old disk,
 **The argument.** It and its newcomers have the same bytes, and hear the same, as on the true first day.
 
 That falls, since founding happens once and may need an input that no backup holds. `init` could leave a token in the machine's memory, which founding uses up. Without it, the operator would sign an order to found.
-It is not built: a founder that is moved, rebooted or put in a container after `init` would need a step that the released instructions lack. So it stays a known issue.
+A founder that is moved, rebooted or put in a container after `init` needs a step that the released instructions lack, so it was [built only later](a-permit-to-found.md).
 A shorter life for the first invitations would only narrow it.
 
 ## Found on the way

@@ -2,32 +2,9 @@
 
 A write that is in flight when its owner dies can end "unknown", because only that run knows whether it applied it. A change feed needs to
 know when a key changed, and that it was deleted. Counters and sets need writes that take effect once. All three need facts in the record,
-so the format changes once. It is built and **switched off** in real nodes (`TRAILS_FROM` in `crates/node/src/driver.rs`), until something resends.
+so the format changes once. It was built switched off, and [turned on later](turning-trails-on.md).
 
-## The format
-
-| where | field | meaning |
-| --- | --- | --- |
-| record | `kind` | Plain, set or *grave*. A grave is what a deleted key keeps. Its value is null, which 0.3.0 can't decode. |
-| its *trail* | `tick`, `writer` | The orderer's time of the last change, and the token's name, of up to 20 bytes |
-| | `notes` | Up to 16 writes: ID, tick, answer, and an optional tag and result |
-| | `floor` | No note above it has been dropped. |
-| | `salt` | The sum of the hashes of all notes ever. A record's *name* is its version XOR this. |
-| span | `ceiling` | The next orderer's ticks start above it. |
-| | `horizon` | Graves up to it may be gone. It is an absent key's floor. |
-| roster | `ticks` | The two bounds that its epoch starts with. Having them is the one-way flag. |
-
-1. A noted write is only answered again. An unknown one is applied only if it was born at or above the floor, and below the tick (`rules/apply`).
-2. Members compare names. Readers see versions, no trails and no graves.
-3. An orderer starts above the bounds of its roster and its promises, and closes no tick above a ceiling that a quorum has synced (`rules/ticks.rs`).
-4. It purges a grave only under a horizon that a quorum has synced: after 68 to 71 hours, or a minute while a member's disk is full.
-5. Trails begin only when every seat can keep them. They never end, and no other node is then seated or filled.
-
-| a record grows by | bytes |
-| --- | --- |
-| Written once; with a tag | 31; 44 |
-| With a tag and the longest name; once trimmed | 65; 50 |
-| With 16 notes; once trimmed | 496; 29 |
+The fields, the five rules and the sizes are in [the manual](../docs/internals/trails.md).
 
 ## Designs that fail
 
@@ -78,7 +55,6 @@ most of them moved. Void proofs and read-backs can go only once writes are resen
 - A repeated swap is declined, since its old value is gone.
 - A recovery may lose notes without raising a floor. A resend must name the `recovered_at` that it was born under.
 - Tags and writers are stored, but nothing sets, matches or limits them. Date a tag by a tick that `Ticks::closed` gave 30 s before, never by its age in ticks.
-- Until `begin_trails`, and for a few seconds after, a roster has no flag. A new ring must require its release at `init`.
 
 **The feed**
 
@@ -89,6 +65,3 @@ most of them moved. Void proofs and read-backs can go only once writes are resen
 - While a disk is full, that leap also lifts the horizon over every grave.
 
 **Sets.** `RecordKind::Set` survives the disk, copies and reads. `apply` makes only plain records. An operation's version must hash in the old one, and its numbers go in `Note::result`.
-
-**Turning it on.** Set `TRAILS_FROM`, change promise 3, and move the five rules to the docs. A folder becomes format 3 just before its first such row, and 0.3.0 then refuses it.
-`status` leaves graves out of `keys`, but their keys are in `bytes`, and they are among the records that `recover` says a loose copy has.

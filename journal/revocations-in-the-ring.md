@@ -18,6 +18,7 @@ It needs no new safety rule: it rests on promise 1.
 **Mixed rings.** An owner of 0.3.0 lists every record to a client of 0.3.0, and no key or ID escapes that. My first build began the log once every known node was upgraded. But one that joins later could
 own the page, and put a line into an export that `import` refuses. Barring such a node from that one range would fail `check`. So the first `revoke` or `retire` that finds no older node signs
 `require-version 0.4.0`, which 0.3.0 obeys. Until then a revocation must reach a neighbour and read from a quorum, and a retirement needs `--now`.
+That requirement now turns trails on too, so [only an operator signs it](turning-trails-on.md).
 
 **What stays.** A revocation from before the log, or one whose command failed, is undone if only absent nodes have it. Nothing in reach shows that it exists, and on its return it can't be told from a thief's.
 The same goes for an added key that nobody in reach has heard of, which fails closed. A node of 0.3.0 can still list a page if it owns that range in spite of the requirement: in the seconds before it obeys, or with no upgraded member to take over.

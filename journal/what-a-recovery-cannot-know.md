@@ -17,7 +17,7 @@ Two parts of the row did not follow from the argument.
 
 - Members that woke asked only nodes outside their roster. With seven copies on seven hosts there are none, so it was a race between the survivors' replies and their own.
   They now ask their fellows too. The simulator gave a stale get only with the survivors' replies held back, and two runs on real processes gave none.
-- Revoked members learn so by greeting one lost peer every 10 s, so they can serve for a minute after the cut. Greeting all would shorten that, and have every node dial its dead peers. It stays a bug.
+- Revoked members learn so by greeting one lost peer every 10 s, so they can serve for a minute after the cut. Greeting all would shorten that, and have every node dial its dead peers. They now [get a dismissal](a-shut-out-node-is-told-so.md).
 
 ## The last round trip: it stands in part
 
