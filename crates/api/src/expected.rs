@@ -1,6 +1,8 @@
 //! Takes from an answer the kind of response that its request calls for.
 
-use ringkeep_core::{Answer, Failure, Located, Page, Record, Response, Status, Version, Written};
+use ringkeep_core::{
+    Answer, Changes, Failure, FeedRefusal, Located, Page, Record, Response, Status, Version, Written,
+};
 
 /// What one kind of request is answered with.
 pub(crate) trait Expected: Sized {
@@ -21,6 +23,7 @@ macro_rules! expected {
 }
 
 expected!(Value => Option<Record>, Written => Written, Page => Page, Located => Located, Status => Box<Status>);
+expected!(Changes => Result<Changes, FeedRefusal>);
 
 /// What a read has shown of a record, whose value it may not have brought.
 pub(crate) struct Measure {

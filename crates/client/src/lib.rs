@@ -6,6 +6,7 @@ mod checkpoint;
 mod compression;
 mod delete;
 mod export;
+mod feed;
 mod http;
 mod import;
 mod input;
@@ -100,6 +101,22 @@ If it is interrupted, the same command with --out carries on where it stopped.")
   ringkeep diff backup.jsonl.gz --prefix /books/
   ringkeep diff backup.jsonl.gz --prefix /books/ --undo > undo.jsonl    # then import it")]
     Diff(Call<export::diff::Args>),
+    /// Print the ring's changes as JSON Lines, as they happen
+    #[command(after_help = "Examples:
+  ringkeep follow --prefix /books/
+  ringkeep follow --out changes --quiet      # keeps them for history and revert
+  ringkeep follow --out changes --all        # begins with every record
+
+With --out, the same command carries on where it stopped.")]
+    Follow(Call<feed::follow::Args>),
+    /// Print the states of a key that `follow --out` has kept, oldest first; exits 1 if there are none
+    #[command(after_help = "Example:\n  ringkeep history /books/OL1M --archive changes")]
+    History(Call<feed::history::Args>),
+    /// Undo one writer's changes, but no later edit; exits 4 if the archive may have missed an earlier value
+    #[command(after_help = "Examples:
+  ringkeep revert --archive changes --writer coverbot --since 2h --dry-run
+  ringkeep revert --archive changes --writer coverbot --since 2027-01-08T09:30:00Z")]
+    Revert(Call<feed::revert::Args>),
     /// Check that exports match their manifests, and that none is missing; needs no node
     #[command(after_help = "Example:\n  ringkeep verify backup-*.jsonl.gz")]
     Verify(backup::verify::Args),
@@ -126,7 +143,7 @@ enum Exit {
     Failed = 2,
     /// A write got no clear answer, or a command failed after some of its writes.
     OutcomeUnknown = 3,
-    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out, or `recover` left a range lost.
+    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out, `revert` is in doubt, or `recover` left a range lost.
     Problems = 4,
     ConditionFailed = 5,
     Interrupted = 130,
@@ -146,6 +163,9 @@ pub fn run(command: Command) -> ExitCode {
         Command::Import(call) => call.run(import::run),
         Command::Export(call) => call.run(export::run),
         Command::Diff(call) => call.run(export::diff::run),
+        Command::Follow(call) => call.run(feed::follow::run),
+        Command::History(call) => call.run(feed::history::run),
+        Command::Revert(call) => call.run(feed::revert::run),
         Command::Verify(args) => backup::verify::run(args),
     };
     ExitCode::from(exit.unwrap_or_else(|error| report(&error)) as u8)

@@ -5,6 +5,7 @@
 //! | `GET`, `PUT`, `DELETE /v1/keys/{key}` | the value's bytes | 200 with the bytes; 201 or 204; 204 |
 //! | `GET /v1/keys` | [`ListQuery`] | [`Listing`] |
 //! | `POST /v1/list` | [`ListRequest`] | [`Listing`] |
+//! | `GET`, `POST /v1/changes` | [`ChangesQuery`]; [`ChangesRequest`] | [`Changes`] |
 //! | `POST /v1/batch/get` | [`BatchGet`] | [`BatchReply`] |
 //! | `POST /v1/batch/put` | [`BatchPut`] | [`BatchReply`] |
 //! | `POST /v1/batch/delete` | [`BatchDelete`] | [`BatchReply`] |
@@ -21,6 +22,7 @@
 //! | `GET /v1/notices` | | an array of the signed orders in force |
 //! | `POST /v1/announce` | [`Order`] | [`Announced`] |
 
+mod changes;
 mod check;
 pub mod fence;
 pub mod receipt;
@@ -33,6 +35,10 @@ pub mod tries;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use changes::{
+    CHANGES_LIMIT_MAX, CHANGES_WAIT_MAX, CURSOR_ALL, Change, Changes, ChangesQuery, ChangesRequest, IdSpan,
+    cursor_text, parse_cursor,
+};
 pub use check::{
     Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk, Survivor,
 };

@@ -286,7 +286,7 @@ impl AsRef<[u8]> for Leased {
 fn right_needed(method: &Method, path: &str) -> Right {
     match method.is_safe() {
         true if site::is_public(path) => Right::None,
-        false if !matches!(path, "/v1/batch/get" | "/v1/list") => Right::Write,
+        false if !matches!(path, "/v1/batch/get" | "/v1/list" | "/v1/changes") => Right::Write,
         _ => Right::Read,
     }
 }
@@ -296,7 +296,13 @@ fn heeds_prefixes(path: &str) -> bool {
     path.starts_with(keys::PATH)
         || matches!(
             path,
-            "/v1/keys" | "/v1/list" | "/v1/batch/get" | "/v1/batch/put" | "/v1/batch/delete" | "/v1/token"
+            "/v1/keys"
+                | "/v1/list"
+                | "/v1/changes"
+                | "/v1/batch/get"
+                | "/v1/batch/put"
+                | "/v1/batch/delete"
+                | "/v1/token"
         )
 }
 

@@ -2,6 +2,7 @@
 
 mod admin;
 mod batch;
+mod changes;
 mod conditions;
 mod described;
 mod fence;
@@ -57,6 +58,7 @@ impl Port {
         let router = Router::new()
             .route("/v1/keys", get(listing::list))
             .route("/v1/list", post(listing::list_unknown))
+            .route("/v1/changes", get(changes::by_query).post(changes::by_body))
             .route("/v1/batch/get", post(batch::get))
             .route("/v1/batch/put", post(batch::put))
             .route("/v1/batch/delete", post(batch::delete))

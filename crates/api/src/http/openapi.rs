@@ -13,7 +13,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response};
 use utoipa::{IntoParams, OpenApi};
 
 use super::described::ReceiptParams;
-use super::{admin, batch, keys, listing, refusal, site, token};
+use super::{admin, batch, changes, keys, listing, refusal, site, token};
 use crate::service::Service;
 
 #[derive(OpenApi)]
@@ -21,6 +21,7 @@ use crate::service::Service;
     info(title = "Ringkeep", description = "A linearizable key-value store. Any node takes any request."),
     paths(
         keys::get, keys::put, keys::delete, listing::list, listing::list_unknown, batch::get, batch::put,
+        changes::by_query, changes::by_body,
         batch::delete, admin::locate_key,
         admin::locate_id, admin::status, admin::peers, admin::peer_status, admin::check, admin::ring,
         admin::invitations,

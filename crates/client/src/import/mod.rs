@@ -66,6 +66,8 @@ pub enum Mode {
     IfAbsent,
     /// Every key of the input is deleted.
     Delete,
+    /// The input is what `revert` has planned.
+    Revert,
 }
 
 #[derive(Debug, clap::Args)]
@@ -189,7 +191,7 @@ pub async fn apply(
     import.resume.as_ref().map(Resume::finish).transpose()?;
     rerun.finish();
     let findings = reading.join().expect("the reader has ended well").report();
-    if import.outdated > 0 {
+    if import.outdated > 0 && import.mode != Mode::Revert {
         let lines = count(import.outdated, "line");
         words::note(&format!("Left out {lines}, named above. `diff` shows what those records hold now."));
     }
@@ -327,7 +329,10 @@ impl Import {
     fn report_outdated(&mut self) {
         for Entry { key, line, .. } in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
-            self.progress.note(&format!("line {line} is left out: {key} has changed since the diff"));
+            self.progress.note(&match self.mode {
+                Mode::Revert => format!("{key} is left as it is: it has just changed"),
+                _ => format!("line {line} is left out: {key} has changed since the diff"),
+            });
             self.outdated += 1;
         }
     }
@@ -365,7 +370,15 @@ impl Import {
         let (records, seconds) = (self.read.records, self.began.elapsed().as_secs_f64());
         let keys = findings.repeats.as_ref().map(|found| records - found.replaced);
         let (deletions, kept) = (self.tally.deletions.load(Relaxed), self.pump.kept);
-        if self.mode == Mode::Delete {
+        if self.mode == Mode::Revert {
+            let records = records - self.outdated;
+            return match json {
+                true => {
+                    print_json(&json!({ "reverted": records, "outdated": self.outdated, "seconds": seconds }))
+                }
+                false => print_lines(&[format!("Reverted {} in {seconds:.1} s.", count(records, "key"))]),
+            };
+        } else if self.mode == Mode::Delete {
             let records = records - self.outdated;
             return match json {
                 true => print_json(

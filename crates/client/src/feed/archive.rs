@@ -1,0 +1,334 @@
+//! The folder that `follow --out` keeps: numbered files of lines, and a cursor that says how much of them counts.
+//!
+//! Lines are synced before the cursor that counts them replaces the last. So a kill leaves at most a tail that readers
+//! ignore, and that the next run cuts off and is sent again.
+
+use std::collections::HashSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use ringkeep_json::Blob;
+use serde::{Deserialize, Serialize};
+
+use super::Line;
+use super::index::{Index, REREAD, hash_of};
+
+const FORMAT: u32 = 1;
+const CURSOR_FILE: &str = "cursor.json";
+const SEGMENT_LEN: u64 = if cfg!(test) { 400 } else { 256 << 20 };
+/// No line that `follow` writes is longer.
+const LINE_LEN_MAX: u64 = 8 << 20;
+/// For a run that has just been killed to let go.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
+
+/// Where a line begins, or the archive ends.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spot {
+    segment: u32,
+    offset: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Place {
+    format: u32,
+    pub prefix: Option<Blob>,
+    pub cursor: String,
+    end: Spot,
+}
+
+fn segment_path(folder: &Path, segment: u32) -> PathBuf {
+    folder.join(format!("changes-{segment:06}.jsonl"))
+}
+
+fn segments(folder: &Path) -> io::Result<Vec<u32>> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let digits = name.to_str().and_then(|name| name.strip_prefix("changes-")?.strip_suffix(".jsonl"));
+        numbers.extend(digits.and_then(|digits| digits.parse::<u32>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+fn load_place(folder: &Path) -> anyhow::Result<Option<Place>> {
+    let path = folder.join(CURSOR_FILE);
+    let place: Place = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => serde_json::from_slice(&read.with_context(|| format!("can't read {}", path.display()))?)
+            .with_context(|| format!("{} is damaged; follow into another folder", path.display()))?,
+    };
+    ensure!(
+        place.format == FORMAT,
+        "{} has format {}, and this program reads {FORMAT}",
+        path.display(),
+        place.format
+    );
+    Ok(Some(place))
+}
+
+fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
+    // One name will do under the lock, and leaves no litter after a kill.
+    let draft = path.with_file_name("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(contents)?;
+    file.sync_data()?;
+    fs::rename(draft, path)
+}
+
+pub struct Writer {
+    folder: PathBuf,
+    lock: File,
+    place: Option<Place>,
+}
+
+impl Writer {
+    pub fn open(folder: &Path) -> anyhow::Result<Writer> {
+        let name = folder.display();
+        let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
+        let (lock, give_up) =
+            (lock.with_context(|| format!("can't use the folder {name}"))?, Instant::now() + LOCK_WAIT);
+        loop {
+            match lock.try_lock() {
+                Ok(()) => break,
+                Err(TryLockError::WouldBlock) if Instant::now() < give_up => {
+                    std::thread::sleep(LOCK_WAIT / 40)
+                }
+                Err(TryLockError::WouldBlock) => bail!("another `ringkeep follow` is writing to {name}"),
+                Err(TryLockError::Error(error)) => return Err(error).context(format!("can't lock {name}")),
+            }
+        }
+        let place = load_place(folder)?;
+        // A kill may leave the beginning of one more file. Any other would be written over.
+        let next = place.as_ref().map(|place| place.end.segment.saturating_add(1));
+        ensure!(
+            segments(folder)?.last().is_none_or(|last| Some(*last) <= next),
+            "{name} has changes that its {CURSOR_FILE} doesn't count; follow into another folder"
+        );
+        Ok(Writer { folder: folder.into(), lock, place })
+    }
+
+    /// `None` for a new archive.
+    pub fn place(&self) -> Option<&Place> {
+        self.place.as_ref()
+    }
+
+    pub fn append(&mut self, lines: &[u8], prefix: &Option<Blob>, cursor: &str) -> anyhow::Result<()> {
+        let mut save = || {
+            if self.place.is_none() {
+                // Before any line, or a kill could leave lines with no cursor. Only a start with `--all` has lines.
+                let cursor = if lines.is_empty() { cursor } else { ringkeep_json::CURSOR_ALL }.to_owned();
+                let end = Spot { segment: 1, offset: 0 };
+                self.save(Place { format: FORMAT, prefix: prefix.clone(), cursor, end })?;
+                self.lock.sync_all()?;
+            }
+            let place = self.place.clone().expect("it was just saved");
+            let end = if lines.is_empty() { place.end } else { self.write_lines(place.end, lines)? };
+            self.save(Place { cursor: cursor.into(), end, ..place })
+        };
+        save().with_context(|| format!("can't save changes to {}", self.folder.display()))
+    }
+
+    fn save(&mut self, place: Place) -> anyhow::Result<()> {
+        Ok(replace(&self.folder.join(CURSOR_FILE), &serde_json::to_vec(self.place.insert(place))?)?)
+    }
+
+    fn write_lines(&self, mut end: Spot, lines: &[u8]) -> anyhow::Result<Spot> {
+        if end.offset >= SEGMENT_LEN {
+            let full = Segment {
+                path: segment_path(&self.folder, end.segment),
+                number: end.segment,
+                len: end.offset,
+            };
+            let mut index = Index::default();
+            // Damage there is for its readers to report, and must not stop the following.
+            let add = |spot: Spot, line| {
+                index.add(spot.offset, &line);
+                Ok(())
+            };
+            if full.scan(add).is_ok() {
+                replace(&full.path.with_extension("index"), &index.encode(full.len))?;
+            }
+            end = Spot { segment: end.segment + 1, offset: 0 };
+        }
+        let path = segment_path(&self.folder, end.segment);
+        let file = File::options().write(true).create(end.offset == 0).truncate(false).open(&path);
+        let file = file.with_context(|| format!("can't open {}", path.display()))?;
+        ensure!(file.metadata()?.len() >= end.offset, "{} has been cut short", path.display());
+        file.set_len(end.offset)?;
+        file.write_all_at(lines, end.offset)?;
+        file.sync_data()?;
+        if end.offset == 0 {
+            self.lock.sync_all()?;
+        }
+        Ok(Spot { offset: end.offset + lines.len() as u64, ..end })
+    }
+}
+
+struct Segment {
+    path: PathBuf,
+    number: u32,
+    len: u64,
+}
+
+impl Segment {
+    fn open(&self) -> anyhow::Result<BufReader<File>> {
+        Ok(BufReader::new(
+            File::open(&self.path).with_context(|| format!("can't open {}", self.path.display()))?,
+        ))
+    }
+
+    /// Also returns its length.
+    fn next_line(&self, reader: &mut BufReader<File>, offset: u64) -> anyhow::Result<(Line, u64)> {
+        let mut bytes = Vec::new();
+        let len = reader.take(LINE_LEN_MAX).read_until(b'\n', &mut bytes)? as u64;
+        let line = Line::parse(&bytes)
+            .with_context(|| format!("{} is damaged at byte {offset}", self.path.display()));
+        Ok((line?, len))
+    }
+
+    fn line_at(&self, reader: &mut BufReader<File>, offset: u64) -> anyhow::Result<Line> {
+        reader.seek(SeekFrom::Start(offset))?;
+        Ok(self.next_line(reader, offset)?.0)
+    }
+
+    fn scan(&self, mut visit: impl FnMut(Spot, Line) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let (mut reader, mut offset) = (self.open()?, 0);
+        while offset < self.len {
+            let (line, len) = self.next_line(&mut reader, offset)?;
+            visit(Spot { segment: self.number, offset }, line)?;
+            offset += len;
+        }
+        Ok(())
+    }
+
+    fn index(&self) -> Option<Index> {
+        Index::decode(&fs::read(self.path.with_extension("index")).ok()?, self.len)
+    }
+}
+
+/// The archive as it was when it was opened, whether or not `follow` goes on.
+pub struct Reader {
+    pub place: Place,
+    segments: Vec<Segment>,
+}
+
+impl Reader {
+    pub fn open(folder: &Path) -> anyhow::Result<Reader> {
+        let name = folder.display();
+        let place =
+            load_place(folder)?.with_context(|| format!("{name} is no folder of `ringkeep follow --out`"))?;
+        let Spot { segment: last, offset } = place.end;
+        // The oldest may have been removed, to make room.
+        let first = segments(folder)?.first().map_or(last, |first| last.min(*first));
+        let segment = |number| {
+            let path = segment_path(folder, number);
+            let len = fs::metadata(&path).with_context(|| format!("can't open {}", path.display()))?.len();
+            Ok(Segment { path, number, len: if number == last { offset } else { len } })
+        };
+        let segments = (first..=last).filter(|number| *number < last || offset > 0).map(segment);
+        Ok(Reader { place, segments: segments.collect::<anyhow::Result<_>>()? })
+    }
+
+    /// Visits the changes from a time on, and some earlier ones.
+    pub fn scan_since(&self, time: SystemTime, mut visit: impl FnMut(Line)) -> anyhow::Result<()> {
+        let mut segments =
+            self.segments.iter().filter(|it| it.index().is_none_or(|index| index.reaches(time)));
+        segments.try_for_each(|segment| {
+            segment.scan(|_, line| {
+                visit(line);
+                Ok(())
+            })
+        })
+    }
+
+    /// Visits the rereads and the changes of some keys, in order, among a few of other keys.
+    pub fn find<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        mut visit: impl FnMut(Spot, Line) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let hashes: HashSet<u64> = keys.map(hash_of).chain([REREAD]).collect();
+        for segment in &self.segments {
+            let Some(index) = segment.index() else {
+                segment.scan(&mut visit)?;
+                continue;
+            };
+            let mut reader = segment.open()?;
+            for offset in index.offsets(&hashes) {
+                visit(Spot { segment: segment.number, offset }, segment.line_at(&mut reader, offset)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn line_at(&self, spot: Spot) -> anyhow::Result<Line> {
+        let segment = self.segments.iter().find(|it| it.number == spot.segment).context("no such file")?;
+        segment.line_at(&mut segment.open()?, spot.offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+
+    fn line(key: &str, revision: u64) -> Vec<u8> {
+        let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(revision));
+        format!(r#"{{"key":"{key}","version":"v","time":"{time}","revision":{revision},"value":""}}"#)
+            .bytes()
+            .chain([b'\n'])
+            .collect()
+    }
+
+    fn revisions(folder: &Path, key: &str) -> Vec<u64> {
+        let mut found = Vec::new();
+        let note = |_, line| {
+            found.extend(if let Line::Change(it) = line {
+                (it.key.0 == key).then_some(it.revision)
+            } else {
+                None
+            });
+            Ok(())
+        };
+        Reader::open(folder).unwrap().find([key.as_bytes()].into_iter(), note).unwrap();
+        found
+    }
+
+    #[test]
+    fn what_a_kill_leaves_is_ignored_and_then_cut_off_in_every_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        for revision in 1..=20 {
+            let mut writer = Writer::open(folder).unwrap();
+            assert_eq!(writer.place().map(|it| it.cursor.parse().unwrap()).unwrap_or(0), revision - 1);
+            writer
+                .append(&[line("a", revision), line("b", revision)].concat(), &None, &revision.to_string())
+                .unwrap();
+            let Spot { segment, offset } = writer.place().unwrap().end;
+            let torn = segment_path(folder, segment + u32::from(offset >= SEGMENT_LEN));
+            let mut torn = File::options().append(true).create(true).open(torn).unwrap();
+            torn.write_all(&[&line("a", 99), &b"{\"ke"[..]].concat()).unwrap();
+            assert_eq!(revisions(folder, "a"), Vec::from_iter(1..=revision));
+        }
+        let mut recent = 0;
+        Reader::open(folder)
+            .unwrap()
+            .scan_since(UNIX_EPOCH + Duration::from_secs(18), |_| recent += 1)
+            .unwrap();
+        assert_eq!(recent, 10, "the last two files have those");
+
+        fs::write(segment_path(folder, 2).with_extension("index"), [0; 36]).unwrap();
+        fs::remove_file(segment_path(folder, 1)).unwrap();
+        assert_eq!(revisions(folder, "b"), Vec::from_iter(4..=20));
+        fs::remove_file(segment_path(folder, 3)).unwrap();
+        assert!(Reader::open(folder).is_err());
+        fs::remove_file(folder.join(CURSOR_FILE)).unwrap();
+        assert!(Writer::open(folder).is_err());
+    }
+}

@@ -1,0 +1,74 @@
+//! `history`: the states of one key that an archive has.
+
+use std::ffi::OsString;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use ringkeep_core::Id;
+use ringkeep_json::Change;
+
+use super::Line;
+use super::archive::Reader;
+use crate::http::Client;
+use crate::{Exit, words};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Put `--` before one that starts with a dash
+    key: OsString,
+    /// A folder of `ringkeep follow --out`
+    #[arg(long, value_name = "DIR")]
+    archive: PathBuf,
+}
+
+/// What tells one state of a key from another, and how the two follow.
+#[derive(Clone, PartialEq)]
+pub(super) struct State {
+    /// `None` for a deletion, whose own is not lasting.
+    pub version: Option<String>,
+    pub revision: u64,
+}
+
+impl State {
+    pub fn of(change: &Change) -> State {
+        State { version: (!change.deleted).then(|| change.version.clone()), revision: change.revision }
+    }
+
+    /// Whether the key surely had no state between the two.
+    pub fn follows(&self, earlier: &State, was_reread: bool) -> bool {
+        !was_reread && self.revision.checked_sub(1) == Some(earlier.revision)
+    }
+}
+
+pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
+    let (key, archive) = (args.key.as_encoded_bytes(), Reader::open(&args.archive)?);
+    let (id, mut last, mut was_reread) = (Id::of_key(key), None::<State>, false);
+    archive.find([key].into_iter(), |_, line| {
+        match &line {
+            Line::Reread(span) => was_reread |= (span.first.0..=span.last.0).contains(&id),
+            Line::Change(change) if change.key.0 == key => {
+                let (state, was_reread) = (State::of(change), std::mem::take(&mut was_reread));
+                let earlier = last.replace(state.clone());
+                if earlier.as_ref() == Some(&state) {
+                    return Ok(());
+                }
+                if earlier.map_or(state.revision > 1, |earlier| !state.follows(&earlier, was_reread)) {
+                    words::note(&format!("The archive may lack states before revision {}.", state.revision));
+                }
+                let mut bytes = Vec::new();
+                line.write(&mut bytes);
+                words::print_json_lines(&mut io::stdout(), io::stdout().is_terminal(), &bytes)?;
+            }
+            Line::Change(_) => {}
+        }
+        Ok(())
+    })?;
+    match last {
+        None => words::note(&format!("the archive has no change of {}", words::quoted(key))),
+        Some(State { version: Some(_), .. }) if was_reread => {
+            words::note("After that the key was gone, when its range was read again.");
+        }
+        Some(_) => {}
+    }
+    Ok(if last.is_some() { Exit::Done } else { Exit::MissingKey })
+}

@@ -1,0 +1,270 @@
+//! `revert`: puts back what keys held before one writer changed them.
+//!
+//! It makes the lines that `diff --undo` would, and imports them. Each applies only while its key is as the writer left it.
+
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Seek, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail};
+use ringkeep_core::Id;
+use ringkeep_json::{Blob, Change, ChangesRequest};
+
+use super::archive::{Reader, Spot};
+use super::history::State;
+use super::{Line, describe_lag, next_changes};
+use crate::backup::{self, Seen, Trust, prefix_parser};
+use crate::http::Client;
+use crate::import::{self, Job, Mode};
+use crate::input::InputOptions;
+use crate::retry::Patience;
+use crate::{Exit, words};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A folder of `ringkeep follow --out`
+    #[arg(long, value_name = "DIR")]
+    archive: PathBuf,
+    /// The name of the token whose changes are undone
+    #[arg(long, value_name = "NAME")]
+    writer: String,
+    /// Undo those from this time on: 2027-01-08T09:30:00Z, a date in UTC, seconds since 1970, or how long ago, as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: SystemTime,
+    /// Only keys that start with P
+    #[arg(long, value_name = "P", value_parser = prefix_parser())]
+    prefix: Option<Blob>,
+    /// Change nothing, and print what would be written, as `import` would read it
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    let in_utc = || format!("{}Z", text.parse::<jiff::civil::DateTime>().ok()?).parse().ok();
+    let date = text.parse().ok().or_else(in_utc).map(|time: jiff::Timestamp| time.as_millisecond().max(0));
+    let since_1970 = || UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
+    let ago =
+        || SystemTime::now().checked_sub(humantime::parse_duration(text.trim_end_matches(" ago")).ok()?);
+    let time = date.map(|it| UNIX_EPOCH + Duration::from_millis(it as u64)).or_else(since_1970).or_else(ago);
+    // A change's time is cut to milliseconds.
+    let millis = time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
+    millis
+        .map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
+        .ok_or("give a time such as 2027-01-08T09:30:00Z, or how long ago, such as 2h")
+}
+
+impl Args {
+    fn blames(&self, change: &Change) -> bool {
+        change.writer.as_ref() == Some(&self.writer)
+            && change.moment() >= Some(self.since)
+            && self.prefix.as_ref().is_none_or(|prefix| change.key.0.starts_with(&prefix.0))
+    }
+}
+
+/// What a key held before the writer's latest run of changes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Before {
+    Nothing,
+    Value(Spot),
+    Unknown,
+}
+
+/// One key that the writer has changed, as its lines are gone through.
+struct Case {
+    key: Blob,
+    latest: Option<State>,
+    is_blamed: bool,
+    before: Before,
+    /// Whether a state may have come between `before` and the latest that the archive lacks.
+    has_gap: bool,
+    was_reread: bool,
+}
+
+impl Case {
+    fn new(key: Blob) -> Case {
+        Case {
+            key,
+            latest: None,
+            is_blamed: false,
+            before: Before::Unknown,
+            has_gap: false,
+            was_reread: false,
+        }
+    }
+
+    /// `spot` is `None` for a change that is newer than the archive.
+    fn note(&mut self, change: &Change, is_blamed: bool, spot: Option<Spot>) {
+        let (state, was_reread) = (State::of(change), std::mem::take(&mut self.was_reread));
+        let earlier = self.latest.replace(state.clone());
+        if earlier.as_ref() == Some(&state) {
+            return;
+        }
+        if !is_blamed {
+            let kept = spot.map_or(Before::Unknown, Before::Value);
+            (self.before, self.has_gap) = (if change.deleted { Before::Nothing } else { kept }, false);
+        } else if state.revision == 1 && (!self.is_blamed || self.before == Before::Nothing) {
+            (self.before, self.has_gap) = (Before::Nothing, false);
+        } else {
+            self.has_gap |= earlier.is_none_or(|earlier| !state.follows(&earlier, was_reread));
+        }
+        self.is_blamed = is_blamed;
+    }
+}
+
+#[derive(Default)]
+struct Cases(BTreeMap<Id, Case>);
+
+impl Cases {
+    fn open(&mut self, change: &Change) {
+        self.0.entry(Id::of_key(&change.key.0)).or_insert_with(|| Case::new(change.key.clone()));
+    }
+
+    fn note(&mut self, args: &Args, line: &Line, spot: Option<Spot>) {
+        match line {
+            Line::Change(change) => {
+                let case = self.0.get_mut(&Id::of_key(&change.key.0));
+                case.into_iter().for_each(|case| case.note(change, args.blames(change), spot));
+            }
+            Line::Reread(span) => {
+                let cases = self.0.range_mut(span.first.0..).take_while(|(id, _)| **id <= span.last.0);
+                cases.for_each(|(_, case)| case.was_reread = true);
+            }
+        }
+    }
+}
+
+/// The changes since the archive's cursor that may matter: the writer's, and those of keys that it has changed.
+/// Reading them also shows that the archive is of this ring. Returns whether some are held up.
+async fn catch_up(
+    client: &Client,
+    args: &Args,
+    archive: &Reader,
+    cases: &mut Cases,
+) -> anyhow::Result<(Vec<Line>, bool)> {
+    let (mut lines, mut cursor, began) = (Vec::new(), archive.place.cursor.clone(), SystemTime::now());
+    let prefixes = archive.place.prefix.iter().chain(&args.prefix);
+    let prefix = prefixes.clone().max_by_key(|prefix| prefix.0.len()).cloned();
+    if prefixes.clone().any(|one| prefix.as_ref().is_some_and(|longest| !longest.0.starts_with(&one.0))) {
+        bail!("the archive follows no key with that prefix");
+    }
+    let mut newer_since = None;
+    loop {
+        let (prefix, values) = (prefix.clone(), Some(false));
+        let request = ChangesRequest { cursor: Some(cursor), prefix, values, ..ChangesRequest::default() };
+        let reply = next_changes(client, request, args.patience.limit()).await?;
+        // A busy ring always has news. Once all of it has long been newer than this command, the rest has come.
+        let has_older = !reply.reread.is_empty() || reply.changes.iter().any(|it| it.moment() < Some(began));
+        newer_since = newer_since.or_else(|| Some(std::time::Instant::now())).filter(|_| !has_older);
+        let is_done = !reply.has_news() || newer_since.is_some_and(|since| since.elapsed() > QUIET_TIME);
+        for line in Line::all_of(reply.changes, reply.reread) {
+            if let Line::Change(change) = &line {
+                args.blames(change).then(|| cases.open(change));
+            }
+            if !matches!(&line, Line::Change(change) if !cases.0.contains_key(&Id::of_key(&change.key.0))) {
+                lines.push(line);
+            }
+        }
+        if is_done {
+            reply.lagging.first().inspect(|_| words::note(&describe_lag(&reply.lagging)));
+            return Ok((lines, !reply.lagging.is_empty()));
+        }
+        cursor = reply.cursor;
+    }
+}
+
+/// Longer than the feed takes to go round the ring.
+const QUIET_TIME: Duration = Duration::from_secs(5);
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    let (archive, mut cases) = (Reader::open(&args.archive)?, Cases::default());
+    archive.scan_since(args.since, |line| match line {
+        Line::Change(change) if args.blames(&change) => cases.open(&change),
+        _ => {}
+    })?;
+    let (newer, is_lagging) = catch_up(&client, &args, &archive, &mut cases).await?;
+    let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
+    archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
+        cases.note(&args, &line, Some(spot));
+        Ok(())
+    })?;
+    newer.iter().for_each(|line| cases.note(&args, line, None));
+
+    let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
+    let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
+    for case in cases.0.into_values() {
+        let key = words::quoted(&case.key.0);
+        let Some(latest) =
+            case.latest.filter(|it| case.is_blamed && !(case.was_reread && it.version.is_some()))
+        else {
+            overtaken += 1;
+            words::note(&format!("{key} is left as it is: it has changed since"));
+            continue;
+        };
+        doubtful += u64::from(case.before == Before::Unknown || case.has_gap);
+        let value = match case.before {
+            Before::Unknown => {
+                words::note(&format!("{key} is left as it is: the archive has missed its earlier value"));
+                continue;
+            }
+            Before::Value(spot)
+                if let Line::Change(Change { value: Some(value), .. }) = archive.line_at(spot)? =>
+            {
+                Some(value)
+            }
+            Before::Value(_) => bail!("the archive has no value for {key}"),
+            Before::Nothing => None,
+        };
+        if case.has_gap {
+            words::note(&format!(
+                "{key} goes back to its last archived state: the archive may have missed a later one"
+            ));
+        }
+        let (change, seen) = match (&value, latest.version) {
+            (None, None) => continue,
+            (Some(_), None) => (backup::Change::Added, Seen::Absent),
+            (None, Some(version)) => (backup::Change::Deleted, Seen::Version(version)),
+            (Some(_), Some(version)) => (backup::Change::Changed, Seen::Version(version)),
+        };
+        let mut line = Vec::new();
+        backup::Line { key: case.key, value, change: Some(change), seen: Some(seen) }.write(&mut line);
+        plan.write_all(&line)?;
+        planned += 1;
+    }
+    let since = humantime::format_rfc3339_seconds(args.since.min(SystemTime::now()));
+    words::note(&format!(
+        "{} has changed {} since {since}: {planned} to revert, {overtaken} changed by others since, {doubtful} in doubt.",
+        words::quoted(args.writer.as_bytes()),
+        words::count(keys.len() as u64, "key"),
+    ));
+    let mut plan = plan.into_inner()?;
+    plan.rewind()?;
+    let job = Job {
+        file: "the reverts".into(),
+        mode: Mode::Revert,
+        prefix: None,
+        dry_run: args.dry_run,
+        checkpoint: None,
+        restart: true,
+        trust: Trust { ignore_manifest: true },
+        patience: args.patience,
+        input: InputOptions::default(),
+    };
+    let exit = match planned > 0 || json && !args.dry_run {
+        true => import::apply(client, import::Source::piped(plan), job, None, json).await?,
+        false => Exit::Done,
+    };
+    Ok(if exit == Exit::Done && (doubtful > 0 || is_lagging) { Exit::Problems } else { exit })
+}
+
+#[test]
+fn a_time_may_be_written_in_the_usual_ways() {
+    let time = UNIX_EPOCH + Duration::from_secs(1_799_366_400);
+    for text in ["2027-01-08", "2027-01-08T00:00:00Z", "2027-01-08 01:00:00.0004+01:00", "1799366400.0"] {
+        assert_eq!(parse_time(text), Ok(time), "{text}");
+    }
+    assert_eq!(parse_time("2h").unwrap().elapsed().unwrap().as_secs() / 60, 120);
+    assert!(["", "yesterday", "-1", "1e99"].iter().all(|text| parse_time(text).is_err()));
+}

@@ -1,0 +1,143 @@
+//! The change feed.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use ringkeep_core::{Cursor, FeedRefusal, FeedStart, Span, codec};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Blob, RingId};
+
+pub const CHANGES_LIMIT_MAX: u32 = 10_000;
+pub const CHANGES_WAIT_MAX: f64 = 300.0;
+/// The cursor that begins with every record.
+pub const CURSOR_ALL: &str = "all";
+const CURSOR_FORMAT: u8 = 1;
+/// The last second of the year 9999.
+const TIME_MAX: Duration = Duration::from_secs(253_402_300_799);
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangesQuery {
+    /// The last reply's, from any node of the ring. `all` begins with every record. With none, the reply has no
+    /// changes, and a cursor for now.
+    pub cursor: Option<String>,
+    /// Only keys that start with this.
+    pub prefix: Option<String>,
+    /// Whether to send values as well as keys. Defaults to true.
+    pub values: Option<bool>,
+    /// The most changes in the reply. Defaults to 1,000.
+    #[param(minimum = 1, maximum = 10_000)]
+    pub limit: Option<u32>,
+    /// How many seconds to wait for a change, if there is none yet. Defaults to 0.
+    #[param(minimum = 0, maximum = 300)]
+    pub wait: Option<f64>,
+}
+
+/// The parameters of `GET /v1/changes`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, default)]
+pub struct ChangesRequest {
+    pub cursor: Option<String>,
+    pub prefix: Option<Blob>,
+    pub values: Option<bool>,
+    pub limit: Option<u32>,
+    pub wait: Option<f64>,
+}
+
+/// If all three lists are empty, the follower has every change that was acknowledged before it asked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Changes {
+    /// Each key's are in order. One that was soon replaced may be left out, and one may be repeated.
+    pub changes: Vec<Change>,
+    /// For the next request.
+    pub cursor: String,
+    /// Spans whose changes are held up, as when they have no quorum. They follow later.
+    pub lagging: Vec<IdSpan>,
+    /// Spans whose changes can't be told, as after a recovery. `changes` has all of their records, so drop the keys
+    /// whose IDs lie in these before applying it.
+    pub reread: Vec<IdSpan>,
+}
+
+impl Changes {
+    pub fn has_news(&self) -> bool {
+        !self.changes.is_empty() || !self.reread.is_empty()
+    }
+}
+
+/// A key's new state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    pub key: Blob,
+    /// The ETag, without its quotes. A deletion has one too.
+    pub version: String,
+    /// By the clocks of the key's replicas, in RFC 3339. Null if it was written before the ring recorded changes.
+    pub time: Option<String>,
+    /// The name of the token that wrote it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writer: Option<String>,
+    /// Counts the key's changes, so a gap shows that some were left out. It is 1 if the key was missing before.
+    pub revision: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Blob>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deleted: bool,
+}
+
+impl Change {
+    pub fn new(record: ringkeep_core::Record, has_value: bool) -> Change {
+        let (trail, deleted) = (record.trail.as_deref(), record.is_grave());
+        let time =
+            trail.and_then(|trail| trail.time()).map(|time| Duration::from_micros(time.0).min(TIME_MAX));
+        Change {
+            version: record.version.to_string(),
+            time: time.map(|time| humantime::format_rfc3339_millis(UNIX_EPOCH + time).to_string()),
+            writer: trail.and_then(|trail| trail.writer.as_deref()).map(String::from),
+            revision: trail.map_or(0, |trail| trail.earlier_changes).saturating_add(1),
+            value: (has_value && !deleted).then_some(Blob(record.value)),
+            key: Blob(record.key),
+            deleted,
+        }
+    }
+
+    pub fn moment(&self) -> Option<SystemTime> {
+        humantime::parse_rfc3339(self.time.as_ref()?).ok()
+    }
+}
+
+/// The IDs from `first` to `last`, both included. A key's ID is the first half of its SHA-256.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct IdSpan {
+    pub first: RingId,
+    pub last: RingId,
+}
+
+impl From<Span> for IdSpan {
+    fn from(span: Span) -> IdSpan {
+        IdSpan { first: RingId(span.first), last: RingId(span.last) }
+    }
+}
+
+pub fn cursor_text(cursor: &Cursor) -> String {
+    let mut bytes = [&[CURSOR_FORMAT][..], &codec::encode(cursor)].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
+    BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+/// An empty cursor is a damaged one. Taken for none, it would skip changes unseen.
+pub fn parse_cursor(text: Option<&str>) -> Result<FeedStart, FeedRefusal> {
+    let parse = |text: &str| {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (body, crc) = bytes.split_last_chunk()?;
+        let encoded =
+            body.strip_prefix(&[CURSOR_FORMAT]).filter(|_| crc32fast::hash(body).to_be_bytes() == *crc)?;
+        codec::decode(encoded).filter(Cursor::is_well_formed)
+    };
+    match text {
+        None => Ok(FeedStart::Now),
+        Some(CURSOR_ALL) => Ok(FeedStart::Beginning),
+        Some(text) => parse(text).map(FeedStart::At).ok_or(FeedRefusal::DamagedCursor),
+    }
+}

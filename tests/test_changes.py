@@ -1,0 +1,204 @@
+"""The change feed: its route, `follow`, `history`, `revert`, and the example that keeps a search index."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+from threading import Event
+from typing import Any
+
+import pytest
+from harness import MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
+
+TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
+
+
+def drain(nodes: list[Node], cursor: str, **options: object) -> tuple[list[Any], str]:
+    """Each request goes through another node."""
+    changes: list[Any] = []
+    while True:
+        nodes = [*nodes[1:], nodes[0]]
+        reply = nodes[0].http("POST", "/v1/changes", {"cursor": cursor, **options}).json
+        changes, cursor = changes + reply["changes"], reply["cursor"]
+        if not (reply["changes"] or reply["reread"] or reply["lagging"]):
+            return changes, cursor
+
+
+def lines(output: bytes) -> list[Any]:
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def test_a_cursor_brings_each_later_change_once_through_any_node(ring: Ring, node: Node, key: str) -> None:
+    node.http("PUT", f"/v1/keys/{key}/before", b"v")
+    start = node.http("GET", f"/v1/changes?prefix={key}&wait=60").json
+    assert (start["changes"], start["lagging"], start["reread"]) == ([], [], [])
+    began, values = datetime.now(UTC), {f"{key}/{n}": "v" * n for n in [*range(20), MIB]}
+    tags = {
+        name: node.http("PUT", f"/v1/keys/{name}", value.encode()).headers["etag"]
+        for name, value in values.items()
+    }
+    node.http("PUT", f"/v1/keys/other{key}", b"v")
+    node.http("DELETE", f"/v1/keys/{key}/before")
+    node.http("DELETE", f"/v1/keys/{key}/never")
+    node.http("PUT", f"/v1/keys/{key}/1", b"refused", {"If-None-Match": "*"})
+
+    changes, cursor = drain(ring.nodes, start["cursor"], prefix=key, limit=4)
+    (deletion,) = [change for change in changes if "value" not in change]
+    assert (deletion["key"], deletion["deleted"], deletion["revision"]) == (f"{key}/before", True, 2)
+    puts = sorted((it["key"], it["value"], f'"{it["version"]}"') for it in changes if it is not deletion)
+    assert puts == sorted((name, value, tags[name]) for name, value in values.items())
+    ages = [(datetime.fromisoformat(change["time"]) - began).total_seconds() for change in changes]
+    assert -1 < min(ages) <= max(ages) < (datetime.now(UTC) - began).total_seconds() + 1
+    keys_alone, _ = drain([node], start["cursor"], prefix=key, values=False)
+    assert len(keys_alone) == len(changes)
+    assert not any("value" in change for change in keys_alone)
+
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(node.http, "GET", f"/v1/changes?prefix={key}&wait=80&cursor={cursor}")
+        time.sleep(2)
+        assert not waiting.done()
+        node.http("PUT", f"/v1/keys/{key}/%FF", b"\xfe")
+        assert [change["value"] for change in waiting.result(30).json["changes"]] == [{"base64": "/g=="}]
+
+
+def test_a_cursor_that_is_damaged_or_another_rings_is_refused(node: Node, small_ring: Ring) -> None:
+    cursor = node.http("GET", "/v1/changes").json["cursor"]
+    flipped = cursor[:30] + ("A" if cursor[30] != "A" else "B") + cursor[31:]
+    for damaged in ("", "now", cursor[:-4], cursor + "AAAA", flipped, "A" * 50_000):
+        assert node.http("GET", f"/v1/changes?cursor={damaged}").problem == (400, "bad_cursor")
+    assert small_ring.nodes[0].http("GET", f"/v1/changes?cursor={cursor}").problem == (400, "foreign_cursor")
+    for query in ("limit=0", "limit=10001", "wait=-1", "wait=NaN", "wait=301", "since=1", "prefix=%FF"):
+        assert node.http("GET", f"/v1/changes?{query}").problem == (400, "bad_request")
+
+
+def test_an_archive_and_an_index_equal_an_export_after_kills_under_load(tmp_path: Path) -> None:
+    folder, index, stop = tmp_path / "changes", tmp_path / "index.db", Event()
+
+    def write(node: Node) -> None:
+        while not stop.is_set():
+            number = random.randrange(300)
+            method, value = random.choice([("DELETE", None), *[("PUT", b"book %d" % time.time_ns())] * 3])
+            node.http(method, f"/v1/keys/books/{number}", value)
+
+    with dev_ring(tmp_path, nodes=5, replicas=3) as ring, ThreadPoolExecutor() as pool:
+        urls, pids = [node.url for node in ring.nodes], ring.pids()
+        follow = [RINGKEEP, "follow", "--node", ",".join(urls), "--out", folder, "--quiet"]
+        search = [sys.executable, ROOT / "examples/search.py", index]
+        run(*follow, "--once")
+        writers = [pool.submit(write, node) for node in ring.nodes[2:]]
+        try:
+            for turn in range(12):
+                with (
+                    running(follow, tmp_path / "follow.log") as one,
+                    running([*search, "follow", *urls], tmp_path / "search.log") as other,
+                ):
+                    time.sleep(random.uniform(0.2, 1))
+                    if turn == 5:
+                        os.kill(pids[0], signal.SIGKILL)
+                    assert (one.poll(), other.poll()) == (None, None)
+                    one.kill()
+                    other.kill()
+        finally:
+            stop.set()
+        assert [writer.result() for writer in writers] == [None] * 3
+        wait_for(
+            lambda: subprocess.run([*map(str, follow), "--once"], check=False).returncode == 0, "the rest"
+        )
+        exported = {it["key"]: it["value"] for it in lines(run(RINGKEEP, "export", "--node", urls[2]))}
+        latest: dict[str, Any] = {}
+        for change in lines(b"".join(path.read_bytes() for path in sorted(folder.glob("*.jsonl")))):
+            assert change["revision"] > latest.get(change["key"], {"revision": 0})["revision"]
+            latest[change["key"]] = change
+        assert {key: change["value"] for key, change in latest.items() if "value" in change} == exported
+        assert len(exported) > 100
+
+        key, value = exported.popitem()
+        with running([*search, "follow", *urls], tmp_path / "search.log"):
+            wait_for(lambda: set(lines(run(*search, "find", "book"))) == {key, *exported}, "the index")
+            wait_for(lambda: lines(run(*search, "find", *value.split())) == [key], "the latest value")
+
+
+@pytest.fixture
+def named(small_ring: Ring, tmp_path: Path) -> Iterator[Node]:
+    """A gateway whose tokens have names."""
+    writers = "".join(f"{TOKENS[name]} name={name}\n" for name in ("editor", "vandal", "admin"))
+    (tmp_path / "write").write_text(writers)
+    (tmp_path / "read").write_text(f"{TOKENS['reader']} prefix=mine/\n")
+    flags = [f"--token-file={tmp_path / 'write'}", f"--read-token-file={tmp_path / 'read'}", "--gateway"]
+    with small_ring.joined("named", *flags) as (node, _):
+        wait_for(node.is_ready, "the gateway")
+        yield node
+
+
+def test_a_confined_token_follows_only_its_prefix(named: Node) -> None:
+    token = {"Authorization": f"Bearer {TOKENS['reader']}"}
+    assert named.http("POST", "/v1/changes", {"prefix": "mine/a"}, token).status == 200
+    assert named.http("GET", "/v1/changes?prefix=mine", None, token).problem == (403, "confined")
+    assert named.http("POST", "/v1/changes", {"cursor": "all"}, token).problem == (403, "confined")
+    assert named.http("GET", "/v1/changes?prefix=mine/").status == 401
+
+
+def test_revert_undoes_a_vandal_and_no_other_edit(named: Node, key: str, tmp_path: Path) -> None:
+    def command(*words: object) -> subprocess.CompletedProcess[bytes]:
+        environment = os.environ | {"RINGKEEP_NODE": named.url, "RINGKEEP_TOKEN": TOKENS["admin"]}
+        return subprocess.run(
+            [str(word) for word in (RINGKEEP, *words)],
+            env=environment,
+            capture_output=True,
+            check=False,
+            timeout=120,
+        )
+
+    def edit(writer: str, is_archived: bool = True, **values: str | None) -> None:
+        token = {"Authorization": f"Bearer {TOKENS[writer]}"}
+        for name, value in values.items():
+            method, body = ("DELETE", None) if value is None else ("PUT", value.encode())
+            assert named.http(method, f"/v1/keys/{key}/{name}", body, token).status < 300
+        if is_archived:
+            assert command("follow", "--prefix", key, "--out", tmp_path / "a", "--once").returncode == 0
+
+    def records() -> dict[str, str]:
+        exported = lines(command("export", "--prefix", key).stdout)
+        return {record["key"].removeprefix(f"{key}/"): record["value"] for record in exported}
+
+    edit("editor", older="unarchived")
+    edit("editor", defaced="first", twice="good", erased="good", mended="good", hasty="good", late="good")
+    edit("editor", defaced="good")
+    edit("vandal", early="kept")
+    time.sleep(0.5)
+    since = datetime.now(UTC).isoformat()
+    time.sleep(0.5)
+    edit("editor", is_archived=False, hasty="missed")
+    edit(
+        "vandal", defaced="bad", twice="bad", erased=None, mended="bad", spam="bad", hasty="bad", older="bad"
+    )
+    edit("vandal", twice="worse", unseen="bad")
+    edit("editor", mended="better")
+    edit("editor", is_archived=False, unseen="better")
+    edit("vandal", is_archived=False, late="bad")
+
+    history = lines(command("history", f"{key}/defaced", "--archive", tmp_path / "a").stdout)
+    expected = [("editor", "first"), ("editor", "good"), ("vandal", "bad")]
+    assert [(state["writer"], state["value"]) for state in history] == expected
+    assert command("history", "missing", "--archive", tmp_path / "a").returncode == 1
+
+    before, revert = (
+        records(),
+        ["revert", "--archive", tmp_path / "a", "--writer", "vandal", "--since", since],
+    )
+    assert (len(lines(command(*revert, "--dry-run").stdout)), records()) == (6, before)
+    reverted = command(*revert, "--json")
+    assert (reverted.returncode, json.loads(reverted.stdout)["reverted"]) == (4, 6)
+    doubts = [line.split(b'"')[1].decode() for line in reverted.stderr.splitlines() if b"missed" in line]
+    assert sorted(doubts) == [f"{key}/hasty", f"{key}/older"]
+    good = dict.fromkeys(["defaced", "twice", "erased", "hasty", "late"], "good")
+    after = good | {"mended": "better", "unseen": "better", "early": "kept", "older": "bad"}
+    assert records() == after
+    assert (json.loads(command(*revert, "--json").stdout)["reverted"], records()) == (0, after)
