@@ -6,7 +6,9 @@ import subprocess
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from threading import Thread
 from types import ModuleType
 
 import pytest
@@ -113,3 +115,25 @@ def test_the_example_writes_nothing_if_its_condition_is_dropped(
         with pytest.raises(ValueError, match="changed on its way"):
             catalog.edit(archive, key, {"title": "Persuasion"})
         assert catalog.look_up(archive, key) == book
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_a_pool_that_resends_gives_no_wrong_status_to_a_client_with_a_key(
+    ring: Ring, key: str, tmp_path: Path, has_key: bool
+) -> None:
+    first, second = ring.nodes[:2]
+    edits: list[int] = []
+
+    class LosesReply(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            edits.append(first.http("PUT", self.path, body, dict(self.headers)).status)
+            edits.append(first.http("PUT", self.path, b"edited").status)
+
+    with HTTPServer(("127.0.0.1", free_ports(1)), LosesReply) as lossy:
+        Thread(target=lossy.handle_request, daemon=True).start()
+        with nginx(tmp_path, [Node(lossy.server_port), second]) as proxy:
+            headers = {"If-None-Match": "*"} | ({"Idempotency-Key": key} if has_key else {})
+            reply = proxy.http("PUT", f"/v1/keys/{key}", b"draft", headers)
+    assert (edits, reply.status) == ([201, 204], 201 if has_key else 412)
+    assert second.http("GET", f"/v1/keys/{key}").body == b"edited"

@@ -20,10 +20,16 @@ pub enum Plight {
     TooFewHosts,
     /// A node shed messages that its line could not carry.
     UplinkFull,
+    /// A write with an idempotency key got its answer at a later try, after one of unknown outcome.
+    TrySettledDoubt,
+    /// One was tried again after its answer, and got it again.
+    TryAnsweredAgain,
+    /// The ring could not tell whether there had been an earlier try.
+    TryUntold,
 }
 
 impl Plight {
-    pub const ALL: [Plight; 10] = [
+    pub const ALL: [Plight; 13] = [
         Plight::SeveralBlank,
         Plight::MostBlank,
         Plight::EveryHolderHarmed,
@@ -34,6 +40,9 @@ impl Plight {
         Plight::RevertFoundOut,
         Plight::TooFewHosts,
         Plight::UplinkFull,
+        Plight::TrySettledDoubt,
+        Plight::TryAnsweredAgain,
+        Plight::TryUntold,
     ];
 }
 

@@ -111,7 +111,7 @@ impl Ring {
         let next_burst = if self.workload.is_some() { self.next_burst } else { Micros::MAX };
         let next = until.min(next_tick).min(next_burst).min(self.clients.next_to_follow());
         if let Some((tag, answer)) = self.world.next_answer(next)? {
-            self.clients.take_answer(&mut self.world, tag, &answer)?;
+            self.clients.take_try(&mut self.world, tag, &answer)?;
             self.awaited.entry(tag).and_modify(|slot| *slot = Some(answer));
             return Ok(true);
         }
@@ -123,6 +123,7 @@ impl Ring {
             self.next_burst = self.world.now + self.world.rng.u64(1..2 * workload.gap);
         }
         self.clients.follow(&mut self.world);
+        self.clients.try_again(&mut self.world, self.workload.is_none())?;
         Ok(self.world.now < until && self.world.tripped.is_none())
     }
 

@@ -154,6 +154,10 @@ impl Story {
     fn form_and_suffer(&self, ring: &mut Ring, halt_at: Option<u64>) -> Checked<bool> {
         let plan = &self.plan;
         ring.clients.value_len_max = plan.value_len_max;
+        // A key's life is timed by clocks that are taken to be within a twelfth.
+        if !plan.faults.contains(&FaultKind::Clock) {
+            ring.give_writes_keys([0, 0, 30, 90][ring.world.rng.clone().usize(..4)]);
+        }
         if plan.rough_start {
             ring.world.noise = plan.noise;
             ring.workload = Some(plan.workload.clone());

@@ -149,6 +149,9 @@ pub struct Run {
     rate: f64,
     #[arg(long, value_enum, default_value = "http")]
     protocol: Protocol,
+    /// Give each write over HTTP an idempotency key, and send it through other nodes until it has an answer
+    #[arg(long)]
+    retry: bool,
     /// When to begin: Unix seconds, or +SECONDS from now [default: at once]
     #[arg(long, value_name = "TIME", value_parser = values::time)]
     start: Option<Micros>,
@@ -180,7 +183,10 @@ impl Run {
         let (protocol, connections, start, duration) =
             (self.protocol, self.connections, self.start, Some(self.seconds));
         let stops = super::count_stop_signals()?;
-        let load = Load::start(&targets, LoadOptions { protocol, connections, start, duration, ..options });
+        let load = Load::start(
+            &targets,
+            LoadOptions { protocol, connections, start, duration, retries: self.retry, ..options },
+        );
         recorder.write(&Frame::Plan(load.plan().clone()))?;
 
         // The file is coarse so that it stays small.

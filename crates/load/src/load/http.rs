@@ -40,9 +40,12 @@ impl Pool {
 
 pub fn send(worker: &Rc<Worker>, entry: Endpoint, pending: Pending) {
     let worker = worker.clone();
+    if worker.options.retries && pending.action != Action::Get {
+        return drop(tokio::task::spawn_local(super::tries::send(worker, entry, pending)));
+    }
     tokio::task::spawn_local(async move {
         let reply =
-            tokio::time::timeout(worker.options.timeout, exchange(&worker, entry.http, &pending)).await;
+            tokio::time::timeout(worker.options.timeout, exchange(&worker, entry.http, &pending, None)).await;
         let (outcome, etag) = match reply.unwrap_or(Err(Failure::TimedOut)) {
             Ok(reply) => (outcome(&worker, &pending, &reply), reply.headers().get(header::ETAG).cloned()),
             Err(failure) => (Outcome::Failed(failure), None),
@@ -51,7 +54,12 @@ pub fn send(worker: &Rc<Worker>, entry: Endpoint, pending: Pending) {
     });
 }
 
-async fn exchange(worker: &Worker, addr: SocketAddr, pending: &Pending) -> Result<Response<Bytes>, Failure> {
+pub(super) async fn exchange(
+    worker: &Worker,
+    addr: SocketAddr,
+    pending: &Pending,
+    idempotency_key: Option<&str>,
+) -> Result<Response<Bytes>, Failure> {
     let dataset = &worker.options.dataset;
     let path = format!("/v1/keys/{}", dataset.name(pending.key));
     let head = |method| request(method, addr, &path, worker.options.token.as_deref());
@@ -65,6 +73,7 @@ async fn exchange(worker: &Worker, addr: SocketAddr, pending: &Pending) -> Resul
             (head(Method::PUT).header(header::IF_MATCH, etag), Some(write))
         }
     };
+    let head = idempotency_key.into_iter().fold(head, |head, name| head.header("idempotency-key", name));
     let body = write.map(|write| dataset.value(pending.key, write)).unwrap_or_default();
     let mut connection = worker.http.take(addr).await.map_err(|_| Failure::Unreachable)?;
     let reply = connection.send(head, body).await.map_err(|_| Failure::Disconnected)?;
@@ -72,7 +81,7 @@ async fn exchange(worker: &Worker, addr: SocketAddr, pending: &Pending) -> Resul
     Ok(reply)
 }
 
-fn outcome(worker: &Worker, pending: &Pending, reply: &Response<Bytes>) -> Outcome {
+pub(super) fn outcome(worker: &Worker, pending: &Pending, reply: &Response<Bytes>) -> Outcome {
     match (reply.status().as_u16(), pending.action) {
         (200, Action::Get) => worker.found(pending.key, reply.body()),
         (404, Action::Get) => Outcome::Absent,

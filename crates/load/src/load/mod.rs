@@ -6,6 +6,7 @@ mod plan;
 mod prober;
 mod resp;
 mod script;
+mod tries;
 mod worker;
 
 use std::rc::Rc;
@@ -69,6 +70,8 @@ pub struct LoadOptions {
     pub window: usize,
     /// How long a preload or a read-back keeps trying without any success.
     pub patience: Duration,
+    /// Whether a write over HTTP has an idempotency key, and is sent again until it has an answer.
+    pub retries: bool,
 }
 
 impl LoadOptions {
@@ -87,6 +90,7 @@ impl LoadOptions {
             connections: 16,
             window: 512,
             patience: Duration::from_secs(60),
+            retries: false,
         }
     }
 }

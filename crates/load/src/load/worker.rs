@@ -99,7 +99,7 @@ impl Worker {
         }
     }
 
-    fn choose_entry(&self, key: Key) -> Option<Endpoint> {
+    pub(super) fn choose_entry(&self, key: Key) -> Option<Endpoint> {
         let mut ready = self.ready.borrow_mut();
         let changes = self.targets.changes();
         if ready.0 != changes {
@@ -133,7 +133,13 @@ impl Worker {
         self.send(Pending { key: get.key, action, sent: now, etag, due: now, then: None });
     }
 
-    fn record(&self, pending: &Pending, entry: Option<Endpoint>, outcome: Outcome) {
+    /// For a request that has its record already.
+    pub(super) fn note_garbled(&self, pending: &Pending) {
+        self.in_flight.set(self.in_flight.get() + 1);
+        self.record(pending, None, Outcome::Garbled);
+    }
+
+    pub(super) fn record(&self, pending: &Pending, entry: Option<Endpoint>, outcome: Outcome) {
         let span = |from: Micros, to: Micros| u32::try_from(to.saturating_sub(from)).unwrap_or(u32::MAX);
         if let (Some(entry), Outcome::Failed(Failure::Unreachable | Failure::TimedOut)) = (entry, outcome) {
             self.targets.set_ready(entry, false);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod follower;
+mod tries;
 mod workload;
 
 use std::fmt::Write as _;
@@ -64,6 +65,7 @@ pub(crate) struct Clients {
     values: FxHashMap<Version, Value>,
     order: i64,
     scans_open: usize,
+    tries: tries::Tries,
     followers: Vec<Follower>,
     /// But for those of the feed, which has one open nearly always.
     pub open: usize,
@@ -140,14 +142,15 @@ impl Clients {
             Test::Is(value) => Condition::VersionIn(vec![self.versions[&value]]),
             Test::IsNot(value) => Condition::VersionNotIn(vec![self.versions[&value]]),
         };
-        let request = Request::Write(Write {
+        let write = Write {
             wants_previous: world.rng.u8(..4) == 0,
             ..Write::new(
                 self.keys[key].name.clone(),
                 value.map_or(Change::Delete, |value| Change::Put(self.value(value))),
                 tests.iter().map(condition).collect(),
             )
-        });
+        };
+        let request = Request::Write(self.first_try(world, write));
         let step = Step { writes: Some(value), conditions: tests.to_vec(), ..Step::default() };
         self.call(world, entry, request, Some(key), step)
     }

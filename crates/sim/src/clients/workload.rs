@@ -57,6 +57,7 @@ impl Clients {
             _ => Vec::new(),
         };
         let puts = world.rng.u8(..4) > 0;
+        self.may_key_next_write(world);
         self.write(world, entry, key, puts, &tests);
     }
 

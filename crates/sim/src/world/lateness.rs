@@ -58,7 +58,10 @@ impl World {
     }
 
     pub(super) fn note_sent(&mut self, request: &Request) {
-        if let (Request::Write(Write { change: Change::Put(value), .. }), Some(_)) = (request, &self.ledger) {
+        // Each try of a tagged write has a deadline of its own.
+        if let (Request::Write(Write { change: Change::Put(value), tag: None, .. }), Some(_)) =
+            (request, &self.ledger)
+        {
             self.lateness.sent_at.entry(value.clone()).or_insert(self.now);
         }
     }
