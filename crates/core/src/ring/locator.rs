@@ -64,6 +64,8 @@ pub(super) struct Locator {
     /// The part of the gap that this node waits, so that nodes that start together don't publish together.
     phase: f32,
     surveys: u32,
+    /// Lookups of the ring's first nodes since the last answer. All go to one node, whose line they could keep full.
+    unanswered: u32,
     /// The first node that this one waited for at the last review, and for how many reviews that has been so.
     stalled: (Option<Id>, usize),
     /// How many landmarks the position rests on, if this run measured it with too few.
@@ -79,6 +81,7 @@ impl Locator {
             reviewed_at: cx.now,
             phase: cx.rng.f32(),
             surveys: 0,
+            unanswered: 0,
             stalled: (None, 0),
             provisional: None,
             joining_at: None,
@@ -117,12 +120,13 @@ impl Locator {
             !is_placed && view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
         let gap_per_node = if is_placed { GAP_PER_NODE } else { FIRST_GAP_PER_NODE };
         let least_gap = GAP_MIN.max(gap_per_node * if is_early { 0 } else { view.table.len() as u32 });
-        let awaits_turn = is_early && self.surveys == 0;
+        let awaits_turn = is_early && self.surveys + self.unanswered == 0;
         if !awaits_turn && !self.take_review(cx, least_gap) {
             return;
         }
         let is_in_doubt = is_in_doubt(cx, view);
         if !is_placed && view.table.is_capped() && view.known_peers().iter().any(has_position) {
+            self.unanswered += 1;
             view.signals.raise(Signal::FirstNodesSought);
         } else if is_in_doubt || self.provisional.is_some() {
             let landmarks = self.choose_landmarks(cx, view, &view.known_peers());
@@ -135,6 +139,7 @@ impl Locator {
     /// A node whose table lacks the ring's first nodes has looked them up. Its neighbours alone would not do as
     /// landmarks: each node would rest on the one before it, and the errors would add up.
     pub fn handle_first_nodes(&mut self, Env { cx, view, .. }: &mut Env, mut peers: Vec<Peer>) {
+        self.unanswered = 0;
         peers.extend(view.known_peers());
         peers.sort_by_key(|peer| peer.id());
         peers.dedup_by_key(|peer| peer.id());
@@ -180,7 +185,7 @@ impl Locator {
     }
 
     fn take_review(&mut self, cx: &mut Context, least: Duration) -> bool {
-        let gap = (least * (1 << self.surveys.min(8))).min(GAP_MAX.max(2 * least));
+        let gap = (least * (1 << (self.surveys + self.unanswered).min(8))).min(GAP_MAX.max(2 * least));
         let is_due = cx.now - self.reviewed_at >= gap.mul_f32(self.phase);
         if is_due {
             (self.reviewed_at, self.phase) = (cx.now, 0.5 + cx.rng.f32() / 2.0);

@@ -2,7 +2,10 @@
 
 use super::grow;
 use super::net::Net;
-use crate::types::{Position, ms, secs};
+use crate::ring::env::Env;
+use crate::ring::locator::Locator;
+use crate::ring::signal::Signal;
+use crate::types::{Peer, Position, ms, secs};
 
 /// Round trips between three regions. A process is in the one of its index, modulo three.
 const TRIPS: [[u64; 3]; 3] = [[20, 100, 240], [100, 30, 180], [240, 180, 40]];
@@ -72,4 +75,27 @@ fn a_ring_on_one_network_has_no_positions_even_with_slow_nodes() {
     grow(&mut net, 30, ms(100));
     net.run(secs(300));
     assert!(net.ring().iter().all(|peer| peer.position().is_none()));
+}
+
+/// Every such node asks the same one, whose line they would otherwise keep too full to answer.
+#[test]
+fn a_node_with_a_short_table_seeks_the_first_nodes_ever_more_rarely_while_it_gets_no_answer() {
+    three_regions(1, 6, 17).with(9, |overlay, cx| {
+        let mut unplaced = (*cx.me).clone();
+        unplaced.profile.as_mut().unwrap().position = None;
+        cx.me = Peer::new(unplaced);
+        let (mut locator, mut seeks) = (Locator::new(cx), 0);
+        for _ in 0..240 {
+            cx.now = cx.now + ms(250);
+            locator.tick(&mut Env { cx, view: &mut overlay.view, detector: &mut overlay.detector });
+            seeks += overlay
+                .view
+                .signals
+                .queue
+                .drain(..)
+                .filter(|it| matches!(it, Signal::FirstNodesSought))
+                .count();
+        }
+        assert!((2..=6).contains(&seeks), "{seeks} in a minute");
+    });
 }
