@@ -20,6 +20,7 @@ so founding needs an input that is used up.
 
 **The price** is one command where `init` and the founding don't share a kernel's memory: another machine or container, a reboot, a folder from `init` of 0.3.0,
 or a log-out under systemd's `RemoveIPC`. The founder's log and status name it, and `check` points to them.
+The packaged unit had `RemoveIPC=yes`, which would have taken the permit at each `systemctl restart` (by reading), and has lost it.
 
 **What stays.** An operator can run `found` on a backup. A founder that was copied elsewhere and founded there leaves its first permit unused until the first machine restarts,
 so the original could found too, if it is started and two newcomers join it. A snapshot with memory brings the permit back. Lineages still keep such archives apart, which `founder-second-archive` now tests after a mistaken `found`.

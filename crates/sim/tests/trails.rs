@@ -240,6 +240,27 @@ fn ten_changes_of_owner_put_the_ticks_little_further_ahead_than_one() -> Checked
 
 /// Salvage keeps the records and loses the bounds, so the ticks start again from the clocks.
 #[test]
+fn a_range_that_is_recovered_with_no_roster_left_keeps_trails_from_its_start() -> Checked {
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        ring.allow_loss();
+        for m in 0..3 {
+            ring.world.crash(m);
+            ring.world.replace_disk(m, ring.world.machines[m].disk.salvage());
+            ring.world.start(m);
+        }
+        ring.run_for(10 * SECOND)?;
+        ring.recover(0, Span::ALL)?;
+        for _ in 0..200 {
+            assert!(holdings(&ring).all(|held| held.roster.keeps_trails()));
+            ring.run_for(SECOND / 100)?;
+        }
+        assert!(holdings(&ring).next().is_some());
+        ring.settle()
+    })
+}
+
+#[test]
 fn a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = with_trails(seed, 3, LIFE)?;

@@ -171,6 +171,8 @@ impl Roll {
         let anchor = self.rosters().last().map_or(env.cx.me.id(), |old| old.anchor);
         let roster = RosterInfo { epoch, nonce, anchor, recovered_at: epoch, ..RosterInfo::first(seats) };
         let ticks = parties.survivors().filter_map(|part| part.ticks()).reduce(TickBounds::highest);
+        let ticks =
+            ticks.or((env.cx.config.begins_trails && roster.could_keep_trails()).then(TickBounds::default));
         Some((parties, Motion::new(Roster::new(roster.with_ticks(ticks)), epoch_read)))
     }
 
