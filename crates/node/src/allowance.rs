@@ -98,6 +98,11 @@ impl Allowance {
         self.intake
     }
 
+    /// Relaying is the first thing that a node gives up for its cap.
+    pub fn is_short(&self) -> bool {
+        self.intake != Intake::Open
+    }
+
     /// Only when the cap is not being kept, or costs the ring this node's ranges.
     pub fn problem(&self) -> Option<String> {
         let (cap, sent) = (self.cap.filter(|_| self.intake.is_closed())?, self.sent());

@@ -22,6 +22,7 @@ use crate::allowance::{self, Allowance};
 use crate::courier::Courier;
 use crate::folder::{Folder, SavedPeer, State};
 use crate::handle::{Command, Inbox, OrderError};
+use crate::hiding::{Hiding, relay_terms};
 use crate::lost_time::{Detector, Loss};
 use crate::moment::Moment;
 use crate::report::Topic;
@@ -80,7 +81,7 @@ pub struct Driver<'a> {
     is_revoked: bool,
     /// It hears nothing from the ring, which may have recovered its ranges.
     is_put_out: bool,
-    is_unreachable: bool,
+    hiding: Hiding,
     /// What the transport was last told.
     is_ring_lone: Option<bool>,
     /// When a node of another archive, or of an outdated release, was last refused.
@@ -97,6 +98,7 @@ impl<'a> Driver<'a> {
         Ok(Driver {
             core: Node::new(config, Box::new(engine), Time(0))?,
             sleeper: Sleeper::new(around.transport.socket()).map_err(failed)?,
+            hiding: Hiding::new(around.folder.state.is_port_closed),
             around,
             origin: Moment::now(),
             missed: Duration::ZERO,
@@ -110,7 +112,6 @@ impl<'a> Driver<'a> {
             counted_bytes: 0,
             is_revoked: false,
             is_put_out: false,
-            is_unreachable: false,
             is_ring_lone: None,
             refused_at: BTreeMap::new(),
             next_status: Time(0),
@@ -269,7 +270,13 @@ impl<'a> Driver<'a> {
         while let Some(fetch) = self.core.poll_fetch() {
             self.around.disk.fetch(fetch);
         }
+        if let Some(duties) = self.core.poll_duties() {
+            self.around.transport.set_duties(duties);
+        }
         for transmit in self.core.poll_transmits() {
+            if let Some(hint) = self.core.hint(&transmit.to) {
+                self.around.transport.note_hint(&transmit.to, hint);
+            }
             self.around.transport.send(transmit);
         }
         let mut outcome = if now < self.stop_by { Continue(()) } else { Break(Stop::ShutDown) };
@@ -305,7 +312,11 @@ impl<'a> Driver<'a> {
     fn handle_finding(&mut self, finding: Finding) {
         match finding {
             Finding::Seed(seed) => self.core.handle_seed(self.now(), seed),
-            Finding::Unreachable(is_unreachable) => self.is_unreachable = is_unreachable,
+            Finding::PortClosed(is_closed) => {
+                self.remember(|state| state.is_port_closed = is_closed);
+                self.review_relays();
+            }
+            Finding::Port(reached) => self.hiding.port = reached,
             Finding::Address(addr) => {
                 self.around.transport.advertise(addr);
                 self.move_to(addr);
@@ -543,6 +554,12 @@ impl<'a> Driver<'a> {
         inbox.board.raise(Topic::Founding, problem);
     }
 
+    fn review_relays(&mut self) -> Intake {
+        let (now, Surroundings { folder, transport, allowance, inbox, .. }) = (self.now(), &self.around);
+        self.core.set_relay_terms(now, relay_terms(folder.state.is_port_closed, transport, allowance));
+        self.hiding.review(self.core.relay_status(), transport, &inbox.board, now)
+    }
+
     /// The chores of every few seconds. They ride on the disk's measurements, to wake an idle node less.
     fn review(&mut self, space: Space) {
         self.read_wall_clock();
@@ -552,7 +569,7 @@ impl<'a> Driver<'a> {
         self.core.set_room(self.around.policy.room_for_copies(space));
         self.core.allow_cache(self.around.policy.has_room_for_cache(space));
         let intake = intake.max(self.review_release());
-        let intake = if self.is_unreachable { intake.max(Intake::Closed) } else { intake };
+        let intake = intake.max(self.review_relays());
         let board = &self.around.inbox.board;
         if std::mem::replace(&mut self.intake, intake) != intake {
             self.core.set_intake(now, intake);

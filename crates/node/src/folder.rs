@@ -51,6 +51,9 @@ pub(crate) struct State {
     /// Through which it finds its ring again, should its store be emptied and its seeds be gone.
     #[serde(default)]
     pub peers: Vec<SavedPeer>,
+    /// As it was last found, so that a hidden node does not start as an open one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_port_closed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -303,6 +306,7 @@ impl Folder {
             lineage: None,
             public_ip: None,
             peers: Vec::new(),
+            is_port_closed: false,
         };
         Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default(), permit: None })
     }

@@ -1,4 +1,4 @@
-//! A new node's first steps: being admitted, proving reachable, and choosing its place on the ring.
+//! A new node's first steps: being admitted, testing its port, and choosing its place on the ring.
 
 use std::time::Duration;
 
@@ -22,18 +22,20 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const READY_POLL: Duration = Duration::from_millis(10);
 
 impl Life {
-    /// Gets the node admitted, and makes sure that peers can reach it before it may take any range.
+    /// Gets the node admitted, and finds out whether peers can reach it before it may take any range.
     pub async fn join(&mut self) -> Result<Link, Error> {
         let invitation =
             self.args.invite.as_deref().ok_or_else(|| Error::NotJoined(self.args.data.clone()))?;
         let invitation = Invitation::load(invitation)?;
-        let mut link = self.greet(&invitation, Candidate::new(), !self.args.gateway).await?;
+        let (mut link, is_port_closed) =
+            self.greet(&invitation, Candidate::new(), !self.args.gateway).await?;
         if !self.args.gateway && self.args.id_choices > 1 {
             let chosen = self.choose_key(link).await;
-            link = self.greet(&invitation, chosen, false).await?;
+            link = self.greet(&invitation, chosen, false).await?.0;
         }
         let stage = if self.args.gateway { Stage::Gateway } else { Stage::Member };
-        self.folder.save(|state| state.stage = stage).map_err(Error::at(&self.args.data))?;
+        let saved = self.folder.save(|state| (state.stage, state.is_port_closed) = (stage, is_port_closed));
+        saved.map_err(Error::at(&self.args.data))?;
         Ok(link)
     }
 
@@ -55,22 +57,25 @@ impl Life {
         candidates.swap_remove(best.unwrap_or(0))
     }
 
+    /// Also says whether the port is closed.
     async fn greet(
         &self,
         invitation: &Invitation,
         key: Candidate,
-        must_be_reachable: bool,
-    ) -> Result<Link, Error> {
+        tests_port: bool,
+    ) -> Result<(Link, bool), Error> {
         let identity = Identity::draft(&self.folder.identity_path(), invitation, key);
         let (mut link, mut backoff) = (self.link_as(identity).await?, Backoff::new());
         loop {
             let seed = seeds::first_contact(&link.transport, &self.args.join, &self.board).await?;
-            if !must_be_reachable
-                || seed.addr.ip().is_loopback()
-                || reachability::check_newcomer(&link.transport, seed, &self.board).await
-            {
+            let is_closed =
+                match tests_port && (!seed.addr.ip().is_loopback() || link.transport.has_emulated_nat()) {
+                    true => reachability::is_newcomers_port_closed(&link.transport, seed).await,
+                    false => Some(false),
+                };
+            if let Some(is_closed) = is_closed {
                 link.seed = Some(seed);
-                return Ok(link);
+                return Ok((link, is_closed));
             }
             backoff.wait().await;
         }

@@ -13,6 +13,7 @@ mod driver;
 mod error;
 mod folder;
 mod handle;
+mod hiding;
 mod join;
 mod life;
 mod lost_time;

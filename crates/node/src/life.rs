@@ -22,6 +22,7 @@ use crate::driver::{Driver, Surroundings};
 use crate::error::Error;
 use crate::folder::{Folder, Stage};
 use crate::handle::Inbox;
+use crate::hiding;
 use crate::machine;
 use crate::reachability;
 use crate::report::{Board, Topic};
@@ -128,6 +129,11 @@ impl Life {
             was_member: self.was_member,
             read_only: link.is_read_only,
             begins_trails: link.transport.release_min() >= Some(Release::TRAILS),
+            relay_terms: hiding::relay_terms(
+                self.folder.state.is_port_closed,
+                &link.transport,
+                &self.allowance,
+            ),
             copy_rate: link.upload_cap,
             // A node that is only choosing its ID has no use for a table.
             table_capacity: if self.folder.state.stage == Stage::Joining { 0 } else { table_capacity },
@@ -265,7 +271,8 @@ impl Life {
             tasks.spawn(seeds::follow_name(name, link.transport.contact().addr, found.clone()));
         }
         if matches!(self.folder.state.stage, Stage::Founding | Stage::Member) {
-            tasks.spawn(reachability::watch(link.transport.clone(), Arc::clone(board), found.clone()));
+            let (transport, is_closed) = (link.transport.clone(), self.folder.state.is_port_closed);
+            tasks.spawn(reachability::watch(transport, is_closed, Arc::clone(board), found.clone()));
         }
         if !self.args.join.is_empty() {
             let (transport, seeds) = (link.transport.clone(), self.args.join.clone());

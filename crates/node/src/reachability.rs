@@ -14,8 +14,6 @@ use crate::seeds::{Finding, jittered};
 
 const FIRST_CHECK: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
-/// Longer than a router takes to restart, or UPnP to renew a mapping.
-const HAND_OVER_AFTER: Duration = Duration::from_secs(180);
 
 /// A check of the port that takes longer has met a loss or a queue.
 const PROMPT: Duration = Duration::from_millis(1500);
@@ -52,7 +50,7 @@ fn line_advice(fault: LineFault, port: u16) -> String {
     }
 }
 
-fn advice(reached: Reachability, public: SocketAddr, local: SocketAddr) -> String {
+pub fn advice(reached: Reachability, public: SocketAddr, local: SocketAddr) -> String {
     let closed = match reached {
         Reachability { udp: true, .. } => "TCP",
         Reachability { tcp: true, .. } => "UDP",
@@ -71,16 +69,14 @@ fn advice(reached: Reachability, public: SocketAddr, local: SocketAddr) -> Strin
     format!("peers cannot reach this node at {public}: {cure}")
 }
 
-/// Whether a node that has not joined yet may do so. If not, says what to do.
-pub async fn check_newcomer(transport: &Transport, seed: Contact, board: &Board) -> bool {
-    let Ok(reached) = transport.check_reachable(transport.route_to(seed)).await else { return false };
-    if reached.is_whole() {
-        board.clear(Topic::Reachability);
-    } else {
+/// Whether a node that has not joined yet must do so as a hidden one. `None` if its seed has gone.
+pub async fn is_newcomers_port_closed(transport: &Transport, seed: Contact) -> Option<bool> {
+    let reached = transport.check_reachable(transport.route_to(seed)).await.ok()?;
+    if !reached.udp {
         let advice = advice(reached, transport.contact().addr, transport.local_addr());
-        board.raise(Topic::Reachability, format!("{advice}, or run with --gateway"));
+        tracing::info!("{advice}, if you can; meanwhile it does without");
     }
-    reached.is_whole()
+    Some(!reached.udp)
 }
 
 /// What a node sees of its line at no cost.
@@ -115,16 +111,29 @@ async fn find_fault(transport: &Transport, known: Option<LineFault>) -> Option<O
     Some(transport.test_line().await).filter(|second| kind(*second) == kind(first))
 }
 
-/// A member that datagrams no longer reach gives up its ranges, until they do again.
-pub async fn watch(transport: Transport, board: Arc<Board>, findings: mpsc::Sender<Finding>) {
-    let (mut closed_since, mut fault, mut test_at) = (None, None, Instant::now());
-    let (mut is_told_of_port, mut signs) = (false, Signs::default());
+pub async fn watch(
+    transport: Transport,
+    is_closed: bool,
+    board: Arc<Board>,
+    findings: mpsc::Sender<Finding>,
+) {
+    let (mut fault, mut test_at) = (None, Instant::now());
+    let (mut is_told_of_port, mut signs) = (is_closed, Signs::default());
     sleep(FIRST_CHECK).await;
     loop {
+        // The tests would fill the router's table, and fail for it.
+        while transport.is_tunnelled() {
+            board.clear(Topic::Line);
+            sleep(CHECK_INTERVAL).await;
+        }
         let began = Instant::now();
         let mut reached = transport.recheck_reachable().await;
+        if let Some(reached) = reached {
+            let _ = findings.send(Finding::PortClosed(!reached.udp)).await;
+        }
         let seems_closed = reached.is_some_and(|reached| !reached.is_whole());
-        let is_suspect = signs.review(&transport, reached.is_none() || began.elapsed() > PROMPT);
+        let is_slow = began.elapsed() > PROMPT && !(seems_closed && is_told_of_port);
+        let is_suspect = signs.review(&transport, reached.is_none() || is_slow);
         // A bad line makes an open port look closed, so it is ruled out before that is said.
         let is_news = seems_closed && !is_told_of_port && fault.is_none();
         if is_news || (is_suspect || fault.is_some()) && Instant::now() >= test_at {
@@ -134,7 +143,7 @@ pub async fn watch(transport: Transport, board: Arc<Board>, findings: mpsc::Send
             }
         }
         if let Some(fault) = fault {
-            board.clear(Topic::Reachability);
+            let _ = findings.send(Finding::Port(None)).await;
             board.raise(Topic::Line, line_advice(fault, transport.local_addr().port()));
             (reached, is_told_of_port) = (None, false);
         } else if board.clear(Topic::Line) {
@@ -142,20 +151,7 @@ pub async fn watch(transport: Transport, board: Arc<Board>, findings: mpsc::Send
         }
         if let Some(reached) = reached {
             is_told_of_port = !reached.is_whole();
-            closed_since = closed_since.or(Some(Instant::now())).filter(|_| !reached.udp);
-            let is_lost = closed_since.is_some_and(|since| since.elapsed() >= HAND_OVER_AFTER);
-            let _ = findings.send(Finding::Unreachable(is_lost)).await;
-            if !reached.is_whole() {
-                let advice = advice(reached, transport.contact().addr, transport.local_addr());
-                let outlook = if reached.udp {
-                    ""
-                } else {
-                    "; until then it serves its own clients, and lets others take its ranges"
-                };
-                board.raise(Topic::Reachability, format!("{advice}{outlook}"));
-            } else if board.clear(Topic::Reachability) {
-                tracing::info!("peers can reach this node again");
-            }
+            let _ = findings.send(Finding::Port(Some(reached))).await;
         }
         sleep(jittered(if signs.slow_checks == 1 { CONFIRM_AFTER } else { CHECK_INTERVAL })).await;
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Boot, HostCondition, Line, Status};
+use ringkeep_core::{Boot, HostCondition, Line, RelayStatus, Status};
 
 /// How late the driver may be before it counts as stuck.
 const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -39,6 +39,9 @@ pub struct Report {
     pub syncs: u64,
     pub sync_time: Duration,
     pub traffic: Traffic,
+    pub relaying: RelayStatus,
+    /// How a hidden node could do without relays.
+    pub port_advice: Option<String>,
     /// What needs a person's attention, in plain words. Empty when all is well.
     pub problems: Vec<String>,
     /// The latest status seen, for when `Request::Inspect(None)` fails because the disk has.
@@ -58,6 +61,11 @@ pub struct Traffic {
     pub packets_dropped: u64,
     /// Distinct remote addresses in the last 30 s.
     pub addresses_met: u64,
+    /// The part of `bytes_sent` that went through relays.
+    pub relayed_bytes_sent: u64,
+    /// What this node has passed on as a relay, and what it has shed for want of budget.
+    pub forwarded_bytes: u64,
+    pub shed_bytes: u64,
 }
 
 impl From<ringkeep_net::Traffic> for Traffic {
@@ -70,6 +78,9 @@ impl From<ringkeep_net::Traffic> for Traffic {
             packets_rejected: traffic.rejected,
             packets_dropped: traffic.dropped,
             addresses_met: traffic.addresses_met,
+            relayed_bytes_sent: traffic.relayed_bytes_sent,
+            forwarded_bytes: traffic.forwarded_bytes,
+            shed_bytes: traffic.shed_bytes,
         }
     }
 }
@@ -90,6 +101,7 @@ pub(crate) enum Topic {
     Release,
     Name,
     Reachability,
+    RouterTable,
     Line,
     Width,
     Seeds,

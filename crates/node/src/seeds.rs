@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{Contact, Status};
-use ringkeep_net::{HelloError, Refusal, Transport};
+use ringkeep_net::{HelloError, Reachability, Refusal, Transport};
 use tokio::net::lookup_host;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -25,8 +25,10 @@ pub enum Finding {
     /// This node itself only if it has no other, as when all of a ring's nodes are given the founder's address.
     Seed(Contact),
     Address(SocketAddr),
-    /// Whether peers have long been unable to reach this node.
-    Unreachable(bool),
+    /// Whether strangers' datagrams get through, for whatever reason.
+    PortClosed(bool),
+    /// What to tell the volunteer of the port. Nothing while the line is at fault.
+    Port(Option<Reachability>),
 }
 
 /// Waits that double, each a little different so that nodes which started together drift apart.
