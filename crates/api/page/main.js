@@ -140,6 +140,24 @@ function showNode(status) {
       : "no handoff in progress",
   );
   show("ranges", ...ranges.map(rangeRow));
+  showRelaying(process.relaying);
+}
+
+/** @param {Relaying} relaying */
+function showRelaying({ relays, tenants, advice, relayed_bytes, forwarded_bytes, shed_bytes }) {
+  /** @type {(words: string, peers: Peer[], cost: string) => HTMLElement[]} */
+  const row = (words, peers, cost) => {
+    const chips = peers.map((peer) => hostChip({ ...peer, host: peer.host || shortId(peer.id) }));
+    return peers.length > 0 ? [html("p", "", `${words} `, ...chips, html("span", "note", ` ${cost}`))] : [];
+  };
+  const passed = `${size(forwarded_bytes)} passed on and ${size(shed_bytes)} shed since it started`;
+  byId("relay-card").hidden = relays.length + tenants.length === 0;
+  show(
+    "relaying",
+    ...row("Peers reach this node through", relays, `${size(relayed_bytes)} sent through relays`),
+    ...row("This node relays for", tenants, passed),
+    ...(advice ? [html("p", "note", `That is enough, but ${advice}, if you can.`)] : []),
+  );
 }
 
 /** @param {HeldRange} range */

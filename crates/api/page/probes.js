@@ -112,6 +112,7 @@ export async function sumUp() {
   const ring = await getJson("/v1/ring", CHECK_WAIT_MS);
   const facts = {
     Nodes: `${count(ring.nodes)} answered, ${count(ring.unreachable_nodes)} did not, ${count(ring.full_nodes)} full`,
+    "Called through relays": counted(ring.hidden_nodes, "node"),
     "Lost in the last hour": counted(ring.lost_nodes, "node"),
     Versions: tally(ring.versions),
     Zones: tally(ring.zones),

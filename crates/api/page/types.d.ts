@@ -17,6 +17,16 @@ type HeldRange = {
   restarted: Peer[];
 };
 
+type Relaying = {
+  reach: "open" | "hidden" | "tunnelled";
+  relays: Peer[];
+  tenants: Peer[];
+  advice: string | null;
+  relayed_bytes: number;
+  forwarded_bytes: number;
+  shed_bytes: number;
+};
+
 type Status = Peer & {
   ranges: HeldRange[];
   ready: boolean;
@@ -35,6 +45,7 @@ type Status = Peer & {
     month_sent_bytes: number;
     traffic_cap_bytes: number | null;
     outage: "no_quorum" | "cut_off" | null;
+    relaying: Relaying;
   };
 };
 
@@ -58,6 +69,7 @@ type Ring = {
   nodes: number;
   unreachable_nodes: number;
   full_nodes: number;
+  hidden_nodes: number;
   versions: Record<string, number>;
   zones: Record<string, number>;
   disk_used_bytes: number;

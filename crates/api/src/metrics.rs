@@ -7,7 +7,7 @@ use prometheus::{
     Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec,
     Opts, Registry, TextEncoder,
 };
-use ringkeep_core::{Answer, Change, Failure, Kind, RangePhase, Request, Spending, Status, Write};
+use ringkeep_core::{Answer, Change, Failure, Kind, RangePhase, Reach, Request, Spending, Status, Write};
 use ringkeep_node::Report;
 
 use crate::check::Findings;
@@ -158,7 +158,23 @@ impl Snapshot {
         report
             .disk_cap
             .inspect(|&cap| self.gauge("disk_cap_bytes", "The cap on the data folder.", cap as f64));
-        let traffic = report.traffic;
+        let (traffic, relaying) = (report.traffic, &report.relaying);
+        for (name, help, value) in [
+            (
+                "hidden",
+                "1 if peers call this node through relays.",
+                usize::from(relaying.reach != Reach::Open),
+            ),
+            (
+                "tunnelled",
+                "1 if it calls them through relays too.",
+                usize::from(relaying.reach == Reach::Tunnelled),
+            ),
+            ("relays", "Open nodes that relay for this one.", relaying.relays.len()),
+            ("relay_tenants", "Hidden nodes that this one relays for.", relaying.tenants.len()),
+        ] {
+            self.gauge(name, help, value as f64);
+        }
         self.gauge(
             "peer_addresses_met",
             "Distinct peer addresses in the last 30 s.",
@@ -179,6 +195,13 @@ impl Snapshot {
                 traffic.packets_dropped,
             ),
             ("peer_sent_bytes_total", "Bytes sent to peers.", traffic.bytes_sent),
+            (
+                "peer_relayed_bytes_total",
+                "The part of those that went through relays.",
+                traffic.relayed_bytes_sent,
+            ),
+            ("relay_forwarded_bytes_total", "Bytes passed on for hidden nodes.", traffic.forwarded_bytes),
+            ("relay_shed_bytes_total", "Bytes not passed on, for want of budget.", traffic.shed_bytes),
             ("peer_received_bytes_total", "Bytes received from peers.", traffic.bytes_received),
         ] {
             self.counter(name, help, value as f64);
@@ -201,6 +224,7 @@ impl Snapshot {
                 ring.unreachable_nodes,
             ),
             ("full_nodes", "Nodes that take no more ranges.", ring.full_nodes),
+            ("hidden_nodes", "Nodes that are called through relays.", ring.hidden_nodes),
             ("nodes_needing_attention", "Nodes that report a problem.", ring.nodes_needing_attention),
             ("keys", "Live records, each counted once.", ring.keys),
             ("disk_used_bytes", "The size of all data folders.", ring.disk_used_bytes),

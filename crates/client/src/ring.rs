@@ -57,6 +57,9 @@ fn describe(ring: &Ring) -> Vec<String> {
         "nodes",
         format!("{nodes} on {hosts}; {silent} not answering, {gone} lost in the last hour, {full} full"),
     );
+    if ring.hidden_nodes > 0 {
+        row("hidden", format!("{} called through relays", count(ring.hidden_nodes, "node")));
+    }
     for (place, LostNode { node, seconds_ago, shut_down }) in ring.lost.iter().take(SHOWN_MAX).enumerate() {
         let how = if *shut_down { "shut down" } else { "fell silent" };
         let ago = HumanDuration(Duration::from_secs(*seconds_ago));

@@ -1,6 +1,6 @@
 //! `status`: one node, in plain words.
 
-use ringkeep_json::{Phase, Process, Range, Status};
+use ringkeep_json::{Peer, Phase, Process, Range, Status};
 
 use crate::Exit;
 use crate::http::{Client, Request};
@@ -68,6 +68,7 @@ fn describe(status: &Status) -> Vec<String> {
         lines.push("Its ranges keep no trails of writes until the ring requires version 0.4.0.".into());
     }
     lines.extend(status.process.iter().flat_map(use_of_caps));
+    lines.extend(status.process.iter().flat_map(describe_relaying));
     if status.ready && !(status.takes_ranges || status.leaving || is_gateway) {
         lines.push("It takes no new ranges, to stay within its caps.".into());
     }
@@ -95,6 +96,33 @@ fn use_of_caps(process: &Process) -> Vec<String> {
         format!("Traffic: {} sent in 30 days{}.", size(sent), of(process.traffic_cap_bytes.map(size)))
     });
     [Some(disk), upload, month].into_iter().flatten().collect()
+}
+
+fn describe_relaying(Process { relaying, .. }: &Process) -> Vec<String> {
+    let size = |bytes: u64| indicatif::DecimalBytes(bytes).to_string();
+    let listed =
+        |peers: &[Peer]| peers.iter().map(|peer| format!("  - {}", words::peer(peer))).collect::<Vec<_>>();
+    let mut lines = Vec::new();
+    if !relaying.relays.is_empty() {
+        let (relays, sent) = (count(relaying.relays.len() as u64, "relay"), size(relaying.relayed_bytes));
+        lines.push(format!(
+            "Peers reach it through {relays}. It has sent {sent} through relays since it started."
+        ));
+        lines.extend(listed(&relaying.relays));
+        lines.extend(
+            relaying.advice.iter().map(|advice| format!("That is enough, but {advice}, if you can.")),
+        );
+    }
+    if !relaying.tenants.is_empty() {
+        let (tenants, passed) =
+            (count(relaying.tenants.len() as u64, "node"), size(relaying.forwarded_bytes));
+        let shed = size(relaying.shed_bytes);
+        lines.push(format!(
+            "It relays for {tenants}. Since it started it has passed on {passed}, and shed {shed}."
+        ));
+        lines.extend(listed(&relaying.tenants));
+    }
+    lines
 }
 
 fn describe_range(range: &Range) -> String {

@@ -57,6 +57,9 @@ pub struct Status {
     #[serde(default)]
     pub position: Option<Position>,
     pub host: String,
+    /// The addresses through which it is called, if its port is closed. Null if it is open.
+    #[serde(default)]
+    pub relays: Option<Vec<String>>,
     pub predecessor: Option<Peer>,
     pub successors: Vec<Peer>,
     /// Every range that this node holds a copy of.
@@ -110,6 +113,8 @@ pub struct Process {
     pub outage: Option<Outage>,
     /// True in the node's last moments, once its leave is on disk.
     pub has_left: Option<bool>,
+    #[serde(default)]
+    pub relaying: Relaying,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -119,6 +124,64 @@ pub enum Outage {
     NoQuorum,
     /// No other host answers.
     CutOff,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Relaying {
+    pub reach: Reach,
+    /// The open nodes that relay for this one, and that answer.
+    pub relays: Vec<Peer>,
+    /// The hidden nodes that this one relays for. A newcomer's host is empty.
+    pub tenants: Vec<Peer>,
+    /// Whether it serves as a gateway until it has relays on two hosts. `problems` says why it has not.
+    pub awaits_relays: bool,
+    /// What would let a hidden node do without relays.
+    pub advice: Option<String>,
+    /// What this node has sent through relays, in this run.
+    pub relayed_bytes: u64,
+    /// What it has passed on as a relay. That counts against its caps.
+    pub forwarded_bytes: u64,
+    /// What it has not passed on, for want of budget.
+    pub shed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reach {
+    /// Peers call it directly.
+    #[default]
+    Open,
+    /// Its port is closed, so they call it through relays.
+    Hidden,
+    /// Its router's table has been full, so it also calls them through relays.
+    Tunnelled,
+}
+
+impl From<&core::RelayStatus> for Relaying {
+    fn from(status: &core::RelayStatus) -> Relaying {
+        let tenant = |(contact, host): &(core::Contact, String)| Peer {
+            id: RingId(contact.id()),
+            addr: contact.addr.to_string(),
+            host: host.clone(),
+        };
+        Relaying {
+            reach: status.reach.into(),
+            relays: Peer::list(&status.relays),
+            tenants: status.tenants.iter().map(tenant).collect(),
+            awaits_relays: status.is_waiting,
+            ..Relaying::default()
+        }
+    }
+}
+
+impl From<core::Reach> for Reach {
+    fn from(reach: core::Reach) -> Reach {
+        match reach {
+            core::Reach::Open => Reach::Open,
+            core::Reach::Hidden => Reach::Hidden,
+            core::Reach::Tunnelled => Reach::Tunnelled,
+        }
+    }
 }
 
 impl Outage {
@@ -223,6 +286,10 @@ impl From<&core::Status> for Status {
                 height: at.height,
                 remoteness: at.remoteness,
             }),
+            relays: status
+                .me
+                .is_hidden()
+                .then(|| status.me.relays().iter().map(ToString::to_string).collect()),
             id,
             addr,
             host,

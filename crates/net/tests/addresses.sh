@@ -2,7 +2,7 @@
 # Runs real nodes on awkward networks: two families, two addresses, late DNS, no hairpin, a lost forward, a narrow link.
 #
 # Usage, as root: crates/net/tests/addresses.sh [path to ringkeep] [--slow]
-# With --slow it also waits for an unreachable member to hand its ranges over. Needs ip, nft and curl.
+# With --slow it also waits to see that a member whose forward is lost keeps its ranges. Needs ip, nft and curl.
 set -euo pipefail
 
 # shellcheck source=crates/net/tests/namespaces.sh
@@ -124,7 +124,7 @@ on router nft flush chain ip router forwards
 eventually "a member whose forward is lost says so" says second "forward UDP and TCP port 7403"
 if [[ ${2:-} == --slow ]]; then
     sleep 180
-    eventually "it hands its ranges over" says second '"ranges":[]'
+    says second '"takes_ranges":true' >last.log || fail "a member that has relays gives up its ranges"
     eventually "it still serves its own clients" carries_records second public1
 fi
 forward 3 7403

@@ -12,7 +12,7 @@ tests=$(realpath "$(dirname "$0")")
 . "$tests/namespaces.sh"
 patience=180
 
-problems() { http "$1" /v1/status | grep -oE '"problems":\[[^]]*\]'; }
+problems() { http "$1" /v1/status | grep -oE '"problems":\[[^]]*\]|"advice":"[^"]*"'; }
 says() { problems "$1" | grep -F "$2"; }
 
 # Arguments: the machine, and the last byte of its router's address.

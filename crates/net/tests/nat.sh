@@ -54,14 +54,16 @@ eventually "it takes a large value" carries_large_value public2 public3
 
 start home "${seed[@]}"
 eventually "a node behind the router says which port to forward" grep "forward UDP and TCP port 7402" home.log
-if has_member_at 203.0.113.100:7402; then fail "the unreachable node joined"; fi
+reach_is() { http "$1" /v1/status | grep -F "\"reach\":\"$2\""; }
+eventually "it knows itself to be hidden" reach_is home hidden
 
 start gateway "${seed[@]}" --gateway
 eventually "a gateway behind the router writes a large value" carries_large_value gateway public1
 eventually "it reads one" carries_large_value public1 gateway
 
 on router nft add rule inet filter prerouting iifname wan meta l4proto '{ tcp, udp }' th dport 7402 dnat ip to 192.168.1.2
-eventually "with its port forwarded, the node joins at the router's address" has_member_at 203.0.113.100:7402
+eventually "with its port forwarded, the node does without relays" reach_is home open
+eventually "it is a member at the router's address" has_member_at 203.0.113.100:7402
 eventually "the ring is whole" on public1 "$ringkeep" check
 eventually "the node carries a large value" carries_large_value home public2
 

@@ -49,6 +49,7 @@ fn add_node(ring: &mut Ring, status: &Status) {
         *ring.zones.entry(zone.to_owned()).or_default() += 1;
     }
     ring.full_nodes += u64::from(status.me.intake != Intake::Open && !status.leaving);
+    ring.hidden_nodes += u64::from(status.me.is_hidden());
     let mut problems = Vec::new();
     if let Some(vitals) = &status.vitals {
         let rate = |count: u64| count as f64 / f64::from(vitals.seconds.max(1));

@@ -10,6 +10,34 @@ use ringkeep_json::{Domain, Loss};
 /// The nodes of one failure domain, by their places in the ring.
 type Group = (String, Vec<usize>);
 
+/// By place in the ring: each node's relays that answered, and the nodes that it relays for.
+struct Relaying {
+    relays: Vec<Vec<usize>>,
+    tenants: Vec<Vec<usize>>,
+}
+
+impl Relaying {
+    fn of(ring: &[&Peer]) -> Relaying {
+        let open = ring.iter().enumerate().filter(|(_, peer)| !peer.is_hidden());
+        let places: HashMap<_, _> = open.map(|(at, peer)| (peer.contact.addr, at)).collect();
+        let relays_of =
+            |peer: &&Peer| peer.relays().iter().filter_map(|addr| places.get(addr).copied()).collect();
+        let (relays, mut tenants): (Vec<Vec<usize>>, _) =
+            (ring.iter().map(relays_of).collect(), vec![Vec::new(); ring.len()]);
+        for (tenant, relays) in relays.iter().enumerate() {
+            relays.iter().for_each(|relay| tenants[*relay].push(tenant));
+        }
+        Relaying { relays, tenants }
+    }
+
+    /// These nodes, and the hidden ones that have no other relay.
+    fn with_stranded(&self, nodes: &[usize]) -> HashSet<usize> {
+        let lost: HashSet<usize> = nodes.iter().copied().collect();
+        let is_stranded = |tenant: &&usize| self.relays[**tenant].iter().all(|relay| lost.contains(relay));
+        nodes.iter().flat_map(|at| &self.tenants[*at]).filter(is_stranded).chain(nodes).copied().collect()
+    }
+}
+
 /// `ring` is the nodes that answered.
 pub(super) fn worst_losses(ring: &[&Peer], census: &Census) -> Vec<Loss> {
     let places: HashMap<Id, usize> = ring.iter().enumerate().map(|(at, peer)| (peer.id(), at)).collect();
@@ -19,9 +47,11 @@ pub(super) fn worst_losses(ring: &[&Peer], census: &Census) -> Vec<Loss> {
     for (range, voters) in ranges.iter().enumerate() {
         voters.ids().for_each(|id| seats[places[&id]].push(range));
     }
+    let relaying = Relaying::of(ring);
     let loss = |domain, (name, nodes): Group| {
-        let lost: HashSet<Id> = nodes.iter().map(|at| ring[*at].id()).collect();
-        let touched: HashSet<usize> = nodes.iter().flat_map(|at| &seats[*at]).copied().collect();
+        let gone = relaying.with_stranded(&nodes);
+        let lost: HashSet<Id> = gone.iter().map(|at| ring[*at].id()).collect();
+        let touched: HashSet<usize> = gone.iter().flat_map(|at| &seats[*at]).copied().collect();
         let stops = |range: &usize| !ranges[*range].are_quorum_without(|id| lost.contains(&id));
         let ranges_without_quorum = touched.into_iter().filter(stops).count() as u64;
         Loss { domain, name, nodes: nodes.len() as u64, ranges_without_quorum }
@@ -86,7 +116,10 @@ mod tests {
     }
 
     fn losses(answering: &[u8], rosters: &[[u8; 3]]) -> Vec<(String, u64, u64)> {
-        let ring: Vec<Peer> = answering.iter().copied().map(node).collect();
+        losses_in(answering.iter().copied().map(node).collect(), rosters)
+    }
+
+    fn losses_in(ring: Vec<Peer>, rosters: &[[u8; 3]]) -> Vec<(String, u64, u64)> {
         let range =
             |(at, members): (u128, &[u8; 3])| settled_range((Id(at), Id(at + 1)), members.map(node).to_vec());
         let ranges: Vec<RangeStatus> = (0..).zip(rosters).map(range).collect();
@@ -105,6 +138,18 @@ mod tests {
         let expected = expected.map(|(name, nodes, ranges)| (name.to_owned(), nodes, ranges));
         assert_eq!(losses(&[0, 1, 2, 3, 4, 5], &[[0, 2, 4], [0, 1, 4]])[..3], expected[..3]);
         assert_eq!(losses(&[0, 1, 2, 3, 4, 5], &[[0, 2, 4], [1, 3, 5]])[3], expected[3]);
+    }
+
+    #[test]
+    fn a_hidden_member_goes_with_the_last_of_its_relays() {
+        let worst = |relays: &[u8]| {
+            let mut hidden = (*node(2)).clone();
+            hidden.set_relays(Some(relays.iter().map(|it| node(*it).contact.addr).collect()));
+            let losses = losses_in(vec![node(0), node(1), Peer::new(hidden), node(4)], &[[0, 2, 4]]);
+            [losses[0].2, losses[1].2]
+        };
+        // By host and by zone. Node 5 has not answered.
+        assert_eq!([worst(&[0, 4]), worst(&[0, 1]), worst(&[0, 5])], [[0, 0], [0, 1], [1, 1]]);
     }
 
     #[test]

@@ -137,10 +137,11 @@ fn describe(service: &Service, status: &core::Status, report: &Report) -> Status
     described.problems.retain(|problem| !report.is_turned_away || problem != ringkeep_json::NOT_READY);
     described.problems.splice(..0, news.map(|outage| outage.problem().into()));
     described.problems.splice(..0, report.problems.iter().cloned());
-    described.process = Some(Process {
+    let process = described.process.insert(Process {
         version: report.version.to_owned(),
         uptime_seconds: report.uptime.as_secs(),
-        gateway: report.gateway,
+        gateway: report.gateway || report.relaying.is_waiting,
+        relaying: (&report.relaying).into(),
         disk_bytes: report.disk_bytes,
         disk_free_bytes: report.disk_free_bytes,
         disk_cap_bytes: report.disk_cap,
@@ -151,6 +152,10 @@ fn describe(service: &Service, status: &core::Status, report: &Report) -> Status
         outage,
         has_left: Some(report.has_left),
     });
+    let (relaying, traffic) = (&mut process.relaying, report.traffic);
+    relaying.advice.clone_from(&report.port_advice);
+    (relaying.relayed_bytes, relaying.forwarded_bytes, relaying.shed_bytes) =
+        (traffic.relayed_bytes_sent, traffic.forwarded_bytes, traffic.shed_bytes);
     described
 }
 

@@ -406,6 +406,9 @@ impl Node {
     pub fn leave(&mut self, now: Time) -> Result<(), CannotLeave> {
         self.set_time(now);
         if self.replica.departure().is_none() {
+            if self.relays.is_indispensable(&mut self.cx, &self.ring) {
+                return Err(CannotLeave::TooFewRelays);
+            }
             self.replica.leave(&mut self.cx, &mut self.ring)?;
             self.publish_intake();
         }

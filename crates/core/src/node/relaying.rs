@@ -21,6 +21,6 @@ impl Node {
     }
 
     pub fn relay_status(&self) -> RelayStatus {
-        self.relays.status(&self.cx)
+        self.relays.status(&self.cx, &self.ring)
     }
 }

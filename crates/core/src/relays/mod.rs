@@ -28,7 +28,9 @@ pub use self::leases::{TENANTS_MAX, TENANTS_USUAL_MAX};
 pub use self::switchboard::{Duties, Hint, Path, Paths, RelayTraffic, Switchboard};
 use crate::context::Context;
 use crate::ring::Overlay;
-use crate::types::{Contact, Fitness, Peer, Reach, RelayLack, RelayStatus, RelayTerms, Sender, Time, secs};
+use crate::types::{
+    Contact, Fitness, Intake, Peer, Reach, RelayLack, RelayStatus, RelayTerms, Sender, Time, secs,
+};
 use crate::wire::Relaying;
 
 /// A relay gives this part of its uplink.
@@ -90,13 +92,25 @@ impl Relays {
         }
     }
 
-    pub fn status(&self, cx: &Context) -> RelayStatus {
+    /// Whether members would be left with under two open hosts to relay for them, if this node went.
+    pub fn is_indispensable(&self, cx: &mut Context, ring: &Overlay) -> bool {
+        let members: Vec<&Peer> = self.leases.current(cx.now).filter_map(|it| ring.peer(it.id())).collect();
+        let is_stranded = |tenant: &&Peer| {
+            let others = ring.sample(&mut cx.rng);
+            let staying = others.iter().filter(|peer| !cx.is_me(peer) && peer.intake != Intake::Closed);
+            tenant.intake != Intake::Closed && choose_relays(tenant, staying).len() < RELAYS_MIN
+        };
+        members.iter().any(is_stranded)
+    }
+
+    pub fn status(&self, cx: &Context, ring: &Overlay) -> RelayStatus {
+        let host = |tenant: &Contact| ring.record(tenant.id()).map(|it| it.host.clone()).unwrap_or_default();
         let reach = self.reach(cx);
         let lack = self.hiring.as_ref().map_or(Some(RelayLack::NotAllowed), Hiring::lack);
         RelayStatus {
             reach,
             relays: self.hiring.as_ref().map(Hiring::sound).unwrap_or_default(),
-            tenants: self.leases.current(cx.now).collect(),
+            tenants: self.leases.current(cx.now).map(|tenant| (tenant, host(&tenant))).collect(),
             lack: lack.filter(|_| reach != Reach::Open),
             is_waiting: self.is_waiting,
         }

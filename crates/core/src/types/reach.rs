@@ -44,8 +44,8 @@ pub struct RelayStatus {
     pub reach: Reach,
     /// Those that answer.
     pub relays: Vec<Peer>,
-    /// The hidden nodes that this one relays for, each where its datagrams come from.
-    pub tenants: Vec<Contact>,
+    /// The hidden nodes that this one relays for: where their datagrams come from, and their hosts once they are known.
+    pub tenants: Vec<(Contact, String)>,
     pub lack: Option<RelayLack>,
     /// Whether that lack keeps it off the ring, as a gateway.
     pub is_waiting: bool,

@@ -33,6 +33,11 @@ pub enum CannotLeave {
     )]
     NoRoom,
     #[error(
+        "this node relays for members whose ports are closed, and they need two other hosts whose ports are open; \
+         open a port on another host first, or add a node that has one"
+    )]
+    TooFewRelays,
+    #[error(
         "this node has not reached the ring, so it can't tell whether a range needs it; give it a seed that \
          answers with --join, or just stop it if it has never been on the ring"
     )]
