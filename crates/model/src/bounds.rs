@@ -1,5 +1,7 @@
 //! How much may happen in one exploration. The states multiply with each bound, so each scenario spends on a few.
 
+use std::time::Duration;
+
 use crate::trails::Resent::{self, Create, Delete, Put};
 
 /// How many times each thing may yet happen.
@@ -53,6 +55,8 @@ pub struct Bounds {
     pub attempts: u8,
     /// Whether one may be born ahead of its first owner's tick.
     pub has_early_births: bool,
+    /// How far the ticks have leapt ahead of the clocks that births follow.
+    pub birth_lag: Duration,
     /// Whether their clients send them again, each time under a new ID.
     pub has_tags: bool,
     /// Of a grave. At most one, and with no plain delete.
@@ -97,6 +101,7 @@ const ONE_PUT: Bounds = Bounds {
     resent: &[],
     attempts: 0,
     has_early_births: false,
+    birth_lag: Duration::ZERO,
     has_tags: false,
     purges: 0,
     trims: 0,
@@ -120,6 +125,7 @@ const PURGED: Bounds = Bounds { resent: &[Delete], attempts: 2, sweeps: 1, purge
 const CLOSED: Bounds = Bounds { resent: &[Put], attempts: 1, sweeps: 1, closings: 1, ..RESENT };
 const PURGED_AND_BID: Bounds = Bounds { bids: 1, bids_come_last: true, ..PURGED };
 const CLOSED_AND_BID: Bounds = Bounds { bids: 1, bids_come_last: true, ..CLOSED };
+const LEAPT: Bounds = Bounds { has_early_births: true, birth_lag: Duration::from_secs(600), ..RESENT };
 const TAGGED: Bounds = Bounds { has_tags: true, ..RESENT };
 const DATED: Bounds = Bounds { has_tags: true, attempts: 2, trims: 1, ..CLOSED_AND_BID };
 
@@ -163,6 +169,9 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("purge-and-bid", PURGED_AND_BID),
     quick("purge-and-move", Bounds { spares: 1, moves: 1, ..PURGED }),
     quick("closed-tick-and-bid", CLOSED_AND_BID),
+    quick("leapt-ticks", Bounds { trims: 1, ..LEAPT }),
+    long("leapt-ticks-and-bid", Bounds { resent: &[Delete, Put], bids: 1, ..LEAPT }),
+    long("leapt-ticks-and-purge", Bounds { resent: &[Delete, Put], sweeps: 1, purges: 1, ..LEAPT }),
     quick("tags", Bounds { trims: 1, ..TAGGED }),
     long("dated-tag-and-bid", DATED),
     long("tags-and-bid", Bounds { resent: &[Delete, Put], bids: 1, ..TAGGED }),

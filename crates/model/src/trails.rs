@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::Ticks;
 use ringkeep_core::rules::apply::{Origin, Turn, apply, may_purge};
-use ringkeep_core::{Boot, Change, Condition, Record, TAG_LIFE, Tag, Tick, Version, Write};
+use ringkeep_core::{Birth, Boot, Change, Condition, Record, TAG_LIFE, Tag, Tick, Version, Write};
 
 use crate::clients::{Clients, Value};
 
@@ -101,14 +101,22 @@ impl Trails {
 
 impl Clients {
     /// One attempt reaches an owner, which then proposes the state that this returns. The first sets the birth, at
-    /// that owner's tick or just ahead.
-    pub fn attempt(&mut self, write: Resent, is_ahead: bool, tip: Value, ticks: &mut Ticks) -> Option<Value> {
-        let birth = ticks.now() + Duration::from_micros(is_ahead.into());
-        let born = Some(*self.trails.births[write as usize].get_or_insert(birth));
+    /// that owner's tick or just ahead, or `lag` below that.
+    pub fn attempt(
+        &mut self,
+        write: Resent,
+        (is_ahead, lag): (bool, Duration),
+        tip: Value,
+        ticks: &mut Ticks,
+    ) -> Option<Value> {
+        ticks.advance_to(Tick(0) + lag);
+        let at = ticks.now() + Duration::from_micros(is_ahead.into()) - if is_ahead { lag / 2 } else { lag };
+        let birth =
+            Some(Birth { at: *self.trails.births[write as usize].get_or_insert(at), recovered_at: 0 });
         self.take_turn(
             write,
             write.request(),
-            Origin { born, ..Origin::sent_once(write.id(0)) },
+            Origin { birth, ..Origin::sent_once(write.id(0)) },
             None,
             tip,
             ticks,
@@ -140,7 +148,16 @@ impl Clients {
     ) -> Option<Value> {
         let (id, horizon) = (origin.id, ticks.offered().horizon);
         let tick = ticks.take();
-        let turn = Turn { tick, time: tick, horizon, notes_from: Tick(0), notes_max: 1, tags_from };
+        let turn = Turn {
+            tick,
+            time: tick,
+            horizon,
+            notes_from: Tick(0),
+            notes_max: 1,
+            births_until: Tick(u64::MAX),
+            recovered_at: 0,
+            tags_from,
+        };
         let before = self.trails.record(tip);
         let (record, told) = apply(&request, origin, before.clone(), turn).ok()?;
         let (answer, is_repeat) = self.trails.truth(write, id, tip);

@@ -228,7 +228,12 @@ impl World {
                     true => {
                         self.clients.try_tagged(write, self.left.attempts, owner.tip()?, &mut owner.ticks)
                     }
-                    false => self.clients.attempt(write, is_ahead, owner.tip()?, &mut owner.ticks),
+                    false => self.clients.attempt(
+                        write,
+                        (is_ahead, self.left.birth_lag),
+                        owner.tip()?,
+                        &mut owner.ticks,
+                    ),
                 };
                 if let Some(tip) = next {
                     let proposal = owner.propose(&self.clients, tip, Kind::Write);

@@ -62,6 +62,7 @@ const NEEDED: &[(&str, &[&str])] = &[
             "no-write-from-below-the-floor",
         ],
     ),
+    ("leapt-ticks", &["a-dropped-note-raises-the-birth-floor"]),
     ("tags", &["a-tag-covers-its-request", "a-tried-tag-is-only-answered", "no-tag-from-below-the-floor"]),
     ("resend-and-bid", &["a-name-covers-the-notes"]),
     (

@@ -206,6 +206,7 @@ impl Plan {
 
     /// Five rings in eight are founded with trails, as new ones are. Two begin them while they suffer.
     fn draw_trails(&mut self, rng: &mut fastrand::Rng) {
+        self.settings.trails_from = None;
         match rng.u8(..8) {
             0 => return,
             1 | 2 => self.trails_after = Some(rng.u64(..self.length)),
@@ -218,6 +219,7 @@ impl Plan {
         tuning.notes_max = pick(rng, &[1, 3, 16]);
         tuning.ceiling_lead = Duration::from_secs(pick(rng, &[10, 600]));
         self.followers = Vec::from_iter((0..pick(rng, &[0, 0, 0, 1, 3])).map(|_| Habits::draw(rng)));
+        self.settings.trails.dropped_max = pick(rng, &[1 << 15, 1 << 15, 40]);
     }
 
     pub fn is_graceful(&self) -> bool {

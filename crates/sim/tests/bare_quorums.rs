@@ -14,8 +14,11 @@ fn filled(hosts: usize, keys: usize, settings: Settings) -> Checked<(Ring, Strin
 
 /// The last machine has died. One more has its seat, and will be copied to for minutes.
 fn in_a_copy(hosts: usize, tuning: Tuning) -> Checked<(Ring, String)> {
-    let (mut ring, key) =
-        filled(hosts, 1_000 * hosts, Settings { copy_rate: Some(50), tuning, ..Settings::default() })?;
+    in_a_copy_with(hosts, Settings { tuning, ..Settings::default() })
+}
+
+fn in_a_copy_with(hosts: usize, settings: Settings) -> Checked<(Ring, String)> {
+    let (mut ring, key) = filled(hosts, 1_000 * hosts, Settings { copy_rate: Some(50), ..settings })?;
     ring.world.destroy(hosts - 1);
     let newcomer = ring.join_at(ring.world.machines[hosts - 1].id().previous(), hosts);
     ring.wait(|ring| ring.range_at(newcomer, &key).is_some_and(|range| range.phase == RangePhase::Copying))?;
@@ -115,9 +118,11 @@ fn a_copy_goes_on_while_a_new_owner_lists_every_key() -> Checked {
 fn no_listing_for_a_new_owner_grows_with_the_tombstones() -> Checked {
     for has_hollow_member in [false, true] {
         let tuning = Tuning { bucket_records_max: 8, ..Tuning::default() };
+        // Where trails are kept, a delete leaves a grave instead.
+        let settings = Settings { tuning, trails_from: None, ..Settings::default() };
         let (mut ring, key) = match has_hollow_member {
-            true => in_a_copy(3, tuning)?,
-            false => filled(3, 10, Settings { tuning, ..Settings::default() })?,
+            true => in_a_copy_with(3, settings)?,
+            false => filled(3, 10, settings)?,
         };
         let absent: Vec<String> = ring.keys_of(0).skip(2_000).take(2_000).collect();
         ring.world.screen(0..4, is!(Member(Sweep(_))));

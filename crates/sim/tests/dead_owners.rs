@@ -1,6 +1,6 @@
 //! Requests that meet the death of their key's owner.
 
-use ringkeep_core::{Failure, Id, RangePhase, Response, Span};
+use ringkeep_core::{Answer, Failure, Id, RangePhase, Response, Span, TrailTuning};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, is};
 
 const OWNER: usize = 2;
@@ -16,7 +16,7 @@ fn ring(seed: u64, settings: Settings) -> Checked<(Ring, String)> {
     Ok((ring, key))
 }
 
-/// The members then have an old mark. The entry node's neighbour has never learned the owner's clock.
+/// The entry node's neighbour has never learned the owner's clock.
 #[test]
 fn a_write_is_finished_whenever_between_two_beats_an_idle_owner_dies() -> Checked {
     for (rest, entry) in (0..16).flat_map(|rest| [(rest, ENTRY), (rest, ENTRY + 1)]) {
@@ -48,30 +48,88 @@ fn puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next() -> Checke
     Ok(())
 }
 
+/// The entry node hears nothing until the put has been read and deleted, `later` more writes have followed, and the
+/// owner is dead.
+fn put_unheard(seed: u64, settings: Settings, later: usize) -> Checked<Answer> {
+    let (mut ring, key) = ring(seed, settings)?;
+    let before = ring.version(1, &key)?;
+    ring.world.cuts.push(Cut::Deaf(vec![ENTRY]));
+    let put = ring.begin_write(ENTRY, &key, true);
+    ring.run_for(130 * MS)?;
+    let version = ring.version(1, &key)?;
+    assert_ne!(version, before, "seed {seed}");
+    let deletes = Vec::from_iter((0..=later).map(|_| ring.begin_write(1, &key, false)));
+    assert!(ring.wait_for(&deletes)?.iter().all(Result::is_ok));
+    ring.world.destroy(OWNER);
+    // Its last answer may still be with a relay.
+    ring.run_for(100 * MS)?;
+    ring.world.cuts.clear();
+    let answer = ring.wait_for(&[put])?.remove(0);
+    assert!(!matches!(&answer, Ok(Response::Written(it)) if it.version != version), "{answer:?}");
+    assert_eq!(ring.version(1, &key)?, None);
+    ring.finish().map(|()| answer)
+}
+
 #[test]
-fn a_write_that_was_applied_and_deleted_unheard_is_not_sent_again_whatever_the_clocks_say() -> Checked {
+fn a_write_that_was_applied_and_deleted_unheard_gets_its_answer_whatever_the_clocks_say() -> Checked {
     for seed in 0..12 {
-        let wall_clock_error = seed % 3 * 3 * SECOND;
-        let (mut ring, key) = ring(seed, Settings { wall_clock_error, ..Settings::default() })?;
-        let before = ring.version(1, &key)?;
-        ring.world.cuts.push(Cut::Deaf(vec![ENTRY]));
+        let settings = Settings { wall_clock_error: seed % 3 * 3 * SECOND, ..Settings::default() };
+        assert!(put_unheard(seed, settings, seed as usize % 2 * 40)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_the_next_owner_cannot_know_of_ends_unknown_and_is_not_applied_again() -> Checked {
+    let trails = TrailTuning { dropped_max: 0, notes_max: 4, ..TrailTuning::default() };
+    for settings in
+        [Settings { trails, ..Settings::default() }, Settings { trails_from: None, ..Settings::default() }]
+    {
+        assert_eq!(put_unheard(0, settings, 4)?, Err(Failure::OutcomeUnknown));
+    }
+    Ok(())
+}
+
+/// The owner never gets it, and takes a later write before it dies.
+#[test]
+fn a_write_on_its_way_to_an_owner_that_dies_is_finished() -> Checked {
+    for (seed, latency) in [(0, Latency::Flat(200)), (1, Latency::Wan), (2, Latency::Wan)] {
+        let mut ring =
+            Ring::formed(seed, Settings { table_capacity: 100, latency, ..Settings::default() }, 0..6)?;
+        let key = ring.keys_of(OWNER).next().unwrap();
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        ring.world.snare([OWNER], is!(Owner(Submit(_))));
         let put = ring.begin_write(ENTRY, &key, true);
-        ring.run_for(130 * MS)?;
-        assert_ne!(ring.version(1, &key)?, before, "seed {seed}");
-        assert!(ring.delete(1, &key)?.is_ok());
-        ring.world.destroy(OWNER);
-        // Its last answer may still be with a relay.
         ring.run_for(100 * MS)?;
-        ring.world.cuts.clear();
-        assert_eq!(ring.wait_for(&[put])?, [Err(Failure::OutcomeUnknown)], "seed {seed}");
-        assert_eq!(ring.version(1, &key)?, None);
+        assert!(ring.put(OWNER, &key)?.is_ok());
+        ring.world.destroy(OWNER);
+        ring.world.lift_snares();
+        assert!(ring.wait_for(&[put])?[0].is_ok(), "seed {seed}");
         ring.finish()?;
     }
     Ok(())
 }
 
 #[test]
-fn an_owner_that_comes_back_refuses_a_late_copy_of_a_write_that_went_elsewhere() -> Checked {
+fn a_write_through_a_clock_that_is_wrong_neither_ends_in_doubt_nor_leaves_others_there() -> Checked {
+    for error in [-24, 24].map(|hours| hours * 3_600 * SECOND as i64) {
+        let (mut ring, key) = ring(0, Settings::default())?;
+        let all_wrong = |m| if error > 0 { m == ENTRY } else { m != ENTRY };
+        (0..9).filter(|m| all_wrong(*m)).for_each(|m| ring.world.set_wall_clock(m, error.unsigned_abs()));
+        ring.run_for(200 * SECOND)?;
+        for entry in [ENTRY, ENTRY + 1].repeat(20) {
+            assert!(ring.put(entry, &key)?.is_ok());
+        }
+        ring.world.destroy(OWNER);
+        let puts = [ENTRY, ENTRY + 1].map(|entry| ring.begin_write(entry, &key, true));
+        assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok), "{error}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_comes_back_does_not_apply_a_late_copy_of_a_write_that_went_elsewhere() -> Checked {
     const RELAY: usize = 6;
     let mut finished = 0;
     for seed in 0..12 {
@@ -119,7 +177,7 @@ fn gets_of_a_quiet_key_wait_out_no_timeout_while_its_owner_is_replaced() -> Chec
     Ok(())
 }
 
-/// The owner is cut off just as it stores a put. That attempt is shown void, and no other is made in time.
+/// The owner is cut off just as it stores a put. No other attempt is made in time.
 #[test]
 fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked {
     let settings = Settings { table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
@@ -154,41 +212,21 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
 /// Gives a conditional put's tag, and its first attempt, which is held back while the owner hands over.
 fn put_beside_a_leaver() -> Checked<(Ring, u64, Vec<Snared>)> {
     let (mut ring, key) = ring(0, Settings::default())?;
-    // The owner beats as it leaves, and only an attempt with a higher mark can be shown void.
-    ring.world.set_wall_clock(ENTRY, 500 * MS);
     ring.world.snare([OWNER], is!(Owner(Submit(_))));
     ring.world.leave(OWNER);
     let put = ring.begin_put_if_absent(ENTRY, &key);
     let attempt = ring.await_snared(OWNER)?;
-    // Nor can an heir show that if it has read from the leaver.
-    ring.world.screen([OWNER], is!(Member(Prepare { .. } | Survey { .. })));
     Ok((ring, put, attempt))
 }
 
-/// The owner has only handed over, and its refusal is a moment behind the proof that the attempt is void.
-#[test]
-fn a_condition_that_fails_after_a_handover_is_reported_as_failed() -> Checked {
-    let (mut ring, put, attempt) = put_beside_a_leaver()?;
-    ring.world.screen([OWNER], is!(Owner(Submit(_))));
-    ring.world.snare([ENTRY], is!(Entry(Report(report)) if report.void_proof.is_some()));
-    let proof = ring.await_snared(ENTRY)?;
-    ring.world.deliver(proof);
-    ring.world.deliver(attempt);
-    assert!(ring.wait_for(&[put])?[0].is_ok());
-    ring.finish()
-}
-
-/// The leaver hears of the write only after its heir has shown that attempt void, and has failed the next.
+/// The leaver hears of the write late, or never.
 #[test]
 fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checked {
-    for (delay, is_lost) in [(1_500 * MS, false), (1_500 * MS, true), (0, true)] {
+    for (delay, is_lost) in [(0, false), (1_500 * MS, false), (1_500 * MS, true), (0, true)] {
         let (mut ring, put, attempt) = put_beside_a_leaver()?;
-        ring.world.screen([OWNER], is!(Owner(Submit(_) | Withdraw(_))));
-        ring.world.snare([ENTRY], is!(Entry(Report(report)) if report.void_proof.is_some()));
-        let proof = ring.await_snared(ENTRY)?;
-        ring.world.deliver(proof);
         ring.forbid_failures(true);
-        ring.world.screen([OWNER], is!(Owner(Submit(_) | Withdraw(_))));
+        ring.world.screen([OWNER], is!(Owner(Submit(_))));
+        ring.world.screen([ENTRY], is!(Entry(Outcome { .. } | Receipt { .. })));
         ring.run_for(delay)?;
         ring.world.lift_snares();
         if !is_lost {
@@ -201,14 +239,34 @@ fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checke
     Ok(())
 }
 
-/// Its disk may have the write, for a recovery to bring back.
 #[test]
-fn a_condition_that_fails_beside_a_dead_owner_ends_unknown_and_soon() -> Checked {
+fn a_condition_that_fails_beside_a_dead_owner_is_reported_as_failed_and_soon() -> Checked {
     let (mut ring, key) = ring(0, Settings::default())?;
     ring.world.destroy(OWNER);
     ring.run_for(30 * MS)?;
     let (sent_at, put) = (ring.world.now, ring.begin_put_if_absent(ENTRY, &key));
-    assert_eq!(ring.wait_for(&[put])?, [Err(Failure::OutcomeUnknown)]);
-    assert!(ring.world.now - sent_at < 4 * SECOND);
+    assert!(matches!(&ring.wait_for(&[put])?[0], Ok(Response::Written(it)) if !it.applied));
+    assert!(ring.world.now - sent_at < 1_200 * MS);
+    ring.finish()
+}
+
+/// The entry node expects trails before the range has them, and hears nothing until it has, and its owner is dead.
+#[test]
+fn a_write_that_meets_the_start_of_trails_takes_effect_once() -> Checked {
+    let (mut ring, key) = ring(0, Settings { trails_from: None, ..Settings::default() })?;
+    // Machines come to require trails a second apart, and the entry node is among the first.
+    ring.world.settings.trails_from = Some(ring.world.now);
+    assert!(ring.get(ENTRY, "other")?.is_ok());
+    ring.world.cuts.push(Cut::Deaf(vec![ENTRY]));
+    let put = ring.begin_write(ENTRY, &key, true);
+    ring.run_for(200 * MS)?;
+    ring.version(1, &key)?;
+    assert!(ring.delete(1, &key)?.is_ok());
+    ring.run_for(4 * SECOND)?;
+    ring.world.destroy(OWNER);
+    ring.run_for(100 * MS)?;
+    ring.world.cuts.clear();
+    assert!(ring.wait_for(&[put])?[0].is_ok());
+    ring.version(1, &key)?;
     ring.finish()
 }

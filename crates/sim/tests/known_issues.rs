@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span, Tuning};
+use ringkeep_core::{Id, Intake, RangePhase, Request, Span, Tuning};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
@@ -109,22 +109,6 @@ fn known_issue_a_new_owner_lists_nothing_during_a_copy() {
         ring.run_for(25 * SECOND)?;
         ring.version(0, &key)?;
         assert!(ring.ask(0, listing())?.is_ok(), "a listing is refused");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "a put to a dead owner ends unknown")]
-fn known_issue_one_write_from_a_clock_that_is_ahead_spoils_void_proofs() {
-    tell(|seed| {
-        let (mut ring, key) = filled(seed, 5, 20, Settings::default())?;
-        ring.world.set_wall_clock(4, 24 * 3_600 * SECOND);
-        assert!(ring.put(4, &key)?.is_ok());
-        ring.world.destroy(4);
-        ring.run_for(30 * SECOND)?;
-        ring.world.destroy(0);
-        ring.run_for(500 * MS)?;
-        assert!(ring.put(3, &key)? != Err(Failure::OutcomeUnknown), "a put to a dead owner ends unknown");
         Ok(())
     });
 }

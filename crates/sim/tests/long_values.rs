@@ -1,8 +1,8 @@
 //! More long values than the lines can carry: the excess is refused before it is applied, and the trouble ends with it.
 
-use ringkeep_core::{Answer, Failure, Id, Request, Response, Span};
+use ringkeep_core::{Answer, Failure, Id, Request, Response, Span, Table};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
-use ringkeep_sim::{Checked, MS, Micros, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const NODES: usize = 10;
 
@@ -102,5 +102,26 @@ fn long_values_are_measured_without_crossing_a_line() -> Checked {
     assert!(expected.iter().map(|(_, len)| len).sum::<usize>() > 3_000_000);
     let longest = ring.waits(&tags)?.longest();
     assert!(longest < 500 * MS, "{longest}");
+    Ok(())
+}
+
+/// The owner has ordered the write, and its members are still fetching the value when the verdict comes.
+#[test]
+fn a_long_write_is_finished_when_its_owner_takes_its_line_for_slow() -> Checked {
+    for seed in 0..5 {
+        let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(100.0));
+        let settings =
+            Settings { replicas: 7, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..8)?;
+        ring.run_for(10 * SECOND)?;
+        let keys = Vec::from_iter(ring.keys_of(0).take(10));
+        ring.pad_values_to(1 << 20);
+        (1..7).for_each(|m| ring.world.set_uplink(m, 2.0));
+        let put = ring.begin_write(7, &keys[0], true);
+        ring.wait(|ring| !ring.world.machines[0].disk.ids(Table::Records).is_empty())?;
+        ring.world.set_line(0, Line::Bloated(700 * MS));
+        keys[1..].iter().for_each(|key| _ = ring.begin_write(7, key, false));
+        assert!(ring.wait_for(&[put])?[0].is_ok(), "seed {seed}");
+    }
     Ok(())
 }

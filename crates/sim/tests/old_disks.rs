@@ -201,7 +201,11 @@ fn a_roster_that_has_ended_does_not_leap_over_a_recruits_fence() -> Checked {
 /// The range of machines 1 to 3 moves on without them, and machine 7 is left with a fence at the live epoch. The three
 /// return on old or emptied disks, reach only machine 7, and recruit it. Returns whether their ended roster overtakes the live one.
 fn old_disks_recruit_a_former_member(seed: u64, is_upgraded_since: bool, old_disks: usize) -> Checked<bool> {
-    let mut ring = Ring::formed(seed, Settings::default(), 0..8)?;
+    let mut ring = Ring::formed(
+        seed,
+        Settings { trails_from: (!is_upgraded_since).then_some(0), ..Settings::default() },
+        0..8,
+    )?;
     let key = ring.keys_of(1).next().unwrap();
     let backups =
         [1, 2, 3].map(|m| (m, if m <= old_disks { ring.world.machines[m].disk.copy() } else { Rows::new() }));

@@ -1,7 +1,7 @@
 //! Paths that are cut one way, or between some nodes only, while a quorum is still in reach.
 
 use ringkeep_core::{Failure, is_excused};
-use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
+use ringkeep_sim::luck::{Measured, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const ENTRY: usize = 0;
@@ -89,13 +89,7 @@ fn is_a_deaf_owner_replaced_soon(seed: u64) -> Checked<bool> {
 
 #[test]
 fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
-    demand_no_worse(24, Measured { misses: 11, seeds: 200 }, is_a_deaf_owner_replaced_soon)
-}
-
-#[test]
-#[should_panic(expected = "misses its figures")]
-fn known_issue_a_write_may_wait_over_two_seconds_for_a_deaf_owner() {
-    assert_every_seed(1000, is_a_deaf_owner_replaced_soon);
+    demand_no_worse(24, Measured { misses: 0, seeds: 1000 }, is_a_deaf_owner_replaced_soon)
 }
 
 #[test]

@@ -17,6 +17,7 @@ fn on_some_seeds(story: impl Fn(u64) -> Checked) -> Checked {
 fn settings(grave_life: Duration) -> Settings {
     Settings {
         trails: TrailTuning { grave_life, ..TrailTuning::default() },
+        trails_from: None,
         cold_reads: true,
         ..Settings::default()
     }

@@ -61,6 +61,8 @@ pub(crate) struct Context {
     pub uplink: uplink::Uplink,
     /// The earliest time for which a role has asked to be woken.
     pub alarm: Time,
+    /// What an orderer has shown the wall clock to be behind by, in microseconds.
+    pub birth_skew: i64,
     /// A reading of the wall clock, and when it was taken.
     wall_clock: (Mark, RealTime),
     serial: u64,
@@ -96,6 +98,7 @@ impl Context {
             undelivered_len: 0,
             uplink: uplink::Uplink::default(),
             alarm: now,
+            birth_skew: 0,
             wall_clock: Default::default(),
         }
     }
@@ -120,7 +123,7 @@ impl Context {
         self.ring_clock.start_from(reading, self.pace.real_now());
     }
 
-    /// The wall clock, as the mark for a write that is sent now.
+    /// The wall clock.
     pub fn mark(&self) -> Mark {
         let (reading, at) = self.wall_clock;
         Mark(reading.0.saturating_add((self.pace.real_now() - at).as_micros() as u64))

@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::context::routes::Routes;
 use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
+use crate::replica::dropped::DroppedNotes;
 use crate::replica::line::LineJudge;
 use crate::replica::marks::Marks;
 use crate::replica::transfer::pacer::Pacer;
@@ -22,6 +23,7 @@ pub(crate) struct Holdings {
     pub disk: Disk,
     pub archive: Archive,
     pub marks: Marks,
+    dropped: DroppedNotes,
     /// The routes that holders have announced to this node.
     pub announced: Routes,
     old_runs: OldRuns,
@@ -37,6 +39,7 @@ pub(crate) struct Env<'a> {
     pub disk: &'a mut Disk,
     pub archive: &'a mut Archive,
     pub marks: &'a mut Marks,
+    pub dropped: &'a mut DroppedNotes,
     pub announced: &'a mut Routes,
     pub old_runs: &'a mut OldRuns,
     pub pacer: &'a mut Pacer,
@@ -51,6 +54,7 @@ impl Holdings {
             disk,
             archive,
             marks: Marks::default(),
+            dropped: DroppedNotes::default(),
             announced: Routes::default(),
             old_runs: OldRuns::default(),
             pacer: Pacer::default(),
@@ -60,8 +64,8 @@ impl Holdings {
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, marks, announced, old_runs, pacer, line, withheld } = self;
-        Env { cx, ring, disk, archive, marks, announced, old_runs, pacer, line, withheld }
+        let Holdings { disk, archive, marks, dropped, announced, old_runs, pacer, line, withheld } = self;
+        Env { cx, ring, disk, archive, marks, dropped, announced, old_runs, pacer, line, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

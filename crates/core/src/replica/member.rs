@@ -130,7 +130,8 @@ fn report_ticks(env: &Env, span: Span) -> TickReport {
 }
 
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
-    let Accept { order, id, record, receipts, .. } = accept;
+    let Accept { order, id, record, receipts, swapped, .. } = accept;
+    env.dropped.note_swaps(env.cx, id, record.as_ref(), swapped);
     let Some((vote, size)) = store_cell(env, from, order, (id, record), None) else { return };
     let barrier = env.disk.key_barrier(id);
     // An entry node of an earlier version would count a blank member's receipt.
@@ -162,6 +163,7 @@ pub(crate) fn store_cell(
         env.disk.slots.update(found_unsealed, |holding| holding.note_write(order.ballot));
     }
     let old = env.disk.cell(id)?;
+    env.dropped.observe(env.cx, id, old.record.as_ref(), record.as_ref());
     if holding.takes(order.stamp(), old.stamp) {
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });

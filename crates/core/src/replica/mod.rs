@@ -7,6 +7,7 @@ mod aside;
 mod clearance;
 mod cold;
 pub(crate) mod disk;
+mod dropped;
 mod election;
 mod env;
 pub(crate) mod founding;
@@ -223,6 +224,7 @@ impl Replica {
         env.disk.tidy();
         self.cold.tidy(env.cx.now);
         env.marks.tidy(&env.disk.slots, env.cx.now);
+        env.dropped.tidy(env.cx);
         env.announced.tidy(env.cx.now);
         self.owner.tidy(env);
     }

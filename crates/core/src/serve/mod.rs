@@ -217,8 +217,8 @@ impl Entry {
         loop {
             if let Some((tag, progress)) = self.gets.poll(env) {
                 self.follow_get(env, tag, progress);
-            } else if let Some(progress) = self.forwards.poll() {
-                self.follow_forward(env, progress);
+            } else if let Some((forwarder, answer)) = self.forwards.poll() {
+                self.follow_forward(env, forwarder, answer);
             } else if let Some((ticket, answer)) = self.inquiries.poll() {
                 self.answer(env, ticket, answer);
             } else {
@@ -259,16 +259,13 @@ impl Entry {
         }
     }
 
-    fn follow_forward(&mut self, env: &mut Env, progress: write::Progress<Forwarder>) {
-        match progress {
-            write::Progress::ReadBack { serial, id, deadline } => {
-                self.rounds.join(env, id, Reader::ReadBack(serial), deadline);
-            }
-            write::Progress::Done(Forwarder::Client(ticket), answer) => self.answer(env, ticket, answer),
-            write::Progress::Done(Forwarder::Round(tag), Ok(Response::Written(written))) => {
+    fn follow_forward(&mut self, env: &mut Env, forwarder: Forwarder, answer: Answer) {
+        match (forwarder, answer) {
+            (Forwarder::Client(ticket), answer) => self.answer(env, ticket, answer),
+            (Forwarder::Round(tag), Ok(Response::Written(written))) => {
                 self.finish_round(env, tag, written.previous);
             }
-            write::Progress::Done(Forwarder::Round(_), _) => {}
+            (Forwarder::Round(_), _) => {}
         }
     }
 
@@ -299,7 +296,6 @@ impl Entry {
                     self.gets.tell(env, asker, id, record);
                 }
             }
-            Reader::ReadBack(serial) => self.forwards.handle_read_back(env, serial, found.ok().flatten()),
         }
     }
 

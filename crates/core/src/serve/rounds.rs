@@ -34,8 +34,6 @@ pub(super) enum Reader {
     Client { ticket: Ticket, key: Bytes, is_counted: bool, wants_value: bool },
     /// Another node's get.
     Peer(Asker),
-    /// A put whose owner fell silent, by its serial.
-    ReadBack(u64),
 }
 
 pub(super) struct Round {

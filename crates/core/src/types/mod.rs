@@ -1,5 +1,6 @@
 //! The values that every layer speaks in. None of them has behaviour beyond its own arithmetic.
 
+mod birth;
 mod clause;
 pub mod codec;
 mod event;
@@ -31,6 +32,7 @@ mod trail;
 mod tuning;
 mod vitals;
 
+pub use self::birth::*;
 pub use self::clause::*;
 pub use self::event::*;
 pub use self::feed::*;

@@ -21,6 +21,8 @@ impl Features {
     pub const DRAFTS: Features = Features(1 << 25);
     /// Seated alone, it grows its range as soon as there are hosts, whatever count of copies is signed.
     pub const GROWS_TO_THREE: Features = Features(1 << 26);
+    /// It heeds a write's birth.
+    pub const RESENDS: Features = Features(1 << 27);
     /// It may have a seat in a roster that keeps trails.
     pub const TRAILS: Features = Features(1 << 28);
     /// It relays for nodes whose port is closed, and reaches them through their relays.
@@ -31,6 +33,7 @@ impl Features {
         Features::DRAFTS,
         Features::GROWS_TO_THREE,
         Features::RELAYS,
+        Features::RESENDS,
         Features::RING_CLOCK,
         Features::SINCE_0_3,
         Features::TRAILS,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Boot, Contact, Id, PeerInfo, Span, kept};
+use crate::types::{Boot, Contact, Id, PeerInfo, Span, Tick, kept};
 
 /// Far more epochs than the missing members can go through by themselves.
 pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
@@ -12,6 +12,11 @@ pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
 const LEAPS_BEGAN: u64 = 1_767_225_600;
 /// A clock that is wrong by decades must leave room for later epochs.
 const LEAPS_MAX: u64 = 1 << 30;
+
+/// When a recovery was ordered, by its operator's clock, or later.
+pub(crate) fn time_of_recovery(recovered_at: u64) -> Tick {
+    Tick(0) + Duration::from_secs(LEAPS_BEGAN + recovered_at / RECOVERY_LEAP)
+}
 
 /// What a recovery could lose. The gravest comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

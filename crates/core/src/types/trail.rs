@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Tick, Version, WriteTag, codec};
+use crate::types::{Tick, Version, WriteTag, codec, kept};
 
 /// What a trail may add to a record that is no longer written. A longer one loses its notes.
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
@@ -18,6 +18,10 @@ pub struct TrailTuning {
     pub notes_max: usize,
     /// An older note goes at its key's next write.
     pub note_life: Duration,
+    /// How long a member remembers the notes of a busy key.
+    pub dropped_life: Duration,
+    /// The most that it remembers, of all keys.
+    pub dropped_max: usize,
     /// The longest that a deleted key's name stays, by the owners' ticks.
     pub grave_life: Duration,
     /// How far ahead of its ticks an owner sets the ceiling. The next owner's leap by up to this.
@@ -29,6 +33,8 @@ impl Default for TrailTuning {
         TrailTuning {
             notes_max: 16,
             note_life: Duration::from_secs(60),
+            dropped_life: Duration::from_secs(75),
+            dropped_max: 1 << 15,
             // Under three days, though the ticks be an hour ahead.
             grave_life: Duration::from_secs(71 * 3600),
             ceiling_lead: Duration::from_secs(600),
@@ -41,6 +47,8 @@ impl Default for TrailTuning {
 pub struct Note {
     pub id: Version,
     pub tick: Tick,
+    /// Above the write's birth, if it had one. Set it by [`Note::birth_bound`].
+    pub born_below: Option<Tick>,
     /// False if a condition failed.
     pub applied: bool,
     pub existed: bool,
@@ -52,6 +60,12 @@ pub struct Note {
 }
 
 impl Note {
+    /// It lies a whole number of steps below the tick, which is short to store.
+    pub fn birth_bound(birth: Tick, tick: Tick) -> Tick {
+        let steps = (tick.0.saturating_sub(birth.0).saturating_sub(1) / BIRTH_STEP).min(BIRTH_STEPS_MAX);
+        Tick(tick.0 - steps * BIRTH_STEP)
+    }
+
     pub(crate) fn hash(&self) -> u64 {
         let words = [self.id.boot.0, self.id.serial, self.tick.0, self.applied.into()];
         xxhash_rust::xxh3::xxh3_64(words.map(u64::to_be_bytes).as_flattened())
@@ -62,7 +76,8 @@ impl Note {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 struct BriefNote {
-    #[n(0)] flags: u8,
+    /// Above the three flags: one more than the steps from its tick down to the bound on its birth, if it has one.
+    #[n(0)] flags: u32,
     #[n(1)] tag: Option<WriteTag>,
     /// Unless it is the trail's.
     #[n(2)] tick: Option<Tick>,
@@ -75,9 +90,13 @@ struct BriefNote {
 
 /// Microseconds. The ten minutes that ticks may leap then take three bytes.
 const LEAD_UNIT: i64 = 10_000;
-const APPLIED: u8 = 1;
-const EXISTED: u8 = 2;
-const EXISTS: u8 = 4;
+const APPLIED: u32 = 1;
+const EXISTED: u32 = 2;
+const EXISTS: u32 = 4;
+const FLAG_BITS: u32 = 3;
+/// In microseconds.
+const BIRTH_STEP: u64 = 125_000;
+const BIRTH_STEPS_MAX: u64 = 1 << 28;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
@@ -96,6 +115,8 @@ pub struct Trail {
     #[cbor(n(5), default, skip_if = "codec::is_zero")] pub earlier_changes: u64,
     /// How far the tick was ahead of the members' clocks, in [`LEAD_UNIT`]s.
     #[cbor(n(6), default, skip_if = "codec::is_zero")] lead: i64,
+    /// Unless it is the floor.
+    #[n(7)] birth_floor: Option<Tick>,
 }
 
 impl Trail {
@@ -116,13 +137,35 @@ impl Trail {
         (self.tick > Tick(0)).then_some(Tick(time))
     }
 
+    /// Every write whose note has been dropped was born below it. Ticks leap ahead of the clocks that births follow,
+    /// so the floor itself would bar new writes for minutes.
+    pub fn birth_floor(&self) -> Tick {
+        self.birth_floor.unwrap_or(self.floor)
+    }
+
+    /// `notes` are the oldest. A floor below `stale` bars no write that is still wanted.
+    pub(crate) fn raise_floors_over(&mut self, notes: &[Note], stale: Tick) {
+        let Some(last) = notes.last() else { return };
+        let births = notes.iter().filter_map(|note| note.born_below);
+        let births = births.filter(|_| kept("a-dropped-note-raises-the-birth-floor"));
+        let birth_floor = births.fold(self.birth_floor(), Tick::max);
+        self.floor = last.tick;
+        self.birth_floor = Some(birth_floor).filter(|it| *it < self.floor && self.floor >= stale);
+    }
+
+    pub fn note_count(&self) -> usize {
+        self.notes.len()
+    }
+
     /// `own` is its record's version.
     pub(super) fn notes(&self, own: Version) -> impl Iterator<Item = Note> {
         self.notes.iter().map(move |brief| {
             let (id, has) = (brief.id.unwrap_or(own), |flag| brief.flags & flag != 0);
+            let (tick, steps) = (brief.tick.unwrap_or(self.tick), (brief.flags >> FLAG_BITS).checked_sub(1));
             Note {
                 id,
-                tick: brief.tick.unwrap_or(self.tick),
+                tick,
+                born_below: steps.map(|steps| Tick(tick.0.saturating_sub(u64::from(steps) * BIRTH_STEP))),
                 applied: has(APPLIED),
                 existed: has(EXISTED),
                 version: has(EXISTS).then(|| brief.version.unwrap_or(id)),
@@ -134,8 +177,11 @@ impl Trail {
 
     pub(super) fn with_notes(self, notes: Vec<Note>, own: Version) -> Trail {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
-        let brief = |Note { id, tick, applied, existed, version, tag, result }| BriefNote {
-            flags: flag(applied, APPLIED) | flag(existed, EXISTED) | flag(version.is_some(), EXISTS),
+        let brief = |Note { id, tick, born_below, applied, existed, version, tag, result }| BriefNote {
+            flags: flag(applied, APPLIED)
+                | flag(existed, EXISTED)
+                | flag(version.is_some(), EXISTS)
+                | born_below.map_or(0, |below| (((tick.0 - below.0) / BIRTH_STEP) as u32 + 1) << FLAG_BITS),
             tag,
             tick: (tick != self.tick).then_some(tick),
             id: (id != own).then_some(id),
@@ -156,6 +202,12 @@ impl Trail {
 
     /// It knows less, and says so. The salt stays, so members need not agree on when to do this.
     pub fn without_notes(&self) -> Trail {
-        Trail { floor: self.last_tick(), notes: Vec::new(), writer: self.writer.clone(), ..*self }
+        Trail {
+            floor: self.last_tick(),
+            birth_floor: None,
+            notes: Vec::new(),
+            writer: self.writer.clone(),
+            ..*self
+        }
     }
 }

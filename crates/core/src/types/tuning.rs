@@ -159,6 +159,8 @@ pub enum Mode {
     TrailLeft,
     TrailTrimmed,
     GravePurged,
+    WriteResent,
+    NoteRecalled,
 }
 
 impl Mode {
@@ -184,6 +186,8 @@ impl Mode {
         Mode::TrailLeft,
         Mode::TrailTrimmed,
         Mode::GravePurged,
+        Mode::WriteResent,
+        Mode::NoteRecalled,
     ];
 }
 

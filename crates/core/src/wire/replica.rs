@@ -4,9 +4,9 @@ use minicbor::{Decode, Encode};
 
 use super::RingTime;
 use crate::types::{
-    Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder, Roster,
-    Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, VoidProof, Vote, Write, Written,
-    codec,
+    Ballot, Birth, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder,
+    Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, VoidProof, Vote, Write,
+    Written, codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -270,7 +270,7 @@ pub enum Content {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Submit {
-    /// With the sender's boot, the version of what is written.
+    /// Names the attempt. With the sender's boot, it is the version of what is written, unless `resend` names another.
     #[n(0)] pub serial: u64,
     /// The sender has given up on, or finished with, all lower serials.
     #[n(1)] pub open_from: u64,
@@ -279,6 +279,19 @@ pub struct Submit {
     #[n(3)] pub command: Command,
     #[n(4)] pub postmark: Option<Postmark>,
     #[n(5)] pub expiry: Option<Expiry>,
+    /// With this, a write is applied only where it leaves a note.
+    #[n(6)] pub resend: Option<Resend>,
+}
+
+/// What ties an attempt to the others of its write.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Resend {
+    /// How far its serial is above the first attempt's, which is the version.
+    #[n(0)] pub after: u64,
+    #[n(1)] pub birth: Birth,
+    /// The owner that the sender has had no answer from. A member holds the write while that run has the range.
+    #[n(2)] pub silent: Option<Boot>,
 }
 
 /// When a write's client stops waiting. The owner must not begin it after that.
@@ -329,6 +342,8 @@ pub enum Outcome {
     #[n(5)] TooFewHosts,
     /// Refused for its tag.
     #[n(9)] Tag(#[n(0)] TagRefusal),
+    /// Refused for its birth. `due` is one that would do, unless the roster keeps no trails. `clock` is the members'.
+    #[n(10)] Misborn { #[n(0)] due: Option<Birth>, #[n(1)] clock: Option<Tick> },
     /// Refused for the owner's upload cap. Only for a scan, as is the next.
     #[n(16)] Later { #[n(0)] wait_ms: u32 },
     /// A long page is on its way, so asking again would only double it.
@@ -346,6 +361,9 @@ pub struct Accept {
     /// One for each write that led to this state and whose entry node counts for itself.
     #[n(3)] pub receipts: Vec<ReceiptOrder>,
     #[n(4)] pub mark: Option<Mark>,
+    /// The short records that those writes were answered with, which the next orderer may have to give again. Each
+    /// goes by the trail's salt after its write.
+    #[cbor(n(5), default, skip_if = "Vec::is_empty")] pub swapped: Vec<(u64, Record)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

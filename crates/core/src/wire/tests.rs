@@ -72,9 +72,23 @@ fn a_put() {
     let Record { key, value, .. } = record();
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
     let command = Command::Write(Write::new(key, Change::Put(value), conditions));
-    let submit =
-        Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None, expiry: None };
-    let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new(), mark: None };
+    let submit = Submit {
+        serial: 9,
+        open_from: 8,
+        owner: (Boot(5), 1),
+        command,
+        postmark: None,
+        resend: None,
+        expiry: None,
+    };
+    let accept = Accept {
+        order: order(),
+        id: ID,
+        record: Some(record()),
+        receipts: Vec::new(),
+        mark: None,
+        swapped: Vec::new(),
+    };
     let written = Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None };
     let messages = vec![
         ToOwner::Submit(submit).into(),

@@ -166,9 +166,8 @@ impl Clients {
     fn name(&mut self, key: usize, value: Value, version: Version) -> Checked {
         let known =
             (*self.values.entry(version).or_insert(value), *self.versions.entry(value).or_insert(version));
-        // A recovery may go back to an attempt that was void, in place of the one that followed it.
         demand!(
-            known == (value, version) || self.keys[key].forfeit && known.0 == value,
+            known == (value, version),
             "promise 1: versions and values don't pair up",
             "value {value} has version {version}, after {known:?}"
         );

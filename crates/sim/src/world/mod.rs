@@ -101,7 +101,7 @@ impl Default for Settings {
             zones: 0,
             wrong_position_percent: 0,
             trails: TrailTuning::default(),
-            trails_from: None,
+            trails_from: Some(0),
         }
     }
 }

@@ -5,7 +5,11 @@ use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Stream, is};
 
 fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
-    let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
+    ring_with(seed, Settings { latency, ..Settings::default() }, nodes)
+}
+
+fn ring_with(seed: u64, settings: Settings, nodes: usize) -> Checked<Ring> {
+    let settings = Settings { replicas: 7, table_capacity: 100, ..settings };
     let mut ring = Ring::formed(seed, settings, 0..nodes)?;
     ring.run_for(40 * SECOND)?;
     ring.settle()?;
@@ -341,7 +345,8 @@ fn the_smaller_side_of_a_cut_refuses_what_is_beyond_it_at_once_and_serves_the_re
 
 #[test]
 fn a_ring_at_rest_sends_little_and_still_replaces_an_owner_that_comes_back_empty() -> Checked {
-    let mut ring = ring_of(0, Latency::Flat(80 * MS), 18)?;
+    let settings = Settings { latency: Latency::Flat(80 * MS), trails_from: None, ..Settings::default() };
+    let mut ring = ring_with(0, settings, 18)?;
     let before = ring.world.totals().packets;
     ring.run_for(120 * SECOND)?;
     let each_second = (ring.world.totals().packets - before) as f64 / 18.0 / 120.0;

@@ -198,7 +198,7 @@ fn little_is_read_ahead_for_a_follower_that_is_slow() -> Checked {
 
 #[test]
 fn a_ring_with_no_trails_and_a_cursor_that_is_not_its_own_are_refused() -> Checked {
-    let mut ring = Ring::formed(0, Settings::default(), 0..3)?;
+    let mut ring = Ring::formed(0, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
     assert_eq!(try_to_follow(&mut ring, 0, FeedStart::Now)?, Err(FeedRefusal::NoTrails));
     ring.world.settings.trails_from = Some(0);
     ring.run_for(SECOND)?;

@@ -300,17 +300,20 @@ fn members_that_return_behind_a_cut_yield_when_it_heals_and_set_their_writes_asi
     ring.finish()
 }
 
-/// The survivor's disk is the same whether its last attempt was chosen or void.
+/// The only survivor has the first attempt at a put, which was never chosen. The history's checks know its version.
 #[test]
-#[should_panic(expected = "versions and values don't pair up")]
-fn known_issue_a_recovery_brings_back_an_attempt_that_was_void() {
-    let (mut ring, range) = Range::filled_with(far_apart(), 7).unwrap();
+fn a_recovery_brings_back_no_second_version_of_a_write() {
+    [None, Some(0)].into_iter().for_each(recover_from_the_owner_of_a_first_attempt);
+}
+
+fn recover_from_the_owner_of_a_first_attempt(trails_from: Option<u64>) {
+    let (mut ring, range) = Range::filled_with(Settings { trails_from, ..far_apart() }, 7).unwrap();
     ring.world.snare([1], is!(Owner(Submit(_))));
     let put = ring.begin_write(0, &range.keys[0], true);
     let attempt = ring.await_snared(1).unwrap();
     ring.world.cuts = vec![Cut::Apart(vec![1])];
     ring.world.deliver(attempt);
-    assert!(ring.wait_for(&[put]).unwrap()[0].is_ok());
+    assert_eq!(ring.wait_for(&[put]).unwrap()[0].is_ok(), trails_from.is_some());
     ring.world.crash(1);
     (2..4).for_each(|m| ring.world.destroy(m));
     ring.stop_faults();

@@ -1,7 +1,6 @@
 //! Long values and narrow uplinks.
 
-use ringkeep_core::{Failure, Fitness, Table};
-use ringkeep_sim::{Checked, Latency, Line, MS, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, Stream};
 
 use crate::assert_behaves;
 
@@ -31,25 +30,6 @@ fn known_issue_a_stand_in_keeps_a_range_after_its_owners_line_has_mended() {
         let other_keys = Vec::from_iter(ring.keys_of(4).take(20));
         ring.stream(&Stream::of_puts(&entries, &other_keys, 300 * MS), 60 * SECOND)?;
         Ok(ring.range_at(0, &keys[0]).unwrap().owning)
-    });
-}
-
-/// The owner has ordered the write, and its members are still fetching the value when the verdict comes.
-#[test]
-#[should_panic(expected = "the write ends unknown")]
-fn known_issue_a_long_write_ends_unknown_when_its_owner_takes_its_line_for_slow() {
-    assert_behaves("the write ends unknown", |seed| {
-        let mut ring = ring_on(seed, 100.0)?;
-        let keys = Vec::from_iter(ring.keys_of(0).take(10));
-        ring.pad_values_to(MIB);
-        (1..7).for_each(|m| ring.world.set_uplink(m, 2.0));
-        let put = ring.begin_write(7, &keys[0], true);
-        ring.wait(|ring| !ring.world.machines[0].disk.ids(Table::Records).is_empty())?;
-        ring.world.set_line(0, Line::Bloated(700 * MS));
-        keys[1..].iter().for_each(|key| _ = ring.begin_write(7, key, false));
-        let answer = ring.wait_for(&[put])?.remove(0);
-        let is_slow = ring.world.machines[0].status().unwrap().me.fitness() == Fitness::Slow;
-        Ok(!is_slow || answer != Err(Failure::OutcomeUnknown))
     });
 }
 

@@ -3,7 +3,6 @@
 mod lines;
 mod one_way_cuts;
 mod repairs;
-mod writes;
 
 use ringkeep_sim::Checked;
 

@@ -255,6 +255,7 @@ fn a_write_that_is_given_up_while_it_waits_here_is_not_sent() {
             owner,
             command,
             postmark: None,
+            resend: None,
             expiry: None,
         }))
     };

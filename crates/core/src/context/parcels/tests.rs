@@ -28,6 +28,7 @@ fn letter() -> Letter {
         id: Id(1),
         record: Some(record),
         receipts: Vec::new(),
+        swapped: Vec::new(),
         mark: None,
     }))
 }

@@ -72,6 +72,10 @@ pub(super) struct Trouble {
     pub is_given_up: bool,
 }
 
+fn swapped_len(accept: &Accept) -> usize {
+    accept.swapped.iter().map(|(_, old)| old.len()).sum()
+}
+
 impl Proposal {
     fn send(&mut self, env: &mut Env) {
         let (mut whole_copies, mut covered, mut timeouts) =
@@ -132,7 +136,7 @@ impl Proposals {
         }
         let (now, seq) = (env.cx.now, accept.order.tag);
         let mut proposal = Proposal {
-            len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len),
+            len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len) + swapped_len(&accept),
             parcel: accept.record.as_ref().and_then(|record| Parcel::new(env.cx, accept.id, &record.value)),
             accept,
             roster: claim.roster.clone(),
@@ -168,12 +172,19 @@ impl Proposals {
     fn combine(&mut self, env: &mut Env, previous_seq: u64, next: &mut Proposal) {
         let is_alike = |previous: &&Proposal| previous.accept.order.ballot == next.accept.order.ballot;
         let Some(previous) = self.by_seq.get(&previous_seq).filter(is_alike) else { return };
-        if previous.tries > 0 || previous.answers.len() >= env.cx.config.tuning.combined_writes_max {
+        let mut writes_max = env.cx.config.tuning.combined_writes_max;
+        if next.roster.keeps_trails() {
+            // Members must see every note.
+            writes_max = writes_max.min(env.cx.config.trails.notes_max);
+        }
+        if previous.tries > 0 || previous.answers.len() >= writes_max {
             next.sent_at = next.sent_at.max(previous.sent_at + previous.gap(env));
         } else if let Some(previous) = self.remove(previous_seq) {
             env.cx.modes.note(Mode::CombinedWrites);
+            next.len += swapped_len(&previous.accept);
             next.answers.extend(previous.answers);
             next.accept.receipts.extend(previous.accept.receipts);
+            next.accept.swapped.extend(previous.accept.swapped);
             (next.first_seq, next.sent_at) = (previous.first_seq, previous.sent_at);
         }
     }

@@ -14,7 +14,7 @@ use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::placement;
 use crate::replica::env::Env;
 use crate::types::{Ballot, Change, Id, Mode, Postmark, Sender, Span, Time, Vote, Write, kept, ms, secs};
-use crate::wire::{Class, Command, Expiry, Outcome, Route, Submit, ToEntry};
+use crate::wire::{Class, Command, Expiry, Outcome, Resend, Route, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 pub(super) const WAIT_MAX: Duration = secs(2);
@@ -25,6 +25,7 @@ pub(super) struct Job {
     pub id: Id,
     pub command: Command,
     pub postmark: Option<Postmark>,
+    pub resend: Option<Resend>,
     pub len: usize,
     refuse_at: Time,
     expiry: Option<Expiry>,
@@ -61,6 +62,7 @@ impl Requests {
             len: OVERHEAD + command.len(),
             command,
             postmark: submit.postmark,
+            resend: submit.resend,
             refuse_at: env.cx.now + WAIT_MAX,
             expiry: submit.expiry,
             expires_at: expires_at(env.cx, submit.expiry),
@@ -120,11 +122,7 @@ impl Requests {
             return true;
         }
         let may_wait = env.cx.now < job.refuse_at;
-        if claim.is_none()
-            && may_wait
-            && is_due_to_stand_in(env, job.id)
-            && self.busy_for(env, &job).is_none()
-        {
+        if claim.is_none() && may_wait && may_take_over(env, &job) && self.busy_for(env, &job).is_none() {
             self.hold(env, job);
             return true;
         }
@@ -244,8 +242,10 @@ impl Requests {
     }
 }
 
-/// Whether a key's owner is slow, and about to hand over to this node.
-fn is_due_to_stand_in(env: &Env, id: Id) -> bool {
-    let stand_in = |route: Route| placement::stand_in(&route.roster, route.ballot, |seat| env.latest(seat));
-    env.known_route(id).and_then(stand_in).is_some_and(|heir| env.cx.is_me(&heir))
+/// Whether a key's owner is slow, and about to hand over to this node, or is the one that the sender finds silent.
+fn may_take_over(env: &Env, job: &Job) -> bool {
+    let Some(Route { roster, ballot, .. }) = env.known_route(job.id) else { return false };
+    let silent = job.resend.and_then(|resend| resend.silent);
+    placement::stand_in(&roster, ballot, |seat| env.latest(seat)).is_some_and(|heir| env.cx.is_me(&heir))
+        || silent == Some(roster.owner(ballot).1) && roster.seat_of(env.cx.me.id()).is_some()
 }

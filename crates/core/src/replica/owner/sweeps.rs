@@ -139,7 +139,10 @@ impl Claim {
         env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
         let (seal, mark, unproven) = (self.sealed_into().cloned(), Some(self.mark(env)), self.unproven());
         let accept = |(id, record)| {
-            ToMember::Accept(Accept { order: write_order, id, record, receipts: Vec::new(), mark }.into())
+            ToMember::Accept(
+                Accept { order: write_order, id, record, receipts: Vec::new(), mark, swapped: Vec::new() }
+                    .into(),
+            )
         };
         let sweep =
             ToMember::Sweep(Sweep { order, contents, seal, mark, unproven, ticks: self.ticks_for_sweep() });

@@ -245,6 +245,7 @@ fn a_write_from_a_read_only_node_or_with_no_deadline_is_refused() {
             owner: (me.boot, me.incarnation),
             command,
             postmark: None,
+            resend: None,
             expiry,
         };
         let from = Sender { is_read_only, ..Sender::new(Bench::contact(2), Boot(1)) };
@@ -279,7 +280,8 @@ fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
     let mut case = Case::leading();
     let command = Command::Scan { span: Span::ALL, limit: 1, keys_only: false, filter: Default::default() };
     let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
-    let submit = Submit { serial: 1, open_from: 1, owner, command, postmark: None, expiry: None };
+    let submit =
+        Submit { serial: 1, open_from: 1, owner, command, postmark: None, resend: None, expiry: None };
     case.hear(ToOwner::Submit(submit));
     assert!(case.owner.requests.pages.has_any());
 

@@ -9,11 +9,14 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
 use crate::types::{
-    Features, Id, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write, least_elsewhere, secs,
+    Birth, Features, Id, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write, least_elsewhere,
+    secs,
 };
 use crate::wire::Reply;
 
 const REVIEW_GAP: Duration = secs(1);
+/// An entry node's clock may be so far ahead of the members' at no cost.
+const BIRTH_LEAD_MAX: Duration = secs(2);
 const LEAD_MIN: Duration = secs(30);
 /// A member that is busy with an earlier pass sits the next one out.
 const RAISE_TIME_MAX: Duration = secs(5);
@@ -47,7 +50,7 @@ impl Claim {
         &mut self,
         env: &Env,
         write: &Write,
-        expires_at: RealTime,
+        (birth, expires_at): (Option<Birth>, RealTime),
         tip: Option<&Record>,
     ) -> Option<Turn> {
         let (ticker, tuning, now) = (
@@ -63,6 +66,11 @@ impl Claim {
             }
         }
         ticker.wind(now);
+        let births_until = ticker.clock().map_or(ticker.ticks.now(), |clock| clock + BIRTH_LEAD_MAX);
+        birth
+            .iter()
+            .filter(|birth| birth.at <= births_until)
+            .for_each(|birth| ticker.ticks.advance_to(birth.at));
         let age = |tag: Tag| tag.look_back().saturating_sub(least_elsewhere(expires_at - now));
         let closed = write.tag.map(|tag| ticker.dates.closed_before(age(tag), now));
         Some(Turn {
@@ -73,6 +81,8 @@ impl Claim {
             // know that those which have gone were old.
             notes_from: (ticker.median_clock() - tuning.note_life).min(ticker.ticks.offered().past.recent),
             notes_max: tuning.notes_max,
+            births_until,
+            recovered_at: self.roster.recovered_at,
             // A recovery may have lost an earlier try's note, and raised no floor.
             tags_from: closed.filter(|tick| *tick > Tick::default() || self.roster.recovered_at == 0),
         })

@@ -8,13 +8,12 @@ use super::claim::Claim;
 use super::client::Client;
 use super::proposals::OVERHEAD;
 use super::requests::{Job, Requests};
-use crate::context::pace::RealTime;
 use crate::context::parcels::Parcel;
 use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
 use crate::replica::env::Env;
 use crate::rules::apply::{Applied, Declined, Origin, apply, apply_without_trail};
 use crate::types::{
-    Change, Id, Mode, Peer, Record, Sender, TagRefusal, Version, Written, kept, majority, ms,
+    Birth, Change, Id, Mode, Peer, Record, Sender, TagRefusal, Version, Written, kept, majority, ms,
 };
 use crate::wire::{Accept, Class, Command, Outcome, ReceiptOrder};
 
@@ -57,24 +56,24 @@ impl Requests {
             Client { sender: Sender::new(env.cx.me.contact, env.cx.me.boot), serial: env.cx.next_serial() };
         let (order, mark) = (claim.order(claim.span, client.serial), Some(claim.mark(env)));
         claim.owe_pass(env.cx.now);
-        let accept = Accept { order, id, record: None, receipts: Vec::new(), mark };
+        let accept = Accept { order, id, record: None, receipts: Vec::new(), mark, swapped: Vec::new() };
         self.proposals.add(env, claim, accept, (client, as_read(None)));
     }
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
     pub fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
-        let Job { client, id, command, postmark, expires_at, .. } = job;
+        let Job { client, id, ref command, postmark, .. } = job;
         postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
         let mark = Some(env.marks.own_mark(env.cx.mark()));
-        if let Command::Write(write) = &command {
+        if let Command::Write(write) = command {
             env.cx.activity.note_write(client.sender.contact, write.change == Change::Delete);
         }
-        // Only a write is proposed at most once, so only its receipts are all for one proposal.
+        // Only a write's attempt is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
-        let (record, written) = match next_tip(env, claim, (&command, expires_at), client, tip) {
+        let before = tip.as_ref().map(Record::name);
+        let (record, written) = match next_tip(env, claim, &job, tip) {
             Ok(applied) => applied,
-            Err(Declined::Tag(refusal)) => return self.answer(env, client, Outcome::Tag(refusal)),
-            Err(_) => return self.answer(env, client, Outcome::Lost),
+            Err(refusal) => return self.answer(env, client, *refusal),
         };
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
@@ -87,6 +86,13 @@ impl Requests {
             && !env.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
+        let may_be_asked_again =
+            |old: &&Record| job.resend.is_some() && old.is_short() && env.cx.budget.has_room(Class::Write);
+        let salt = record
+            .as_ref()
+            .filter(|it| Some(it.name()) != before)
+            .and_then(|it| Some(it.trail.as_ref()?.salt));
+        let swapped = Vec::from_iter(salt.zip(written.previous.as_ref().filter(may_be_asked_again).cloned()));
         if record.is_none() {
             claim.owe_pass(env.cx.now);
         }
@@ -94,29 +100,40 @@ impl Requests {
         self.proposals.add(
             env,
             claim,
-            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark },
+            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark, swapped },
             (client, written),
         );
     }
 }
 
+/// The key's next state, or why this attempt is refused.
 fn next_tip(
     env: &mut Env,
     claim: &mut Claim,
-    (command, expires_at): (&Command, RealTime),
-    client: Client,
+    job: &Job,
     tip: Option<Record>,
-) -> Result<Applied, Declined> {
-    let Command::Write(write) = command else { return Ok((tip.clone(), as_read(tip))) };
-    let id = Version { boot: client.sender.boot, serial: client.serial };
-    let Some(turn) = claim.take_turn(env, write, expires_at, tip.as_ref()) else {
-        return match write.tag {
-            Some(_) => Err(Declined::Tag(TagRefusal::NoTrails)),
-            None => Ok(apply_without_trail(write, id, tip)),
+) -> Result<Applied, Box<Outcome>> {
+    let Command::Write(write) = &job.command else { return Ok((tip.clone(), as_read(tip))) };
+    let (after, birth) = job.resend.map_or((0, None), |resend| (resend.after, Some(resend.birth)));
+    let id = Version { boot: job.client.sender.boot, serial: job.client.serial.wrapping_sub(after) };
+    let Some(turn) = claim.take_turn(env, write, (birth, job.expires_at), tip.as_ref()) else {
+        return match (write.tag, birth.filter(|_| kept("a-write-with-a-birth-leaves-a-note"))) {
+            (Some(_), _) => Err(Outcome::Tag(TagRefusal::NoTrails).into()),
+            (None, Some(_)) => Err(Outcome::Misborn { due: None, clock: None }.into()),
+            (None, None) => Ok(apply_without_trail(write, id, tip)),
         };
     };
     env.cx.modes.note(Mode::TrailLeft);
-    apply(write, Origin::sent_once(id), tip, turn)
+    let recalled = tip.as_ref().and_then(|tip| env.dropped.recall(env.cx.now, (job.id, tip), id, write.tag));
+    recalled.iter().for_each(|_| env.cx.modes.note(Mode::NoteRecalled));
+    apply(write, Origin { id, birth, recalled }, tip, turn).map_err(|declined| match declined {
+        Declined::Tag(refusal) => Outcome::Tag(refusal).into(),
+        Declined::Misborn(floor) => {
+            let clock = claim.ticker.clock();
+            let at = floor.max(clock.unwrap_or(turn.births_until));
+            Outcome::Misborn { due: Some(Birth { at, recovered_at: turn.recovered_at }), clock }.into()
+        }
+    })
 }
 
 fn as_read(tip: Option<Record>) -> Written {

@@ -7,20 +7,34 @@ mod tags;
 #[cfg(test)]
 mod tests;
 
-use crate::types::{Change, Note, Record, TagRefusal, Tick, Trail, Version, Write, Written, kept};
+use crate::types::{Birth, Change, Note, Record, TagRefusal, Tick, Trail, Version, Write, Written, kept};
 
-/// What all attempts at one write share.
+/// What tells a write that was applied before from a new one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Origin {
     pub id: Version,
-    /// It is applied only above this. `None` promises that no other attempt is ever applied.
-    pub born: Option<Tick>,
+    /// `None` promises that no other attempt is ever applied.
+    pub birth: Option<Birth>,
+    pub recalled: Option<Recalled>,
+}
+
+/// What an orderer remembers of the writes that led to a key's state, beyond its trail.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recalled {
+    /// Those with the write's ID, or the name of its tag.
+    pub notes: Vec<Note>,
+    /// The record that the write with this ID was answered with.
+    pub previous: Option<Record>,
+    /// No write with a tag has been forgotten above it.
+    pub floor: Tick,
+    /// Every write that has been forgotten was born below it.
+    pub birth_floor: Tick,
 }
 
 impl Origin {
     /// For a write that goes to one run of one orderer, whose sessions drop its repeats.
     pub fn sent_once(id: Version) -> Origin {
-        Origin { id, born: None }
+        Origin { id, birth: None, recalled: None }
     }
 }
 
@@ -35,6 +49,10 @@ pub struct Turn {
     /// Earlier notes are dropped.
     pub notes_from: Tick,
     pub notes_max: usize,
+    /// A later birth would raise the floor over other nodes' writes.
+    pub births_until: Tick,
+    /// The roster's.
+    pub recovered_at: u64,
     /// For a tagged write: a tick that was closed before its first try was sent, if one is known.
     pub tags_from: Option<Tick>,
 }
@@ -42,10 +60,9 @@ pub struct Turn {
 /// Why this attempt changes nothing. None says anything of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Declined {
-    /// Its note may have been dropped, or the old value that it asks for is gone.
-    Forgotten,
-    /// The orderer has yet to reach its birth.
-    Early,
+    /// Its note may have been dropped, or the old value that it asks for is gone, or it was born ahead of the orderer.
+    /// A new write would have to be born at this or above.
+    Misborn(Tick),
     Tag(TagRefusal),
 }
 
@@ -66,26 +83,34 @@ pub fn apply_without_trail(write: &Write, id: Version, tip: Option<Record>) -> A
 }
 
 pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> Result<Applied, Declined> {
-    let Origin { id, born } = origin;
+    let Origin { id, birth, recalled } = origin;
     let mut notes: Vec<Note> = tip.iter().flat_map(Record::notes).collect();
-    if let Some(note) = notes.iter().find(|note| note.id == id && kept("a-noted-write-is-only-answered")) {
-        return Ok((tip, answer_again(write, note)?));
+    let known = || notes.iter().chain(recalled.iter().flat_map(|recalled| &recalled.notes));
+    if let Some(note) = known().find(|note| note.id == id && kept("a-noted-write-is-only-answered")) {
+        let previous = recalled.as_ref().and_then(|recalled| recalled.previous.clone());
+        return Ok((tip, answer_again(write, note, previous).ok_or(Declined::Misborn(note.tick))?));
     }
     let floor = if kept("an-absent-keys-floor-is-the-horizon") { turn.horizon } else { Tick::default() };
     let mut trail = tip.as_ref().and_then(|tip| tip.trail.as_deref().cloned()).unwrap_or(Trail::above(floor));
+    let (floor, birth_floor) = match &recalled {
+        Some(recalled) => (trail.floor.min(recalled.floor), trail.birth_floor().min(recalled.birth_floor)),
+        None => (trail.floor, trail.birth_floor()),
+    };
     if let Some(tag) = write.tag {
-        let earlier = tags::earlier_try(tag, notes.iter().cloned(), trail.floor, turn.tags_from);
+        let earlier = tags::earlier_try(tag, known().cloned(), floor, turn.tags_from);
         if let Some(note) = earlier.map_err(Declined::Tag)? {
-            return Ok((tip, answer_again(write, &note)?));
+            return Ok((tip, answer_again(write, &note, None).ok_or(Declined::Tag(TagRefusal::CannotTell))?));
         }
     }
-    let tick = turn.tick.max(trail.last_tick());
-    match born {
-        Some(born) if born < trail.floor && kept("no-write-from-below-the-floor") => {
-            return Err(Declined::Forgotten);
-        }
-        Some(born) if born >= tick && kept("a-write-ticks-after-its-birth") => return Err(Declined::Early),
-        _ => {}
+    let tick = turn.tick.max(Tick(trail.last_tick().0.saturating_add(1)));
+    let is_misborn = |birth: Birth| {
+        birth.at < birth_floor && kept("no-write-from-below-the-floor")
+            || birth.is_parted_from(turn.recovered_at) && kept("no-write-crosses-a-recovery")
+            || birth.at >= tick && kept("a-write-ticks-after-its-birth")
+            || birth.at > turn.births_until.max(trail.birth_floor())
+    };
+    if birth.is_some_and(is_misborn) {
+        return Err(Declined::Misborn(birth_floor));
     }
 
     let (next, written) = apply_without_trail(write, id, tip);
@@ -96,28 +121,30 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
         return Ok((next, written));
     }
     let tag = write.tag.map(|tag| tag.print);
-    let note = Note { id, tick, applied: *applied, existed, version: *version, tag, result: Vec::new() };
+    let born_below = birth.map(|birth| Note::birth_bound(birth.at, tick));
+    let note =
+        Note { id, tick, born_below, applied: *applied, existed, version: *version, tag, result: Vec::new() };
     add_note(&mut trail, &mut notes, note, turn);
     let grave = || kept("a-delete-leaves-a-grave").then(|| Record::grave(write.key.clone(), id));
     Ok((next.or_else(grave).map(|record| record.with_trail(trail, notes)), written))
 }
 
-fn answer_again(write: &Write, note: &Note) -> Result<Written, Declined> {
+/// `None` if that takes the old record, and it is gone.
+fn answer_again(write: &Write, note: &Note, previous: Option<Record>) -> Option<Written> {
     let Note { applied, version, existed, .. } = *note;
-    match write.wants_previous && existed {
-        true => Err(Declined::Forgotten),
-        false => Ok(Written { applied, version, existed: Some(existed), previous: None }),
-    }
+    let is_whole = previous.is_some() || !(write.wants_previous && existed);
+    is_whole.then_some(Written { applied, version, existed: Some(existed), previous })
 }
 
 fn add_note(trail: &mut Trail, notes: &mut Vec<Note>, note: Note, turn: Turn) {
     let stale = notes.partition_point(|note| note.tick < turn.notes_from);
     trail.salt = trail.salt.wrapping_add(note.hash());
     notes.push(note);
-    let dropped = notes.drain(..stale.max(notes.len().saturating_sub(turn.notes_max))).next_back();
-    if let Some(last) = dropped.filter(|_| kept("a-dropped-note-raises-the-floor")) {
-        trail.floor = last.tick;
+    let dropped = stale.max(notes.len().saturating_sub(turn.notes_max));
+    if kept("a-dropped-note-raises-the-floor") {
+        trail.raise_floors_over(&notes[..dropped], turn.notes_from);
     }
+    notes.drain(..dropped);
 }
 
 /// Whether a record is a grave that the horizon stands in for.

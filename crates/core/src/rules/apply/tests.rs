@@ -18,11 +18,16 @@ fn put() -> Write {
 }
 
 fn origin(serial: u64) -> Origin {
-    Origin { born: Some(Tick(TODAY + serial - 1)), ..Origin::sent_once(id(serial)) }
+    Origin {
+        birth: Some(Birth { at: Tick(TODAY + serial - 1), recovered_at: 0 }),
+        ..Origin::sent_once(id(serial))
+    }
 }
 
 fn turn(step: u64) -> Turn {
     Turn {
+        births_until: Tick(u64::MAX),
+        recovered_at: 0,
         tick: Tick(TODAY + step),
         time: Tick(TODAY + step),
         horizon: Tick(TODAY),
@@ -67,7 +72,7 @@ fn each_kind_of_write_gets_its_first_answer_again_after_later_ones() {
 fn a_swap_whose_old_value_is_gone_is_not_told_that_there_was_none() {
     let swap = Write { wants_previous: true, ..put() };
     let (tip, _) = history(&[put(), swap.clone()]);
-    assert_eq!(apply(&swap, origin(2), Some(tip), turn(3)), Err(Declined::Forgotten));
+    assert_eq!(apply(&swap, origin(2), Some(tip), turn(3)), Err(Declined::Misborn(Tick(TODAY + 2))));
 }
 
 #[test]
@@ -85,7 +90,33 @@ fn stale_notes_go_at_the_next_write() {
     let late = Turn { notes_from: Tick(TODAY + 3), ..turn(4) };
     let tip = apply(&put(), origin(4), Some(tip), late).unwrap().0.unwrap();
     assert_eq!(Vec::from_iter(tip.notes().map(|note| note.id)), [id(3), id(4)]);
-    assert_eq!(apply(&put(), origin(2), Some(tip), turn(5)), Err(Declined::Forgotten));
+    assert_eq!(apply(&put(), origin(2), Some(tip), turn(5)), Err(Declined::Misborn(Tick(TODAY + 2))));
+}
+
+#[test]
+fn ticks_that_have_leapt_bar_no_new_write_and_no_wrong_clock_does() {
+    let at = |second: u64| Tick(TODAY) + crate::types::secs(second);
+    let attempt = |serial, born, tip| {
+        let origin = Origin { birth: Some(Birth { at: at(born), recovered_at: 0 }), ..origin(serial) };
+        let turn = Turn { tick: at(600 + serial), notes_max: 1, births_until: at(10), ..turn(0) };
+        apply(&put(), origin, tip, turn).map(|(next, _)| codec::decode(&codec::encode(&next)).unwrap())
+    };
+    let tip = (1..=3).fold(None, |tip, serial| attempt(serial, serial, tip).unwrap());
+    let floor = Err(Declined::Misborn(at(2) + crate::types::ms(125)));
+    assert_eq!(attempt(2, 2, tip.clone()), floor);
+    assert_eq!(attempt(4, 11, tip.clone()), floor);
+    assert!(attempt(4, 3, tip).is_ok());
+}
+
+#[test]
+fn a_write_crosses_no_recovery_that_may_have_lost_its_note() {
+    let (today, long_ago) = ((TODAY / 1_000_000 - 1_767_225_600) << 32, 5 << 32);
+    let is_applied = |named, recovered_at| {
+        let birth = Some(Birth { at: Tick(TODAY), recovered_at: named });
+        apply(&put(), Origin { birth, ..origin(1) }, None, Turn { recovered_at, ..turn(1) }).is_ok()
+    };
+    assert!(is_applied(today, today) && is_applied(0, long_ago));
+    assert!(!is_applied(0, today) && !is_applied(long_ago, today) && !is_applied(today, long_ago));
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! A request that goes to the key's owner: a write, a page of a scan, or a get that reads could not settle.
 //!
-//! A write is applied at most once. Each attempt names one run of one node, and there is another attempt
-//! only after that run has refused it, or its successor has shown the attempt void.
+//! Each attempt names one run of one node. A write has another only after that run has refused it, or if both have
+//! one birth (`resends.rs`).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::attempt::Attempt;
+use super::resends::Resends;
 use super::target::Target;
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
@@ -17,10 +19,10 @@ use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Change, Contact, Failure, Features, Fitness, Id, Neighbourhood, Response, Sender, TagRefusal,
-    Time, Vote, Write, Written, kept, ms,
+    Answer, Boot, Change, Contact, Failure, Features, Fitness, Id, Mode, Neighbourhood, Response, Sender,
+    TagRefusal, Time, Vote, Write, Written, kept, ms,
 };
-use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
+use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Resend, Submit};
 
 const RETRY_MAX: Duration = ms(500);
 /// A write's way to its owner is the one hop with no spare, so a short one goes twice, this far apart.
@@ -36,12 +38,13 @@ const QUEUE_PARTS: u32 = 6;
 /// A put waits this part of its time for room, or for a rate that is in doubt to grow, and looks again so often.
 const HOLD_PARTS: u32 = 4;
 const HOLD_STEP: Duration = ms(50);
+/// An heir holds a write for 2 s, and its refusal must be back by the deadline.
+const STANDBY_TIME_MIN: Duration = ms(2800);
 
 #[derive(Debug)]
 pub(super) enum State {
-    /// No attempt is open, and the uplink is too full or seems too slow for one.
+    /// The uplink is too full, or seems too slow, for an attempt.
     Held,
-    /// No attempt is open, so giving up means "not applied".
     Seeking {
         /// The node that refused the last attempt. It is not asked again before the next timeout.
         refuser: Option<Id>,
@@ -50,39 +53,38 @@ pub(super) enum State {
     },
     /// The owner may have applied it, so giving up means "outcome unknown".
     Sent(Attempt),
-    /// The owner will never say. A get is finding out whether the key shows this put's version.
-    ReadingBack(Attempt),
-    /// The write's condition has failed. That is told only once the owners of its void attempts have refused them.
-    Withdrawing(Written),
+    /// It fails so, or else starts afresh, once the attempts that are still open have been refused.
+    Settling(Option<Failure>),
 }
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
     Waiting,
-    /// An owner has been found. The forward needs a new serial, and then [`Forward::send`].
-    Ready(Target, Option<Expiry>),
-    ReadBack,
     Done(Answer),
 }
 
-/// The serial of the latest attempt, and the lowest that any of this node's forwards still uses.
-#[derive(Clone, Copy)]
-pub(super) struct Serials {
-    pub own: u64,
+/// The forwards under way: the lowest tag, and how many.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
     pub open_from: u64,
-    /// How many forwards are under way.
     pub open: usize,
 }
 
 pub(super) struct Forward {
-    pub id: Id,
+    /// With this node's boot, the ID of a write that has a birth.
+    tag: u64,
+    /// Those of all its attempts.
+    pub serials: SmallVec<[u64; 2]>,
+    pub load: Load,
+    id: Id,
     pub command: Command,
     parcel: Option<Parcel>,
     begin_by: Due,
     pub deadline: RealTime,
     /// From then on it is refused instead of being held.
     hold_until: RealTime,
-    pub state: State,
+    state: State,
+    resends: Resends,
     wake_at: Time,
     search: Search,
     /// The timeouts in this state.
@@ -91,14 +93,11 @@ pub(super) struct Forward {
     began: Time,
     /// How often an owner has been too busy.
     deferrals: u32,
-    /// How often one has found that it may be late.
+    /// How often one has found fault with its deadline or its birth.
     expiries: u32,
-    /// It may then need the owner's ballot as well as its name.
+    /// The route that this node has is then in doubt.
     was_refused: bool,
     has_met_holder: bool,
-    /// The attempts that were shown void, by their serials. Each is kept until its owner refuses it, as that owner's
-    /// disk may have the write, and a recovery bring it back.
-    left: BTreeMap<u64, Option<Attempt>>,
     /// The owner that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
     /// The first timeout, while the spare copy of the write, or of the question for that reading, has yet to go.
@@ -112,19 +111,16 @@ impl Timed for Forward {
 }
 
 impl Forward {
-    pub fn begin(
-        env: &mut Env,
-        tag: u64,
-        command: Command,
-        begin_by: Due,
-        deadline: RealTime,
-    ) -> (Forward, Step) {
+    pub fn new(env: &Env, tag: u64, command: Command, begin_by: Due, deadline: RealTime) -> Forward {
         let (id, now) = (command.id(), env.cx.pace.real_now());
         let parcel = match &command {
             Command::Write(Write { change: Change::Put(value), .. }) => Parcel::new(env.cx, id, value),
             _ => None,
         };
-        let mut forward = Forward {
+        Forward {
+            tag,
+            serials: SmallVec::new(),
+            load: Load::default(),
             id,
             command,
             parcel,
@@ -141,29 +137,31 @@ impl Forward {
             expiries: 0,
             was_refused: false,
             has_met_holder: false,
-            left: BTreeMap::new(),
+            resends: Resends::default(),
             undated: None,
             timeout_after_spare: None,
-        };
-        let step = forward.set_out(env, tag);
-        (forward, step)
+        }
     }
 
-    fn set_out(&mut self, env: &mut Env, tag: u64) -> Step {
+    pub fn set_out(&mut self, env: &mut Env) -> Step {
         if self.can_arrive_in_time(env) {
             (self.state, self.began) = (State::Seeking { refuser: None, vouched: None }, env.cx.now);
-            return self.seek(env, tag);
+            return self.seek(env);
         }
-        if env.cx.uplink.is_rate_in_doubt { self.hold(env) } else { Step::Done(Err(Failure::Overloaded)) }
+        if env.cx.uplink.is_rate_in_doubt { self.hold(env) } else { self.give_up(env, Failure::Overloaded) }
+    }
+
+    fn enter(&mut self, state: State) {
+        (self.state, self.tries, self.timeout_after_spare, self.undated) = (state, 0, None, None);
     }
 
     fn hold(&mut self, env: &Env) -> Step {
-        (self.state, self.tries, self.timeout_after_spare) = (State::Held, 0, None);
+        self.enter(State::Held);
         self.wake_at = env.cx.now + HOLD_STEP;
-        if env.cx.pace.real_now() < self.hold_until {
+        if env.cx.pace.real_now() < self.hold_until || self.resends.is_stranded() {
             Step::Waiting
         } else {
-            Step::Done(Err(Failure::Overloaded))
+            self.give_up(env, Failure::Overloaded)
         }
     }
 
@@ -200,65 +198,34 @@ impl Forward {
 
     /// What the client is told if the forward ends here.
     pub fn failure(&self, env: &Env) -> Failure {
-        match self.state {
-            State::Sent(_) | State::ReadingBack(_) if self.is_write() => Failure::OutcomeUnknown,
-            _ => env.why_unavailable(self.id),
-        }
+        let is_open = matches!(self.state, State::Sent(_)) && self.is_write() || self.resends.is_in_doubt();
+        if is_open { Failure::OutcomeUnknown } else { env.why_unavailable(self.id) }
     }
 
-    /// The serials of the attempts that were shown void.
-    pub fn left(&self) -> impl Iterator<Item = u64> {
-        self.left.keys().copied()
+    /// "Not applied" must hold for ever, so it is said only once every attempt has been refused.
+    fn give_up(&mut self, env: &Env, failure: Failure) -> Step {
+        self.await_refusals(env, Some(failure))
     }
 
-    fn unrefused(&self) -> impl Iterator<Item = (u64, &Attempt)> {
-        self.left.iter().filter_map(|(serial, attempt)| Some((*serial, attempt.as_ref()?)))
-    }
-
-    /// "Not applied" must hold for ever, so it is not said of a write that may be on some disk.
-    pub fn qualify(&self, answer: Answer) -> Answer {
-        let is_applied = matches!(answer, Ok(Response::Written(Written { applied: true, .. })));
-        if is_applied || self.unrefused().next().is_none() { answer } else { Err(Failure::OutcomeUnknown) }
-    }
-
-    fn conclude(&mut self, env: &Env, written: Written) -> Step {
-        if written.applied || self.unrefused().next().is_none() {
-            return Step::Done(Ok(Response::Written(written)));
-        }
-        (self.state, self.tries, self.timeout_after_spare) = (State::Withdrawing(written), 0, None);
-        self.wake_at = env.cx.now;
-        Step::Waiting
-    }
-
-    /// Asks for the refusals that are missing, for as long as their owners are heard.
-    fn withdraw(&mut self, env: &mut Env, serials: Serials) -> Step {
-        if self.unrefused().any(|(_, attempt)| attempt.is_owner_long_silent(env)) {
-            return Step::Done(Err(Failure::OutcomeUnknown));
-        }
-        self.tries += 1;
-        for (own, attempt) in self.unrefused() {
-            let owner = &attempt.owner;
-            let message = self.compose(attempt, Serials { own, ..serials });
-            let relay = owner.relay(env, self.id, self.tries).filter(|_| self.tries > 1);
-            paths::send_by_relay(env, relay.into_iter(), &owner.contact, message.clone());
-            env.cx.send(&owner.contact, message);
-        }
-        self.wake_at = env.cx.now + backoff(env.cx.links.stranger_timeout(), self.tries / 3).min(RETRY_MAX);
-        Step::Waiting
-    }
-
-    /// What the owner of an attempt that was left says of it.
-    fn handle_late_outcome(&mut self, env: &Env, serial: u64, from: &Sender, outcome: &Outcome) -> Step {
-        use Outcome::*;
-        let is_refusal =
-            matches!(outcome, Refused(_) | Later { .. } | Expired { .. } | NoRoom | TooFewHosts | Tag(_));
-        if is_refusal && self.unrefused().any(|(left, attempt)| left == serial && attempt.owner.is(from)) {
-            self.left.insert(serial, None);
-            if let State::Withdrawing(written) = &self.state {
-                return self.conclude(env, written.clone());
+    fn await_refusals(&mut self, env: &Env, failure: Option<Failure>) -> Step {
+        let may_be_refused = self.resends.others.iter().any(|attempt| !attempt.is_past_hope(env));
+        let is_in_doubt = self.resends.is_in_doubt() && kept("a-refusal-speaks-for-every-attempt");
+        match failure {
+            _ if is_in_doubt && !may_be_refused => Step::Done(Err(Failure::OutcomeUnknown)),
+            Some(failure) if !is_in_doubt => Step::Done(Err(failure)),
+            _ => {
+                self.enter(State::Settling(failure));
+                self.wake_at = env.cx.now + env.cx.links.stranger_timeout().clamp(HOLD_STEP, RETRY_MAX);
+                Step::Waiting
             }
         }
-        Step::Waiting
+    }
+
+    fn settle(&mut self, env: &mut Env, failure: Option<Failure>) -> Step {
+        match failure {
+            None if !self.resends.is_in_doubt() => self.start_over(env, None, None),
+            _ => self.await_refusals(env, failure),
+        }
     }
 
     fn choose_owner(&mut self, env: &mut Env) -> Step {
@@ -279,16 +246,22 @@ impl Forward {
     /// A write goes to an owner only with a deadline that it is likely to be able to check.
     fn date_for(&mut self, env: &mut Env, owner: Target) -> Step {
         if !self.is_write() {
-            return Step::Ready(owner, None);
+            return self.send(env, owner, None);
+        }
+        if let Some(at) = self.resends.others.iter().position(|attempt| attempt.owner.is_same_run(&owner)) {
+            self.wake_at = env.cx.now + env.cx.links.write_timeout(owner.id());
+            let attempt = Attempt { owner, resent_at: env.cx.now, ..self.resends.others.remove(at) };
+            self.enter(State::Sent(attempt));
+            return Step::Waiting;
         }
         let is_tagged = matches!(self.command, Command::Write(Write { tag: Some(_), .. }));
         if is_tagged && !owner.peer.supports(Features::TRAILS) {
-            return Step::Done(Err(Failure::Tag(TagRefusal::NoTrails)));
+            return self.give_up(env, Failure::Tag(TagRefusal::NoTrails));
         }
         match owner.expiry(env, self.id, self.begin_by) {
             Some(expiry) => {
                 self.undated = None;
-                Step::Ready(owner, Some(expiry))
+                self.send(env, owner, Some(expiry))
             }
             None => {
                 self.undated = Some(owner);
@@ -307,10 +280,10 @@ impl Forward {
         self.date_for(env, owner)
     }
 
-    fn seek(&mut self, env: &mut Env, tag: u64) -> Step {
+    fn seek(&mut self, env: &mut Env) -> Step {
         self.timeout_after_spare = None;
         let step = self.choose_owner(env);
-        if step != Step::Waiting {
+        if step != Step::Waiting || !matches!(self.state, State::Seeking { .. }) {
             return step;
         }
         if let Some(owner) = self.undated.as_ref().filter(|_| self.tries == 0) {
@@ -320,12 +293,15 @@ impl Forward {
                     Some(std::mem::replace(&mut self.wake_at, env.cx.now + SPARE_COPY_GAP));
             }
         } else {
-            self.canvass(env, tag, self.tries > 0);
+            self.canvass(env, self.tries > 0);
             self.wake_at = self.after(env, backoff(self.search.timeout(env), self.tries / 16).min(RETRY_MAX));
             let likely = Target::likely_owner(env, self.id);
             if let Some(owner) = likely.as_ref().filter(|_| self.tries > 0) {
-                let read = Read::of_route(tag, self.id, false);
+                let read = Read::of_route(self.tag, self.id, false);
                 paths::send_by_relay(env, self.search.answered(), &owner.contact, read);
+                if self.search.has_majority_answered() && !owner.seems_alive(env) {
+                    self.stand_by(env, owner);
+                }
             }
             if let Some(owner) = self.undated.as_ref().filter(|_| self.tries > 0) {
                 let (relay, question) =
@@ -342,7 +318,7 @@ impl Forward {
     }
 
     /// Asks the members who the owner is. If it has been silent, that also makes them check on it.
-    fn canvass(&mut self, env: &mut Env, tag: u64, owner_silent: bool) {
+    fn canvass(&mut self, env: &mut Env, owner_silent: bool) {
         let has_hint = self.search.recall(env, self.id);
         self.canvasses += 1;
         // A lookup seldom finds more than a holder can tell, and it goes to the node that is likeliest to be swamped.
@@ -351,32 +327,76 @@ impl Forward {
         if (!has_hint && !self.has_met_holder || self.canvasses.is_multiple_of(gap))
             && self.search.may_dig(env.cx.now)
         {
-            self.search.look_up(env, tag, self.id);
+            self.search.look_up(env, self.tag, self.id);
         }
         let owner = match &self.state {
             State::Sent(attempt) => Some(attempt.owner.boot),
             _ if self.was_refused => None,
             _ => Target::likely_owner(env, self.id).map(|owner| owner.boot),
         };
-        self.search.canvass(env, Read { owner, ..Read::of_route(tag, self.id, owner_silent) }, |_| true);
+        self.search.canvass(env, Read { owner, ..Read::of_route(self.tag, self.id, owner_silent) }, |_| true);
     }
 
-    fn canvass_the_rest(&mut self, env: &mut Env, tag: u64) {
-        self.search.canvass(env, Read::of_route(tag, self.id, false), |member| member.is_unasked());
+    fn canvass_the_rest(&mut self, env: &mut Env) {
+        self.search.canvass(env, Read::of_route(self.tag, self.id, false), |member| member.is_unasked());
+    }
+
+    /// `None` if the write might then take effect twice. `silent` is the owner whose heir it is for.
+    fn next_attempt(
+        &mut self,
+        env: &mut Env,
+        owner: Target,
+        expiry: Option<Expiry>,
+        silent: Option<Boot>,
+    ) -> Option<Attempt> {
+        let is_alone = !matches!(self.state, State::Sent(_)) && !self.resends.is_in_doubt();
+        let birth = self.is_write().then(|| self.resends.birth_for(env, &owner, self.id, is_alone)).flatten();
+        if birth.is_none() && (!is_alone || silent.is_some()) {
+            return None;
+        }
+        if !is_alone {
+            env.cx.modes.note(Mode::WriteResent);
+        }
+        let serial = if self.serials.is_empty() { self.tag } else { env.cx.next_serial() };
+        self.serials.push(serial);
+        let after = if kept("attempts-share-an-id") { serial - self.tag } else { 0 };
+        Some(Attempt::new(env, serial, owner, expiry, birth.map(|birth| Resend { after, birth, silent })))
+    }
+
+    /// Gives the write to a silent owner's likely heir, which applies it as soon as it has taken over.
+    fn stand_by(&mut self, env: &mut Env, silent: &Target) {
+        if let Some(attempt) = self.resends.others.iter().find(|it| it.stands_by_for() == Some(silent.boot)) {
+            return env.cx.send(&attempt.owner.contact, self.compose(attempt));
+        }
+        let is_worth_it = self.is_write()
+            && self.submit_len() <= SHORT_LEN_MAX
+            && self.deadline - env.cx.pace.real_now() >= STANDBY_TIME_MIN
+            && !self.is_too_late(env);
+        if is_worth_it
+            && let Some(heir) = silent.heir(env, self.id).filter(|heir| heir.leaves_trails(env, self.id))
+            && self.resends.others.iter().all(|attempt| !attempt.owner.is_same_run(&heir))
+            && let expiry @ Some(_) = heir.expiry(env, self.id, self.begin_by)
+            && let Some(attempt) = self.next_attempt(env, heir, expiry, Some(silent.boot))
+        {
+            env.cx.send(&attempt.owner.contact, self.compose(&attempt));
+            self.resends.others.push(attempt);
+        }
     }
 
     /// Begins an attempt, unless it is too late to.
-    pub fn send(&mut self, env: &mut Env, attempt: Attempt, serials: Serials) -> Step {
+    fn send(&mut self, env: &mut Env, owner: Target, expiry: Option<Expiry>) -> Step {
         if self.is_too_late(env) {
             // If the owner was soon found, its time went before it came here.
             let was_prompt = env.cx.now - self.began < RETRY_MAX || self.expiries > 2;
-            return Step::Done(Err(if was_prompt { Failure::Overdue } else { self.failure(env) }));
+            return self
+                .give_up(env, if was_prompt { Failure::Overdue } else { env.why_unavailable(self.id) });
         }
-        if !self.has_room(env, &attempt.owner.contact) {
+        if !self.has_room(env, &owner.contact) {
             return self.hold(env);
         }
-        (self.state, self.tries, self.timeout_after_spare) = (State::Sent(attempt), 0, None);
-        self.submit(env, serials);
+        let Some(attempt) = self.next_attempt(env, owner, expiry, None) else { return Step::Waiting };
+        self.enter(State::Sent(attempt));
+        self.submit(env);
         let wants_spare = self.is_write() && self.submit_len() <= SHORT_LEN_MAX;
         if let State::Sent(attempt) = &self.state
             && wants_spare
@@ -396,29 +416,24 @@ impl Forward {
         }
     }
 
-    fn compose(&self, attempt: &Attempt, serials: Serials) -> Message {
-        let mut submit = Submit {
-            serial: serials.own,
-            open_from: serials.open_from,
+    fn compose(&self, attempt: &Attempt) -> Message {
+        let submit = Submit {
+            serial: attempt.serial,
+            open_from: self.load.open_from,
             owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
             command: self.command.clone(),
-            postmark: Some(attempt.postmark),
+            postmark: None,
             expiry: attempt.expiry,
+            resend: attempt.resend,
         };
-        // A slow line may never carry the value, and so its node never refuse it.
-        let is_unwanted = self.parcel.is_some() && self.tries > 0 || self.left.contains_key(&serials.own);
-        if is_unwanted && attempt.may_be_withdrawn() {
-            submit.command = Command::Get(self.id);
-            return ToOwner::Withdraw(submit).into();
-        }
         Parcel::wrap(self.parcel.as_ref(), Letter::Submit(submit))
     }
 
-    fn submit(&mut self, env: &mut Env, serials: Serials) {
+    fn submit(&mut self, env: &mut Env) {
         let State::Sent(attempt) = &mut self.state else { return };
         attempt.resent_at = env.cx.now;
         let State::Sent(attempt) = &self.state else { return };
-        let (owner, submit) = (&attempt.owner, self.compose(attempt, serials));
+        let (owner, submit) = (&attempt.owner, self.compose(attempt));
         if self.tries == 0 {
             env.cx.send_value(&owner.contact, self.submit_len(), submit);
         } else {
@@ -430,7 +445,7 @@ impl Forward {
                 && env.cx.uplink.is_sending_to(owner.id())
                 && env.cx.links.detour(owner.id(), env.cx.now).is_none();
             let message =
-                if is_on_its_way { Read::of_route(serials.own, self.id, false).into() } else { submit };
+                if is_on_its_way { Read::of_route(self.tag, self.id, false).into() } else { submit };
             paths::send_by_relay(
                 env,
                 owner.relay(env, self.id, self.tries).into_iter(),
@@ -449,106 +464,149 @@ impl Forward {
     }
 
     /// A quorum of receipts is as good as the owner's word, and comes half a round trip sooner.
-    pub fn handle_receipt(&mut self, env: &Env, size: u8, vote: Vote, written: Written) -> Step {
-        let (State::Sent(attempt) | State::ReadingBack(attempt)) = &mut self.state else {
-            return Step::Waiting;
-        };
+    pub fn handle_receipt(&mut self, serial: u64, size: u8, vote: Vote, written: Written) -> Step {
+        let Some(attempt) = self.open_attempt(serial) else { return Step::Waiting };
         attempt.receipts.add(vote);
         if attempt.receipts.is_quorum(size) || !kept("receipts-need-a-quorum") {
-            self.conclude(env, written)
+            Step::Done(Ok(Response::Written(written)))
         } else {
             Step::Waiting
         }
     }
 
-    pub fn handle_outcome(&mut self, env: &mut Env, tag: u64, from: &Sender, outcome: Outcome) -> Step {
-        if self.left.contains_key(&tag) {
-            return self.handle_late_outcome(env, tag, from, &outcome);
-        }
+    fn open_attempt(&mut self, serial: u64) -> Option<&mut Attempt> {
+        let latest = if let State::Sent(attempt) = &mut self.state { Some(attempt) } else { None };
+        latest.into_iter().chain(&mut self.resends.others).find(|attempt| attempt.serial == serial)
+    }
+
+    pub fn handle_outcome(&mut self, env: &mut Env, serial: u64, from: &Sender, outcome: Outcome) -> Step {
         let is_write = self.is_write();
-        let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
+        let Some(attempt) = self.open_attempt(serial).filter(|it| it.owner.id() == from.id()) else {
+            return Step::Waiting;
+        };
         // Another run of that node can't know what the one that was asked has done with a write.
-        let is_from_another_run = attempt.owner.id() == from.id() && !attempt.owner.is(from);
+        let outcome = if is_write && !attempt.owner.is(from) { Outcome::Lost } else { outcome };
+        match &outcome {
+            Outcome::Written(written) => return Step::Done(Ok(Response::Written(written.clone()))),
+            Outcome::Page(_) | Outcome::PageComing { .. } if is_write => return Step::Waiting,
+            Outcome::Lost if attempt.resend.is_some() => self.resends.is_lost = true,
+            Outcome::Refused(Some(route)) => env.hints.learn(route, env.cx.now),
+            _ => {}
+        }
+        if matches!(&self.state, State::Sent(latest) if latest.serial == serial) {
+            return self.end_attempt(env, from, outcome);
+        }
+        self.resends.others.retain(|attempt| attempt.serial != serial);
+        match self.state {
+            State::Settling(failure) => self.settle(env, failure),
+            _ => self.follow_owner(env, from),
+        }
+    }
+
+    /// The latest attempt's owner has answered, and with no write's result.
+    fn end_attempt(&mut self, env: &mut Env, from: &Sender, outcome: Outcome) -> Step {
+        let State::Sent(attempt) = &self.state else { return Step::Waiting };
+        let (is_write, seeking) = (self.is_write(), State::Seeking { refuser: None, vouched: Some(*from) });
+        env.cx.budget.withdraw(attempt.serial);
         match outcome {
-            _ if attempt.owner.id() != from.id() => Step::Waiting,
-            _ if is_from_another_run && is_write => self.abandon(env, tag),
-            Outcome::Written(written) => self.conclude(env, written),
             Outcome::Page(page) if matches!(self.command, Command::Scan { .. }) => {
                 Step::Done(Ok(Response::Page(page)))
             }
-            Outcome::Page(_) => Step::Waiting,
-            Outcome::PageComing { .. } if is_write => Step::Waiting,
+            Outcome::Page(_) | Outcome::Written(_) => Step::Waiting,
             Outcome::Later { wait_ms } => {
                 // A timeout that has not been measured since the owner's line mended says less than this refusal.
                 let as_seen = 2 * (env.cx.now - attempt.sent_at) + env.cx.links.stranger_timeout();
                 let timeout = env.cx.links.write_timeout(from.id()).min(as_seen);
-                (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
-                // Each refusal doubles the wait, so a crowd thins out to what the owner can take.
-                let wait = env.cx.jitter(backoff(ms(wait_ms.into()), self.deferrals * u32::from(is_write)));
-                let wait = wait.max(ms(wait_ms.into()));
-                self.timeout_after_spare = None;
+                self.enter(seeking);
+                // Each refusal doubles the wait, so a crowd thins out to what the owner can take. But a write that
+                // gave up after a change of owner would end in doubt.
+                let is_stranded = self.resends.is_stranded();
+                let doublings =
+                    if is_stranded { self.deferrals.min(2) } else { self.deferrals * u32::from(is_write) };
+                let wait = env.cx.jitter(backoff(ms(wait_ms.into()), doublings)).max(ms(wait_ms.into()));
                 (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
-                let is_hopeless = env.cx.pace.real_now() + wait + 2 * timeout >= self.deadline;
-                if is_hopeless { Step::Done(Err(Failure::Overloaded)) } else { Step::Waiting }
+                let is_hopeless =
+                    env.cx.pace.real_now() + wait + 2 * timeout >= self.deadline && !is_stranded;
+                if is_hopeless { self.give_up(env, Failure::Overloaded) } else { Step::Waiting }
             }
             Outcome::PageComing { len } => {
                 self.wake_at = env.cx.now + 2 * RETRY_MAX + 2 * env.cx.budget.transfer_time(len as usize);
                 Step::Waiting
             }
-            Outcome::NoRoom => Step::Done(Err(Failure::NoRoom)),
-            Outcome::TooFewHosts => Step::Done(Err(Failure::TooFewHosts)),
-            Outcome::Tag(refusal) => Step::Done(Err(Failure::Tag(refusal))),
-            Outcome::Lost => self.abandon(env, tag),
-            Outcome::Refused(route) => {
-                route.iter().for_each(|route| env.hints.learn(route, env.cx.now));
-                self.start_over(env, tag, None)
+            Outcome::NoRoom => self.give_up(env, Failure::NoRoom),
+            Outcome::TooFewHosts => self.give_up(env, Failure::TooFewHosts),
+            Outcome::Tag(refusal) => self.give_up(env, Failure::Tag(refusal)),
+            Outcome::Lost if attempt.resend.is_none() => self.abandon(env),
+            Outcome::Lost | Outcome::Refused(_) => self.start_over(env, Some(from.id()), None),
+            Outcome::Misborn { due, clock } => {
+                let (owner, is_early) = (attempt.owner.clone(), self.resends.note_misborn(env, due, clock));
+                self.enter(seeking);
+                match self.resends.is_in_doubt() && !is_early {
+                    true => self.await_refusals(env, None),
+                    false => self.date_again(env, owner),
+                }
             }
             Outcome::Expired { .. } => {
                 let owner = attempt.owner.clone();
-                (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
-                (self.expiries, env.cx.ring_clock.wants_check) = (self.expiries + 1, true);
-                if self.expiries == 1 || self.is_too_late(env) {
-                    return self.date_for(env, owner);
-                }
-                // A new reading was no help, so one of the two ring clocks has to be put right first.
-                let wait = backoff(HOLD_STEP, self.expiries - 2).min(RETRY_MAX);
-                (self.wake_at, self.timeout_after_spare) = (env.cx.now + wait, None);
-                Step::Waiting
+                self.enter(seeking);
+                env.cx.ring_clock.wants_check = true;
+                self.date_again(env, owner)
             }
         }
     }
 
-    /// The attempt has had no effect, and never will.
-    fn start_over(&mut self, env: &mut Env, tag: u64, vouched: Option<Sender>) -> Step {
-        let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
+    /// If new dates are no help, some clock has to be put right first, or to move on.
+    fn date_again(&mut self, env: &mut Env, owner: Target) -> Step {
+        self.expiries += 1;
+        if self.expiries == 1 || self.is_too_late(env) {
+            return self.date_for(env, owner);
+        }
+        self.wake_at = env.cx.now + backoff(HOLD_STEP, self.expiries - 2).min(RETRY_MAX);
+        Step::Waiting
+    }
+
+    /// Looks for the owner again. The latest attempt stays open only if the caller has kept it.
+    fn start_over(&mut self, env: &mut Env, refuser: Option<Id>, vouched: Option<Sender>) -> Step {
         env.cx.counters.redirected_writes += 1;
         self.was_refused = true;
-        // An owner that has won its span back wants its new ballot named, and may be asked again at once.
-        let has_new_ballot = Target::likely_owner(env, self.id)
-            .is_some_and(|owner| owner.boot == attempt.owner.boot && owner.ballot > attempt.postmark.ballot);
-        let refuser = (!has_new_ballot).then(|| attempt.owner.id());
-        (self.state, self.tries) = (State::Seeking { refuser, vouched }, 0);
-        self.seek(env, tag)
+        self.enter(State::Seeking { refuser, vouched });
+        self.seek(env)
     }
 
-    /// No answer will come from the owner. What only reads can go to another. A put is done if the key shows
-    /// its version, and of any other write nothing can be told.
-    fn abandon(&mut self, env: &mut Env, tag: u64) -> Step {
-        let Command::Write(write) = &self.command else { return self.start_over(env, tag, None) };
-        if write.wants_previous || write.change == Change::Delete {
+    /// No answer will come from the owner. What only reads can go to another, and a write with no birth can't.
+    fn abandon(&mut self, env: &mut Env) -> Step {
+        let State::Sent(attempt) = &self.state else { return Step::Waiting };
+        if self.is_write() && kept("no-second-owner-after-silence") {
             return Step::Done(Err(Failure::OutcomeUnknown));
         }
-        let State::Sent(attempt) = &self.state else { return Step::Waiting };
-        (self.state, self.wake_at) = (State::ReadingBack(attempt.clone()), Time::NEVER);
-        Step::ReadBack
+        self.start_over(env, Some(attempt.owner.id()), None)
     }
 
-    /// Each attempt has a new serial, and a lookup may outlast several.
-    pub fn awaits_lookup(&self, tag: u64) -> bool {
-        self.search.lookup == Some(tag)
+    /// Sends a write that has a birth on to a later owner, if `from` has told of one.
+    fn follow_owner(&mut self, env: &mut Env, from: &Sender) -> Step {
+        let likely = Target::likely_owner(env, self.id);
+        let is_overtaken = |attempt: &Attempt| {
+            let is_next = |it: &Target| it.ballot > attempt.owner.ballot && !it.is_same_run(&attempt.owner);
+            let stands_in =
+                || Target::stand_in(env, self.id).is_some_and(|it| it.is_same_run(&attempt.owner));
+            attempt.resend.is_some() && likely.as_ref().is_some_and(is_next) && !stands_in()
+        };
+        match &mut self.state {
+            State::Seeking { vouched, .. } => {
+                if likely.is_some_and(|owner| owner.id() == from.id()) {
+                    *vouched = Some(*from);
+                }
+                self.choose_owner(env)
+            }
+            State::Sent(attempt) if is_overtaken(attempt) => {
+                self.resends.others.push(attempt.clone());
+                self.start_over(env, None, Some(*from))
+            }
+            _ => Step::Waiting,
+        }
     }
 
-    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) -> Step {
+    pub fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>) -> Step {
         self.search.add_found(env, found);
         // The successor has just answered in person, and is most likely the owner.
         if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
@@ -558,7 +616,7 @@ impl Forward {
         {
             return self.date_for(env, Target::of(successor));
         }
-        self.canvass_the_rest(env, tag);
+        self.canvass_the_rest(env);
         Step::Waiting
     }
 
@@ -567,38 +625,22 @@ impl Forward {
         self.has_met_holder |= report.state.is_some();
         if let Some(route) = report.route.as_ref().filter(|route| route.roster.is_well_formed()) {
             self.search.add_route(env, route);
-            self.canvass_the_rest(env, report.tag);
+            self.canvass_the_rest(env);
         }
-        match &mut self.state {
-            State::Seeking { vouched, .. } => {
-                if Target::likely_owner(env, self.id).is_some_and(|owner| owner.id() == from.id()) {
-                    *vouched = Some(*from);
-                }
-                self.choose_owner(env)
-            }
-            State::Sent(attempt) => {
-                if !attempt.handle_report(env, from, report) {
-                    return Step::Waiting;
-                }
-                if matches!(self.command, Command::Write(_)) {
-                    self.left.insert(report.tag, Some(attempt.clone()));
-                }
-                self.start_over(env, report.tag, Some(*from))
-            }
-            State::Held | State::ReadingBack(_) | State::Withdrawing(_) => Step::Waiting,
+        if let State::Sent(attempt) = &mut self.state {
+            attempt.handle_report(from, report);
         }
+        self.follow_owner(env, from)
     }
 
-    pub fn handle_timer(&mut self, env: &mut Env, serials: Serials) -> Step {
+    pub fn handle_timer(&mut self, env: &mut Env) -> Step {
         if env.cx.pace.real_now() >= self.deadline {
             return Step::Done(Err(self.failure(env)));
         }
         if let Some(timeout_at) = self.timeout_after_spare.take() {
-            if serials.open <= SPARED_WRITES_MAX && env.cx.budget.has_room(Class::Request) {
+            if self.load.open <= SPARED_WRITES_MAX && env.cx.budget.has_room(Class::Request) {
                 match (&self.state, &self.undated) {
-                    (State::Sent(attempt), _) => {
-                        env.cx.send(&attempt.owner.contact, self.compose(attempt, serials))
-                    }
+                    (State::Sent(attempt), _) => env.cx.send(&attempt.owner.contact, self.compose(attempt)),
                     (_, Some(owner)) => {
                         let question = owner.clock_question(env, self.id);
                         env.cx.send(&owner.contact, question);
@@ -613,41 +655,45 @@ impl Forward {
             return Step::Waiting;
         }
         match &mut self.state {
-            State::Held => self.set_out(env, serials.own),
+            State::Held => self.set_out(env),
             State::Seeking { .. } if self.search.is_out_of_reach(env, self.canvasses) => {
-                Step::Done(Err(self.failure(env)))
+                self.give_up(env, env.why_unavailable(self.id))
             }
             State::Seeking { refuser, .. } => {
                 *refuser = refuser.filter(|_| self.tries == 0);
-                self.seek(env, serials.own)
+                self.seek(env)
             }
-            State::Sent(_) => self.resend(env, serials),
-            State::ReadingBack(_) => Step::Waiting,
-            State::Withdrawing(_) => self.withdraw(env, serials),
+            State::Sent(_) => self.resend(env),
+            &mut State::Settling(failure) => {
+                for attempt in &self.resends.others {
+                    env.cx.send(&attempt.owner.contact, self.compose(attempt));
+                }
+                self.settle(env, failure)
+            }
         }
     }
 
-    fn resend(&mut self, env: &mut Env, serials: Serials) -> Step {
+    fn resend(&mut self, env: &mut Env) -> Step {
         let State::Sent(attempt) = &self.state else { return Step::Waiting };
-        if self.tries > 2 && attempt.is_deserted(env) {
+        if self.tries > 2 && attempt.is_deserted(env) && attempt.resend.is_none() {
             env.ring.suspect(env.cx, &attempt.owner.peer);
             if !self.is_write() || attempt.is_past_hope(env) {
-                if !kept("no-second-owner-after-silence") {
-                    return self.start_over(env, serials.own, None);
-                }
-                return self.abandon(env, serials.own);
+                return self.abandon(env);
             }
         }
         let is_silent = attempt.heard_at(env) <= attempt.resent_at;
         if is_silent && !env.cx.is_me(&attempt.owner.peer) {
             env.cx.links.note_unanswered(attempt.owner.id(), env.cx.now);
         }
+        if is_silent && attempt.resend.is_some() {
+            self.stand_by(env, &attempt.owner.clone());
+        }
         self.tries += 1;
         // An owner that is heard from may be deaf, but is likelier to be overloaded, and to need no canvass on top.
         if is_silent || self.tries.is_multiple_of(2) {
-            self.canvass(env, serials.own, true);
+            self.canvass(env, true);
         }
-        self.submit(env, serials);
+        self.submit(env);
         Step::Waiting
     }
 }

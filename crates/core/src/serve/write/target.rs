@@ -64,6 +64,19 @@ impl Target {
         members
     }
 
+    /// The member that is likeliest to take over from this one.
+    pub fn heir(&self, env: &Env, key: Id) -> Option<Target> {
+        self.with_fellows(env, key)[1..].iter().find(|it| placement::can_stand_in(it)).map(Target::of)
+    }
+
+    /// Whether this run heeds a write's birth, and its roster is likely to keep trails. Release 0.3.0 would apply the
+    /// write all the same, and leave no note.
+    pub fn leaves_trails(&self, env: &Env, key: Id) -> bool {
+        let by_route = env.likely_route(key).map(|route| route.roster.keeps_trails());
+        self.peer.supports(Features::RESENDS)
+            && by_route.unwrap_or(env.cx.config.begins_trails && self.peer.boot == self.boot)
+    }
+
     /// The owner's fellows take turns to pass a request on to it, the nearest first.
     pub fn relay(&self, env: &Env, key: Id, tries: u32) -> Option<Contact> {
         let mut fellows = self.with_fellows(env, key).split_off(1);
@@ -105,6 +118,7 @@ impl Target {
             owner: (self.boot, self.peer.incarnation),
             command: Command::Get(key),
             postmark: None,
+            resend: None,
             expiry: Some(Expiry::At { owners_clock: 0, date: None }),
         })
     }
@@ -116,6 +130,10 @@ impl Target {
     /// Whether a message came from this very run.
     pub fn is(&self, sender: &Sender) -> bool {
         (self.id(), self.boot) == (sender.id(), sender.boot)
+    }
+
+    pub fn is_same_run(&self, other: &Target) -> bool {
+        (self.id(), self.boot) == (other.id(), other.boot)
     }
 
     /// The run's own word on where it is outweighs any record.

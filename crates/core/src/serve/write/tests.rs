@@ -1,13 +1,13 @@
 //! A forwarded write's transitions.
 
-use super::{Forwards, Progress};
+use super::Forwards;
 use crate::context::pace::RealTime;
-use crate::serve::bench::{Bench, KEY, node, record, report};
+use crate::serve::bench::{Bench, KEY, node, report, route};
 use crate::types::{
-    Ballot, Boot, Change, Failure, LastWriter, Mark, Record, Response, Sender, Time, Version, VoidProof,
-    Vote, Write, Written, ms, secs,
+    Answer, Ballot, Birth, Boot, Change, Failure, Response, Roster, Sender, Tick, TickBounds, Time, Vote,
+    Write, Written, ms, secs,
 };
-use crate::wire::{Command, Expiry, Message, Outcome, Report, Submit, ToMember, ToOwner};
+use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOwner};
 
 const WRITTEN: Written = Written { applied: true, version: None, existed: None, previous: None };
 
@@ -42,20 +42,20 @@ impl Case {
         })
     }
 
-    fn hear(&mut self, from: Sender, submit: &Submit, outcome: Outcome) -> Option<Progress<()>> {
+    fn hear(&mut self, from: Sender, submit: &Submit, outcome: Outcome) -> Option<((), Answer)> {
         self.forwards.handle_outcome(&mut self.bench.env(), &from, submit.serial, outcome);
         self.forwards.poll()
     }
 
-    fn expire(&mut self) -> Option<Progress<()>> {
+    fn expire(&mut self) -> Option<((), Answer)> {
         self.bench.go_to(Time(0) + secs(10));
         self.forwards.expire(&mut self.bench.env(), |()| true);
         self.forwards.poll()
     }
 }
 
-fn failed(failure: Failure) -> Option<Progress<()>> {
-    Some(Progress::Done((), Err(failure)))
+fn failed(failure: Failure) -> Option<((), Answer)> {
+    Some(((), Err(failure)))
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
         assert_eq!(case.bench.cx.now < Time(0) + ms(10), is_spare);
         case.forwards.handle_timer(&mut case.bench.env());
         let next = case.submit().unwrap();
-        assert_eq!((next.serial, next.owner, next.postmark), (first.serial, first.owner, first.postmark));
+        assert_eq!((next.serial, next.owner, next.resend), (first.serial, first.owner, first.resend));
     }
 }
 
@@ -157,7 +157,7 @@ fn a_quorum_of_receipts_ends_the_write() {
         let vote = Vote::fresh(seat);
         case.forwards.handle_receipt(&mut case.bench.env(), submit.serial, 7, vote, WRITTEN);
     }
-    assert_eq!(case.forwards.poll(), Some(Progress::Done((), Ok(Response::Written(WRITTEN)))));
+    assert_eq!(case.forwards.poll(), Some(((), Ok(Response::Written(WRITTEN)))));
 }
 
 #[test]
@@ -167,19 +167,6 @@ fn another_run_of_the_owner_cannot_refuse_a_write() {
     assert_eq!(case.hear(node(1), &submit, Outcome::Refused(None)), None);
     let other_run = Sender { boot: Boot(5), ..node(0) };
     assert_eq!(case.hear(other_run, &submit, Outcome::Refused(None)), failed(Failure::OutcomeUnknown));
-}
-
-#[test]
-fn a_lost_put_succeeds_only_if_the_key_shows_its_version() {
-    for is_there in [false, true] {
-        let (mut case, submit) = Case::put();
-        assert!(matches!(case.hear(node(0), &submit, Outcome::Lost), Some(Progress::ReadBack { .. })));
-        let own = Version { boot: case.bench.cx.me.boot, serial: submit.serial };
-        let found = if is_there { Record { version: own, ..record(1) } } else { record(1) };
-        case.forwards.handle_read_back(&mut case.bench.env(), submit.serial, Some(&found));
-        let Some(Progress::Done((), answer)) = case.forwards.poll() else { panic!() };
-        assert_eq!(answer.err(), (!is_there).then_some(Failure::OutcomeUnknown));
-    }
 }
 
 #[test]
@@ -246,38 +233,93 @@ fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
     assert_eq!(case.forwards.poll(), failed(Failure::Overdue));
 }
 
-#[test]
-fn a_failed_condition_is_told_only_once_the_run_that_had_a_void_attempt_refuses_it() {
-    for is_refused in [true, false] {
-        let (mut case, early) = Case::put();
-        // An attempt is void only if its mark is above the proof's.
-        case.bench.go_to(Time(0) + ms(1));
-        case.hear(node(0), &early, Outcome::Expired { clock: 0 });
-        let first = case.submit().unwrap();
-        let last_writer = LastWriter { owner: node(0).boot, mark: Mark(0) };
-        let void_proof = Some(VoidProof { last_writer, ballot: Ballot::first(2) });
-        let proof = Report { tag: first.serial, void_proof, ..report(1, 1) };
-        case.forwards.handle_report(&mut case.bench.env(), &node(1), &proof);
-        let second = (0..9).find_map(|_| {
-            case.bench.go_to(case.forwards.next_timer());
-            case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
-            case.forwards.handle_timer(&mut case.bench.env());
-            case.submit().filter(|it| matches!(it.command, Command::Write(_)))
-        });
-        let second = second.unwrap();
-        assert!(second.serial > first.serial && second.open_from <= first.serial);
+/// The route once the member with that number has taken over, in a roster that keeps trails.
+fn route_to(owner: u8) -> Route {
+    let ballot = Ballot { epoch: 2, round: 1 + u32::from(owner), seat: owner, boot: node(owner).boot };
+    let roster = (*route(ballot).roster).clone().with_ticks(Some(TickBounds::default()));
+    Route { roster: Roster::new(roster), ..route(ballot) }
+}
 
-        let unapplied = Written { applied: false, ..WRITTEN };
-        assert_eq!(case.hear(node(0), &second, Outcome::Written(unapplied.clone())), None);
-        assert_eq!(case.hear(node(0), &second, Outcome::Refused(None)), None);
-        assert_eq!(case.hear(node(0), &first, Outcome::Lost), None);
-        assert_eq!(case.hear(Sender { boot: Boot(5), ..node(0) }, &first, Outcome::Refused(None)), None);
-        if is_refused {
-            let told = Some(Progress::Done((), Ok(Response::Written(unapplied))));
-            assert_eq!(case.hear(node(0), &first, Outcome::Refused(None)), told);
+impl Case {
+    /// A put that has gone to the owner, and then to its heir as well. Gives both attempts.
+    fn put_to_a_silent_owner() -> (Case, Submit, Submit) {
+        let mut case = Case::put().0;
+        case.forwards = Forwards::default();
+        case.bench.env().hints.learn(&route_to(0), Time(0));
+        case.bench.cx.clocks.note((node(1).id(), node(1).boot), RealTime::default(), RealTime::default());
+        let write = Command::Write(Write::new(KEY.into(), Change::Delete, Vec::new()));
+        case.forwards.begin(&mut case.bench.env(), (), write, RealTime::default() + secs(10));
+        let first = case.submit().unwrap();
+        let standby = (0..2).find_map(|_| case.next_write_to(1)).unwrap();
+        (case, first, standby)
+    }
+
+    /// What goes to that member at the next timeout.
+    fn next_write_to(&mut self, member: u8) -> Option<Submit> {
+        self.bench.go_to(self.forwards.next_timer());
+        self.forwards.handle_timer(&mut self.bench.env());
+        self.bench.sent().into_iter().find_map(|(to, message)| match message {
+            Message::Owner(ToOwner::Submit(it))
+                if to == member && matches!(it.command, Command::Write(_)) =>
+            {
+                Some(it)
+            }
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn a_write_with_no_birth_goes_to_no_heir_and_ends_in_doubt_once_it_is_lost() {
+    let (mut case, first) = Case::put();
+    case.bench.cx.clocks.note((node(1).id(), node(1).boot), RealTime::default(), RealTime::default());
+    assert_eq!((first.resend, (0..5).find_map(|_| case.next_write_to(1))), (None, None));
+    assert_eq!(case.hear(node(0), &first, Outcome::Lost), failed(Failure::OutcomeUnknown));
+}
+
+#[test]
+fn the_heir_gets_the_same_write_and_the_receipts_of_two_attempts_make_no_quorum() {
+    let (mut case, first, standby) = Case::put_to_a_silent_owner();
+    let [origin, heirs] =
+        [&first, &standby].map(|it| it.resend.map(|resend| (it.serial - resend.after, resend.birth)));
+    assert!(origin.is_some() && origin == heirs && standby.serial != first.serial);
+    for (attempt, seat) in
+        [(&first, 0), (&first, 5), (&first, 6), (&standby, 1), (&standby, 2), (&standby, 3), (&standby, 4)]
+    {
+        assert_eq!(case.forwards.poll(), None);
+        case.forwards.handle_receipt(&mut case.bench.env(), attempt.serial, 7, Vote::fresh(seat), WRITTEN);
+    }
+    assert_eq!(case.forwards.poll(), Some(((), Ok(Response::Written(WRITTEN)))));
+    assert!(case.forwards.tags.is_empty());
+}
+
+#[test]
+fn a_write_is_refused_only_once_every_attempt_is() {
+    for (last_word, failure) in
+        [(Outcome::Refused(None), Failure::NoRoom), (Outcome::Lost, Failure::OutcomeUnknown)]
+    {
+        let (mut case, first, standby) = Case::put_to_a_silent_owner();
+        assert_eq!(case.hear(node(0), &first, Outcome::NoRoom), None);
+        assert_eq!(case.next_write_to(1), Some(standby.clone()));
+        assert_eq!(case.hear(node(1), &standby, last_word), failed(failure));
+    }
+}
+
+#[test]
+fn a_write_takes_another_birth_only_once_every_attempt_is_refused() {
+    for is_late in [true, false] {
+        let (mut case, first, standby) = Case::put_to_a_silent_owner();
+        let birth = first.resend.unwrap().birth;
+        let due = Birth { at: Tick(birth.at.0 + 5), recovered_at: 0 };
+        case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
+        let outcome = if is_late {
+            Outcome::Expired { clock: 0 }
         } else {
-            assert_eq!(case.expire(), failed(Failure::OutcomeUnknown));
-        }
-        assert!(case.forwards.left.is_empty());
+            Outcome::Misborn { due: Some(due), clock: None }
+        };
+        assert_eq!(case.hear(node(0), &first, outcome), None);
+        assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), is_late.then_some(birth));
+        assert_eq!(case.hear(node(1), &standby, Outcome::Refused(None)), None);
+        assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), (!is_late).then_some(due));
     }
 }

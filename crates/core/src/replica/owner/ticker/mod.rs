@@ -87,8 +87,13 @@ impl Ticker {
         self.median_lead = leads.into_iter().nth_back(majority(roster.seats.len()) - 1).or(self.median_lead);
     }
 
+    /// The members' median, once a majority has told theirs.
+    pub fn clock(&self) -> Option<Tick> {
+        self.median_lead.map(|lead| Tick(self.wound_at.as_micros().saturating_add_signed(lead)))
+    }
+
     pub fn median_clock(&self) -> Tick {
-        self.median_lead.map_or(Tick(0), |lead| Tick(self.wound_at.as_micros().saturating_add_signed(lead)))
+        self.clock().unwrap_or_default()
     }
 
     pub fn ahead_by(&self) -> Duration {

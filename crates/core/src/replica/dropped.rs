@@ -1,0 +1,315 @@
+//! A member's memory of the notes that busy keys' trails have dropped. Sixteen notes can last less than a write's way
+//! to its orderer, let alone a change of orderer.
+//!
+//! A trail's salt is the sum of its notes' hashes, so each note leads from one salt to the next. Notes count only
+//! while they lead without a gap to the record in hand. So one that was never chosen is never believed.
+//!
+//! It also keeps the old records that swaps were answered with, which no trail has.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::rules::apply::Recalled;
+use crate::types::{Id, Note, Record, Tag, Tick, Time, Trail, Version, kept};
+
+/// Accepts that are lost or overtaken leave gaps, which their late copies close.
+const CHAINS_MAX: usize = 4;
+/// A late accept, or a new orderer's state, is looked for this far back from a chain's end.
+const SEARCH_MAX: usize = 1024;
+/// About what a note takes of the memory.
+const NOTE_LEN: usize = 160;
+
+#[derive(Default)]
+pub(crate) struct DroppedNotes {
+    /// For each key, the oldest chain first.
+    keys: FxHashMap<Id, Vec<Chain>>,
+    /// At least the number of notes, with records counted by their size.
+    len: usize,
+}
+
+#[derive(Clone)]
+struct Link {
+    note: Note,
+    /// With this note.
+    salt: u64,
+    /// The record that it was answered with.
+    previous: Option<Box<Record>>,
+    seen_at: Time,
+}
+
+/// Writes to one key that followed each other.
+struct Chain {
+    /// Before the first.
+    salt: u64,
+    /// No earlier write with a tag had a higher tick.
+    floor: Tick,
+    /// Every earlier write was born below it.
+    birth_floor: Tick,
+    links: VecDeque<Link>,
+    /// How many of them have each of [`clues`], so that a new write costs no search.
+    index: FxHashMap<u64, u32>,
+}
+
+fn clues(id: Version, tag_name: Option<u64>) -> impl Iterator<Item = u64> {
+    [id.boot.0 ^ id.serial].into_iter().chain(tag_name)
+}
+
+impl Link {
+    fn weight(&self) -> usize {
+        1 + self.previous.as_ref().map_or(0, |record| 1 + record.len() / NOTE_LEN)
+    }
+
+    fn clues(&self) -> impl Iterator<Item = u64> + use<> {
+        clues(self.note.id, self.note.tag.map(|tag| tag.name()))
+    }
+}
+
+impl Chain {
+    fn push(&mut self, link: Link) {
+        link.clues().for_each(|clue| *self.index.entry(clue).or_default() += 1);
+        self.links.push_back(link);
+    }
+
+    fn unlist(&mut self, link: &Link) {
+        for clue in link.clues() {
+            let count = self.index.remove(&clue).filter(|count| *count > 1);
+            self.index.extend(count.map(|count| (clue, count - 1)));
+        }
+    }
+
+    /// How many links lead to that salt.
+    fn len_at(&self, salt: u64) -> Option<usize> {
+        let back = self.links.iter().rev().take(SEARCH_MAX).position(|link| link.salt == salt);
+        back.map(|back| self.links.len() - back).or((self.salt == salt).then_some(0))
+    }
+
+    /// Takes in links that begin at `salt`, in place of any rivals. Returns how many were news, if they fit.
+    fn graft(&mut self, salt: u64, links: &[Link]) -> Option<usize> {
+        let start = self.len_at(salt)?;
+        let known =
+            self.links.range(start..).zip(links).take_while(|(own, new)| own.salt == new.salt).count();
+        // A key that is purged and written again begins at the same salt, above a higher floor.
+        if start + known == 0 {
+            return None;
+        }
+        if known < links.len() {
+            self.links.split_off(start + known).iter().for_each(|rival| self.unlist(rival));
+        }
+        links[known..].iter().for_each(|link| self.push(link.clone()));
+        Some(links.len() - known)
+    }
+
+    fn forget_until(&mut self, time: Time) {
+        while let Some(link) = self.links.pop_front_if(|link| link.seen_at <= time) {
+            self.unlist(&link);
+            self.salt = link.salt;
+            self.floor = link.note.tag.map_or(self.floor, |_| link.note.tick);
+            self.birth_floor = self.birth_floor.max(link.note.born_below.unwrap_or_default());
+        }
+        self.links.shrink_to(2 * self.links.len());
+        self.index.shrink_to(2 * self.index.len());
+    }
+}
+
+impl DroppedNotes {
+    /// Call it with each state that an orderer sends, and the one that this member had.
+    pub fn observe(&mut self, cx: &Context, id: Id, old: Option<&Record>, new: Option<&Record>) {
+        let tuning = &cx.config.trails;
+        let is_busy = |trail: &Trail| {
+            trail.note_count() >= tuning.notes_max
+                || trail.last_tick() - trail.floor < tuning.dropped_life / 2
+        };
+        let Some(new) = new.filter(|new| new.trail.as_deref().is_some_and(is_busy)) else { return };
+        if let Some(old) = old.filter(|old| self.chain_to(id, old).is_none()) {
+            self.absorb(id, old, cx.now);
+        }
+        self.absorb(id, new, cx.now);
+        self.make_room(cx);
+    }
+
+    /// `swapped` is that of the accept which brought `new`.
+    pub fn note_swaps(&mut self, cx: &Context, id: Id, new: Option<&Record>, swapped: Vec<(u64, Record)>) {
+        let Some(new) = new.filter(|_| !swapped.is_empty()) else { return };
+        self.absorb(id, new, cx.now);
+        let Some(chain) = self.keys.get_mut(&id).and_then(|chains| chains.last_mut()) else { return };
+        for (salt, record) in swapped {
+            if let Some(link) = chain.links.iter_mut().rev().take(SEARCH_MAX).find(|link| link.salt == salt) {
+                link.previous = Some(record.into());
+                self.len += link.weight() - 1;
+            }
+        }
+        self.make_room(cx);
+    }
+
+    fn make_room(&mut self, cx: &Context) {
+        while self.len > cx.config.trails.dropped_max {
+            let firsts = self.keys.values().flatten().filter_map(|chain| chain.links.front());
+            let oldest = firsts.map(|link| link.seen_at).min().unwrap_or(cx.now);
+            self.forget_until(oldest + (cx.now - oldest) / 4);
+        }
+    }
+
+    fn absorb(&mut self, id: Id, record: &Record, seen_at: Time) {
+        let Some(trail) = record.trail.as_deref().filter(|trail| trail.note_count() > 0) else { return };
+        let mut links =
+            Vec::from_iter(record.notes().map(|note| Link { note, salt: 0, previous: None, seen_at }));
+        let mut salt = trail.salt;
+        for link in links.iter_mut().rev() {
+            (link.salt, salt) = (salt, salt.wrapping_sub(link.note.hash()));
+        }
+        let chains = self.keys.entry(id).or_default();
+        let fit =
+            chains.iter_mut().enumerate().rev().find_map(|(at, it)| Some((at, it.graft(salt, &links)?)));
+        let (at, added) = fit.unwrap_or_else(|| {
+            let (floor, birth_floor, index) = (trail.floor, trail.birth_floor(), FxHashMap::default());
+            let mut chain = Chain { salt, floor, birth_floor, links: VecDeque::new(), index };
+            links.into_iter().for_each(|link| chain.push(link));
+            chains.drain(..(chains.len() + 1).saturating_sub(CHAINS_MAX));
+            chains.push(chain);
+            (chains.len() - 1, trail.note_count())
+        });
+        self.len += added;
+        let mut grown = chains.remove(at);
+        chains.retain_mut(|later| grown.graft(later.salt, later.links.make_contiguous()).is_none());
+        chains.push(grown);
+    }
+
+    /// The longest that leads to a record, and how much of it does.
+    fn chain_to(&self, id: Id, record: &Record) -> Option<(&Chain, usize)> {
+        let (chains, salt) = (self.keys.get(&id)?, record.trail.as_ref()?.salt);
+        let leads = |chain: &Chain| match kept("remembered-notes-lead-to-the-tip") {
+            true => chain.len_at(salt),
+            false => Some(chain.links.len()),
+        };
+        chains.iter().filter_map(|chain| Some((chain, leads(chain)?))).max_by_key(|(_, len)| *len)
+    }
+
+    /// What is remembered of a write, among those that led to `tip`.
+    pub fn recall(
+        &mut self,
+        now: Time,
+        (id, tip): (Id, &Record),
+        write: Version,
+        tag: Option<Tag>,
+    ) -> Option<Recalled> {
+        if self.keys.contains_key(&id) && self.chain_to(id, tip).is_none() {
+            self.absorb(id, tip, now);
+        }
+        let ((chain, len), name) = (self.chain_to(id, tip)?, tag.map(|tag| tag.print.name()));
+        let is_meant =
+            |note: &Note| note.id == write || name.is_some() && note.tag.map(|it| it.name()) == name;
+        let len = if clues(write, name).any(|clue| chain.index.contains_key(&clue)) { len } else { 0 };
+        let links = || chain.links.range(..len).filter(|link| is_meant(&link.note));
+        Some(Recalled {
+            notes: links().map(|link| link.note.clone()).collect(),
+            previous: links()
+                .find(|link| link.note.id == write)
+                .and_then(|link| link.previous.as_deref().cloned()),
+            floor: chain.floor,
+            birth_floor: chain.birth_floor,
+        })
+    }
+
+    fn forget_until(&mut self, time: Time) {
+        self.keys.retain(|_, chains| {
+            chains.iter_mut().for_each(|chain| chain.forget_until(time));
+            chains.retain(|chain| !chain.links.is_empty());
+            !chains.is_empty()
+        });
+        self.keys.shrink_to(2 * self.keys.len());
+        self.len = self.keys.values().flatten().flat_map(|chain| &chain.links).map(Link::weight).sum();
+    }
+
+    pub fn tidy(&mut self, cx: &Context) {
+        if let Some(time) = cx.now.0.checked_sub(cx.config.trails.dropped_life.as_micros() as u64) {
+            self.forget_until(Time(time));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::rules::apply::{Origin, Turn, apply};
+    use crate::types::{Birth, Boot, Change, Write};
+
+    /// A state, and the writes that led to it. Each is born at its serial.
+    type State = (Option<Record>, Vec<u64>);
+
+    fn version(serial: u64) -> Version {
+        Version { boot: Boot(1), serial }
+    }
+
+    fn write(tip: &State, serial: u64) -> State {
+        let (tick, zero) = (Tick(serial + 1), Tick(0));
+        let turn = Turn {
+            tick,
+            horizon: zero,
+            notes_from: zero,
+            notes_max: 3,
+            births_until: tick,
+            recovered_at: 0,
+            tags_from: None,
+            time: tick,
+        };
+        let origin = Origin {
+            birth: Some(Birth { at: Tick(serial), recovered_at: 0 }),
+            ..Origin::sent_once(version(serial))
+        };
+        let put = Write::new("k".into(), Change::Put("v".into()), Vec::new());
+        (apply(&put, origin, tip.0.clone(), turn).unwrap().0, [&tip.1[..], &[serial]].concat())
+    }
+
+    fn recall(memory: &mut DroppedNotes, tip: &State, serial: u64) -> Option<Recalled> {
+        memory.recall(Time(0), (Id(1), tip.0.as_ref()?), version(serial), None)
+    }
+
+    #[test]
+    fn whatever_is_lost_overtaken_or_unchosen_a_write_is_recalled_rightly_or_lies_below_the_floor() {
+        let mut recalled = 0;
+        for seed in 0..200 {
+            let (mut rng, mut cx, mut memory) =
+                (fastrand::Rng::with_seed(seed), Bench::new().cx, DroppedNotes::default());
+            cx.config.trails.dropped_max = rng.usize(4..60);
+            let mut states = vec![State::default()];
+            for serial in 1..60 {
+                cx.now = Time(serial);
+                let lately = |rng: &mut fastrand::Rng, states: &[State]| {
+                    let back = if rng.u8(..6) == 0 { rng.usize(..8) } else { 0 };
+                    states[(states.len() - 1).saturating_sub(back)].clone()
+                };
+                states.push(write(&lately(&mut rng, &states), serial));
+                if rng.bool() {
+                    memory.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
+                }
+                let tip = lately(&mut rng, &states);
+                for earlier in 1..serial {
+                    let Some(Recalled { notes, birth_floor, .. }) = recall(&mut memory, &tip, earlier) else {
+                        break;
+                    };
+                    let is_applied = tip.1.contains(&earlier);
+                    assert!(
+                        notes.len() == usize::from(is_applied) || is_applied && Tick(earlier) < birth_floor,
+                        "seed {seed}"
+                    );
+                    recalled += notes.len();
+                }
+            }
+        }
+        assert!(recalled > 50_000, "{recalled}");
+    }
+
+    #[test]
+    fn a_late_accept_closes_its_gap() {
+        let (cx, mut memory, mut states) = (Bench::new().cx, DroppedNotes::default(), vec![State::default()]);
+        (1..=12).for_each(|serial| states.push(write(states.last().unwrap(), serial)));
+        let mut knows_the_first = |seen: &[usize]| {
+            seen.iter().for_each(|at| memory.observe(&cx, Id(1), None, states[*at].0.as_ref()));
+            !recall(&mut memory, &states[12], 1).unwrap().notes.is_empty()
+        };
+        assert_eq!([&[3, 12][..], &[9], &[6]].map(&mut knows_the_first), [false, false, true]);
+    }
+}
