@@ -35,6 +35,7 @@ struct Poll {
     /// The nodes that have yet to answer, and when they count as silent.
     awaited: Vec<Id>,
     due: Time,
+    asked_at: Time,
 }
 
 impl Reach {
@@ -42,8 +43,9 @@ impl Reach {
     pub fn is_sure(&mut self, cx: &mut Context, view: &mut View, since: Time) -> bool {
         let is_sure = !view.is_ring_large(cx) || view.weather.is_cut_off || since < self.sure_until;
         if !is_sure && self.poll.is_none() {
+            let (now, awaited) = (cx.now, Vec::new());
             self.poll =
-                Some(Poll { began: cx.now, lead: 0, was_behind: false, awaited: Vec::new(), due: cx.now });
+                Some(Poll { began: now, lead: 0, was_behind: false, awaited, due: now, asked_at: now });
             view.signals.wake_at(cx.now);
         }
         is_sure
@@ -71,6 +73,10 @@ impl Reach {
             // The end of a cut is then known in a few round trips.
             poll.due = cx.now;
             view.signals.wake_at(cx.now);
+        } else if view.weather.is_cut_off && answers > 0 && poll.awaited.len() == 1 {
+            // And one lost ping puts that off by a timeout, not by a whole round.
+            poll.due = poll.due.min(poll.asked_at + cx.links.stranger_timeout());
+            view.signals.wake_at(poll.due);
         }
         false
     }
@@ -106,6 +112,7 @@ impl Reach {
             false => (SAMPLES, ROUND_MIN),
         };
         poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);
+        poll.asked_at = cx.now;
         for _ in 0..count {
             match view.table.random(&mut cx.rng).filter(|peer| !cx.is_me(peer)) {
                 Some(peer) => {
