@@ -16,7 +16,7 @@ def test_the_description_has_every_route(node: Node) -> None:
     routes = {path.replace("*", "") for path in re.findall(r'\.route\("([^"]*[^/])"', router)}
     assert routes | {"/v1/keys/{key}", "/healthz", "/readyz"} == set(description["paths"])
     for template, operations in description["paths"].items():
-        allowed = node.http("PATCH", template.replace("{", "").replace("}", "")).headers["allow"]
+        allowed = node.http("TRACE", template.replace("{", "").replace("}", "")).headers["allow"]
         assert set(allowed.lower().split(",")) - {"head"} == set(operations), template
 
 
@@ -60,7 +60,13 @@ def test_every_operation_answers_as_described(tmp_path: Path) -> None:
         expect(200, "get /v1/keys/{key}")
         expect(304, "get /v1/keys/{key}", if_none_match="*")
         expect(412, "delete /v1/keys/{key}", if_match='"old"')
+        expect(409, "patch /v1/keys/{key}", {"increment": 1})
+        expect(409, "get /v1/sets/{key}")
         expect(204, "delete /v1/keys/{key}")
+        expect(200, "patch /v1/keys/{key}", {"add": ["a", binary]})
+        expect(200, "get /v1/sets/{key}?limit=1")
+        expect(409, "get /v1/keys/{key}")
+        expect(200, "post /v1/batch/patch", {"records": [{"key": "n", "patch": {"increment": 1}}]})
         expect(200, "post /v1/batch/put", {"records": [{"key": binary, "value": "v", "if_absent": True}] * 2})
         expect(200, "get /v1/changes?cursor=all")
         expect(200, "post /v1/changes", {"cursor": "all", "prefix": binary, "values": False})

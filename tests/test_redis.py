@@ -44,6 +44,62 @@ GETDEL @d
 DEL @a @a @missing @b
 UNLINK @c @empty
 DEL
+INCR @n
+INCRBY @n 41
+DECR @n
+DECRBY @n -9
+GET @n
+INCRBY @n +1
+INCRBY @n 01
+INCRBY @n 9223372036854775807
+INCRBY @n 9223372036854775808
+DECRBY @n -9223372036854775808
+DECR @below
+SET @n " 1"
+INCR @n
+SET @n -0
+INCR @n
+SET @n -9223372036854775808
+DECR @n
+INCR
+SADD @n x
+SREM @n x
+SMEMBERS @n
+SCARD @n
+SISMEMBER @n x
+SSCAN @n 0
+SADD @s a "" a "\xff"
+SADD @s a b
+SADD @s
+SCARD @s
+SISMEMBER @s ""
+SISMEMBER @s c
+SSCAN @s 0 MATCH b* COUNT 100
+SSCAN @s x
+SSCAN @s 0 COUNT 0
+SSCAN @s 0 TYPE set
+SREM @s "" b "\xff" c
+SMEMBERS @s
+TYPE @s
+EXISTS @s
+GET @s
+MGET @s @n
+STRLEN @s
+INCR @s
+GETSET @s v
+GETDEL @s
+SET @s v GET
+SETNX @s v
+SCARD @s
+SREM @s a
+EXISTS @s
+SREM @s a
+SMEMBERS @s
+SCARD @s
+SSCAN @s 0
+SADD @s a
+SET @s plain
+GET @s
 SCAN x
 SCAN 0 COUNT 0
 SCAN 0 COUNT x
@@ -141,7 +197,9 @@ def test_a_transaction_runs_none_of_its_commands(node: Node, key: str) -> None:
     assert client.get(key) is None
 
 
-@pytest.mark.parametrize("command", ["MSET @ v", "SET @ v EX 5", "SETEX @ 5 v", "INCR @", "HSET @ f v"])
+@pytest.mark.parametrize(
+    "command", ["MSET @ v", "SET @ v EX 5", "SETEX @ 5 v", "INCRBYFLOAT @ 1", "HSET @ f v"]
+)
 def test_what_cannot_be_kept_is_refused_by_name(node: Node, key: str, command: str) -> None:
     with pytest.raises(redis.ResponseError, match="'EX'" if " EX " in command else command.split()[0]):
         node.redis().execute_command(*command.replace("@", key).split())

@@ -66,7 +66,7 @@ impl Action {
 
     fn bytes(&self) -> usize {
         match self {
-            Action::Write(Write { change: Change::Put(value), .. }) => value.len(),
+            Action::Write(write) => write.change.payload_len(),
             _ => 0,
         }
     }

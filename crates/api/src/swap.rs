@@ -58,7 +58,13 @@ impl Swap {
         let version = old.as_ref().map(|old| old.version);
         if !applied || old.is_none() && write.change == Change::Delete {
             let existed = Some(old.is_some());
-            return Some(Ok(Response::Written(Written { applied, version, existed, previous: old })));
+            return Some(Ok(Response::Written(Written {
+                applied,
+                version,
+                existed,
+                previous: old,
+                edited: None,
+            })));
         }
         let Some(old) = old.filter(|old| !old.is_short()) else {
             *self = Swap::WritingOverShort { read: version };

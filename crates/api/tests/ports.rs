@@ -188,7 +188,7 @@ async fn a_listing_is_compressed_only_for_a_client_that_accepts_it() {
         assert_eq!(String::from_utf8_lossy(head).contains("content-encoding: zstd"), is_packed, "{codings}");
         let body = if is_packed { zstd::decode_all(body).unwrap() } else { body.to_vec() };
         let listing: Listing = serde_json::from_slice(&body).unwrap();
-        assert_eq!(listing.records[0].value.as_ref().unwrap().0, "text ".repeat(1000));
+        assert_eq!(listing.records[0].value.as_ref().unwrap().bytes, "text ".repeat(1000));
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Args {
 #[derive(serde::Serialize)]
 struct Line {
     key: Blob,
-    value: Blob,
+    value: ringkeep_json::Value,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -44,7 +44,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if ringkeep_core::is_reserved(&record.key) {
             return ControlFlow::Continue(());
         }
-        let line = Line { key: Blob(record.key), value: Blob(record.value) };
+        let line = Line { value: ringkeep_json::Value::of(&record), key: Blob(record.key) };
         let line = serde_json::to_string(&line).expect("blobs always serialize") + "\n";
         written = print_json_lines(&mut out, is_shown, line.as_bytes());
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }

@@ -80,7 +80,11 @@ pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
     let version = reply.version.context(NO_ETAG)?;
     let mut stdout = io::stdout();
     if json {
-        print_json(&Record { key: key.blob(), value: Some(Blob(reply.body)), version })?;
+        print_json(&Record {
+            key: key.blob(),
+            value: Some(ringkeep_json::Value::plain(reply.body)),
+            version,
+        })?;
     } else if stdout.is_terminal() {
         for line in String::from_utf8_lossy(&reply.body).lines() {
             writeln!(stdout, "{}", line.split('\t').map(words::inert).collect::<Vec<_>>().join("\t"))?;

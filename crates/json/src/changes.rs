@@ -81,7 +81,7 @@ pub struct Change {
     /// Counts the key's changes, so a gap shows that some were left out. It is 1 if the key was missing before.
     pub revision: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<Blob>,
+    pub value: Option<crate::Value>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
 }
@@ -96,7 +96,7 @@ impl Change {
             time: time.map(|time| humantime::format_rfc3339_millis(UNIX_EPOCH + time).to_string()),
             writer: trail.and_then(|trail| trail.writer.as_deref()).map(String::from),
             revision: trail.map_or(0, |trail| trail.earlier_changes).saturating_add(1),
-            value: (has_value && !deleted).then_some(Blob(record.value)),
+            value: (has_value && !deleted).then(|| crate::Value::of(&record)),
             key: Blob(record.key),
             deleted,
         }

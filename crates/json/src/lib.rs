@@ -29,6 +29,7 @@ pub mod receipt;
 mod records;
 mod ring;
 mod scalars;
+mod sets;
 mod status;
 pub mod tries;
 
@@ -48,6 +49,7 @@ pub use records::{
 };
 pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
+pub use sets::{BatchPatch, KeyPatch, Patch, Patched, Set, SetPage, Value, members_of};
 pub use status::{
     AWAITS_ROOM, Counters, LACKS_HEIRS, Location, NOT_READY, Outage, Peer, Peers, Phase, Position, Process,
     Range, Status, problems,

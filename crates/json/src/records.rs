@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_untagged::UntaggedEnumVisitor;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Blob, Problem, RingId};
+use super::{Blob, Patched, Problem, RingId, Value};
 
 pub const BATCH_ITEMS_MAX: usize = 1000;
 /// Room for the largest record, even if JSON spends six characters on each of its bytes.
@@ -45,7 +45,8 @@ pub struct ListRequest {
     pub values: bool,
     pub prefix: Blob,
     /// Up to 10,000 fingerprints, end to end: for each record, the first 3 bytes of its checksum. That is the
-    /// first half of the SHA-256 of its key's ID, as 16 bytes, and then its value.
+    /// first half of the SHA-256 of its key's ID, as 16 bytes, and then its value. For a set, the ID is inverted, and the
+    /// value is its members in byte order as a CBOR array of byte strings.
     #[serde(serialize_with = "optional_base64")]
     pub known: Option<Blob>,
 }
@@ -96,7 +97,7 @@ pub struct Listing {
 pub struct Record {
     pub key: Blob,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<Blob>,
+    pub value: Option<Value>,
     /// The ETag, without its quotes.
     pub version: String,
 }
@@ -122,7 +123,7 @@ pub struct BatchPut {
 #[serde(deny_unknown_fields)]
 pub struct Put {
     pub key: Blob,
-    pub value: Blob,
+    pub value: Value,
     /// Write only over this version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_version: Option<String>,
@@ -164,20 +165,25 @@ pub struct BatchReply {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outcome {
-    /// What the same request alone would have got: 200, 201, 204, 404, 412, 413, 414, 422, 501, 503 or 504.
+    /// What the same request alone would have got: 200, 201, 204, 404, 409, 412, 413, 414, 422, 501, 503 or 504.
     pub status: u16,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<Blob>,
+    pub value: Option<Value>,
     /// The ETag, without its quotes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    /// What a patch replies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub patched: Option<Patched>,
     /// Present if `status` is 400 or more.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub problem: Option<Problem>,
 }
 
 /// Keeps one item more than a batch may have: enough to refuse it, without holding millions of tiny items.
-fn capped<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
+pub(crate) fn capped<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
     UntaggedEnumVisitor::new()
         .seq(|mut list| {
             let mut items = Vec::new();

@@ -84,10 +84,14 @@ impl<'de> Deserialize<'de> for Blob {
             .string(|text| Ok(Blob(Bytes::copy_from_slice(text.as_bytes()))))
             .map(|map| {
                 let Binary { base64 } = map.deserialize()?;
-                BASE64_STANDARD.decode(base64).map(|bytes| Blob(bytes.into())).map_err(de::Error::custom)
+                decode_base64(&base64).map(Blob)
             })
             .deserialize(deserializer)
     }
+}
+
+pub(crate) fn decode_base64<E: de::Error>(text: &str) -> Result<Bytes, E> {
+    BASE64_STANDARD.decode(text).map(Bytes::from).map_err(E::custom)
 }
 
 impl Blob {

@@ -9,7 +9,8 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
 use ringkeep_json::{
-    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Put,
+    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPatch, BatchPut, BatchReply, Blob, Delete, KeyPatch,
+    Outcome, Put, Value,
 };
 use ringkeep_node::Deadline;
 use tokio::time::timeout;
@@ -18,6 +19,7 @@ use super::conditions::parse_version;
 use super::keys::{put_status, valid_key};
 use super::refusal::Refusal;
 use super::refusal::parse_json;
+use super::sets::{change_of, patched};
 use super::tries::Tries;
 use super::{Due, Permitted, Shared};
 use crate::expected::expect;
@@ -28,6 +30,8 @@ use crate::service::{Service, write};
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
 /// A batch waits for room for this part of the deadline at most.
 const WAIT_PARTS: u32 = 4;
+/// Short binary members take much more room in JSON.
+const SET_GROWTH_MAX: usize = 6;
 
 /// Read many records
 ///
@@ -46,7 +50,8 @@ pub(super) async fn get(
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
     run(service, &permit, deadline, actions, &[], |answer| {
         let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
-        let weight = weight(&record.value);
+        let weight =
+            if record.is_set() { SET_GROWTH_MAX * record.value.len() } else { weight(&record.value) };
         if weighed + weight > REPLY_VALUE_BYTES_MAX {
             let detail = "the reply is full; ask for this key again";
             return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "reply_full", detail));
@@ -55,8 +60,8 @@ pub(super) async fn get(
             return Err(Failure::Overloaded.into());
         }
         (held, weighed) = (held + record.value.len(), weighed + weight);
-        let (value, version) = (Some(Blob(record.value)), Some(record.version.to_string()));
-        Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, problem: None })
+        let (value, version) = (Some(Value::of(&record)), Some(record.version.to_string()));
+        Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, ..Outcome::default() })
     })
     .await
 }
@@ -123,18 +128,44 @@ pub(super) async fn delete(
     .await
 }
 
+/// Edit many sets and counters
+///
+/// Not atomic: check every outcome. If the request as a whole is refused, nothing changed.
+#[utoipa::path(post, path = "/v1/batch/patch", operation_id = "batch_patch", tag = "records", request_body = BatchPatch,
+    responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
+pub(super) async fn patch(
+    State(service): Shared,
+    Extension(deadline): Due,
+    Extension(permit): Permitted,
+    Extension(tries): Extension<Tries>,
+    body: Bytes,
+) -> Result<Json<BatchReply>, Refusal> {
+    let BatchPatch { records } = parse_json(&body)?;
+    let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
+    let actions = records.into_iter().map(|KeyPatch { key, patch, idempotency_key }| {
+        let write = write(valid_key(key.0)?, change_of(patch)?, Vec::new());
+        tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
+    });
+    run(service, &permit, deadline, actions, &unseen, |answer| {
+        let written: Written = expect(answer)?;
+        let (patched, version) = (patched(&written)?, written.version.map(|version| version.to_string()));
+        Ok(Outcome { status: StatusCode::OK.as_u16(), patched, version, ..Outcome::default() })
+    })
+    .await
+}
+
 fn version_is(text: String) -> Condition {
     Condition::VersionIn(Vec::from_iter(parse_version(text.as_bytes())))
 }
 
 fn put_action(put: Put, tries: Tries) -> Result<Action, Refusal> {
     let Put { key, value, if_version, if_absent, idempotency_key } = put;
-    if value.0.len() > VALUE_LEN_MAX {
+    if value.bytes.len() > VALUE_LEN_MAX {
         return Err(Failure::ValueLength.into());
     }
     let conditions =
         if_version.map(version_is).into_iter().chain(if_absent.then_some(Condition::Absent)).collect();
-    let write = write(valid_key(key.0)?, Change::Put(value.0), conditions);
+    let write = write(valid_key(key.0)?, value.into_put(), conditions);
     tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
 }
 

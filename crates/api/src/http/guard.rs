@@ -107,7 +107,8 @@ async fn pass(
     let read_whole = match head.method {
         _ if needs == Right::None || body.is_end_stream() => Ok((Bytes::new(), arrival.of_latest_read())),
         ref method => {
-            let max = if method == Method::POST { BATCH_BODY_MAX } else { VALUE_LEN_MAX };
+            let max =
+                if matches!(*method, Method::POST | Method::PATCH) { BATCH_BODY_MAX } else { VALUE_LEN_MAX };
             Box::pin(read_body(body, max, &mut lease, arrival, limit.wait_max())).await
         }
     };
@@ -173,7 +174,7 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
             "If-Match and If-None-Match are for one key; give each item of a batch its if_version or if_absent",
         ));
     }
-    let is_for_many = matches!(head.uri.path(), "/v1/batch/put" | "/v1/batch/delete");
+    let is_for_many = matches!(head.uri.path(), "/v1/batch/put" | "/v1/batch/delete" | "/v1/batch/patch");
     if is_for_many && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
         return Err(Refusal::bad_request(
             "Idempotency-Key is for one key; give each item of a batch its idempotency_key",
@@ -294,6 +295,7 @@ fn right_needed(method: &Method, path: &str) -> Right {
 /// Those that judge each key or prefix against the permit. A confined token reaches no other.
 fn heeds_prefixes(path: &str) -> bool {
     path.starts_with(keys::PATH)
+        || path.starts_with(super::sets::PATH)
         || matches!(
             path,
             "/v1/keys"
@@ -302,6 +304,7 @@ fn heeds_prefixes(path: &str) -> bool {
                 | "/v1/batch/get"
                 | "/v1/batch/put"
                 | "/v1/batch/delete"
+                | "/v1/batch/patch"
                 | "/v1/token"
         )
 }

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, he
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Condition, Failure, Id, Record, Request, Version, Written};
+use ringkeep_core::{Change, Condition, Failure, Id, Misfit, Record, Request, Version, Written};
 use ringkeep_json::{KEY_ID_HEADER, RingId};
 use ringkeep_node::Deadline;
 
@@ -34,7 +34,8 @@ pub(super) async fn serve(
         Method::GET | Method::HEAD => get(service, call, head).await,
         Method::PUT => put(service, call, head, body.clone()).await,
         Method::DELETE => delete(service, call, head).await,
-        _ => Ok(([(header::ALLOW, "GET,HEAD,PUT,DELETE")], Refusal::bad_method()).into_response()),
+        Method::PATCH => Box::pin(super::sets::patch(service, call, head, body)).await,
+        _ => Ok(([(header::ALLOW, "GET,HEAD,PUT,PATCH,DELETE")], Refusal::bad_method()).into_response()),
     }
 }
 
@@ -67,12 +68,13 @@ pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Refusal> {
     }
 }
 
-fn etag(version: Option<Version>) -> AppendHeaders<Option<(HeaderName, HeaderValue)>> {
+pub(super) fn etag(version: Option<Version>) -> AppendHeaders<Option<(HeaderName, HeaderValue)>> {
     let quoted = |version| format!("\"{version}\"").try_into().expect("a version is printable");
     AppendHeaders(version.map(|version| (header::ETAG, quoted(version))))
 }
 
 pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
+    super::sets::patched(written)?;
     match (written.applied, written.existed) {
         (false, _) => Err(Refusal::condition_failed()),
         (true, Some(false)) => Ok(StatusCode::CREATED),
@@ -89,12 +91,16 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
             headers(("ETag" = String))),
         (status = 304, description = "`If-None-Match` names the record's version.", headers(("ETag" = String))),
         (status = 404, description = "No record has this key."),
+        (status = 409, description = "The key holds a set."),
         (status = 412, description = "`If-Match` does not name the record's version."),
     ))]
 async fn get(service: &Service, call: &Call, head: &Parts) -> Result<Response, Refusal> {
     let (key, conditions) = (key_of(&head.uri)?, Preconditions::parse(&head.headers)?);
     call.permit.check(&key)?;
     let (record, len) = read(service, head, key, call.deadline).await?.ok_or_else(Refusal::no_such_key)?;
+    if record.version.is_of_a_set() {
+        return Ok((etag(Some(record.version)), Refusal::from(Misfit::IsSet)).into_response());
+    }
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
     let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
@@ -161,7 +167,12 @@ async fn delete(service: &Service, call: &Call, head: &Parts) -> Result<Response
     })
 }
 
-async fn apply(service: &Service, call: &Call, head: &Parts, change: Change) -> Result<Written, Refusal> {
+pub(super) async fn apply(
+    service: &Service,
+    call: &Call,
+    head: &Parts,
+    change: Change,
+) -> Result<Written, Refusal> {
     let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
     let mut write = call.tries.tag(write, name_in(&head.headers)?)?;
     call.permit.sign(&mut write)?;

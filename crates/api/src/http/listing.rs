@@ -7,7 +7,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
 use ringkeep_core::{FINGERPRINT_LEN, FINGERPRINTS_MAX, Filter, Id, KEY_LEN_MAX, Span};
-use ringkeep_json::{Blob, LIST_LIMIT_MAX, LeftOut, ListQuery, ListRequest, Listing, Record, RingId};
+use ringkeep_json::{Blob, LIST_LIMIT_MAX, LeftOut, ListQuery, ListRequest, Listing, Record, RingId, Value};
 use ringkeep_node::Deadline;
 
 use super::refusal::{Refusal, parse_json};
@@ -89,8 +89,8 @@ async fn page(
         false => query.gather(service, deadline).await?,
     };
     let records = page.records.into_iter().map(|record| Record {
+        value: values.then(|| Value::of(&record)),
         key: Blob(record.key),
-        value: values.then_some(Blob(record.value)),
         version: record.version.to_string(),
     });
     let left_out = page.left_out.filter(|_| is_comparing).map(LeftOut::from);

@@ -14,6 +14,7 @@ mod openapi;
 mod packing;
 mod receipts;
 mod refusal;
+mod sets;
 mod site;
 mod token;
 mod tries;
@@ -62,6 +63,8 @@ impl Port {
             .route("/v1/batch/get", post(batch::get))
             .route("/v1/batch/put", post(batch::put))
             .route("/v1/batch/delete", post(batch::delete))
+            .route("/v1/batch/patch", post(batch::patch))
+            .route("/v1/sets/{*key}", get(sets::members))
             .route("/v1/locate/{*key}", get(admin::locate_key))
             .route("/v1/ids/{id}", get(admin::locate_id))
             .route("/v1/token", get(token::describe))

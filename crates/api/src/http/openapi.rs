@@ -13,7 +13,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response};
 use utoipa::{IntoParams, OpenApi};
 
 use super::described::ReceiptParams;
-use super::{admin, batch, changes, keys, listing, refusal, site, token};
+use super::{admin, batch, changes, keys, listing, refusal, sets, site, token};
 use crate::service::Service;
 
 #[derive(OpenApi)]
@@ -27,7 +27,7 @@ use crate::service::Service;
         admin::invitations,
         admin::leave,
         admin::recover, admin::announce, admin::notices, admin::metrics, site::healthz, site::readyz,
-        token::describe,
+        token::describe, sets::patch, sets::members, batch::patch,
     ),
     components(schemas(Problem)),
     security((), ("token" = [])),
@@ -65,7 +65,7 @@ fn describe() -> utoipa::openapi::OpenApi {
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     api.components.get_or_insert_default().add_security_scheme("token", bearer);
     for path in api.paths.paths.values_mut() {
-        [&mut path.get, &mut path.put, &mut path.post, &mut path.delete]
+        [&mut path.get, &mut path.put, &mut path.post, &mut path.delete, &mut path.patch]
             .into_iter()
             .flatten()
             .for_each(add_common_parts);

@@ -9,6 +9,7 @@ use super::plan::{NO_EXPIRY, Plan, Planned, unsupported, wrong_arity};
 use super::reply::{OK, Reply, Shape, quote};
 use super::scan::Scan;
 use super::session::Session;
+use super::sets::{self, Question};
 use crate::permit::Right;
 
 enum Handler {
@@ -53,6 +54,16 @@ static COMMANDS: &[Command] = {
         command("getdel", 2, Write, Key(|args| one(Shape::Previous, args, Change::Delete, Option::None))),
         command("delifeq", 3, Write, Key(delete_if_equal)),
         command("delex", -2, Write, Key(delete_on_condition)),
+        command("incr", 2, Write, Key(|args| sets::increment(args, 1))),
+        command("incrby", 3, Write, Key(|args| sets::increment(args, 1))),
+        command("decr", 2, Write, Key(|args| sets::increment(args, -1))),
+        command("decrby", 3, Write, Key(|args| sets::increment(args, -1))),
+        command("sadd", -3, Write, Key(|args| sets::change_members(args, true))),
+        command("srem", -3, Write, Key(|args| sets::change_members(args, false))),
+        command("smembers", 2, Read, Key(|args| Question::Members.about(&args[0]))),
+        command("sismember", 3, Read, Key(|args| Question::Has(args[1].to_vec()).about(&args[0]))),
+        command("scard", 2, Read, Key(|args| Question::Count.about(&args[0]))),
+        command("sscan", -3, Read, Key(sets::scan)),
         command("scan", -2, Read, Other(|_, args| Scan::parse(&args[0], &args[1..]).map(Plan::Scan))),
         command("ping", -1, Read, Other(Session::ping)),
         command("echo", 2, Read, Other(Session::ping)),
@@ -147,12 +158,13 @@ fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
     let mut plan = command.ok_or_else(|| refuse(name))?.plan(session, args)?;
     let admitted = match &mut plan {
         Plan::Keys(_, actions) => actions.iter_mut().try_for_each(|action| session.permit.admit(action)),
+        Plan::Set(_, get) => session.permit.admit(get),
         Plan::Scan(scan) => session.permit.check(&scan.prefix()),
         Plan::Reply(_) | Plan::Quit(_) => Ok(()),
     };
     admitted.map_err(|confined| Reply::error(format!("NOPERM {confined}")))?;
     match plan {
-        Plan::Keys(..) | Plan::Scan(_) if session.wants_other_database => {
+        Plan::Keys(..) | Plan::Set(..) | Plan::Scan(_) if session.wants_other_database => {
             Err(Reply::error("NOTRUN because SELECT was refused; there is only database 0"))
         }
         plan => Ok(plan),
@@ -183,8 +195,7 @@ fn refuse(name: &[u8]) -> Reply {
             "nothing is atomic across keys; use a plain pipeline (redis-py: transaction=False). \
              No command will run until EXEC or DISCARD"
         }
-        b"watch" | b"unwatch" | b"incr" | b"incrby" | b"incrbyfloat" | b"decr" | b"decrby" | b"append"
-        | b"setrange" => "use GET, and then SET with IFEQ",
+        b"watch" | b"unwatch" | b"incrbyfloat" | b"append" | b"setrange" => "use GET, and then SET with IFEQ",
         b"setex" | b"psetex" | b"getex" | b"expire" | b"pexpire" | b"expireat" | b"pexpireat"
         | b"persist" | b"ttl" | b"pttl" => NO_EXPIRY,
         b"keys" | b"dbsize" | b"randomkey" | b"flushdb" | b"flushall" => {

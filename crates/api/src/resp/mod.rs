@@ -11,6 +11,7 @@ mod plan;
 mod reply;
 mod scan;
 mod session;
+mod sets;
 
 pub(crate) use connection::serve;
 pub use glob::glob_matches;

@@ -7,15 +7,17 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ringkeep_core::{Change, Condition, Failure, Request, VALUE_LEN_MAX};
+use ringkeep_core::{Condition, Failure, Request, VALUE_LEN_MAX};
 use ringkeep_node::Moment;
 
 use super::output::Output;
 use super::plan::Plan;
 use super::reply::{Dialect, Gathering, Reply, Shape};
+use super::sets::Question;
 use crate::memory::{Lease, Pool};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::Service;
+use smallvec::smallvec;
 
 /// How far replies may pile up behind one that is slow.
 const SLOTS_MAX: usize = 4096;
@@ -98,20 +100,27 @@ impl Pipeline {
             _ => None,
         };
         let (writes, leads) = (plan.writes(), self.is_empty());
+        let (plan, question) = match plan {
+            Plan::Set(question, get) => (Plan::Keys(Shape::Value, smallvec![get]), Some(question)),
+            plan => (plan, None),
+        };
         let (progress, bytes) = match plan {
+            Plan::Set(..) => unreachable!("it has become a get"),
             Plan::Reply(reply) | Plan::Quit(reply) => {
                 let bytes = reply.size();
                 (Progress::Done(reply), bytes)
             }
             Plan::Scan(scan) => (Progress::Alone(scan.run(self.service.clone(), deadline).boxed()), 0),
             Plan::Keys(shape, actions) => {
-                let bytes = actions.iter().map(cost).sum();
+                let bytes =
+                    actions.iter().map(cost).sum::<usize>() + question.as_ref().map_or(0, Question::held_len);
                 // With one key, nearly all of that has been leased as input.
                 let lease = if actions.len() == 1 { Lease::take_over } else { Lease::resize };
                 if !lease(&mut self.lease, self.held_bytes + bytes) {
                     return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, arrived);
                 }
-                let gathering = Gathering::new(shape, actions.len());
+                let mut gathering = Gathering::new(shape, actions.len());
+                gathering.question = question;
                 let number = self.first + self.slots.len() as u64;
                 for (action, place) in actions.into_iter().zip(0..) {
                     self.sequencer.submit((number, place), action, deadline);
@@ -130,14 +139,19 @@ impl Pipeline {
             moved = true;
             let slot = &mut self.slots[(number - self.first) as usize];
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
-            let mut part = gathering.shape.part(answer);
-            if let Ok(Reply::Bulk(value)) = &part {
+            let mut part = gathering.part(answer);
+            let len = match &part {
+                Ok(Reply::Bulk(value)) => Some(value.len()),
+                Ok(members @ (Reply::Set(_) | Reply::Array(_))) => Some(members.size()),
+                _ => None,
+            };
+            if let Some(len) = len {
                 // A write's reply can't be read again, and must not be lost lightly.
                 let wrote = gathering.shape == Shape::Previous;
                 let lease = if wrote { Lease::take_over } else { Lease::resize };
-                if lease(&mut self.lease, self.held_bytes + value.len()) {
-                    self.held_bytes += value.len();
-                    slot.bytes += value.len();
+                if lease(&mut self.lease, self.held_bytes + len) {
+                    self.held_bytes += len;
+                    slot.bytes += len;
                 } else if let Some((key, arrived)) = self.lone_get.take() {
                     let get = get_in_turn(self.service.clone(), self.pool.lease(), key, arrived);
                     slot.progress = Progress::Alone(get.boxed());
@@ -198,7 +212,7 @@ fn cost(action: &Action) -> usize {
         + match action {
             Action::Get(key) | Action::Measure(key) => key.len(),
             Action::Write(write) => {
-                let value = if let Change::Put(value) = &write.change { value.len() } else { 0 };
+                let value = write.change.payload_len();
                 let compared =
                     if let [Condition::ValueIs(old)] = &write.conditions[..] { old.len() } else { 0 };
                 write.key.len() + value + compared

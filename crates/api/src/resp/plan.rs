@@ -4,11 +4,14 @@ use smallvec::SmallVec;
 
 use super::reply::{Reply, Shape, quote};
 use super::scan::Scan;
+use super::sets::Question;
 use crate::sequencer::Action;
 
 pub(super) enum Plan {
     Reply(Reply),
     Keys(Shape, SmallVec<[Action; 1]>),
+    /// The action is a get of its key.
+    Set(Question, Action),
     Scan(Scan),
     /// Sends the reply, and then closes the connection.
     Quit(Reply),

@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use ringkeep_core::{Answer, Failure, Record, Written};
+use ringkeep_core::{Answer, Edited, Failure, Misfit, Record, Response, TagRefusal, Version, Written};
 
 use super::output::{Output, SHARED_MIN};
+use super::sets::Question;
 use crate::expected::{Measure, expect};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,7 @@ pub(super) enum Reply {
     Bulk(Bytes),
     Null,
     Array(Vec<Reply>),
+    Set(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
 }
 
@@ -55,7 +57,7 @@ impl Reply {
             + match self {
                 Reply::Error(text) => text.len(),
                 Reply::Bulk(bytes) => bytes.len(),
-                Reply::Array(items) => items.iter().map(Reply::size).sum(),
+                Reply::Array(items) | Reply::Set(items) => items.iter().map(Reply::size).sum(),
                 Reply::Map(pairs) => pairs.iter().map(|(_, value)| value.size()).sum(),
                 Reply::Simple(_) | Reply::Integer(_) | Reply::Null => 0,
             }
@@ -75,8 +77,9 @@ impl Reply {
             (Reply::Bulk(bytes), _) => bulk(out, bytes),
             (Reply::Null, Dialect::Resp2) => line(out, b'$', "-1"),
             (Reply::Null, Dialect::Resp3) => line(out, b'_', ""),
-            (Reply::Array(items), _) => {
-                number(out, b'*', items.len());
+            (Reply::Array(items) | Reply::Set(items), _) => {
+                let is_set = matches!((self, dialect), (Reply::Set(_), Dialect::Resp3));
+                number(out, if is_set { b'~' } else { b'*' }, items.len());
                 items.iter().for_each(|item| item.encode(dialect, output));
             }
             (Reply::Map(pairs), _) => {
@@ -119,6 +122,7 @@ impl From<Failure> for Reply {
     fn from(failure: Failure) -> Reply {
         let code = match failure {
             Failure::KeyLength | Failure::ValueLength => "LIMIT",
+            Failure::Tag(TagRefusal::NoTrails) => "UNSUPPORTED",
             Failure::ReadOnly => "NOPERM",
             Failure::OutcomeUnknown => "UNKNOWN",
             _ => "TRYAGAIN",
@@ -139,20 +143,35 @@ pub(super) enum Shape {
     CountApplied,
     CountDeleted,
     Previous,
+    Edited,
+}
+
+pub(super) fn type_name(version: Version) -> &'static str {
+    if version.is_of_a_set() { "set" } else { "string" }
 }
 
 impl Shape {
     /// The part of the reply that one key gives.
     pub fn part(self, answer: Answer) -> Result<Reply, Failure> {
-        let value = |record: Option<Record>| record.map_or(Reply::Null, |record| Reply::Bulk(record.value));
+        if let Ok(Response::Written(Written { edited: Some(Edited::Refused(misfit)), .. })) = answer {
+            return Ok(misfit.into());
+        }
+        let value = |record: Option<Record>| match record {
+            Some(record) if !record.is_set() => Reply::Bulk(record.value),
+            Some(_) if self != Shape::Values => Misfit::IsSet.into(),
+            _ => Reply::Null,
+        };
         let count = |counts: bool| Reply::Integer(counts.into());
         let read = expect::<Option<Record>>;
         let measure = expect::<Option<Measure>>;
         let written = expect::<Written>;
         Ok(match self {
             Shape::Value | Shape::Values => value(read(answer)?),
-            Shape::Length => Reply::Integer(measure(answer)?.map_or(0, |it| it.len as i64)),
-            Shape::Type => Reply::Simple(measure(answer)?.map_or("none", |_| "string")),
+            Shape::Length => match measure(answer)? {
+                Some(it) if it.version.is_of_a_set() => Misfit::IsSet.into(),
+                found => Reply::Integer(found.map_or(0, |it| it.len as i64)),
+            },
+            Shape::Type => Reply::Simple(measure(answer)?.map_or("none", |it| type_name(it.version))),
             Shape::CountFound => count(measure(answer)?.is_some()),
             Shape::OkIfApplied => {
                 if written(answer)?.applied {
@@ -164,17 +183,27 @@ impl Shape {
             Shape::CountApplied => count(written(answer)?.applied),
             Shape::CountDeleted => count(written(answer)?.existed == Some(true)),
             Shape::Previous => value(written(answer)?.previous),
+            Shape::Edited => Reply::Integer(match written(answer)?.edited {
+                Some(Edited::Number(sum)) => sum,
+                Some(Edited::Members { added, removed, .. }) => (added + removed).into(),
+                _ => return Err(Failure::OutcomeUnknown),
+            }),
         })
     }
 
     pub fn writes(self) -> bool {
-        matches!(self, Shape::OkIfApplied | Shape::CountApplied | Shape::CountDeleted | Shape::Previous)
+        matches!(
+            self,
+            Shape::OkIfApplied | Shape::CountApplied | Shape::CountDeleted | Shape::Previous | Shape::Edited
+        )
     }
 }
 
 /// A reply that is put together as the answers for its keys come in.
 pub(super) struct Gathering {
     pub shape: Shape,
+    /// Takes the place of the shape.
+    pub question: Option<Question>,
     missing: usize,
     so_far: Reply,
     failure: Option<Failure>,
@@ -184,7 +213,14 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(shape: Shape, keys: usize) -> Gathering {
         let so_far = if shape == Shape::Values { Reply::Array(vec![Reply::Null; keys]) } else { Reply::Null };
-        Gathering { shape, missing: keys, so_far, failure: None, any_succeeded: false }
+        Gathering { shape, question: None, missing: keys, so_far, failure: None, any_succeeded: false }
+    }
+
+    pub fn part(&self, answer: Answer) -> Result<Reply, Failure> {
+        match &self.question {
+            Some(question) => question.reply(answer),
+            None => self.shape.part(answer),
+        }
     }
 
     /// Returns the reply once every key has its part.

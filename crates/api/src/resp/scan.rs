@@ -10,11 +10,13 @@ use tokio::time::Instant;
 
 use super::glob::{check_len, glob_matches};
 use super::parser::parse_number;
-use super::reply::{Reply, SYNTAX_ERROR};
+use super::reply::{Reply, SYNTAX_ERROR, type_name};
 use crate::service::Service;
 
 const COUNT_DEFAULT: usize = 10;
 const COUNT_MAX: usize = 1000;
+/// Longer than any type's name.
+const KIND_LEN_MAX: usize = 16;
 /// How long one call goes on through empty ranges in search of its count.
 const EFFORT: Duration = Duration::from_millis(500);
 /// Matching may take a step for each pair of bytes, on the thread that serves every client. With more, they get their turn.
@@ -29,8 +31,8 @@ pub(super) struct Scan {
     from: Id,
     count: usize,
     pattern: Option<Bytes>,
-    /// False if `TYPE` names something that no key here is.
-    wants_strings: bool,
+    /// What `TYPE` names, in lower case.
+    kind: Option<Vec<u8>>,
 }
 
 fn cursor_of(id: Id) -> u64 {
@@ -43,20 +45,28 @@ fn start_of(cursor: u64) -> Result<Id, Reply> {
     is_ours.then_some(start).ok_or(Reply::error("NOTRUN no node gave this cursor; start again from 0"))
 }
 
+pub(super) fn parse_pattern(word: &[u8]) -> Result<Bytes, Reply> {
+    check_len(word.len()).map(|()| Bytes::copy_from_slice(word))
+}
+
+pub(super) fn parse_count(word: &[u8]) -> Result<usize, Reply> {
+    match parse_number::<i64>(word) {
+        Some(count @ 1..) => Ok(count as usize),
+        Some(_) => Err(SYNTAX_ERROR),
+        None => Err(Reply::error("ERR value is not an integer or out of range")),
+    }
+}
+
 impl Scan {
     pub fn parse(cursor: &[u8], options: &[Bytes]) -> Result<Scan, Reply> {
         let from = start_of(parse_number(cursor).ok_or(Reply::error("ERR invalid cursor"))?)?;
-        let mut scan = Scan { from, count: COUNT_DEFAULT, pattern: None, wants_strings: true };
+        let mut scan = Scan { from, count: COUNT_DEFAULT, pattern: None, kind: None };
         for option in options.chunks(2) {
             let [name, value] = option else { return Err(SYNTAX_ERROR) };
             match &name.to_ascii_lowercase()[..] {
-                b"match" => scan.pattern = Some(check_len(value.len()).map(|()| value.clone())?),
-                b"type" => scan.wants_strings = value.eq_ignore_ascii_case(b"string"),
-                b"count" => match parse_number::<i64>(value) {
-                    Some(count @ 1..) => scan.count = (count as usize).min(COUNT_MAX),
-                    Some(_) => return Err(SYNTAX_ERROR),
-                    None => return Err(Reply::error("ERR value is not an integer or out of range")),
-                },
+                b"match" => scan.pattern = Some(parse_pattern(value)?),
+                b"type" => scan.kind = Some(value[..value.len().min(KIND_LEN_MAX)].to_ascii_lowercase()),
+                b"count" => scan.count = parse_count(value)?.min(COUNT_MAX),
                 _ => return Err(SYNTAX_ERROR),
             }
         }
@@ -93,7 +103,7 @@ impl Scan {
                 page => page?,
             };
             let mut unmatched = page.next;
-            for Record { key, .. } in page.records {
+            for Record { key, version, .. } in page.records {
                 if pattern.len() * key.len() > MATCH_STEPS_LIGHT {
                     let id = Id::of_key(&key);
                     if started.elapsed() > EFFORT && cursor_of(id) > cursor_of(self.from) {
@@ -102,7 +112,8 @@ impl Scan {
                     }
                     tokio::task::yield_now().await;
                 }
-                match self.pattern.as_ref().is_none_or(|pattern| glob_matches(pattern, &key)) {
+                let is_of_kind = self.kind.as_ref().is_none_or(|kind| kind == type_name(version).as_bytes());
+                match is_of_kind && self.pattern.as_ref().is_none_or(|pattern| glob_matches(pattern, &key)) {
                     true => keys.push(key),
                     false => passed_over += 1,
                 }
@@ -121,7 +132,6 @@ impl Scan {
         };
         // The next call lists these.
         while keys.pop_if(|key| cursor != 0 && cursor_of(Id::of_key(key)) >= cursor).is_some() {}
-        keys.retain(|_| self.wants_strings);
         let keys = keys.into_iter().map(Reply::Bulk).collect();
         Ok(Reply::Array(vec![Reply::text(cursor.to_string()), Reply::Array(keys)]))
     }

@@ -104,8 +104,9 @@ impl Archive {
             _ if !applied => old.as_ref().map(|record| record.version),
             Change::Put(value) => Some(self.put(write.key, value)),
             Change::Delete => self.records.remove(&Id::of_key(&write.key)).and(None),
+            Change::PutSet(_) | Change::Edit(_) => unreachable!("sets and counters are tried on real rings"),
         };
-        Written { applied, version, existed: Some(old.is_some()), previous }
+        Written { applied, version, existed: Some(old.is_some()), previous, edited: None }
     }
 }
 

@@ -15,7 +15,7 @@ fn the_last_line_of_a_key_wins_through_refusals() {
     let world = node.world();
     assert_eq!(world.records.len(), 1500);
     for put in world.records.values() {
-        let line: usize = str::from_utf8(&put.value.0).unwrap().parse().unwrap();
+        let line: usize = str::from_utf8(&put.value.bytes).unwrap().parse().unwrap();
         assert!(line >= 4500 && put.key.0 == format!("k{}", line - 4500));
     }
 }

@@ -387,7 +387,8 @@ fn changes_undo_no_edit_that_was_made_while_they_waited_for_a_killed_run() {
     let mut command = shell.command(["import", "tuesday", "--checkpoint", "mark"]);
     let mut import = command.stderr(std::fs::File::create(shell.path("errors")).unwrap()).spawn().unwrap();
     wait_until("it waits", || shell.read("errors").contains("Waiting until"));
-    node.world().records.get_mut(&ringkeep_core::Id::of_key(b"changed")).unwrap().value.0 = "edited".into();
+    node.world().records.get_mut(&ringkeep_core::Id::of_key(b"changed")).unwrap().value.bytes =
+        "edited".into();
     assert_eq!((import.wait().unwrap().code(), node.value("changed")), (Some(2), "edited".into()));
 }
 

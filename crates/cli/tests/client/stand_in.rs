@@ -102,7 +102,7 @@ impl StandIn {
 
     /// Empty for a missing key.
     pub fn value(&self, key: &str) -> String {
-        let value = self.world().records.get(&Id::of_key(key.as_bytes())).map(|put| put.value.0.to_vec());
+        let value = self.world().records.get(&Id::of_key(key.as_bytes())).map(|put| put.value.bytes.to_vec());
         String::from_utf8(value.unwrap_or_default()).unwrap()
     }
 
@@ -200,9 +200,12 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
 async fn look_up(State(world): State<Shared>, Json(batch): Json<BatchGet>) -> Json<BatchReply> {
     let world = world.lock().unwrap();
     let results = batch.keys.iter().map(|key| match world.records.get(&Id::of_key(&key.0)) {
-        Some(put) => {
-            Outcome { status: 200, value: Some(put.value.clone()), version: Some("1".into()), problem: None }
-        }
+        Some(put) => Outcome {
+            status: 200,
+            value: Some(put.value.clone()),
+            version: Some("1".into()),
+            ..Outcome::default()
+        },
         None => Outcome { status: 404, problem: Some(problem(404)), ..Outcome::default() },
     });
     Json(BatchReply { results: results.collect() })
@@ -239,13 +242,15 @@ async fn list_unknown(world: State<Shared>, Json(request): Json<ListRequest>) ->
     let ListRequest { cursor, last, limit, values, prefix, known } = request;
     let Json(all) = list(world, Query(ListQuery { cursor, last, limit, values: true, prefix: None })).await?;
     let version = Version { boot: Boot(1), serial: 1 };
-    let records =
-        all.records.into_iter().map(|it| ringkeep_core::Record::new(it.key.0, it.value.unwrap().0, version));
+    let records = all
+        .records
+        .into_iter()
+        .map(|it| ringkeep_core::Record::new(it.key.0, it.value.unwrap().bytes, version));
     let filter = Filter { prefix: prefix.0, known: known.unwrap_or_default().0 };
     let page = filter.apply(Page { records: records.collect(), next: None, left_out: None });
     let records = page.records.into_iter().map(|it| Record {
         key: Blob(it.key),
-        value: values.then_some(Blob(it.value)),
+        value: values.then(|| ringkeep_json::Value::plain(it.value)),
         version: String::new(),
     });
     Ok(Json(Listing { records: records.collect(), next: all.next, left_out: page.left_out.map(Into::into) }))

@@ -25,12 +25,12 @@ pub struct Known {
     pub id: Id,
     pub checksum: Checksum,
     pub key: Bytes,
-    pub value: Bytes,
+    pub value: ringkeep_json::Value,
 }
 
 impl Known {
     pub fn len(&self) -> usize {
-        size_of::<Known>() + self.key.len() + self.value.len()
+        size_of::<Known>() + self.key.len() + self.value.bytes.len()
     }
 }
 
@@ -243,8 +243,7 @@ impl Backup {
                     Ok((id, Line { key, value: Some(value), .. }))
                         if span.contains(id) && key.0.starts_with(&prefix) =>
                     {
-                        let known =
-                            Known { id, checksum: Checksum::of(id, &value.0), key: key.0, value: value.0 };
+                        let known = Known { id, checksum: value.checksum(id), key: key.0, value };
                         len += known.len();
                         batch.push(known);
                     }

@@ -14,7 +14,7 @@ pub use chain::{Backup, Known, Lines};
 pub use file::Pinned;
 pub use manifest::{Earlier, Manifest, STRETCHES_MAX, Seam, Trust};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
-use ringkeep_json::Blob;
+use ringkeep_json::{Blob, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub struct Line {
     pub key: Blob,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<Blob>,
+    pub value: Option<Value>,
     /// Only in a file of changes, which can thus never pass for a whole export.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub change: Option<Change>,

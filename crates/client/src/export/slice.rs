@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use ringkeep_core::{Checksum, Id, LeftOut, Span};
-use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId};
+use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId, Value};
 
 use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
@@ -120,7 +120,7 @@ impl Source {
         };
         for Record { key: Blob(key), value, version } in records {
             ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
-            let (new, mut old) = (value.map(|Blob(value)| value), None);
+            let (new, mut old) = (value, None);
             if known.peek().is_some() {
                 let id = Id::of_key(&key);
                 while let Some(earlier) = known.next_if(|(_, known)| known.id < id) {
@@ -141,8 +141,8 @@ impl Source {
         chunk: &mut Chunk,
         change: Option<Change>,
         key: Bytes,
-        old: Option<Bytes>,
-        new: Option<Bytes>,
+        old: Option<Value>,
+        new: Option<Value>,
         seen: Seen,
     ) {
         chunk.counts.note(change);
@@ -164,7 +164,7 @@ impl Source {
             }
             None => {
                 let seen = (self.form == Form::Undoing).then_some(seen);
-                Line { key: Blob(key), value: value.map(Blob), change, seen }.write(&mut chunk.bytes);
+                Line { key: Blob(key), value, change, seen }.write(&mut chunk.bytes);
             }
         }
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use ringkeep_json::Value;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -134,6 +135,8 @@ pub struct Feed {
     seen: Option<Seen>,
     /// Whether it changes or deletes a record, by its own word.
     is_replacement: bool,
+    /// Whether the latest line's value is a set.
+    is_set: bool,
     returned: Option<Returned>,
     mark: Mark,
     start: Done,
@@ -157,6 +160,7 @@ impl Feed {
             writes: VecDeque::new(),
             seen: None,
             is_replacement: false,
+            is_set: false,
             returned,
             mark: Mark::default(),
             start: Done::default(),
@@ -190,13 +194,19 @@ impl Feed {
             }
             self.tally.deletions.fetch_add(value.is_none().into(), Ordering::Relaxed);
             let (line, mark, value_hash) = (self.line, self.mark, value.as_deref().map_or(0, xxh3_64));
-            self.audit.add(line, &key, value_hash, &self.progress);
+            // Where values are collected, none gives way to another.
+            self.audit.add(
+                line,
+                &key,
+                if self.mode == Mode::Collect { 0 } else { value_hash },
+                &self.progress,
+            );
             // Checkpoints hold this hash, so it can't change between releases.
             let hash =
                 xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
             let was_stored = self.start.has(mark) && !self.is_named_by_base(&key)?;
-            let (key, value) = (key.into(), value.map(Bytes::from));
+            let (key, value) = (key.into(), value.map(|it| Value { bytes: it.into(), is_set: self.is_set }));
             return Ok(Some(Entry {
                 key,
                 value,
@@ -217,8 +227,16 @@ impl Feed {
     }
 
     fn take_line(&mut self, line: u64, parsed: Parsed) {
-        (self.line, self.seen, self.is_replacement) = (line, None, false);
+        (self.line, self.seen, self.is_replacement, self.is_set) = (line, None, false, false);
         let (counter, named_max, verdict, why) = match parsed {
+            Parsed::OfSet(inner) => {
+                self.take_line(line, *inner);
+                self.is_set = true;
+                return;
+            }
+            Parsed::Deletion(_) | Parsed::Change { .. } if self.mode == Mode::Collect => {
+                (&self.tally.bad_lines, u64::MAX, "is bad", "--collect takes no changes or deletions".into())
+            }
             Parsed::Records(pairs) => {
                 return self.writes.extend(pairs.into_iter().map(|Pair { key, value }| (key, Some(value))));
             }

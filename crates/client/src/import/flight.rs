@@ -5,8 +5,13 @@
 
 use std::time::Instant;
 
-use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Problem, Put};
+use ringkeep_core::Members;
+use ringkeep_json::{
+    BatchDelete, BatchGet, BatchPatch, BatchPut, BatchReply, Blob, Delete, KeyPatch, Outcome, Patch, Problem,
+    Put, Set,
+};
 
+use super::Mode;
 use super::ledger::Entry;
 use crate::backup::Seen;
 use crate::http::{Client, HttpError, Request};
@@ -26,7 +31,7 @@ pub struct Flight {
 pub struct Sender {
     pub client: Client,
     pub turn: usize,
-    pub if_absent: bool,
+    pub mode: Mode,
     /// Sets this run's idempotency keys apart from any other's.
     pub run: u64,
 }
@@ -72,9 +77,9 @@ impl Sender {
         let put = |entry: &Entry| {
             Some(Put {
                 key: Blob(entry.key.clone()),
-                value: Blob(entry.value.clone()?),
+                value: entry.value.clone()?,
                 if_version: if_version(entry),
-                if_absent: self.if_absent || entry.seen == Some(Seen::Absent),
+                if_absent: self.mode == Mode::IfAbsent || entry.seen == Some(Seen::Absent),
                 idempotency_key: name(entry),
             })
         };
@@ -83,7 +88,16 @@ impl Sender {
             if_version: if_version(entry),
             idempotency_key: name(entry),
         };
+        let addition = |entry: &Entry| KeyPatch {
+            key: Blob(entry.key.clone()),
+            patch: Patch { add: Some(Set(Members::new(members_to_add(entry)))), ..Patch::default() },
+            idempotency_key: name(entry),
+        };
         let request = match entries.iter().map(put).collect() {
+            _ if self.mode == Mode::Collect => Request::post(
+                "/v1/batch/patch",
+                &BatchPatch { records: entries.iter().map(addition).collect() },
+            ),
             Some(records) => Request::post("/v1/batch/put", &BatchPut { records }),
             None => Request::post(
                 "/v1/batch/delete",
@@ -101,7 +115,7 @@ impl Sender {
         let refused: Vec<_> = entries
             .iter()
             .zip(outcomes)
-            .filter(|(_, outcome)| outcome.status == CONDITION_FAILED && !self.if_absent)
+            .filter(|(_, outcome)| outcome.status == CONDITION_FAILED && self.mode != Mode::IfAbsent)
             .collect();
         if refused.is_empty() {
             return;
@@ -114,7 +128,7 @@ impl Sender {
         for ((entry, outcome), found) in refused.into_iter().zip(found) {
             if !matches!(found.status, 200 | 404) {
                 *outcome = found;
-            } else if is_held(entry, &found) {
+            } else if is_held(entry, &found, self.mode) {
                 *outcome = Outcome { status: 204, ..Outcome::default() };
             }
         }
@@ -131,6 +145,18 @@ fn failure(status: u16, detail: String) -> Outcome {
     Outcome { status, problem: Some(problem), ..Outcome::default() }
 }
 
-pub fn is_held(entry: &Entry, found: &Outcome) -> bool {
-    matches!(found.status, 200 | 404) && found.value.as_ref().map(|Blob(value)| value) == entry.value.as_ref()
+fn members_to_add(entry: &Entry) -> Vec<&[u8]> {
+    match &entry.value {
+        Some(set) if set.is_set => Members::within(&set.bytes),
+        value => value.iter().map(|value| &value.bytes[..]).collect(),
+    }
+}
+
+pub fn is_held(entry: &Entry, found: &Outcome, mode: Mode) -> bool {
+    if mode == Mode::Collect {
+        let held =
+            found.value.iter().find(|it| it.is_set).map_or(Vec::new(), |set| Members::within(&set.bytes));
+        return members_to_add(entry).iter().all(|member| held.binary_search(member).is_ok());
+    }
+    matches!(found.status, 200 | 404) && found.value == entry.value
 }

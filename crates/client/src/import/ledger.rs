@@ -27,7 +27,7 @@ pub struct Mark {
 pub struct Entry {
     pub key: Bytes,
     /// `None` deletes the key.
-    pub value: Option<Bytes>,
+    pub value: Option<ringkeep_json::Value>,
     /// The line's own condition.
     pub seen: Option<Seen>,
     pub line: u64,
@@ -56,7 +56,7 @@ impl Entry {
     }
 
     pub fn len(&self) -> usize {
-        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+        self.key.len() + self.value.as_ref().map_or(0, |value| value.bytes.len())
     }
 }
 

@@ -54,6 +54,9 @@ pub struct Args {
     /// Store only the records whose keys are missing, and overwrite or delete nothing
     #[arg(long)]
     if_absent: bool,
+    /// Add each value to the set at its key, as for an index in which records share keys
+    #[arg(long, conflicts_with = "if_absent")]
+    collect: bool,
     /// Apply a file of changes without checking that the ring holds what it builds on
     #[arg(long)]
     ignore_base: bool,
@@ -64,6 +67,8 @@ pub enum Mode {
     #[default]
     Overwrite,
     IfAbsent,
+    /// Each value is added to the set at its key.
+    Collect,
     /// Every key of the input is deleted.
     Delete,
     /// The input is what `revert` has planned.
@@ -98,13 +103,18 @@ pub struct Job {
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
-    let mut job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
+    let mode = match args {
+        Args { collect: true, .. } => Mode::Collect,
+        Args { if_absent: true, .. } => Mode::IfAbsent,
+        _ => Mode::Overwrite,
+    };
+    let mut job = Job { mode, ..args.job };
     let mut source = Source::open(&job.file)?;
     let file = source.size.map(|_| Pinned::open(&job.file)).transpose()?;
     let manifest =
         file.as_ref().and_then(|file| Manifest::checked(file, job.trust).transpose()).transpose()?;
     let name = job.file.display().to_string();
-    let is_restore = !(job.dry_run || args.if_absent || job.input.key_field.is_some());
+    let is_restore = !(job.dry_run || mode != Mode::Overwrite || job.input.key_field.is_some());
     let wants_base = is_restore && !args.ignore_base;
     if let (Some(file), None, true) = (&file, &manifest, wants_base) {
         base::refuse_bare_changes(file, &job).map_err(refusal_for_base)?;
@@ -163,7 +173,7 @@ pub async fn apply(
     let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
     resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;
     rerun.watch_base();
-    let pump = Pump::new(client, args.patience.limit(), args.mode == Mode::IfAbsent);
+    let pump = Pump::new(client, args.patience.limit(), args.mode);
 
     let mut import = Import {
         mode: args.mode,
@@ -217,8 +227,7 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
             (_, Some(Seen::Version(_))) => Some(Change::Changed),
             (_, None) => None,
         };
-        Line { key: Blob(entry.key), value: entry.value.map(Blob), change, seen: entry.seen }
-            .write(&mut line);
+        Line { key: Blob(entry.key), value: entry.value, change, seen: entry.seen }.write(&mut line);
         words::print_json_lines(&mut stdout, is_shown, &line)?;
     }
     stdout.flush()?;

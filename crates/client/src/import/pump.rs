@@ -8,6 +8,7 @@ use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::Mode;
 use super::altered::Altered;
 use super::brake::Brake;
 use super::flight::{CONDITION_FAILED, Flight, Sender, is_held};
@@ -34,7 +35,7 @@ pub struct Pump {
     /// Lines whose records have changed since their diff, until the caller takes them.
     pub outdated: Vec<Entry>,
     pub altered: Altered,
-    if_absent: bool,
+    mode: Mode,
     pub client: Client,
     window: Window,
     brake: Brake,
@@ -52,7 +53,7 @@ fn load(entries: &[Entry]) -> usize {
 }
 
 impl Pump {
-    pub fn new(client: Client, retry_for: Duration, if_absent: bool) -> Pump {
+    pub fn new(client: Client, retry_for: Duration, mode: Mode) -> Pump {
         let window = Window::new(client.node_count());
         let flights = JoinSet::new();
         Pump {
@@ -62,7 +63,7 @@ impl Pump {
             kept: 0,
             outdated: Vec::new(),
             altered: Altered::default(),
-            if_absent,
+            mode,
             client,
             window,
             brake: Brake::new(Instant::now()),
@@ -92,8 +93,8 @@ impl Pump {
             self.turn += 1;
             while let Some(kind) = entries.first().map(Entry::kind) {
                 let alike = Vec::from_iter(entries.extract_if(.., |entry| entry.kind() == kind));
-                let Pump { turn, if_absent, run, .. } = *self;
-                let sender = Sender { client: self.client.clone(), turn, if_absent, run };
+                let Pump { turn, mode, run, .. } = *self;
+                let sender = Sender { client: self.client.clone(), turn, mode, run };
                 match alike[0].was_stored {
                     true => self.flights.spawn(sender.look_up(alike)),
                     false => self.flights.spawn(sender.store(alike)),
@@ -177,8 +178,10 @@ impl Pump {
     ) -> anyhow::Result<()> {
         let is_refused = outcome.status == CONDITION_FAILED;
         let is_altered = match outcome.problem {
-            _ if entry.was_stored && self.if_absent && outcome.status == 200 => false,
-            _ if entry.was_stored && matches!(outcome.status, 200 | 404) => !is_held(&entry, &outcome),
+            _ if entry.was_stored && self.mode == Mode::IfAbsent && outcome.status == 200 => false,
+            _ if entry.was_stored && matches!(outcome.status, 200 | 404) => {
+                !is_held(&entry, &outcome, self.mode)
+            }
             Some(_) if is_refused => false,
             Some(problem) => {
                 let error = HttpError::Refused { problem, is_write: !entry.was_stored };
@@ -192,7 +195,7 @@ impl Pump {
         self.altered
             .note(&entry, is_altered)
             .context("can't note which records have changed; is there room in TMPDIR?")?;
-        match (is_refused, self.if_absent) {
+        match (is_refused, self.mode == Mode::IfAbsent) {
             (true, true) => self.kept += 1,
             (true, false) => self.outdated.push(entry),
             (false, _) => {}

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use ringkeep_core::Version;
-use ringkeep_json::Blob;
+use ringkeep_core::{Misfit, SET_LEN_MAX, Version};
+use ringkeep_json::{Blob, Value};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
@@ -43,24 +43,31 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         _ => false,
     };
     let needs_value = change != Some(Change::Deleted) && (!wants_keys || fields.get("value")?.is_some());
-    let value = needs_value.then(|| value_bytes(field("value")?)).transpose()?;
+    let value = needs_value.then(|| value_of(field("value")?)).transpose()?;
+    let (is_set, value) = (value.as_ref().is_some_and(|it| it.is_set), value.map(|it| it.bytes.into()));
     if let Some((name, _)) = fields.0.iter().find(|(name, _)| !is_known(&name.0)) {
         return Err(would_be_lost(&name.0));
     }
-    Ok(match value {
+    let parsed = match value {
         _ if change.is_some() => {
             Parsed::Change { key, value, seen, is_addition: change == Some(Change::Added) }
         }
         Some(value) => Parsed::Records(vec![Pair { key, value }]),
         None => Parsed::Deletion(key),
-    })
+    };
+    Ok(if is_set { Parsed::OfSet(parsed.into()) } else { parsed })
 }
 
-fn value_bytes(json: &RawValue) -> Result<Vec<u8>, String> {
+fn value_of(json: &RawValue) -> Result<Value, String> {
+    if is_wrapper(json, "set_members") {
+        let set: Value =
+            serde_json::from_str(json.get()).map_err(|error| format!("its set is not valid: {error}"))?;
+        return if set.bytes.len() <= SET_LEN_MAX { Ok(set) } else { Err(Misfit::SetTooLarge.to_string()) };
+    }
     match binary(json)? {
-        Some(bytes) => Ok(bytes),
+        Some(bytes) => Ok(Value::plain(bytes)),
         None if json.get() == "null" => Err("its value is null".into()),
-        None => text_or_json(json),
+        None => text_or_json(json).map(Value::plain),
     }
 }
 
@@ -143,10 +150,14 @@ fn key_text(json: &RawValue, field: &str) -> Result<Vec<u8>, String> {
     }
 }
 
+fn is_wrapper(json: &RawValue, field: &str) -> bool {
+    let has_only_that = |fields: Fields| matches!(&fields.0[..], [(name, _)] if name.0 == field);
+    json.get().starts_with('{') && Fields::parse(json.get()).is_ok_and(has_only_that)
+}
+
 /// The bytes of `{"base64": "..."}`, if that is what this is.
 fn binary(json: &RawValue) -> Result<Option<Vec<u8>>, String> {
-    let is_wrapper = |fields: Fields| matches!(&fields.0[..], [(name, _)] if name.0 == "base64");
-    if !json.get().starts_with('{') || !Fields::parse(json.get()).is_ok_and(is_wrapper) {
+    if !is_wrapper(json, "base64") {
         return Ok(None);
     }
     let Blob(bytes) = serde_json::from_str(json.get()).map_err(|_| "its base64 is not valid")?;

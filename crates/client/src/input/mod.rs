@@ -89,6 +89,8 @@ pub enum Parsed {
         seen: Option<Seen>,
         is_addition: bool,
     },
+    /// A record or a change whose value is a set.
+    OfSet(Box<Parsed>),
     /// A sound record with no key, such as an edition with no ISBN.
     Keyless(String),
     /// A line that should have been a record, and why it is not.
@@ -182,6 +184,9 @@ impl Reader {
 
     /// Adds the prefix, and holds the line to the ring's limits.
     fn finish(&self, mut parsed: Parsed) -> Result<Parsed, String> {
+        if let Parsed::OfSet(inner) = parsed {
+            return Ok(Parsed::OfSet(self.finish(*inner)?.into()));
+        }
         // A dump mixes kinds of record, and most fields are optional.
         let may_skip = self.options.skip_keyless || matches!(self.layout, Layout::Dump(_));
         let finish_key = |key: &mut Vec<u8>| {

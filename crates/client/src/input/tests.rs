@@ -21,6 +21,7 @@ fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> an
             Parsed::Deletion(key) | Parsed::Change { key, .. } => {
                 seen.push(format!("-{}", String::from_utf8_lossy(&key)))
             }
+            Parsed::OfSet(_) => seen.push(format!("{line} set")),
             Parsed::Totals(_) => seen.push(format!("{line} totals")),
             Parsed::Spanning(_, last) => seen.push(format!("{line} spans to {last}")),
             Parsed::Keyless(_) => seen.push(format!("{line} keyless")),

@@ -14,7 +14,7 @@ use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
 use crate::serve::Env;
 use crate::serve::stuck::Stuck;
-use crate::types::{Change, Failure, Id, Request, Ticket, Write, ms};
+use crate::types::{Failure, Id, Request, Ticket, ms};
 use crate::wire::Class;
 
 /// The window holds what the ring finishes in this time and so many round trips.
@@ -149,7 +149,7 @@ impl Queued {
 
 pub(super) fn value_len(request: &Request) -> usize {
     match request {
-        Request::Write(Write { change: Change::Put(value), .. }) => value.len(),
+        Request::Write(write) => write.change.payload_len(),
         _ => 0,
     }
 }

@@ -42,6 +42,10 @@ impl LeftOut {
 pub struct Checksum(#[n(0)] pub Id);
 
 impl Checksum {
+    pub fn of_kind(id: Id, is_set: bool, value: &[u8]) -> Checksum {
+        Checksum::of(if is_set { Id(!id.0) } else { id }, value)
+    }
+
     pub fn of(id: Id, value: &[u8]) -> Checksum {
         Checksum::from(Sha256::new_with_prefix(id.0.to_be_bytes()).chain_update(value))
     }
@@ -91,7 +95,7 @@ impl<'a> Sieve<'a> {
     }
 
     fn holds_back(&mut self, id: Id, record: &Record) -> bool {
-        let checksum = Checksum::of(id, &record.value);
+        let checksum = Checksum::of_kind(id, record.is_set(), &record.value);
         let from = self.known.partition_point(|(known, _)| *known < checksum.fingerprint());
         let alike = self.known[from..].iter().take_while(|(known, _)| *known == checksum.fingerprint());
         let mut bits = alike.map(|(_, place)| (place / 8, 1 << (place % 8)));

@@ -3,6 +3,7 @@
 mod birth;
 mod clause;
 pub mod codec;
+mod edit;
 mod event;
 mod feed;
 mod filter;
@@ -34,6 +35,7 @@ mod vitals;
 
 pub use self::birth::*;
 pub use self::clause::*;
+pub use self::edit::*;
 pub use self::event::*;
 pub use self::feed::*;
 pub use self::filter::*;

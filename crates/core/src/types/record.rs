@@ -22,7 +22,19 @@ pub struct Version {
     pub serial: u64,
 }
 
+/// Stands where a run's boot would.
+const OF_A_SET: Boot = Boot(u64::MAX);
+
 impl Version {
+    /// A set's version shows its kind, so that a read need not fetch a long value to learn it.
+    pub(crate) fn for_a_set(self) -> Version {
+        Version { boot: OF_A_SET, serial: xxhash_rust::xxh3::xxh3_64(&self.bits().to_be_bytes()) }
+    }
+
+    pub fn is_of_a_set(self) -> bool {
+        self.boot == OF_A_SET
+    }
+
     pub fn bits(self) -> u128 {
         u128::from(self.boot.0) << 64 | u128::from(self.serial)
     }
@@ -63,8 +75,8 @@ pub struct Record {
     pub trail: Option<Shared<Trail>>,
 }
 
-/// A record on the disk and the wire. A grave's value is null, so release 0.3.0, which skips the later fields, can't
-/// take it for an empty one.
+/// A record on the disk and the wire. Only a plain one has a `value`, so release 0.3.0, which skips the later fields,
+/// can't take a grave or a set for one.
 #[derive(Encode, Decode)]
 #[rustfmt::skip]
 struct Encoded<'b> {
@@ -73,6 +85,7 @@ struct Encoded<'b> {
     #[n(2)] version: Version,
     #[n(3)] trail: Option<Shared<Trail>>,
     #[cbor(n(4), default, skip_if = "is_plain")] kind: RecordKind,
+    #[b(5)] members: Option<&'b ByteSlice>,
 }
 
 fn is_plain(kind: &RecordKind) -> bool {
@@ -81,7 +94,7 @@ fn is_plain(kind: &RecordKind) -> bool {
 
 impl<C> Encode<C> for Record {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), Error<W::Error>> {
-        let (key, value) = (self.key[..].into(), (!self.is_grave()).then(|| self.value[..].into()));
+        let (key, value) = (self.key[..].into(), is_plain(&self.kind).then(|| self.value[..].into()));
         encoder
             .encode(Encoded {
                 key,
@@ -89,6 +102,7 @@ impl<C> Encode<C> for Record {
                 version: self.version,
                 trail: self.trail.clone(),
                 kind: self.kind,
+                members: self.is_set().then(|| self.value[..].into()),
             })?
             .ok()
     }
@@ -97,10 +111,11 @@ impl<C> Encode<C> for Record {
 /// The key and the value share one buffer, so that a copy of a cached record touches less memory.
 impl<'b, C> Decode<'b, C> for Record {
     fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Record, minicbor::decode::Error> {
-        let Encoded { key, value, version, trail, kind } = decoder.decode()?;
-        if value.is_none() != (kind == RecordKind::Grave) {
-            return Err(minicbor::decode::Error::message("only a grave has no value"));
+        let Encoded { key, value, version, trail, kind, members } = decoder.decode()?;
+        if value.is_some() != is_plain(&kind) || members.is_some() != (kind == RecordKind::Set) {
+            return Err(minicbor::decode::Error::message("a record's value does not fit its kind"));
         }
+        let value = value.or(members);
         let mut both = Bytes::from([&key[..], value.map_or(&[], |value| value)].concat());
         Ok(Record { key: both.split_to(key.len()), value: both, version, kind, trail })
     }
@@ -117,6 +132,10 @@ impl Record {
 
     pub fn is_grave(&self) -> bool {
         self.kind == RecordKind::Grave
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.kind == RecordKind::Set
     }
 
     /// What gets, conditions and listings see of it.

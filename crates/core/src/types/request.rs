@@ -4,8 +4,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Changes, Contact, FeedRefusal, Filter, Follow, Id, LeftOut, Peer, Record, RecoveryOrder, Span, Status,
-    Tag, TagRefusal, Version,
+    Changes, Contact, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
+    RecoveryOrder, Span, Status, Tag, TagRefusal, Version,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -61,6 +61,29 @@ pub enum Change {
     Put(#[cbor(n(0), with = "crate::types::codec::blob")] Bytes),
     #[n(1)]
     Delete,
+    /// Replaces whatever the key holds, as a put does.
+    #[n(2)]
+    PutSet(#[n(0)] Members),
+    #[n(3)]
+    Edit(#[n(0)] Edit),
+}
+
+impl Change {
+    /// The whole value that it stores, if it brings one.
+    pub fn value(&self) -> Option<&Bytes> {
+        match self {
+            Change::Put(value) | Change::PutSet(Members(value)) => Some(value),
+            Change::Delete | Change::Edit(_) => None,
+        }
+    }
+
+    pub fn payload_len(&self) -> usize {
+        if let Change::Edit(edit) = self { edit.payload_len() } else { self.value().map_or(0, Bytes::len) }
+    }
+
+    pub fn may_take_room(&self) -> bool {
+        if let Change::Edit(edit) = self { !edit.only_removes() } else { self.value().is_some() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -90,9 +113,21 @@ impl Write {
         Write { key, change, conditions, wants_previous: false, spares_long: false, tag: None, writer: None }
     }
 
+    /// Release 0.3.0 knows no tags, sets or edits, and holds no range that keeps trails.
+    pub fn needs_trails(&self) -> bool {
+        self.tag.is_some() || matches!(self.change, Change::PutSet(_) | Change::Edit(_))
+    }
+
+    /// Whether it takes the old record for a plain value, which a set is not.
+    pub fn misreads(&self, current: Option<&Record>) -> bool {
+        let compares = || self.conditions.iter().any(|condition| matches!(condition, Condition::ValueIs(_)));
+        current.is_some_and(Record::is_set) && (self.wants_previous || compares())
+    }
+
     pub fn applies_to(&self, current: Option<&Record>) -> bool {
         let is_waived = self.spares_long && current.is_none_or(Record::is_short);
-        self.conditions.iter().skip(is_waived.into()).all(|condition| condition.holds(current))
+        !self.misreads(current)
+            && self.conditions.iter().skip(is_waived.into()).all(|condition| condition.holds(current))
     }
 
     /// The record that its answer carries.
@@ -173,6 +208,9 @@ pub struct Written {
     /// The record before, if it was asked for.
     #[n(3)]
     pub previous: Option<Record>,
+    /// With this, `applied` says only whether the key changed.
+    #[n(4)]
+    pub edited: Option<Edited>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -56,7 +56,7 @@ pub enum TagRefusal {
     )]
     #[n(1)] CannotTell,
     #[error(
-        "this key's range takes no idempotency keys yet; upgrade every node, and run `ringkeep require-version 0.4.0`"
+        "this key's range takes no idempotency keys, sets or counters yet; upgrade every node, and run `ringkeep require-version 0.4.0`"
     )]
     #[n(2)] NoTrails,
 }

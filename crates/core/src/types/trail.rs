@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Tick, Version, WriteTag, codec, kept};
+use crate::types::{Edited, Tick, Version, WriteTag, codec, kept};
 
 /// What a trail may add to a record that is no longer written. A longer one loses its notes.
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
@@ -55,8 +55,7 @@ pub struct Note {
     /// The key's afterwards.
     pub version: Option<Version>,
     pub tag: Option<WriteTag>,
-    /// The numbers that an operation answers with.
-    pub result: Vec<i64>,
+    pub edited: Option<Edited>,
 }
 
 impl Note {
@@ -85,7 +84,7 @@ struct BriefNote {
     #[n(3)] id: Option<Version>,
     /// Unless it is the ID, or there is none.
     #[n(4)] version: Option<Version>,
-    #[cbor(n(5), default, skip_if = "Vec::is_empty")] result: Vec<i64>,
+    #[n(5)] edited: Option<Edited>,
 }
 
 /// Microseconds. The ten minutes that ticks may leap then take three bytes.
@@ -170,14 +169,14 @@ impl Trail {
                 existed: has(EXISTED),
                 version: has(EXISTS).then(|| brief.version.unwrap_or(id)),
                 tag: brief.tag,
-                result: brief.result.clone(),
+                edited: brief.edited,
             }
         })
     }
 
     pub(super) fn with_notes(self, notes: Vec<Note>, own: Version) -> Trail {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
-        let brief = |Note { id, tick, born_below, applied, existed, version, tag, result }| BriefNote {
+        let brief = |Note { id, tick, born_below, applied, existed, version, tag, edited }| BriefNote {
             flags: flag(applied, APPLIED)
                 | flag(existed, EXISTED)
                 | flag(version.is_some(), EXISTS)
@@ -186,7 +185,7 @@ impl Trail {
             tick: (tick != self.tick).then_some(tick),
             id: (id != own).then_some(id),
             version: version.filter(|version| *version != id),
-            result,
+            edited,
         };
         Trail { notes: notes.into_iter().map(brief).collect(), ..self }
     }

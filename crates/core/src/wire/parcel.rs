@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Change, Contact, Id, VALUE_LEN_MAX, Write};
+use crate::types::{Change, Contact, Id, Members, VALUE_LEN_MAX, Write};
 use crate::wire::{Accept, Command, Message, Submit, ToMember, ToOwner};
 
 /// A set of a parcel's pieces fits in one word.
@@ -72,7 +72,7 @@ impl Letter {
     pub fn set_value(&mut self, value: Bytes) {
         match self {
             Letter::Submit(Submit {
-                command: Command::Write(Write { change: Change::Put(own), .. }),
+                command: Command::Write(Write { change: Change::Put(own) | Change::PutSet(Members(own)), .. }),
                 ..
             }) => {
                 *own = value;

@@ -89,7 +89,8 @@ fn a_put() {
         mark: None,
         swapped: Vec::new(),
     };
-    let written = Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None };
+    let written =
+        Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None, edited: None };
     let messages = vec![
         ToOwner::Submit(submit).into(),
         ToMember::Accept(accept.into()).into(),

@@ -13,7 +13,7 @@ use crate::context::pace::RealTime;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::placement;
 use crate::replica::env::Env;
-use crate::types::{Ballot, Change, Id, Mode, Postmark, Sender, Span, Time, Vote, Write, kept, ms, secs};
+use crate::types::{Ballot, Id, Mode, Postmark, Sender, Span, Time, Vote, kept, ms, secs};
 use crate::wire::{Class, Command, Expiry, Outcome, Resend, Route, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
@@ -140,7 +140,7 @@ impl Requests {
         }
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
         // A spent member soon loses its seat if the ring can spare it, so until then a put only waits.
-        let lacks_room = matches!(job.command, Command::Write(Write { change: Change::Put(_), .. }))
+        let lacks_room = matches!(&job.command, Command::Write(write) if write.change.may_take_room())
             && claim.lacks_room(env);
         match job.command {
             Command::Scan { span, limit, keys_only, ref filter }

@@ -33,7 +33,9 @@ impl Requests {
         let write = if let Command::Write(write) = &job.command { Some(write) } else { None };
         let tip = tip.filter(|tip| !tip.is_grave());
         let is_change = write.is_some_and(|write| write.applies_to(tip));
-        let sent_len = Parcel::message_len(env.cx, if is_change { job.len - OVERHEAD } else { old_len });
+        let keeps_old = !is_change || write.is_some_and(|write| matches!(write.change, Change::Edit(_)));
+        let new_len = if is_change { job.len - OVERHEAD } else { 0 };
+        let sent_len = Parcel::message_len(env.cx, new_len + if keeps_old { old_len } else { 0 });
         let returned_len = write.map_or(tip, |write| write.previous(tip)).map_or(0, Record::len);
         let time_max = (job.expires_at - env.cx.pace.real_now()) / QUEUE_PARTS;
         // To write a record again costs its client nothing, so that must leave room for what does.
@@ -117,10 +119,10 @@ fn next_tip(
     let (after, birth) = job.resend.map_or((0, None), |resend| (resend.after, Some(resend.birth)));
     let id = Version { boot: job.client.sender.boot, serial: job.client.serial.wrapping_sub(after) };
     let Some(turn) = claim.take_turn(env, write, (birth, job.expires_at), tip.as_ref()) else {
-        return match (write.tag, birth.filter(|_| kept("a-write-with-a-birth-leaves-a-note"))) {
-            (Some(_), _) => Err(Outcome::Tag(TagRefusal::NoTrails).into()),
-            (None, Some(_)) => Err(Outcome::Misborn { due: None, clock: None }.into()),
-            (None, None) => Ok(apply_without_trail(write, id, tip)),
+        return match (write.needs_trails(), birth.filter(|_| kept("a-write-with-a-birth-leaves-a-note"))) {
+            (true, _) => Err(Outcome::Tag(TagRefusal::NoTrails).into()),
+            (false, Some(_)) => Err(Outcome::Misborn { due: None, clock: None }.into()),
+            (false, None) => Ok(apply_without_trail(write, id, tip)),
         };
     };
     env.cx.modes.note(Mode::TrailLeft);
@@ -139,5 +141,5 @@ fn next_tip(
 fn as_read(tip: Option<Record>) -> Written {
     let previous = tip.and_then(Record::for_readers);
     let (version, existed) = (previous.as_ref().map(|record| record.version), Some(previous.is_some()));
-    Written { applied: false, version, existed, previous }
+    Written { applied: false, version, existed, previous, edited: None }
 }

@@ -3,11 +3,15 @@
 //! Where a roster keeps trails, the state itself says which writes led to it. So a write takes effect at most once,
 //! however many orderers it is sent to.
 
+mod edits;
 mod tags;
 #[cfg(test)]
 mod tests;
 
-use crate::types::{Birth, Change, Note, Record, TagRefusal, Tick, Trail, Version, Write, Written, kept};
+use self::edits::Next;
+use crate::types::{
+    Birth, Change, Edited, Misfit, Note, Record, TagRefusal, Tick, Trail, Version, Write, Written, kept,
+};
 
 /// What tells a write that was applied before from a new one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,14 +76,28 @@ pub type Applied = (Option<Record>, Written);
 /// For a roster that keeps no trails.
 pub fn apply_without_trail(write: &Write, id: Version, tip: Option<Record>) -> Applied {
     let live = tip.clone().and_then(Record::for_readers);
-    let (applied, previous) = (write.applies_to(live.as_ref()), write.previous(live.as_ref()).cloned());
-    let next = match &write.change {
-        _ if !applied => tip,
-        Change::Put(value) => Some(Record::new(write.key.clone(), value.clone(), id)),
-        Change::Delete => None,
+    let previous = write.previous(live.as_ref()).cloned();
+    let refuse = |misfit| (Next::Same, Some(Edited::Refused(misfit)));
+    let (next, edited) = match &write.change {
+        _ if write.misreads(live.as_ref()) => refuse(Misfit::IsSet),
+        _ if !write.applies_to(live.as_ref()) => (Next::Same, None),
+        Change::Put(value) => (Next::Value(Record::new(write.key.clone(), value.clone(), id)), None),
+        Change::PutSet(members) => {
+            edits::set(&write.key, id, members.0.clone()).map_or_else(refuse, |set| (Next::Value(set), None))
+        }
+        Change::Delete => (Next::Absent, None),
+        Change::Edit(edit) => {
+            let (next, edited) = edits::edit(&write.key, id, edit, live.as_ref());
+            (next, Some(edited))
+        }
+    };
+    let (applied, next) = match next {
+        Next::Same => (false, tip),
+        Next::Absent => (true, None),
+        Next::Value(record) => (true, Some(record)),
     };
     let version = next.as_ref().filter(|record| !record.is_grave()).map(|record| record.version);
-    (next, Written { applied, version, existed: Some(live.is_some()), previous })
+    (next, Written { applied, version, existed: Some(live.is_some()), previous, edited })
 }
 
 pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> Result<Applied, Declined> {
@@ -122,8 +140,16 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
     }
     let tag = write.tag.map(|tag| tag.print);
     let born_below = birth.map(|birth| Note::birth_bound(birth.at, tick));
-    let note =
-        Note { id, tick, born_below, applied: *applied, existed, version: *version, tag, result: Vec::new() };
+    let note = Note {
+        id,
+        tick,
+        born_below,
+        applied: *applied,
+        existed,
+        version: *version,
+        tag,
+        edited: written.edited,
+    };
     add_note(&mut trail, &mut notes, note, turn);
     let grave = || kept("a-delete-leaves-a-grave").then(|| Record::grave(write.key.clone(), id));
     Ok((next.or_else(grave).map(|record| record.with_trail(trail, notes)), written))
@@ -131,9 +157,9 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
 
 /// `None` if that takes the old record, and it is gone.
 fn answer_again(write: &Write, note: &Note, previous: Option<Record>) -> Option<Written> {
-    let Note { applied, version, existed, .. } = *note;
+    let Note { applied, version, existed, edited, .. } = *note;
     let is_whole = previous.is_some() || !(write.wants_previous && existed);
-    is_whole.then_some(Written { applied, version, existed: Some(existed), previous })
+    is_whole.then_some(Written { applied, version, existed: Some(existed), previous, edited })
 }
 
 fn add_note(trail: &mut Trail, notes: &mut Vec<Note>, note: Note, turn: Turn) {

@@ -19,8 +19,8 @@ use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Boot, Change, Contact, Failure, Features, Fitness, Id, Mode, Neighbourhood, Response, Sender,
-    TagRefusal, Time, Vote, Write, Written, kept, ms,
+    Answer, Boot, Contact, Failure, Features, Fitness, Id, Mode, Neighbourhood, Response, Sender, TagRefusal,
+    Time, Vote, Written, kept, ms,
 };
 use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Resend, Submit};
 
@@ -114,7 +114,7 @@ impl Forward {
     pub fn new(env: &Env, tag: u64, command: Command, begin_by: Due, deadline: RealTime) -> Forward {
         let (id, now) = (command.id(), env.cx.pace.real_now());
         let parcel = match &command {
-            Command::Write(Write { change: Change::Put(value), .. }) => Parcel::new(env.cx, id, value),
+            Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
             _ => None,
         };
         Forward {
@@ -254,8 +254,8 @@ impl Forward {
             self.enter(State::Sent(attempt));
             return Step::Waiting;
         }
-        let is_tagged = matches!(self.command, Command::Write(Write { tag: Some(_), .. }));
-        if is_tagged && !owner.peer.supports(Features::TRAILS) {
+        let needs_trails = matches!(&self.command, Command::Write(write) if write.needs_trails());
+        if needs_trails && !owner.peer.supports(Features::TRAILS) {
             return self.give_up(env, Failure::Tag(TagRefusal::NoTrails));
         }
         match owner.expiry(env, self.id, self.begin_by) {

@@ -9,7 +9,8 @@ use crate::types::{
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOwner};
 
-const WRITTEN: Written = Written { applied: true, version: None, existed: None, previous: None };
+const WRITTEN: Written =
+    Written { applied: true, version: None, existed: None, previous: None, edited: None };
 
 struct Case {
     bench: Bench,

@@ -1,0 +1,130 @@
+//! Sets and counters.
+
+use std::borrow::Cow;
+
+use axum::extract::State;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use percent_encoding::percent_decode_str;
+use ringkeep_core::{Change, Edited, Misfit, Record, Request, Written};
+use ringkeep_json::{LIST_LIMIT_MAX, Patch, Patched, SetPage, members_of};
+
+use super::conditions::failure;
+use super::described::{ConditionParams, KeyParam, TryParams};
+use super::guard::Call;
+use super::keys::{apply, etag, key_of};
+use super::refusal::{Refusal, parse_json};
+use super::{Due, Permitted, Shared};
+use crate::permit::has_stray_percent;
+use crate::service::Service;
+
+pub(super) const PATH: &str = "/v1/sets/";
+const LIMIT_DEFAULT: usize = 1000;
+
+impl From<Misfit> for Refusal {
+    fn from(misfit: Misfit) -> Refusal {
+        match misfit {
+            Misfit::IsSet => Refusal::new(
+                StatusCode::CONFLICT,
+                "wrong_kind",
+                format!("{misfit}; read it at {PATH}{{key}}"),
+            ),
+            Misfit::IsPlain | Misfit::NotInteger => Refusal::new(StatusCode::CONFLICT, "wrong_kind", misfit),
+            Misfit::Overflow => Refusal::new(StatusCode::CONFLICT, "overflow", misfit),
+            Misfit::SetTooLarge => Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", misfit),
+        }
+    }
+}
+
+pub(super) fn change_of(patch: Patch) -> Result<Change, Refusal> {
+    let refusal = || Refusal::bad_request("send either `increment`, or one or both of `add` and `remove`");
+    patch.into_edit().map(Change::Edit).ok_or_else(refusal)
+}
+
+/// `None` if a condition failed.
+pub(super) fn patched(written: &Written) -> Result<Option<Patched>, Refusal> {
+    Ok(match written.edited {
+        Some(Edited::Number(value)) => Some(Patched::Counter { value }),
+        Some(Edited::Members { added, removed, count }) => Some(Patched::Set { added, removed, count }),
+        Some(Edited::Refused(misfit)) => return Err(misfit.into()),
+        None => None,
+    })
+}
+
+/// Add to a counter, or change a set
+///
+/// It is one write, which takes effect once however many clients edit the key. A set that loses its last member is deleted.
+#[utoipa::path(patch, path = "/v1/keys/{key}", operation_id = "patch", tag = "records",
+    params(KeyParam, ConditionParams, TryParams), request_body = Patch,
+    responses(
+        (status = 200, description = "Saved.", body = Patched, headers(("ETag" = String))),
+        (status = 409, description = "The record is of another kind, or the sum would overflow. Nothing changed."),
+        (status = 412, description = "A condition failed, and nothing changed."),
+    ))]
+pub(super) async fn patch(
+    service: &Service,
+    call: &Call,
+    head: &Parts,
+    body: &[u8],
+) -> Result<Response, Refusal> {
+    let written = apply(service, call, head, change_of(parse_json(body)?)?).await?;
+    let reply = patched(&written).and_then(|it| it.ok_or_else(|| failure(&head.headers)));
+    Ok((etag(written.version), reply.map(Json)).into_response())
+}
+
+/// Read a set
+///
+/// A missing key is an empty set. The pages hold every member that was there throughout.
+#[utoipa::path(get, path = "/v1/sets/{key}", operation_id = "members", tag = "records",
+    params(
+        KeyParam,
+        ("after" = Option<String>, Query, description = "The last page's `next`: any bytes, percent-encoded."),
+        ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "Defaults to 1,000."),
+    ),
+    responses(
+        (status = 200, description = "One page.", body = SetPage, headers(("ETag" = String))),
+        (status = 409, description = "The key holds a plain value."),
+    ))]
+pub(super) async fn members(
+    State(service): Shared,
+    Extension(deadline): Due,
+    Extension(permit): Permitted,
+    uri: Uri,
+) -> Result<Response, Refusal> {
+    let (key, (after, limit)) = (key_of(&uri)?, parse_query(uri.query().unwrap_or_default())?);
+    permit.check(&key)?;
+    let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
+    if record.as_ref().is_some_and(|record| !record.is_set()) {
+        return Err(Misfit::IsPlain.into());
+    }
+    let all = record.as_ref().map_or(Vec::new(), |record| members_of(&record.value));
+    let rest = &all[after.map_or(0, |after| all.partition_point(|member| member.0 <= after))..];
+    let next = (rest.len() > limit).then(|| rest[limit - 1].clone());
+    let page = SetPage { members: rest[..limit.min(rest.len())].to_vec(), count: all.len(), next };
+    Ok((etag(record.map(|record| record.version)), Json(page)).into_response())
+}
+
+/// `Query` would replace the bytes of `after` that are not UTF-8.
+fn parse_query(query: &str) -> Result<(Option<Vec<u8>>, usize), Refusal> {
+    let (mut after, mut limit) = (None, LIMIT_DEFAULT);
+    for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+        match pair.split_once('=') {
+            Some(("after", text)) if !has_stray_percent(text) => {
+                after = Some(Cow::from(percent_decode_str(&text.replace('+', " "))).into_owned());
+            }
+            Some(("limit", "")) => {}
+            Some(("limit", text)) if let Ok(count @ 1..=LIST_LIMIT_MAX) = text.parse() => {
+                limit = count as usize
+            }
+            _ => {
+                let rule = format!(
+                    "the query takes `after`, percent-encoded, and a `limit` of 1 to {LIST_LIMIT_MAX}"
+                );
+                return Err(Refusal::bad_request(rule));
+            }
+        }
+    }
+    Ok((after, limit))
+}
