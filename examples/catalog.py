@@ -22,12 +22,14 @@ from urllib.parse import quote, unquote, urlsplit
 
 Book = dict[str, Any]
 REPLY_SECONDS = 2
+# With one reply, this is within the 30 s for which an idempotency key holds.
 PATIENCE_SECONDS = 20
-EDITS_KEPT = 100
+# A node that honours keys says so in its reply to any request that has one.
+ASK_ABOUT_KEYS = {"Idempotency-Key": "?"}
 
 
 class UnavailableError(Exception):
-    """No node gave an answer in time. An edit may or may not have been made."""
+    """No node gave an answer that can be believed. An edit may or may not have been made."""
 
 
 @dataclass
@@ -35,6 +37,7 @@ class Reply:
     status: int
     etag: str
     body: bytes
+    takes_keys: bool
 
 
 def attempts() -> Iterator[None]:
@@ -47,14 +50,14 @@ def attempts() -> Iterator[None]:
 
 def verified(response: http.client.HTTPResponse, request_id: str) -> Reply | None:
     """The node's answer to that request. A proxy can make up any status, and a cache can repeat one."""
-    body = response.read()
+    body, takes_keys = response.read(), "Ringkeep-Idempotency" in response.headers
     match response.headers.get("Ringkeep-Receipt", "").split():
         case [asked, status, crc, *version]:
             is_whole = (asked, int(crc, 16)) == (request_id, zlib.crc32(body))
-            return Reply(int(status), f'"{"".join(version[:1])}"', body) if is_whole else None
+            return Reply(int(status), f'"{"".join(version[:1])}"', body, takes_keys) if is_whole else None
         # A node of 0.3.0 gives no receipt. This tells its replies from pages, though not from a cache's.
         case [] if response.headers.get("Content-Security-Policy") == "default-src 'none'; sandbox":
-            return Reply(response.status, response.headers.get("ETag", "").removeprefix("W/"), body)
+            return Reply(response.status, response.headers.get("ETag", "").removeprefix("W/"), body, False)
     return None
 
 
@@ -63,16 +66,16 @@ class Archive:
         self.nodes = [urlsplit(node) for node in nodes]
         self.current = 0
 
-    def send(self, method: str, key: str, body: bytes | None = None, **condition: str) -> Reply | None:
+    def send(self, method: str, key: str, body: bytes | None = None, **guards: str) -> Reply | None:
         """One try. `None` means no answer, and the next try goes to the next node."""
         index = self.current
         node = self.nodes[index]
         kind = http.client.HTTPSConnection if node.scheme == "https" else http.client.HTTPConnection
         connection = kind(node.netloc, timeout=REPLY_SECONDS)
-        guarded = [method, *(f"{name.lower()}:{value}" for name, value in condition.items()), ""]
+        guarded = [method, *(f"{name.lower()}:{value}" for name, value in guards.items()), ""]
         checksum = zlib.crc32("\n".join(guarded).encode() + (body or b""))
         request_id = uuid.uuid4().hex
-        headers = {**condition, "Ringkeep-Request-Id": request_id, "Ringkeep-Checksum": f"{checksum:08x}"}
+        headers = {**guards, "Ringkeep-Request-Id": request_id, "Ringkeep-Checksum": f"{checksum:08x}"}
         if token := os.environ.get("RINGKEEP_TOKEN"):
             headers["Authorization"] = f"Bearer {token}"
         try:
@@ -93,16 +96,25 @@ class Archive:
         return None
 
     def get(self, key: str) -> Reply:
-        return next(reply for _ in attempts() if (reply := self.send("GET", key)))
+        return next(reply for _ in attempts() if (reply := self.send("GET", key, None, **ASK_ABOUT_KEYS)))
 
     def replace(self, key: str, old: Reply, value: bytes) -> bool:
-        """Writes only over `old`, so trying again is safe. After `False`, the write may yet have landed.
-
-        That is so even after a 412, as a proxy may have sent the write twice.
-        """
+        """Writes only over `old`, and says whether it did."""
         condition = {"If-Match": old.etag} if old.status == 200 else {"If-None-Match": "*"}
-        reply = self.send("PUT", key, value, **condition)
-        return reply is not None and reply.status != 412
+        name = {"Idempotency-Key": uuid.uuid4().hex} if old.takes_keys else {}
+        reply = self.send("PUT", key, value, **name, **condition)
+        tries = attempts()
+        while reply is None and name:
+            next(tries)
+            # The next node may run 0.3.0, which would take the write for a new one.
+            if (probe := self.send("GET", key, None, **ASK_ABOUT_KEYS)) and probe.takes_keys:
+                reply = self.send("PUT", key, value, **name, **condition)
+            elif probe:
+                break
+        # Without a key even a 412 is no answer, as a proxy may have sent the write twice.
+        if reply is None or (reply.status == 412 and not (name and reply.takes_keys)):
+            raise UnavailableError
+        return reply.status != 412
 
 
 def look_up(archive: Archive, key: str) -> Book | None:
@@ -133,23 +145,12 @@ def edit(archive: Archive, key: str, fields: Book) -> Book:
     # The index goes first: a crash then leaves a spare entry, and never a book that can't be found.
     for isbn in fields.get("isbn_13", []):
         index(archive, isbn, key)
-    name = uuid.uuid4().hex
-    doubted: int | None = None
     for _ in attempts():
         old = archive.get(key)
         book: Book = json.loads(old.body) if old.status == 200 else {}
-        revision = book.get("revision", 0)
-        # An earlier try may have landed though its answer was lost, and so long ago that its name has gone.
-        if name in book.get("edits", []):
-            break
-        if doubted is not None and revision > doubted + EDITS_KEPT:
-            raise UnavailableError
-        edits = [*book.get("edits", []), name][-EDITS_KEPT:]
-        book = {**book, **fields, "revision": revision + 1, "edits": edits}
+        book = {**book, **fields, "revision": book.get("revision", 0) + 1}
         if archive.replace(key, old, json.dumps(book).encode()):
             break
-        if doubted is None:
-            doubted = revision
     return book
 
 

@@ -1,5 +1,7 @@
 # An import reads before it writes
 
+[Idempotency keys](idempotency-keys.md) have since replaced this.
+
 **The problem.** `import` and a bulk `delete` sent an unanswered batch again. If the first copy had been applied, the second undid any edit made in between.
 A balancer's own retry did the same, unseen. This was thought to need owners that remember writes, since a read after the failure can't tell the old value from an edit. A read *before* the first try can.
 

@@ -2,7 +2,6 @@
 
 import importlib
 import io
-import json
 import os
 import signal
 import sys
@@ -54,17 +53,17 @@ def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_pat
 
 
 @pytest.mark.parametrize("was_sent_twice", [False, True])
-def test_the_example_does_not_repeat_an_unanswered_edit_whose_name_has_gone(
-    catalog: ModuleType, was_sent_twice: bool
+@pytest.mark.parametrize("first_takes_keys", [False, True])
+def test_the_example_does_not_repeat_an_unanswered_edit_through_a_node_that_takes_no_keys(
+    catalog: ModuleType, was_sent_twice: bool, first_takes_keys: bool
 ) -> None:
-    answer = catalog.Reply(412, "", b"") if was_sent_twice else None
+    answer = catalog.Reply(412, "", b"", False) if was_sent_twice else None
     archive = catalog.Archive([])
-    later = catalog.Reply(200, "b", json.dumps({"revision": catalog.EDITS_KEPT + 1}).encode())
-    archive.send = Mock(
-        side_effect=[catalog.Reply(404, "", b""), answer, later, catalog.Reply(204, "c", b"")]
-    )
+    later = [catalog.Reply(200, "b", b"{}", False), catalog.Reply(204, "c", b"", False)]
+    archive.send = Mock(side_effect=[catalog.Reply(404, "", b"", first_takes_keys), answer, *later])
     with pytest.raises(catalog.UnavailableError):
         catalog.edit(archive, "/books/1", {"title": "Emma"})
+    assert [call.args[0] for call in archive.send.call_args_list].count("PUT") == 1
 
 
 def test_the_example_takes_no_404_of_a_wrong_path_for_an_answer(catalog: ModuleType, node: Node) -> None:
