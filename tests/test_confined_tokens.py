@@ -51,7 +51,7 @@ def test_it_can_do_nothing_else_to_the_node(gate: Node) -> None:
     routes = [(method, path) for path in paths if not path.startswith(allowed) for method in paths[path]]
     assert ("post", "/v1/leave") in routes
     for method, path in routes:
-        body = None if method in ("get", "delete") else {"increment": 1}
+        body = {"post": {}, "put": {}, "patch": {"increment": 1}}.get(method)
         reply = gate.http(method.upper(), path.format(key="covert", id="0" * 32), body, BOT)
         assert reply.problem == (403, "confined"), (method, path)
     own = gate.http("GET", "/v1/token", None, BOT).json

@@ -90,7 +90,7 @@ impl Sender {
         };
         let addition = |entry: &Entry| KeyPatch {
             key: Blob(entry.key.clone()),
-            patch: Patch { add: Some(Set(Members::new(members_to_add(entry)))), ..Patch::default() },
+            patch: Patch { add: Some(Set(Members::new(entry.members()))), ..Patch::default() },
             idempotency_key: name(entry),
         };
         let request = match entries.iter().map(put).collect() {
@@ -145,18 +145,11 @@ fn failure(status: u16, detail: String) -> Outcome {
     Outcome { status, problem: Some(problem), ..Outcome::default() }
 }
 
-fn members_to_add(entry: &Entry) -> Vec<&[u8]> {
-    match &entry.value {
-        Some(set) if set.is_set => Members::within(&set.bytes),
-        value => value.iter().map(|value| &value.bytes[..]).collect(),
-    }
-}
-
 pub fn is_held(entry: &Entry, found: &Outcome, mode: Mode) -> bool {
     if mode == Mode::Collect {
         let held =
             found.value.iter().find(|it| it.is_set).map_or(Vec::new(), |set| Members::within(&set.bytes));
-        return members_to_add(entry).iter().all(|member| held.binary_search(member).is_ok());
+        return entry.members().iter().all(|member| held.binary_search(member).is_ok());
     }
     matches!(found.status, 200 | 404) && found.value == entry.value
 }

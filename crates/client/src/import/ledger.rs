@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use ringkeep_core::Members;
+use ringkeep_json::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Seen;
@@ -22,12 +24,13 @@ pub struct Mark {
     pub records: u64,
     pub hash: u64,
 }
+const FOLDED_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Debug)]
 pub struct Entry {
     pub key: Bytes,
     /// `None` deletes the key.
-    pub value: Option<ringkeep_json::Value>,
+    pub value: Option<Value>,
     /// The line's own condition.
     pub seen: Option<Seen>,
     pub line: u64,
@@ -55,6 +58,14 @@ impl Entry {
         [self.was_stored, self.value.is_some() && !self.was_stored, first_try.is_some(), goes_without_key]
     }
 
+    /// What it adds to a set.
+    pub fn members(&self) -> Vec<&[u8]> {
+        match &self.value {
+            Some(set) if set.is_set => Members::within(&set.bytes),
+            value => value.iter().map(|value| &value.bytes[..]).collect(),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.key.len() + self.value.as_ref().map_or(0, |value| value.bytes.len())
     }
@@ -63,8 +74,12 @@ impl Entry {
 #[derive(Default)]
 pub struct Ledger {
     ready: VecDeque<Entry>,
-    /// Each key with a write under way, and the newest line that waits for it.
-    busy: HashMap<Bytes, Option<Box<Entry>>>,
+    /// Each key with a write under way, and the lines that wait for it.
+    busy: HashMap<Bytes, VecDeque<Entry>>,
+    /// Whether a key's lines add up. Otherwise only the newest waits.
+    collects: bool,
+    /// The lines that have been folded into the entry at a mark.
+    folded: BTreeMap<Mark, Vec<Mark>>,
     retries: BTreeMap<(Instant, u64), Entry>,
     unstored: BTreeSet<Mark>,
     held_bytes: usize,
@@ -72,6 +87,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    pub fn new(collects: bool) -> Ledger {
+        Ledger { collects, ..Ledger::default() }
+    }
+
     pub fn has_room(&self) -> bool {
         self.held_bytes < HELD_BYTES_MAX
             && self.oldest().is_none_or(|oldest| self.newest - oldest.records < LEAD_MAX)
@@ -96,11 +115,13 @@ impl Ledger {
         self.unstored.insert(entry.mark);
         match self.busy.entry(entry.key.clone()) {
             Slot::Vacant(slot) => {
-                slot.insert(None);
+                slot.insert(VecDeque::new());
                 self.ready.push_back(entry);
             }
             Slot::Occupied(mut slot) => {
-                if let Some(replaced) = slot.insert(Some(Box::new(entry))) {
+                let replaced = slot.get_mut().pop_back_if(|_| !self.collects);
+                slot.get_mut().push_back(entry);
+                if let Some(replaced) = replaced {
                     self.forget(&replaced);
                 }
             }
@@ -121,10 +142,31 @@ impl Ledger {
     /// Any other try of it is void, so its key's next line may go.
     pub fn handle_stored(&mut self, entry: &Entry) {
         self.forget(entry);
-        if let Some(Some(next)) = self.busy.remove(&entry.key) {
-            self.busy.insert(next.key.clone(), None);
-            self.ready.push_front(*next);
+        let mut waiting = self.busy.remove(&entry.key).unwrap_or_default();
+        let Some(mut next) = waiting.pop_front() else { return };
+        self.fold(&mut next, &mut waiting);
+        self.busy.insert(next.key.clone(), waiting);
+        self.ready.push_front(next);
+    }
+
+    /// Makes one addition of many, or a popular key would take a round trip for each line.
+    fn fold(&mut self, first: &mut Entry, waiting: &mut VecDeque<Entry>) {
+        let mut len = first.len();
+        let fitting = waiting.iter().take_while(|entry| {
+            len += entry.len();
+            len <= FOLDED_BYTES_MAX && entry.was_stored == first.was_stored
+        });
+        let count = fitting.count();
+        if count == 0 {
+            return;
         }
+        let rest = Vec::from_iter(waiting.drain(..count));
+        let all = || rest.iter().chain([&*first]);
+        self.held_bytes -= all().map(Entry::len).sum::<usize>();
+        let Members(bytes) = Members::new(all().flat_map(Entry::members));
+        first.value = Some(Value { bytes, is_set: true });
+        self.held_bytes += first.len();
+        self.folded.insert(first.mark, rest.iter().map(|entry| entry.mark).collect());
     }
 
     /// Schedules another try, and says how long the record has been failing.
@@ -145,7 +187,9 @@ impl Ledger {
 
     fn forget(&mut self, entry: &Entry) {
         self.held_bytes -= entry.len();
-        self.unstored.remove(&entry.mark);
+        for mark in self.folded.remove(&entry.mark).into_iter().flatten().chain([entry.mark]) {
+            self.unstored.remove(&mark);
+        }
     }
 }
 
@@ -179,6 +223,19 @@ mod tests {
         batch.into_iter().for_each(|entry| ledger.handle_stored(&entry));
         assert_eq!(ledger.oldest().map(|mark| mark.records), Some(3));
         assert_eq!(lines(&ledger.take(10, 100)), [3]);
+    }
+
+    #[test]
+    fn collected_lines_go_as_one_and_stay_unstored_until_it_is() {
+        let mut ledger = Ledger::new(true);
+        (0..4).for_each(|number| admit(&mut ledger, number, "a"));
+        for unstored in [3, 0] {
+            let batch = ledger.take(10, 100);
+            assert_eq!(batch.len(), 1);
+            ledger.handle_stored(&batch[0]);
+            assert_eq!(ledger.unstored().len(), unstored);
+        }
+        assert_eq!(ledger.held_bytes, 0);
     }
 
     #[test]

@@ -57,7 +57,7 @@ impl Pump {
         let window = Window::new(client.node_count());
         let flights = JoinSet::new();
         Pump {
-            ledger: Ledger::default(),
+            ledger: Ledger::new(mode == Mode::Collect),
             flights,
             trouble: None,
             kept: 0,
