@@ -1,6 +1,6 @@
 //! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
 
-use ringkeep_core::{Id, Intake, Request, Response, Risk, Span};
+use ringkeep_core::{Id, Intake, Request, Response, Risk, Span, Table};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
@@ -15,6 +15,7 @@ const LOOK_EVERY: Micros = 500 * MS;
 /// How long an operator waits before doing what the promises leave to one.
 const PATIENCE: Micros = 15 * SECOND;
 const PULSES_GO_ROUND: Micros = 20 * SECOND;
+const CACHE_DELETION: Micros = 3 * SECOND;
 const CLEAR_AWAY: Micros = 120 * SECOND;
 
 impl Ring {
@@ -184,7 +185,28 @@ impl Ring {
             let audit = Audit::take(&mut ring.world);
             Ok(audit.check_placement().and_then(|()| audit.check_disks(&ring.world)))
         })?;
+        self.await_caches_end()?;
         self.check_last_copies()
+    }
+
+    /// What is cached now must go in its time. A range may still move meanwhile, and be cached anew.
+    fn await_caches_end(&mut self) -> Checked {
+        let life = self.world.settings.tuning.cache_life.as_micros() as Micros;
+        let (deadline, machines) = (self.world.now + life + CACHE_DELETION, self.running());
+        let cached = |ring: &Ring| {
+            let rows =
+                |&m: &usize| ring.world.machines[m].disk.ids(Table::Cache).into_iter().map(move |id| (m, id));
+            Vec::from_iter(machines.iter().flat_map(rows))
+        };
+        let mut left = cached(self);
+        // A cache of real length has a scenario of its own.
+        while !left.is_empty() && life < CLEAR_AWAY {
+            demand!(self.world.now < deadline, "promise 8: a cache outstays its time", "{left:?}");
+            self.run_for(LOOK_EVERY)?;
+            let now = cached(self);
+            left.retain(|row| now.contains(row));
+        }
+        Ok(())
     }
 
     /// The outer error ends the run at once. The inner is what was still wrong at the deadline.
