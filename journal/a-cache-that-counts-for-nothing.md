@@ -34,3 +34,9 @@ nothing stale. So an offer is redeemed only under its own tag, and that tag is r
 - **A redeemed chunk is short on the wire and long on the disk.** Its offered bytes count as waiting for the disk, or 512 of them could be on order at once.
 
 The core gained about 270 lines for this, and 110 for [substitutes](a-vote-at-once-and-the-copy-later.md), which took 35 away.
+
+## A dropped cache kept its room
+
+An independent test filled a substitute's folder past half its cap. The node dropped 65 MB of cache, yet 50 s later its store was no smaller, and it took no ranges for want of room.
+The store flushes its journal after a burst, and only a flush finds the garbage that makes a merge due. A burst was measured by the values written and by the fall in the records' bytes, and dropping a cache moves neither.
+The simulator's disk has no journal, so it could not show this. Now any removal of a cached or drafted row counts as a burst. To count the cache's bytes instead would take a total that is saved and salvaged, for nothing more.

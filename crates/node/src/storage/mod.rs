@@ -130,8 +130,7 @@ impl Syncer {
                 return;
             }
             let _ = self.report.blocking_send(DiskEvent::Synced(started.elapsed()));
-            let len = batch.values().flatten().map(|value| value.len() as u64).sum();
-            self.gauges.written.fetch_add(len, Ordering::Relaxed);
+            let len = self.gauges.note_written(batch.iter());
             (unmeasured, unwatched) = (unmeasured + len, unwatched + len + BATCH_OVERHEAD);
             let ballast_before = ballast;
             if unwatched >= UNWATCHED_MAX {

@@ -101,16 +101,27 @@ fn damage_of_any_shape_ends_in_a_store_with_every_readable_record_and_no_vote() 
 
 #[test]
 fn removed_rows_stop_taking_space() {
-    let (folder, records) = (tempdir().unwrap(), rows(Table::Records, 0..10_000));
+    assert_space_is_returned(Table::Records, 2_000_000);
+}
+
+#[test]
+fn a_cache_or_a_draft_that_is_dropped_stops_taking_space() {
+    [Table::Cache, Table::Drafts].into_iter().for_each(|table| assert_space_is_returned(table, 0));
+}
+
+fn assert_space_is_returned(table: Table, record_bytes: u64) {
+    let (folder, records) = (tempdir().unwrap(), rows(table, 0..10_000));
     let Store { reader, mut writer, mut keeper } = open(folder.path(), None, false).unwrap();
     commit(&mut writer, &records).unwrap();
     keeper.flush().unwrap();
-    let gauges = Arc::new(Gauges { record_bytes: 2_000_000.into(), ..Gauges::default() });
+    let gauges = Arc::new(Gauges { record_bytes: record_bytes.into(), ..Gauges::default() });
     let meter = Meter::new(reader.clone(), Pinned::open(folder.path()).unwrap(), DISK_CAP_MIN);
     let mut upkeep = Upkeep::new(keeper, reader, meter.into(), Arc::clone(&gauges));
     let taken = |space: Space| space.used - space.held;
     let before = taken(upkeep.review().unwrap());
-    commit(&mut writer, records.keys().map(|row| (row, &None))).unwrap();
+    let removals = records.keys().map(|row| (row, &None));
+    commit(&mut writer, removals.clone()).unwrap();
+    gauges.note_written(removals);
     gauges.record_bytes.store(0, Ordering::Relaxed);
     for _ in 0..2 {
         upkeep.review().unwrap();

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use ringkeep_core::{Row, Table};
 use ringkeep_store::{Keeper, Reader, Scrub, Usage};
 use tokio::sync::mpsc;
 
@@ -33,6 +35,20 @@ pub struct Gauges {
     pub written: AtomicU64,
     /// What the records take now.
     pub record_bytes: AtomicU64,
+}
+
+impl Gauges {
+    /// Returns the bytes of the values. Cached and drafted rows are not among the records' bytes, and a removal doesn't
+    /// say how long its row was. So any such removal counts as a burst.
+    pub fn note_written<'a>(&self, rows: impl IntoIterator<Item = (&'a Row, &'a Option<Bytes>)>) -> u64 {
+        let (mut len, mut frees_unseen) = (0, false);
+        for (row, value) in rows {
+            len += value.as_ref().map_or(0, |value| value.len() as u64);
+            frees_unseen |= matches!(row.table, Table::Cache | Table::Drafts) && value.is_none();
+        }
+        self.written.fetch_add(len + u64::from(frees_unseen) * (BURST_BYTES + 1), Ordering::Relaxed);
+        len
+    }
 }
 
 pub struct Upkeep {
