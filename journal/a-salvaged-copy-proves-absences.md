@@ -53,10 +53,17 @@ On real processes, a ring of three with no trails took 10,000 keys, and 2,000 we
   So nothing can be promised for that bucket. Where the stale member happens to have every lost row unchanged, as in the runs above, a search for the subset of its keys that fills the digest would tell. That is subset sum, and was not built.
 - **0.3.0 wrote the digest last,** so it has no stamp. A put whose batch was lost, and a put and a delete, leave the same digest beside the same floor. Its tombstones still count, until a flush drops them.
 
-Dropping the key in any of these would destroy a live record in the other world, so it is kept. Any other scheme has the same limit, for whichever row holds its evidence.
+**Part of this was overclaimed,** as an independent test found. Each pair of worlds needs a lost row that could be the key's own, and that nobody else has. Two common cases have none, so they are [bugs](../docs/known-issues.md), and no limits:
+
+| the damage | what would tell | why it is not built |
+| --- | --- | --- |
+| It took rows that another copy has unchanged. One flipped byte in a live record brought back 72 of 1,000 deleted keys, on real processes. With only the manifest damaged, none came back. | The merge could fill the digest from the other copies. For one lost row that is a look-up. | A digest that misses rows would have to be kept and sent. Many lost rows make it subset sum. |
+| It is confined to tables, as most is. They are sorted, so the rows on either side of a bad page bound the keys that it held, be they records or digests. | Every other key's state is whole, and as new as the floor, under 0.3.0's digests too. That would date the undated rows as well. | Salvage would have to prove that no journal or file lacks anything. A mistake there destroys live records. |
+
+Where the two worlds do stand, dropping the key would destroy a live record in the other world, so it is kept. Any other scheme has the same limit, for whichever row holds its evidence.
 
 *Two values are ordered* if each has a stamp, its source's stamp or a whole dated bucket, or if only one has a trail. What is left is a row that 0.2.0 copied, or that came from 0.3.0, with no date or only its copy's, outside a whole dated bucket.
-Swap the order of the two writes, and both disks are the same: versions order only one entry node's writes. The recovery guesses, and a seat sets aside the value that it loses.
+Swap the order of the two writes, and both disks are the same: even one entry node's writes may overlap, and then land in either order. The recovery guesses, and a seat sets aside the value that it loses.
 
 ## A listed copy that goes
 

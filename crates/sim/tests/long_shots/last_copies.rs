@@ -368,6 +368,18 @@ fn a_digest_that_misses_a_row_denies_no_key_of_its_bucket_and_leaves_the_others_
     Ok(())
 }
 
+/// The stale member has that row unchanged. With it, the digest is whole again.
+#[test]
+#[should_panic(expected = "a deleted key is back")]
+fn known_issue_a_deleted_key_comes_back_beside_a_lost_row_that_another_copy_has() {
+    for lost in 10..20 {
+        let harm = |rows: &mut Rows, keys: &[Id]| rows.retain(|row, _| row.id != keys[lost]);
+        let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm).unwrap();
+        assert!(found[10..].iter().all(|it| *it), "a live key is lost");
+        assert!(!found[..10].contains(&true), "a deleted key is back");
+    }
+}
+
 /// The stale member's records are no ancestors of the salvaged copy, so they are not known to be older.
 #[test]
 fn records_that_a_salvaged_copy_of_a_later_recovery_denies_are_set_aside() -> Checked {
