@@ -4,6 +4,7 @@
     examples/catalog.py 8080 http://127.0.0.1:7400 http://127.0.0.1:7403
 
 GET /books/ID and GET /isbn/ISBN give a record. PATCH /books/ID sets the fields of its JSON body.
+POST /loans/ID counts a loan.
 """
 
 import http.client
@@ -61,12 +62,16 @@ def verified(response: http.client.HTTPResponse, request_id: str) -> Reply | Non
     return None
 
 
+def path_of(key: str, route: str = "keys") -> str:
+    return route + "/" + quote(key, safe="")
+
+
 class Archive:
     def __init__(self, nodes: list[str]) -> None:
         self.nodes = [urlsplit(node) for node in nodes]
         self.current = 0
 
-    def send(self, method: str, key: str, body: bytes | None = None, **guards: str) -> Reply | None:
+    def send(self, method: str, path: str, body: bytes | None = None, **guards: str) -> Reply | None:
         """One try. `None` means no answer, and the next try goes to the next node."""
         index = self.current
         node = self.nodes[index]
@@ -79,14 +84,12 @@ class Archive:
         if token := os.environ.get("RINGKEEP_TOKEN"):
             headers["Authorization"] = f"Bearer {token}"
         try:
-            connection.request(
-                method, node.path.rstrip("/") + "/v1/keys/" + quote(key, safe=""), body, headers
-            )
+            connection.request(method, node.path.rstrip("/") + "/v1/" + path, body, headers)
             if reply := verified(connection.getresponse(), request_id):
                 # The 404 of a wrong path says nothing about the key.
                 if reply.status in (200, 201, 204, 412) or b'"no_such_key"' in reply.body:
                     return reply
-                if reply.status < 500 and reply.status != 404:
+                if reply.status <= 501 and reply.status not in (404, 500):
                     raise ValueError(reply.body.decode())
         except (OSError, http.client.HTTPException):
             pass
@@ -95,22 +98,42 @@ class Archive:
         self.current = (index + 1) % len(self.nodes)
         return None
 
+    def read(self, path: str) -> Reply:
+        return next(reply for _ in attempts() if (reply := self.send("GET", path, None, **ASK_ABOUT_KEYS)))
+
     def get(self, key: str) -> Reply:
-        return next(reply for _ in attempts() if (reply := self.send("GET", key, None, **ASK_ABOUT_KEYS)))
+        return self.read(path_of(key))
+
+    def members(self, key: str) -> list[str]:
+        """Of a set that fits in one page."""
+        return list(json.loads(self.read(path_of(key, "sets")).body)["members"])
+
+    def write_once(self, method: str, key: str, body: bytes, **guards: str) -> Reply | None:
+        """Sends it again, if it has an idempotency key, until some node answers."""
+        reply = self.send(method, path_of(key), body, **guards)
+        tries = attempts()
+        while reply is None and "Idempotency-Key" in guards:
+            next(tries)
+            # The next node may run 0.3.0, which would take the write for a new one.
+            if (
+                probe := self.send("GET", path_of(key + "/none"), None, **ASK_ABOUT_KEYS)
+            ) and probe.takes_keys:
+                reply = self.send(method, path_of(key), body, **guards)
+            elif probe:
+                break
+        return reply
+
+    def patch(self, key: str, change: dict[str, Any]) -> dict[str, Any]:
+        name = {"Idempotency-Key": uuid.uuid4().hex}
+        if reply := self.write_once("PATCH", key, json.dumps(change).encode(), **name):
+            return dict(json.loads(reply.body))
+        raise UnavailableError
 
     def replace(self, key: str, old: Reply, value: bytes) -> bool:
         """Writes only over `old`, and says whether it did."""
         condition = {"If-Match": old.etag} if old.status == 200 else {"If-None-Match": "*"}
         name = {"Idempotency-Key": uuid.uuid4().hex} if old.takes_keys else {}
-        reply = self.send("PUT", key, value, **name, **condition)
-        tries = attempts()
-        while reply is None and name:
-            next(tries)
-            # The next node may run 0.3.0, which would take the write for a new one.
-            if (probe := self.send("GET", key, None, **ASK_ABOUT_KEYS)) and probe.takes_keys:
-                reply = self.send("PUT", key, value, **name, **condition)
-            elif probe:
-                break
+        reply = self.write_once("PUT", key, value, **name, **condition)
         # Without a key even a 412 is no answer, as a proxy may have sent the write twice.
         if reply is None or (reply.status == 412 and not (name and reply.takes_keys)):
             raise UnavailableError
@@ -122,29 +145,17 @@ def look_up(archive: Archive, key: str) -> Book | None:
     return json.loads(reply.body) if reply.status == 200 else None
 
 
-def keys_in(entry: Reply) -> list[str]:
-    return entry.body.decode().split("\n") if entry.status == 200 else []
-
-
 def look_up_isbn(archive: Archive, isbn: str) -> Book | None:
     """An entry names every book that has had the ISBN, so the records have the last word."""
-    books = (look_up(archive, key) for key in keys_in(archive.get(f"isbn/{isbn}")))
+    books = (look_up(archive, key) for key in archive.members(f"isbn/{isbn}"))
     return next((book for book in books if book and isbn in book.get("isbn_13", [])), None)
-
-
-def index(archive: Archive, isbn: str, key: str) -> None:
-    for _ in attempts():
-        entry = archive.get(f"isbn/{isbn}")
-        keys = keys_in(entry)
-        if key in keys or archive.replace(f"isbn/{isbn}", entry, "\n".join([*keys, key]).encode()):
-            return
 
 
 def edit(archive: Archive, key: str, fields: Book) -> Book:
     """Sets the fields once, whatever other editors and the nodes do meanwhile."""
     # The index goes first: a crash then leaves a spare entry, and never a book that can't be found.
     for isbn in fields.get("isbn_13", []):
-        index(archive, isbn, key)
+        archive.patch(f"isbn/{isbn}", {"add": [key]})
     for _ in attempts():
         old = archive.get(key)
         book: Book = json.loads(old.body) if old.status == 200 else {}
@@ -161,7 +172,9 @@ class Handler(BaseHTTPRequestHandler):
         path = unquote(self.path.partition("?")[0], errors="strict")
         if self.command == "GET" and path.startswith("/isbn/"):
             return look_up_isbn(self.archive, path.removeprefix("/isbn/"))
-        if not path.startswith("/books/") or "\n" in path:
+        if self.command == "POST" and path.startswith("/loans/"):
+            return {"loans": self.archive.patch(path, {"increment": 1})["value"]}
+        if self.command == "POST" or not path.startswith("/books/"):
             return None
         if self.command == "GET":
             return look_up(self.archive, path)
@@ -188,6 +201,9 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write(json.dumps(body).encode())
 
     def do_PATCH(self) -> None:
+        self.do_GET()
+
+    def do_POST(self) -> None:
         self.do_GET()
 
 

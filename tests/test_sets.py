@@ -104,7 +104,7 @@ def test_an_import_collects_the_books_of_each_isbn(node: Node, key: str) -> None
     for _ in range(2):
         run(RINGKEEP, "import", "--collect", *flags, stdin=lines)
     assert members(node, f"{key}/1") == sorted(f"book{number}" for number in range(1, 30, 3))
-    assert len(members(node, f"{key}/all")) == 30
+    assert len(run(RINGKEEP, "get", f"{key}/all", flags[-1]).splitlines()) == 30
 
 
 def test_counters_are_exact_and_sets_complete_through_kills_and_pauses(tmp_path: Path) -> None:

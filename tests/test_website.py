@@ -25,6 +25,7 @@ def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_pat
 
     def edit(number: int) -> None:
         assert site.http("PATCH", "/books/1", {f"note{number}": number}).status == 200
+        assert site.http("POST", "/loans/1").status == 200
 
     with dev_ring(tmp_path, nodes=5, replicas=5) as ring:
         command = [sys.executable, ROOT / "examples/catalog.py", site.http_port, *(n.url for n in ring.nodes)]
@@ -43,6 +44,7 @@ def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_pat
             site.http("PATCH", "/books/1", {"isbn_13": ["2"]})
             book = site.http("GET", "/isbn/2").json
             assert book["revision"] == 62
+            assert site.http("POST", "/loans/1").json == {"loans": 61}
             assert [book[f"note{number}"] for number in range(60)] == list(range(60))
             assert site.http("GET", "/isbn/1").status == 404
             for isbns in (["2"], ["3"]):
@@ -68,7 +70,7 @@ def test_the_example_does_not_repeat_an_unanswered_edit_through_a_node_that_take
 
 def test_the_example_takes_no_404_of_a_wrong_path_for_an_answer(catalog: ModuleType, node: Node) -> None:
     archive = catalog.Archive([f"{node.url}/elsewhere"])
-    assert (archive.send("GET", "key"), archive.send("PUT", "key", b"value")) == (None, None)
+    assert (archive.send("GET", "keys/key"), archive.send("PUT", "keys/key", b"value")) == (None, None)
 
 
 def test_a_generated_client_puts_and_gets_any_bytes(

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use hyper::Method;
 use hyper::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use ringkeep_core::{Id, KEY_LEN_MAX, VALUE_LEN_MAX, Version};
-use ringkeep_json::{Blob, Location, Record};
+use ringkeep_core::{Id, KEY_LEN_MAX, Members, VALUE_LEN_MAX, Version};
+use ringkeep_json::{BatchGet, BatchReply, Blob, Location, Record, Value};
 use serde_json::json;
 
 use crate::Exit;
-use crate::http::{Client, Request};
+use crate::http::{Client, HttpError, Request};
 use crate::words::{self, print_json, print_lines};
 
 const NO_ETAG: &str = "the reply has lost its ETag; have the proxy pass that on";
@@ -69,28 +69,43 @@ fn if_match(version: Option<Version>) -> Option<(HeaderName, HeaderValue)> {
     version.map(|version| (IF_MATCH, format!("\"{version}\"").try_into().expect("hex digits suit a header")))
 }
 
+/// A batch gives a whole set as of one moment, which pages would not.
+async fn get_of_any_kind(client: &Client, key: &Key) -> anyhow::Result<(Option<Value>, Option<String>)> {
+    let request =
+        Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys: vec![key.blob()] }) };
+    let found =
+        client.send(&request).await?.json::<BatchReply>()?.results.pop().context("the reply is empty")?;
+    match found.problem {
+        Some(problem) if problem.status != 404 => Err(HttpError::Refused { problem, is_write: false }.into()),
+        _ => Ok((found.value, found.version)),
+    }
+}
+
 pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
-    let reply = match client.send(&key.request(Method::GET, "keys")?).await {
-        Err(error) if error.has_code("no_such_key") => {
-            words::note(&format!("no such key: {}", key.key.display()));
-            return Ok(Exit::MissingKey);
-        }
-        result => result?,
+    let (value, version) = match client.send(&key.request(Method::GET, "keys")?).await {
+        Err(error) if error.has_code("no_such_key") => (None, None),
+        Err(error) if error.has_code("wrong_kind") => get_of_any_kind(&client, &key).await?,
+        reply => reply.map(|reply| (Some(Value::plain(reply.body)), reply.version))?,
     };
-    let version = reply.version.context(NO_ETAG)?;
-    let mut stdout = io::stdout();
+    let Some(value) = value else {
+        words::note(&format!("no such key: {}", key.key.display()));
+        return Ok(Exit::MissingKey);
+    };
+    let (version, mut stdout) = (version.context(NO_ETAG)?, io::stdout());
+    let text = match value.is_set {
+        true => {
+            Members::within(&value.bytes).iter().flat_map(|member| [member, &b"\n"[..]].concat()).collect()
+        }
+        false => value.bytes.clone(),
+    };
     if json {
-        print_json(&Record {
-            key: key.blob(),
-            value: Some(ringkeep_json::Value::plain(reply.body)),
-            version,
-        })?;
+        print_json(&Record { key: key.blob(), value: Some(value), version })?;
     } else if stdout.is_terminal() {
-        for line in String::from_utf8_lossy(&reply.body).lines() {
+        for line in String::from_utf8_lossy(&text).lines() {
             writeln!(stdout, "{}", line.split('\t').map(words::inert).collect::<Vec<_>>().join("\t"))?;
         }
     } else {
-        stdout.write_all(&reply.body)?;
+        stdout.write_all(&text)?;
         stdout.flush()?;
     }
     Ok(Exit::Done)
