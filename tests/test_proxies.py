@@ -95,7 +95,7 @@ def test_a_page_with_status_200_is_no_answer(catalog: ModuleType, tmp_path: Path
         for line in ["get k", "put k v", "delete k", "status --json", "check", "leave"]:
             assert exit_code(proxy, *line.split()) == 2
         archive = catalog.Archive([proxy.url])
-        assert (archive.send("GET", "k"), archive.send("PUT", "k", b"v")) == (None, None)
+        assert (archive.send("GET", "keys/k"), archive.send("PUT", "keys/k", b"v")) == (None, None)
 
 
 def test_a_forced_cache_is_no_answer(catalog: ModuleType, node: Node, key: str, tmp_path: Path) -> None:
@@ -103,7 +103,7 @@ def test_a_forced_cache_is_no_answer(catalog: ModuleType, node: Node, key: str, 
     with nginx(tmp_path, [node], settings) as proxy:
         lines = [["get", key], ["put", key, "v"], ["get", key]]
         assert [exit_code(proxy, *line) for line in lines] == [1, 0, 2]
-        assert catalog.Archive([proxy.url]).send("GET", key) is None
+        assert catalog.Archive([proxy.url]).send("GET", catalog.path_of(key)) is None
 
 
 def test_the_example_writes_nothing_if_its_condition_is_dropped(

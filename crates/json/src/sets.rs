@@ -18,15 +18,10 @@ pub struct Value {
     pub is_set: bool,
 }
 
-/// A plain value, or a set.
 #[derive(Serialize, ToSchema)]
-#[serde(untagged)]
-enum ValueText {
-    Plain(#[schema(inline)] Blob),
-    Set {
-        #[schema(inline)]
-        set_members: Vec<Blob>,
-    },
+struct SetText {
+    #[schema(min_items = 1)]
+    set_members: Vec<Blob>,
 }
 
 /// Members as they are read, without a buffer for each.
@@ -97,17 +92,20 @@ impl ToSchema for Value {}
 
 impl PartialSchema for Value {
     fn schema() -> RefOr<Schema> {
-        ValueText::schema()
+        // Generated clients can't read one choice within another.
+        let RefOr::T(Schema::OneOf(mut forms)) = Blob::schema() else { unreachable!("a blob has two forms") };
+        forms.items.push(SetText::schema());
+        forms.description = Some("Bytes, as UTF-8 text or in base64, or the members of a set.".into());
+        Schema::OneOf(forms).into()
     }
 }
 
 impl Serialize for Value {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.is_set {
-            true => ValueText::Set { set_members: members_of(&self.bytes) },
-            false => ValueText::Plain(Blob(self.bytes.clone())),
+            true => SetText { set_members: members_of(&self.bytes) }.serialize(serializer),
+            false => Blob(self.bytes.clone()).serialize(serializer),
         }
-        .serialize(serializer)
     }
 }
 
