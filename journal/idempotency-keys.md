@@ -45,12 +45,29 @@ A node that refuses a try can't know that a proxy made no earlier one. So with a
 
 A resumed import does not reuse the killed run's keys. That would spare edits to its last second's lines, but a restore that is run again from its base would then skip lines that it needs.
 
+## Cost
+
+Thousands of records a second, for 150,000 or 200,000 records of 500 bytes. Three nodes and the command shared four cores of a crowded machine, in release builds, and the commands ran in turn against the same nodes.
+
+| command | new keys | overwriting | deleting |
+| --- | --- | --- | --- |
+| Reads first | 12.4, 14.0, 12.4 | 10.5, 11.4, 10.6 | 11.2, 10.7, 11.6 |
+| With keys | 15.5, 15.4, 15.3 | 14.1, 14.1, 12.9 | 14.0, 13.6, 14.9 |
+| With keys, in another series | 15.7, 15.8, 15.7 | 15.7, 14.1, 13.3 | 15.0, 13.2, 15.5 |
+| That of 0.3.0, with neither, in that series | 16.5, 16.0, 15.4 | 13.3, 14.3, 14.3 | 13.9, 14.1, 14.1 |
+
+So keys cost nothing that shows. Only the first column is fair to the read, as nodes no longer spare it the values.
+The old command on its own nodes, with no trails, made 30.0, 14.8 and 15.9 for new keys, which is too noisy to say what trails cost.
+
+The core gained about 400 lines with their tests, and lost none. The commands lost the read, the wait before a key's next line, and the checkpoint that outlived a finished import. Nodes lost `Prefer: return=minimal`.
+
 ## How it was checked
 
 - **The model** runs the real rule in six scenarios of up to 3.6 million states, with rival owners, trims, a purge, a move and an old disk. It fails without each of three clauses.
   My first judge flagged a deposed owner that applied a try twice to its own copy. It ticks below what its heir has closed, but nothing that it makes is chosen, so the judge now looks at what clients are shown.
 - **The simulator** gives keys to 30% or 90% of the writes in half of the seeds that have no grossly wrong clock rate. Tries follow failures, race each other, and come up to 90 s after the answer.
+- **Real processes.** With its entry node killed, an import of 400,000 records stopped with exit 3 in a ring of 0.3.0, and finished once that ring had been upgraded and kept trails. In between, with two old members left, its lines went without keys.
 
-**Limit.** Ages are read on the owners' monotonic clocks, with the usual allowance of a twelfth. A clock that runs ten times too fast shortens the 30 s of a busy key.
+**Limits.** A busy key's dropped notes are only in its members' memory, so it refuses fresh keys for 40 s after all of them restart. Ages are read on the owners' monotonic clocks, with the usual allowance of a twelfth. A clock that runs ten times too fast shortens the 30 s of a busy key.
 
 **Wrong guess.** Without its read, an import's batch reached a node of 0.2.0 that had taken over the address. The read had been a greeting too. Commands now greet again after 2 s of silence, where they waited 10.
