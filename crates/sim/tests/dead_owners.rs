@@ -1,7 +1,7 @@
 //! Requests that meet the death of their key's owner.
 
 use ringkeep_core::{Answer, Failure, Id, RangePhase, Response, Span, TrailTuning};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, is};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, Stream, is};
 
 const OWNER: usize = 2;
 /// Holds none of the owner's keys, knows its clock, and trusts its table that the owner is alive.
@@ -124,6 +124,39 @@ fn a_write_through_a_clock_that_is_wrong_neither_ends_in_doubt_nor_leaves_others
         let puts = [ENTRY, ENTRY + 1].map(|entry| ring.begin_write(entry, &key, true));
         assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok), "{error}");
         ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Each owner but the first has ticks that are minutes ahead of the births.
+#[test]
+fn no_write_to_a_busy_key_fails_as_its_owners_die_restart_stall_and_leave() -> Checked {
+    for seed in 0..3 {
+        let settings =
+            Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..14)?;
+        let keys = [ring.keys_of(OWNER).next().unwrap()];
+        let puts = Stream::of_puts(&[0, 1, 13], &keys, 5 * MS);
+        ring.forbid_failures(true);
+        ring.stream(&puts, 2 * SECOND)?;
+        for blow in 0..4 {
+            let owns = |m: &usize| ring.range_at(*m, &keys[0]).is_some_and(|range| range.owning);
+            let owner = (OWNER..13).find(owns).unwrap();
+            match blow {
+                0 => ring.world.pause(owner),
+                1 => ring.world.crash(owner),
+                2 => ring.world.leave(owner),
+                _ => ring.world.destroy(owner),
+            }
+            ring.stream(&puts, [1_500, 200, 0, 0][blow] * MS)?;
+            match blow {
+                0 => ring.world.resume(owner),
+                1 => ring.world.start(owner),
+                _ => {}
+            }
+            ring.stream(&puts, 4 * SECOND)?;
+        }
+        ring.run_for(5 * SECOND)?;
     }
     Ok(())
 }

@@ -12,12 +12,15 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::rules::apply::Recalled;
-use crate::types::{Id, Note, Record, Tag, Tick, Time, Trail, Version, kept};
+use crate::types::{Boot, Id, Note, Record, Tag, Tick, Time, Trail, Version, kept};
 
 /// Accepts that are lost or overtaken leave gaps, which their late copies close.
 const CHAINS_MAX: usize = 4;
 /// A late accept, or a new orderer's state, is looked for this far back from a chain's end.
 const SEARCH_MAX: usize = 1024;
+/// Half a second of the busiest key's writes.
+const EXCERPT_NOTES: usize = 256;
+const EXCERPT_SWAPS_LEN_MAX: usize = 64 << 10;
 /// About what a note takes of the memory.
 const NOTE_LEN: usize = 160;
 
@@ -57,6 +60,14 @@ fn clues(id: Version, tag_name: Option<u64>) -> impl Iterator<Item = u64> {
 }
 
 impl Link {
+    /// A chain's two floors, once this is no longer in it.
+    fn raise(&self, (floor, birth_floor): (Tick, Tick)) -> (Tick, Tick) {
+        (
+            self.note.tag.map_or(floor, |_| self.note.tick),
+            birth_floor.max(self.note.born_below.unwrap_or_default()),
+        )
+    }
+
     fn weight(&self) -> usize {
         1 + self.previous.as_ref().map_or(0, |record| 1 + record.len() / NOTE_LEN)
     }
@@ -105,8 +116,7 @@ impl Chain {
         while let Some(link) = self.links.pop_front_if(|link| link.seen_at <= time) {
             self.unlist(&link);
             self.salt = link.salt;
-            self.floor = link.note.tag.map_or(self.floor, |_| link.note.tick);
-            self.birth_floor = self.birth_floor.max(link.note.born_below.unwrap_or_default());
+            (self.floor, self.birth_floor) = link.raise((self.floor, self.birth_floor));
         }
         self.links.shrink_to(2 * self.links.len());
         self.index.shrink_to(2 * self.index.len());
@@ -129,18 +139,52 @@ impl DroppedNotes {
         self.make_room(cx);
     }
 
-    /// `swapped` is that of the accept which brought `new`.
-    pub fn note_swaps(&mut self, cx: &Context, id: Id, new: Option<&Record>, swapped: Vec<(u64, Record)>) {
-        let Some(new) = new.filter(|_| !swapped.is_empty()) else { return };
-        self.absorb(id, new, cx.now);
-        let Some(chain) = self.keys.get_mut(&id).and_then(|chains| chains.last_mut()) else { return };
+    /// For an accept with swaps, or another member's excerpt.
+    pub fn take_in(&mut self, cx: &Context, id: Id, record: &Record, swapped: Vec<(u64, Record)>) {
+        self.absorb(id, record, cx.now);
+        let Some(chains) = self.keys.get_mut(&id) else { return };
         for (salt, record) in swapped {
-            if let Some(link) = chain.links.iter_mut().rev().take(SEARCH_MAX).find(|link| link.salt == salt) {
+            let mut links = chains.iter_mut().rev().flat_map(|it| it.links.iter_mut().rev().take(SEARCH_MAX));
+            if let Some(link) = links.find(|link| link.salt == salt) {
                 link.previous = Some(record.into());
                 self.len += link.weight() - 1;
             }
         }
         self.make_room(cx);
+    }
+
+    /// The salt from which on this node knows every write that led to `tip`.
+    pub fn known_since(&mut self, now: Time, id: Id, tip: &Record) -> Option<u64> {
+        self.absorb(id, tip, now);
+        self.chain_to(id, tip).map(|(chain, _)| chain.salt)
+    }
+
+    /// The last writes that led to a salt, and the swaps among the key's latest writes.
+    pub fn excerpt(&self, id: Id, salt: u64) -> Option<(Record, Vec<(u64, Record)>)> {
+        let ends = self.keys.get(&id)?.iter().filter_map(|it| {
+            match it.links.iter().rposition(|link| link.salt == salt) {
+                None => (it.salt == salt).then_some((it, 0)),
+                Some(last) => Some((it, last + 1)),
+            }
+        });
+        let (chain, end) = ends.max_by_key(|(_, end)| *end)?;
+        let start = end.saturating_sub(EXCERPT_NOTES);
+        let floors = chain
+            .links
+            .range(..start)
+            .fold((chain.floor, chain.birth_floor), |floors, link| link.raise(floors));
+        let notes = chain.links.range(start..end).map(|link| link.note.clone()).collect();
+        let record = Record::grave(Default::default(), Version { boot: Boot(0), serial: 0 });
+        let mut room = EXCERPT_SWAPS_LEN_MAX;
+        let swapped = chain
+            .links
+            .iter()
+            .rev()
+            .take(SEARCH_MAX)
+            .filter_map(|link| Some((link.salt, link.previous.as_deref()?.clone())));
+        let swapped =
+            swapped.take_while(|(_, old)| room.checked_sub(old.len()).inspect(|left| room = *left).is_some());
+        Some((record.with_trail(Trail::of_excerpt(salt, floors.0, floors.1), notes), swapped.collect()))
     }
 
     fn make_room(&mut self, cx: &Context) {
@@ -234,7 +278,7 @@ mod tests {
     use super::*;
     use crate::replica::env::Bench;
     use crate::rules::apply::{Origin, Turn, apply};
-    use crate::types::{Birth, Boot, Change, Write};
+    use crate::types::{Birth, Change, Write};
 
     /// A state, and the writes that led to it. Each is born at its serial.
     type State = (Option<Record>, Vec<u64>);
@@ -274,7 +318,7 @@ mod tests {
             let (mut rng, mut cx, mut memory) =
                 (fastrand::Rng::with_seed(seed), Bench::new().cx, DroppedNotes::default());
             cx.config.trails.dropped_max = rng.usize(4..60);
-            let mut states = vec![State::default()];
+            let (mut states, mut fellow) = (vec![State::default()], DroppedNotes::default());
             for serial in 1..60 {
                 cx.now = Time(serial);
                 let lately = |rng: &mut fastrand::Rng, states: &[State]| {
@@ -286,6 +330,13 @@ mod tests {
                     memory.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
                 }
                 let tip = lately(&mut rng, &states);
+                fellow.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
+                let since = tip.0.as_ref().and_then(|tip| memory.known_since(cx.now, Id(1), tip));
+                if let Some((excerpt, _)) =
+                    since.and_then(|salt| fellow.excerpt(Id(1), salt)).filter(|_| rng.u8(..9) == 0)
+                {
+                    memory.take_in(&cx, Id(1), &excerpt, Vec::new());
+                }
                 for earlier in 1..serial {
                     let Some(Recalled { notes, birth_floor, .. }) = recall(&mut memory, &tip, earlier) else {
                         break;

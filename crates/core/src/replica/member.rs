@@ -26,6 +26,11 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Sweep(request) => sweep(env, from, request),
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),
         ToMember::Read(_) | ToMember::Invite => {}
+        ToMember::Recall { id, salt } => {
+            if let Some((excerpt, swapped)) = env.dropped.excerpt(id, salt) {
+                env.cx.send(from, ToOwner::Recalled { id, excerpt, swapped });
+            }
+        }
         ToMember::Prepare { order, roster } => prepare(env, from, order, &roster),
         ToMember::Fetch { borrows: true, .. } | ToMember::Survey { borrows: true, .. } => {}
         ToMember::Fetch { order, nonce, have, .. } => fetch(env, from, order, nonce, have),
@@ -131,7 +136,9 @@ fn report_ticks(env: &Env, span: Span) -> TickReport {
 
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
     let Accept { order, id, record, receipts, swapped, .. } = accept;
-    env.dropped.note_swaps(env.cx, id, record.as_ref(), swapped);
+    if let Some(record) = record.as_ref().filter(|_| !swapped.is_empty()) {
+        env.dropped.take_in(env.cx, id, record, swapped);
+    }
     let Some((vote, size)) = store_cell(env, from, order, (id, record), None) else { return };
     let barrier = env.disk.key_barrier(id);
     // An entry node of an earlier version would count a blank member's receipt.

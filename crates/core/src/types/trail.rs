@@ -124,6 +124,11 @@ impl Trail {
         Trail { floor, ..Trail::default() }
     }
 
+    /// For notes that are taken from a longer history.
+    pub(crate) fn of_excerpt(salt: u64, floor: Tick, birth_floor: Tick) -> Trail {
+        Trail { salt, floor, birth_floor: Some(birth_floor), ..Trail::default() }
+    }
+
     /// `existed` is for a record that was written before it had a trail.
     pub(crate) fn note_change(&mut self, tick: Tick, time: Tick, writer: Option<Box<str>>, existed: bool) {
         self.earlier_changes = self.earlier_changes.saturating_add((existed || self.tick > Tick(0)).into());

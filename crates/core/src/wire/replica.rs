@@ -41,6 +41,8 @@ pub enum ToMember {
     #[n(7)] Retire { #[n(0)] span: Span, #[n(1)] roster: Roster },
     /// Asks a node for its record, before giving it a seat.
     #[n(8)] Invite,
+    /// Asks what the member remembers of the writes that led to a salt of the key's trail.
+    #[n(9)] Recall { #[n(0)] id: Id, #[n(1)] salt: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -81,6 +83,8 @@ pub enum ToOwner {
     #[n(12)] GetMany { #[n(0)] batch: u64, #[n(1)] ids: Vec<Id> },
     /// Asks for a write to be refused, if its long value is still on the way. The command only names the key.
     #[n(20)] Withdraw(#[n(0)] Submit),
+    /// Those writes, as the trail of a record that has nothing else. `swapped` is as in an [`Accept`].
+    #[n(21)] Recalled { #[n(0)] id: Id, #[n(1)] excerpt: Record, #[n(2)] swapped: Vec<(u64, Record)> },
     #[n(34)] Poll(#[n(0)] super::Poll),
 }
 

@@ -20,6 +20,7 @@ mod plan;
 mod polls;
 mod proposals;
 mod reboots;
+mod recalls;
 mod refresh;
 mod requests;
 mod seal;
@@ -170,6 +171,10 @@ impl Owner {
                 {
                     self.stirred.push(id);
                 }
+            }
+            ToOwner::Recalled { id, excerpt, swapped } => {
+                env.dropped.take_in(env.cx, id, &excerpt, swapped);
+                self.release(env, Span::point(id));
             }
             ToOwner::GetMany { batch, ids } => {
                 let claim = ids.first().and_then(|id| claim_at(&mut self.claims, *id));
@@ -341,6 +346,7 @@ impl Owner {
 
     pub fn tidy(&mut self, env: &mut Env) {
         self.requests.sessions.tidy(env);
+        self.requests.recalls.tidy(env.cx.now);
         self.candidates.tidy(env.cx.now);
         self.withdrawals.tidy(env);
         self.claims.values_mut().for_each(|claim| claim.fills.forget_idle(env.cx.now));

@@ -8,6 +8,7 @@ use super::client::{Client, refusal};
 use super::expiry::expires_at;
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
+use super::recalls::Recalls;
 use super::sessions::{Arrival, Sessions};
 use crate::context::pace::RealTime;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
@@ -27,7 +28,7 @@ pub(super) struct Job {
     pub postmark: Option<Postmark>,
     pub resend: Option<Resend>,
     pub len: usize,
-    refuse_at: Time,
+    pub refuse_at: Time,
     expiry: Option<Expiry>,
     pub expires_at: RealTime,
 }
@@ -38,6 +39,7 @@ pub(super) struct Requests {
     waiting: BTreeMap<Id, Vec<Job>>,
     pub proposals: Proposals,
     pub pages: Pages,
+    pub recalls: Recalls,
     held_len: usize,
 }
 
@@ -187,7 +189,7 @@ impl Requests {
         false
     }
 
-    fn hold(&mut self, env: &mut Env, job: Job) {
+    pub fn hold(&mut self, env: &mut Env, job: Job) {
         self.held_len += job.len;
         env.cx.is_due(job.refuse_at);
         self.waiting.entry(job.id).or_default().push(job);

@@ -73,8 +73,14 @@ impl Requests {
         // Only a write's attempt is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
         let before = tip.as_ref().map(Record::name);
-        let (record, written) = match next_tip(env, claim, &job, tip) {
+        let (record, written) = match next_tip(env, claim, &job, tip.clone()) {
             Ok(applied) => applied,
+            Err(refusal)
+                if is_for_want_of_notes(&job, &refusal)
+                    && tip.as_ref().is_some_and(|tip| self.recalls.ask(env, claim, &job, tip)) =>
+            {
+                return self.hold(env, job);
+            }
             Err(refusal) => return self.answer(env, client, *refusal),
         };
         if !kept("no-answer-from-memory") && !written.applied {
@@ -105,6 +111,16 @@ impl Requests {
             Accept { order, id, record, receipts: receipt.into_iter().collect(), mark, swapped },
             (client, written),
         );
+    }
+}
+
+/// A first attempt is not worth the wait, as it can take another birth.
+fn is_for_want_of_notes(job: &Job, refusal: &Outcome) -> bool {
+    match (refusal, job.resend) {
+        (Outcome::Misborn { due: Some(due), .. }, Some(resend)) => {
+            resend.after > 0 && resend.birth.at < due.at
+        }
+        _ => *refusal == Outcome::Tag(TagRefusal::CannotTell),
     }
 }
 
