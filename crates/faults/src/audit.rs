@@ -36,6 +36,8 @@ pub struct Timeline {
     /// In time order. Each holds until the next.
     pub services: Vec<(Micros, Service)>,
     pub faults: Vec<Micros>,
+    /// A fault excuses no unknown outcome.
+    pub is_strict: bool,
     /// Entry nodes, by HTTP port, that were paused or not running, and so owed no answer.
     pub silences: Vec<(u16, Range<Micros>)>,
 }
@@ -62,7 +64,8 @@ impl Timeline {
 
     /// A request is held to the weakest service in force while it was in flight.
     fn may_fail(&self, record: &Record) -> bool {
-        let met_takeover = !record.is_get()
+        let met_takeover = !self.is_strict
+            && !record.is_get()
             && record.failure() == Some(Failure::Unknown)
             && self.faults.iter().any(|&fault| overlaps(record, &(fault..fault + TAKEOVER)));
         let ends = self.services.iter().skip(1).map(|(start, _)| *start).chain([Micros::MAX]);
@@ -90,6 +93,7 @@ mod tests {
     #[test]
     fn only_the_failures_that_the_promises_allow_pass() {
         let timeline = Timeline {
+            is_strict: false,
             services: vec![
                 (0, Service::Flawless),
                 (100 * SECOND, Service::Available),

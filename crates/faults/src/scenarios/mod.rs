@@ -11,6 +11,7 @@ mod input;
 mod marathon;
 mod membership;
 mod migration;
+mod orderers;
 mod overload;
 mod power;
 mod recovery;
@@ -111,6 +112,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-reboot", membership::reboot),
     internet("internet-rolling-restart", membership::rolling_restart).short(),
     internet("internet-kill-all", membership::kill_all).short(),
+    internet("internet-orderers-replaced", orderers::replaced),
     internet("internet-owner-paused", time::owner_paused).short(),
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
     internet("internet-cut-one-node", cuts::one_node),
@@ -136,6 +138,7 @@ pub const ALL: &[Scenario] = &[
     full("reboot", 7, membership::reboot, "a node shuts down for two minutes, and is sent only what it missed"),
     full("rolling-restart", 7, membership::rolling_restart, "every node is stopped and started in turn").short(),
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
+    full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     #[cfg(target_arch = "x86_64")]

@@ -128,6 +128,11 @@ impl Trial {
         self.timeline.services.push((clock::now(), service));
     }
 
+    /// For the whole run.
+    pub fn forbid_unknown_outcomes(&mut self) {
+        self.timeline.is_strict = true;
+    }
+
     pub fn run_for(&mut self, seconds: u64) {
         let end = Instant::now() + Duration::from_secs(seconds);
         while let Some(left) = end.checked_duration_since(Instant::now()) {

@@ -16,6 +16,7 @@ const DAY: Micros = 86_400 * SECOND;
 const NIGHT: Micros = DAY / 3;
 const THROTTLED_MBIT_S: f64 = 1.0;
 const PROBED_RANGES_MAX: usize = 50;
+const RESTART_TIME: Micros = SECOND / 5;
 const PROBING: Micros = 8 * SECOND;
 const PROBE_EVERY: Micros = 50 * MS;
 
@@ -28,6 +29,9 @@ enum Turn {
     Nudge(Place),
     Kill(u32),
     Probe,
+    Restart(Place),
+    /// So many a second.
+    PutHottest(u32),
     Strike(Strike, usize),
     /// Sets how many hosts are cut off, and which regions.
     Cut(u32, Vec<usize>),
@@ -74,6 +78,9 @@ impl Churner {
         }
         for place in fleet.places.clone() {
             plan_nights(options.churn, fleet, &mut turns, place);
+        }
+        if options.hottest_puts > 0 {
+            turns.push(fleet.now() + options.ramp * SECOND, Turn::PutHottest(options.hottest_puts));
         }
         if options.kill > 0 {
             turns.push(measured_from + length / 3, Turn::Kill(options.kill));
@@ -144,6 +151,12 @@ impl Churner {
             Turn::Nudge(_) => {}
             Turn::Kill(count) => self.kill(fleet, count),
             Turn::Probe => self.probe(fleet),
+            Turn::Restart(place) => self.start(fleet, place),
+            Turn::PutHottest(rate) => {
+                let (shard, put) = (fleet.random_node().shard, Action::Put(fleet.rng.u64(1..)));
+                fleet.shards[shard].send(0, put, 0);
+                self.turns.push(fleet.now() + poisson_gap(&mut fleet.rng, rate.into()), turn);
+            }
             Turn::Cut(hosts, regions) => {
                 self.news_bytes_before_healing = fleet.news_bytes();
                 fleet.set_cut(hosts, &regions);
@@ -172,6 +185,10 @@ impl Churner {
             };
             match strike {
                 Strike::Die => fleet.world(place).destroy(place.machine),
+                Strike::Restart => {
+                    fleet.world(place).crash(place.machine);
+                    self.turns.push(fleet.now() + RESTART_TIME, Turn::Restart(place));
+                }
                 Strike::Leave => fleet.world(place).leave(place.machine),
                 Strike::Throttled => {
                     let uplink = &mut fleet.world(place).machines[place.machine].uplink;

@@ -95,6 +95,9 @@ pub struct Options {
     /// How many of the hottest key's members are struck, from its owner on
     #[arg(long, requires = "strikes", default_value_t = 1, value_parser = value_parser!(u8).range(1..=7))]
     pub hottest_members: u8,
+    /// Puts a second to the hottest key, besides the workload's
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=10_000))]
+    pub hottest_puts: u32,
     /// Join this many nodes through one seed, spread over the measured time
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
     pub storm: u32,
@@ -181,6 +184,8 @@ pub enum Churn {
 #[serde(rename_all = "lowercase")]
 pub enum Strike {
     Die,
+    /// They crash, and are back in 200 ms
+    Restart,
     Leave,
     /// New nodes join just after the key
     Displaced,

@@ -64,6 +64,8 @@ pub struct Report {
 pub struct Waits {
     pub count: usize,
     pub failed: usize,
+    /// Of those that failed.
+    pub unknown: usize,
     pub over_1_s: usize,
     pub ms: Spread,
 }
@@ -112,6 +114,7 @@ pub struct AfterKill {
     pub writes_from_3_s_on: Waits,
     /// Of keys in dead owners' ranges that nobody is writing.
     pub probe_gets: Waits,
+    pub probe_writes: Waits,
     /// For each probed range, from the kill to its first acknowledged write.
     pub writes_resume_ms: Spread,
 }
@@ -140,7 +143,11 @@ impl Waits {
         let waits: Vec<f64> = records.iter().filter(|record| test(record)).map(wait).collect();
         let failed = waits.iter().filter(|wait| wait.is_infinite()).count();
         let over_1_s = waits.iter().filter(|&&wait| wait > 1_000.0).count() - failed;
-        Waits { count: waits.len(), failed, over_1_s, ms: Spread::of(waits.into_iter()) }
+        let unknown = records
+            .iter()
+            .filter(|it| test(it) && it.failure() == Some(ringkeep_history::Failure::Unknown))
+            .count();
+        Waits { count: waits.len(), failed, unknown, over_1_s, ms: Spread::of(waits.into_iter()) }
     }
 
     pub(super) fn failed_or_over_1_s_percent(&self) -> f64 {
@@ -194,8 +201,12 @@ impl Report {
         kill: Option<&Kill>,
         news_bytes: u64,
     ) -> Report {
+        // A blow falls as the measured time begins, and hits the requests that are in flight hardest.
+        let is_measured = |record: &Record| {
+            if options.hottest.is_some() { record.done() >= began } else { record.sent >= began }
+        };
         let measured =
-            history.records.iter().filter(|record| record.sent >= began && record.generator != CUT_OFF);
+            history.records.iter().filter(|record| is_measured(record) && record.generator != CUT_OFF);
         let (killed, measured): (Vec<_>, Vec<&Record>) = measured.partition(|record| record.entry_killed);
         let (probes, load): (Vec<_>, Vec<&Record>) =
             measured.into_iter().partition(|record| record.generator == PROBE);
@@ -225,8 +236,9 @@ impl Report {
             |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.gateways).map(|it| it[figure]));
         let step = options.seconds.div_ceil(TIMELINE_ROWS_MAX);
         let row = |second: u64| {
-            let within =
-                |record: &Record| (second..second + step).contains(&((record.sent - began) / SECOND));
+            let within = |record: &Record| {
+                (second..second + step).contains(&(record.sent.saturating_sub(began) / SECOND))
+            };
             let (gets, writes) = (Waits::of(&gets, within), Waits::of(&writes, within));
             let failed = gets.failed + writes.failed;
             format!("{second} {} {} {} {} {failed}", gets.ms.p50, gets.ms.p99, writes.ms.p50, writes.ms.p99)
@@ -296,6 +308,7 @@ impl AfterKill {
             gets_in_first_3_s: Waits::of(gets, |get| (kill.at..later).contains(&get.sent)),
             writes_from_3_s_on: Waits::of(writes, |write| write.sent >= later),
             probe_gets: Waits::of(probes, Record::is_get),
+            probe_writes: Waits::of(probes, |probe| !probe.is_get()),
             writes_resume_ms: Spread::of(kill.probes.iter().map(resumes)),
         }
     }
