@@ -268,7 +268,7 @@ fn lose_the_owner_and_its_last_words(ring: &mut Ring) -> Checked {
     Ok(())
 }
 
-/// The put's entry node hears nothing until a client has seen it applied. It must not then send it again.
+/// The put's entry node hears nothing until a client has seen it applied. It must not then take effect again.
 fn see_the_put_before_its_entry_node_hears(mut ring: Ring, key: &str, reader: usize) -> Checked {
     ring.world.screen([0], is!(Entry(_)));
     ring.run_for(4 * SECOND)?;
@@ -327,7 +327,7 @@ fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
 }
 
 #[test]
-fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
+fn a_write_that_only_the_owner_after_next_inherits_takes_effect_once() -> Checked {
     let (mut ring, key, _) = wide_ring_and_key(5)?;
     begin_a_put_that_reaches_only(&mut ring, &key, 5)?;
     lose_the_owner_and_its_last_words(&mut ring)?;
@@ -341,8 +341,8 @@ fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
     see_the_put_before_its_entry_node_hears(ring, &key, 3)
 }
 
-/// Machine 0's put is held up on its way to an owner that is then cut off. Its clock is `ahead`, and so is the
-/// put's mark. The owner is back, with the put not yet overdue, once the key has been deleted.
+/// Machine 0's put is held up on its way to an owner that is then cut off. Its clock is `ahead`.
+/// The owner is back, with the put not yet overdue, once the key has been deleted.
 fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
     let (mut ring, key, _) = wide_ring_and_key(5)?;
     // Machine 0 then knows the owner's clock, so its next `Submit` is the write itself.
@@ -365,13 +365,10 @@ fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
 }
 
 #[test]
-fn an_owner_that_wins_its_range_back_refuses_a_write_that_was_declared_void() -> Checked {
-    [2, 6].into_iter().try_for_each(|ahead| deliver_a_put_to_an_owner_that_has_been_away(ahead * SECOND))
-}
-
-#[test]
-fn a_write_is_not_void_if_a_returning_owner_would_not_know_to_refuse_it() -> Checked {
-    deliver_a_put_to_an_owner_that_has_been_away(60 * SECOND)
+fn an_owner_that_wins_its_range_back_does_not_apply_a_write_again() -> Checked {
+    [0, 2, 6, 60]
+        .into_iter()
+        .try_for_each(|ahead| deliver_a_put_to_an_owner_that_has_been_away(ahead * SECOND))
 }
 
 #[test]

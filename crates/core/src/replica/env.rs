@@ -6,7 +6,6 @@ use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::dropped::DroppedNotes;
 use crate::replica::line::LineJudge;
-use crate::replica::marks::Marks;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
@@ -22,7 +21,6 @@ pub(crate) type OldRuns = rustc_hash::FxHashMap<Id, (Boot, u32)>;
 pub(crate) struct Holdings {
     pub disk: Disk,
     pub archive: Archive,
-    pub marks: Marks,
     dropped: DroppedNotes,
     /// The routes that holders have announced to this node.
     pub announced: Routes,
@@ -38,7 +36,6 @@ pub(crate) struct Env<'a> {
     pub ring: &'a mut Overlay,
     pub disk: &'a mut Disk,
     pub archive: &'a mut Archive,
-    pub marks: &'a mut Marks,
     pub dropped: &'a mut DroppedNotes,
     pub announced: &'a mut Routes,
     pub old_runs: &'a mut OldRuns,
@@ -53,7 +50,6 @@ impl Holdings {
         Holdings {
             disk,
             archive,
-            marks: Marks::default(),
             dropped: DroppedNotes::default(),
             announced: Routes::default(),
             old_runs: OldRuns::default(),
@@ -64,8 +60,8 @@ impl Holdings {
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, marks, dropped, announced, old_runs, pacer, line, withheld } = self;
-        Env { cx, ring, disk, archive, marks, dropped, announced, old_runs, pacer, line, withheld }
+        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, withheld } = self;
+        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

@@ -121,10 +121,9 @@ fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
         .collect();
     let seal_states =
         seal_states.into_iter().map(|(part, seal_state)| ((&part).into(), seal_state)).collect();
-    let last_writer = env.marks.testify(&env.disk.slots, &env.cx.me, order.span);
     let ticks = vote.keeps_trails.then(|| report_ticks(env, order.span));
     let time = env.cx.ring_clock.if_set(env.cx.pace.real_now());
-    let reply = Reply::Promised { vote, seal_states, last_writer, ticks, time };
+    let reply = Reply::Promised { vote, seal_states, ticks, time };
     env.send_synced(env.disk.slots_barrier(), from, order.answer(reply));
 }
 

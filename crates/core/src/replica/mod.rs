@@ -13,7 +13,6 @@ mod env;
 pub(crate) mod founding;
 pub(crate) mod leave;
 mod line;
-mod marks;
 mod member;
 mod names;
 mod owner;
@@ -87,7 +86,6 @@ impl Replica {
         }
         let Some(message) = self.rollback.defer(env, from, message) else { return };
         let Some(message) = self.cold.defer(env.cx, env.disk, from, message) else { return };
-        message.mark().into_iter().for_each(|mark| env.marks.note_heard(from.boot, mark));
         match message {
             Message::Member(ToMember::Read(read)) => {
                 if read.owner_silent {
@@ -223,7 +221,6 @@ impl Replica {
         let env = &mut self.holdings.env(cx, ring);
         env.disk.tidy();
         self.cold.tidy(env.cx.now);
-        env.marks.tidy(&env.disk.slots, env.cx.now);
         env.dropped.tidy(env.cx);
         env.announced.tidy(env.cx.now);
         self.owner.tidy(env);

@@ -57,9 +57,7 @@ impl Message {
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
             Message::Member(ToMember::Read(_))
-            | Message::Owner(
-                ToOwner::Submit(_) | ToOwner::Withdraw(_) | ToOwner::GetMany { .. } | ToOwner::Poll(_),
-            )
+            | Message::Owner(ToOwner::Submit(_) | ToOwner::GetMany { .. } | ToOwner::Poll(_))
             | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
             Message::Recovery(

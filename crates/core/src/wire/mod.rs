@@ -26,7 +26,7 @@ pub use self::replica::*;
 pub use self::sounding::*;
 pub use self::time::*;
 pub use self::transfer::*;
-use crate::types::{Contact, Lineage, Mark, Sender, Writer};
+use crate::types::{Contact, Lineage, Sender, Writer};
 use crate::wire::ring::OverlayMessage;
 
 /// Room for this much a message spares most packets from being copied as they grow.
@@ -79,18 +79,6 @@ pub enum Message {
     Time(#[n(0)] TimeCheck),
     #[n(22)]
     Relaying(#[n(0)] Relaying),
-}
-
-impl Message {
-    /// The mark of the owner that sent it.
-    pub(crate) fn mark(&self) -> Option<Mark> {
-        match self {
-            Message::Member(ToMember::Accept(accept)) => accept.mark,
-            Message::Member(ToMember::Sweep(sweep)) => sweep.mark,
-            Message::Election(ToElection::Beat { mark, .. }) => *mark,
-            _ => None,
-        }
-    }
 }
 
 macro_rules! message_from {

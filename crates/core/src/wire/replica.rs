@@ -4,9 +4,8 @@ use minicbor::{Decode, Encode};
 
 use super::RingTime;
 use crate::types::{
-    Ballot, Birth, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder,
-    Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, VoidProof, Vote, Write,
-    Written, codec,
+    Ballot, Birth, Boot, Contact, Filter, Id, Mark, Page, Peer, Record, RecoveryOrder, Roster, Span, Stamp,
+    Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write, Written, codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -53,9 +52,10 @@ pub enum ToElection {
         #[n(0)] order: Order,
         #[n(1)] settled: bool,
         #[n(2)] knows: (Boot, u64),
-        #[n(3)] mark: Option<Mark>,
         /// The owner has long heard no quorum, so this is no sign that it works.
         #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")] is_adrift: bool,
+        /// The owner's wall clock. Release 0.3.0 would take it for a mark in its old place.
+        #[n(5)] sent_at: Option<Mark>,
     },
     /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
     #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
@@ -81,8 +81,6 @@ pub enum ToOwner {
     #[n(4)] Volunteer(#[n(0)] Peer),
     /// Gets of keys in one range, which share a check with a quorum.
     #[n(12)] GetMany { #[n(0)] batch: u64, #[n(1)] ids: Vec<Id> },
-    /// Asks for a write to be refused, if its long value is still on the way. The command only names the key.
-    #[n(20)] Withdraw(#[n(0)] Submit),
     /// Those writes, as the trail of a record that has nothing else. `swapped` is as in an [`Accept`].
     #[n(21)] Recalled { #[n(0)] id: Id, #[n(1)] excerpt: Record, #[n(2)] swapped: Vec<(u64, Record)> },
     #[n(34)] Poll(#[n(0)] super::Poll),
@@ -213,8 +211,6 @@ pub struct Report {
     #[n(3)] pub route: Option<Route>,
     /// Asks the reader to go through a hub from now on.
     #[n(4)] pub is_hot: bool,
-    /// For an asker whose owner is silent, from the node that has taken over.
-    #[n(5)] pub void_proof: Option<VoidProof>,
     /// Why a member has reported no state, for an asker that counts who is left.
     #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub is_blank: bool,
     /// It comes with `is_hot`.
@@ -233,8 +229,8 @@ impl Report {
 
     /// One with nothing in it, which is how a busy member refuses.
     pub(crate) fn empty(tag: u64, grant: Option<Grant>) -> Report {
-        let (state, record, route, void_proof, is_blank, sealed) = Default::default();
-        Report { tag, state, record, route, is_hot: grant.is_some(), void_proof, is_blank, grant, sealed }
+        let (state, record, route, is_blank, sealed) = Default::default();
+        Report { tag, state, record, route, is_hot: grant.is_some(), is_blank, grant, sealed }
     }
 }
 
@@ -281,7 +277,6 @@ pub struct Submit {
     /// The one run of the owner that may apply this, and an incarnation that it has had.
     #[n(2)] pub owner: (Boot, u64),
     #[n(3)] pub command: Command,
-    #[n(4)] pub postmark: Option<Postmark>,
     #[n(5)] pub expiry: Option<Expiry>,
     /// With this, a write is applied only where it leaves a note.
     #[n(6)] pub resend: Option<Resend>,
@@ -364,6 +359,7 @@ pub struct Accept {
     #[n(2)] pub record: Option<Record>,
     /// One for each write that led to this state and whose entry node counts for itself.
     #[n(3)] pub receipts: Vec<ReceiptOrder>,
+    /// Only an owner of 0.3.0 sets it. Its members prove writes void by it, so an accept that is passed on must keep it.
     #[n(4)] pub mark: Option<Mark>,
     /// The short records that those writes were answered with, which the next orderer may have to give again. Each
     /// goes by the trail's salt after its write.
@@ -386,7 +382,6 @@ pub struct Sweep {
     #[n(1)] pub contents: Contents,
     /// The next roster, after which nothing more is written under this one.
     #[n(2)] pub seal: Option<Roster>,
-    #[n(3)] pub mark: Option<Mark>,
     #[n(4)] pub unproven: Option<Unproven>,
     /// Where this roster or the next keeps trails.
     #[n(5)] pub ticks: Option<TickBounds>,
@@ -433,7 +428,6 @@ pub enum Reply {
     #[n(1)] Promised {
         #[n(0)] vote: Vote,
         #[n(1)] seal_states: Vec<(Span, SealState)>,
-        #[n(2)] last_writer: Option<LastWriter>,
         #[n(3)] ticks: Option<TickReport>,
         /// If the member's clock is set. It is later than every write that the member has accepted.
         #[n(4)] time: Option<RingTime>,

@@ -57,7 +57,6 @@ fn a_get() {
         is_hot: false,
         grant: None,
         sealed: None,
-        void_proof: None,
         is_blank: false,
     };
     let frozen = [
@@ -72,15 +71,7 @@ fn a_put() {
     let Record { key, value, .. } = record();
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
     let command = Command::Write(Write::new(key, Change::Put(value), conditions));
-    let submit = Submit {
-        serial: 9,
-        open_from: 8,
-        owner: (Boot(5), 1),
-        command,
-        postmark: None,
-        resend: None,
-        expiry: None,
-    };
+    let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, resend: None, expiry: None };
     let accept = Accept {
         order: order(),
         id: ID,
@@ -161,7 +152,6 @@ fn a_seal() {
         order: order(),
         contents: Contents::Digest(Summary::default()),
         seal: Some(Roster::new(next)),
-        mark: None,
         unproven: None,
     };
     let frozen = [

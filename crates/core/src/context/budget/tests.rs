@@ -254,7 +254,6 @@ fn a_write_that_is_given_up_while_it_waits_here_is_not_sent() {
             open_from: 1,
             owner,
             command,
-            postmark: None,
             resend: None,
             expiry: None,
         }))

@@ -131,7 +131,7 @@ impl Election {
             env.line.note_offer(env.cx, env.ring, from.id());
         }
         match message {
-            ToElection::Beat { order, settled, knows, is_adrift, mark } => {
+            ToElection::Beat { order, settled, knows, is_adrift, sent_at } => {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
@@ -139,7 +139,7 @@ impl Election {
                 if !is_adrift || !kept("a-deaf-owner-is-replaced") {
                     self.note_heard(
                         order.span,
-                        Sign::of_beat(env.cx.now, mark, self.heard.get(&order.span.first)),
+                        Sign::of_beat(env.cx.now, sent_at, self.heard.get(&order.span.first)),
                     );
                     self.note_settled(order, settled);
                 } else {

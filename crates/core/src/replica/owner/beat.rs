@@ -7,7 +7,7 @@ use super::state::beat::Beat;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::line::QUORUM_TIME_MAX;
-use crate::types::{Contact, Mark, Peer, Sender, Vote, ms, secs};
+use crate::types::{Contact, Peer, Sender, Vote, ms, secs};
 use crate::wire::ToElection;
 
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);
@@ -100,15 +100,8 @@ impl Claim {
 
     fn beat_to(&self, env: &mut Env, to: &Contact, known: &Peer, tag: u64, is_adrift: bool) {
         let (order, knows) = (self.order(self.span, tag), (known.boot, known.incarnation));
-        let mark = Some(self.mark(env));
-        env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, mark, is_adrift });
-    }
-
-    /// An owner that may be deaf, or is slow, stops following the clock, so that the writes which it misses can be proven void.
-    pub fn mark(&self, env: &mut Env) -> Mark {
-        let clock =
-            if self.is_adrift(env) || self.is_making_way(env) { Mark::default() } else { env.cx.mark() };
-        env.marks.own_mark(clock)
+        let sent_at = Some(env.cx.mark());
+        env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, is_adrift, sent_at });
     }
 
     fn is_adrift(&self, env: &Env) -> bool {

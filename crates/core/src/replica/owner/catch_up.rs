@@ -262,7 +262,7 @@ impl Claim {
                 member::sweep(
                     env,
                     &me,
-                    Sweep { order, contents, seal: Some(next.clone()), mark: None, unproven, ticks: None },
+                    Sweep { order, contents, seal: Some(next.clone()), unproven, ticks: None },
                 );
             }
         }

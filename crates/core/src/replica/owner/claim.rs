@@ -12,12 +12,9 @@ use super::state::phase::Seal;
 use super::state::sweeps::Sweeps;
 use super::ticker::Ticker;
 use crate::replica::env::Env;
-use crate::replica::marks::WriterPoll;
 use crate::replica::member;
 use crate::rules::{Electorate, Promises, Votes};
-use crate::types::{
-    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms, secs,
-};
+use crate::types::{Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, SealState, ToMember, Unproven};
 
 const PREPARE_TIME_MAX: Duration = secs(5);
@@ -31,14 +28,11 @@ pub(super) struct Claim {
     pub ballot: Ballot,
     pub phase: Phase,
     pub electorate: Electorate,
-    /// The runs that promised the ballot.
-    promisers: Vec<Boot>,
     /// One for each seat, this node's too.
     pub followers: Vec<Follower>,
     /// Former members that hold the roster's first state.
     pub witnesses: Vec<Contact>,
     pub catch_up: CatchUp,
-    writer_poll: Option<WriterPoll>,
     pub fills: Fills,
     pub beat: Beat,
     pub bearings: Bearings,
@@ -109,10 +103,8 @@ impl Claim {
             ballot,
             phase,
             electorate: Electorate::AnyQuorum,
-            promisers: Vec::new(),
             witnesses: Vec::new(),
             catch_up,
-            writer_poll: None,
             fills: Fills::default(),
             beat: Beat::default(),
             bearings: Bearings::new(env.cx.now),
@@ -142,8 +134,7 @@ impl Claim {
             began: env.cx.now,
         });
         let catch_up = CatchUp::of(span, env.cx.now);
-        let writer_poll = Some(WriterPoll::new(tag, env.cx.me.boot));
-        Some(Claim { writer_poll, ..Claim::new(env, span, roster, ballot, phase, catch_up) })
+        Some(Claim::new(env, span, roster, ballot, phase, catch_up))
     }
 
     /// Asks for the promises still missing. False once it is time to give up.
@@ -183,7 +174,6 @@ impl Claim {
             return None;
         }
         let parts = preparing.promises.conclude(self.roster.size())?;
-        self.promisers = preparing.promises.runs();
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
             let mut part = Claim { electorate, ..self.restricted(self.span.overlap(span)?) };
             if part.span == self.span && part.electorate == self.electorate {
@@ -202,36 +192,9 @@ impl Claim {
     pub fn restricted(&self, span: Span) -> Claim {
         let mut part = Claim { span, beat: Beat::default(), ..self.clone() };
         part.catch_up.restrict(span);
-        part.writer_poll.take_if(|_| !self.span.covers(span));
         part.bearings.forget();
         part.followers.iter_mut().for_each(|follower| follower.sweeps.restrict(span));
         part
-    }
-
-    /// The poll on who wrote last, which is open until every key has been read.
-    pub fn open_writer_poll(&mut self) -> Option<&mut WriterPoll> {
-        self.writer_poll.as_mut().filter(|_| !self.catch_up.is_done())
-    }
-
-    /// Asks once more those whose promises were not needed. One that was lost would spoil the poll.
-    pub fn summon_the_rest(&self, env: &mut Env) {
-        let Some(writer_poll) = &self.writer_poll else { return };
-        let order = self.order(self.span, writer_poll.tag);
-        for follower in self.followers.iter().filter(|follower| !self.promisers.contains(&follower.peer.boot))
-        {
-            env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
-        }
-    }
-
-    /// Publishes what the poll found, once nothing that the last owner did can be chosen any more.
-    pub fn publish_void_proof(&mut self, env: &mut Env) {
-        if self.writer_poll.is_some()
-            && self.electorate == Electorate::AnyQuorum
-            && (self.is_in_step() || !kept("a-void-proof-waits-for-a-sweep"))
-            && let Some(last_writer) = self.writer_poll.take().and_then(WriterPoll::conclude)
-        {
-            env.marks.settle(self.span, VoidProof { last_writer, ballot: self.ballot }, env.cx.now);
-        }
     }
 
     pub fn order(&self, span: Span, tag: u64) -> Order {

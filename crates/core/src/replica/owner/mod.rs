@@ -156,7 +156,6 @@ impl Owner {
                     }
                 }
             }
-            ToOwner::Withdraw(submit) => self.requests.withdraw(env, from, submit),
             ToOwner::Accepted { seq, vote } => {
                 // A copy of the member may have answered for it, and the run that stays may lack the write.
                 if !vote.fresh {
@@ -219,15 +218,6 @@ impl Owner {
             return self.checks.handle_alive(claim, tag, vote);
         }
         self.stirred.push(at);
-        match (claim.open_writer_poll(), &reply) {
-            (Some(writer_poll), Reply::Promised { last_writer, .. }) => {
-                writer_poll.hear(from.boot, tag, *last_writer)
-            }
-            (Some(writer_poll), Reply::Fetched { .. } | Reply::Surveyed(_)) => {
-                writer_poll.note_source(from.boot)
-            }
-            _ => {}
-        }
         match reply {
             Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
             Reply::Promised { vote, seal_states, time, .. } => {
@@ -237,8 +227,6 @@ impl Owner {
                 let (first, seal_states) = (claim.span.first, self.withdrawals.sift(seal_states));
                 if let Some(parts) = claim.handle_promise(env.cx.now, (from.boot, tag), vote, seal_states) {
                     env.cx.counters.claims += 1;
-                    claim.summon_the_rest(env);
-                    env.marks.note_won(claim.span, env.cx.mark());
                     self.claims.remove(&first);
                     parts.into_iter().for_each(|part| self.insert(part));
                 }

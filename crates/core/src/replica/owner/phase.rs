@@ -78,9 +78,7 @@ impl Claim {
 
     /// For an owner whose copy is the newest. Returns the claims that replace this one, if any do.
     fn act(&mut self, env: &mut Env, common: &mut Common) -> Option<Vec<Claim>> {
-        env.marks.note_owned(self.span);
         self.catch_up.is_chosen = self.has_chosen_copy();
-        self.publish_void_proof(env);
         match self.phase {
             Phase::Leading if common.is_resigning => self.resign(env),
             // A crash would leave a seat blank that named a run which is not yet on the disk.

@@ -36,15 +36,7 @@ impl Owner {
         {
             let (me, serial) = (Sender::new(env.cx.me.contact, env.cx.me.boot), env.cx.next_serial());
             let (owner, command) = ((me.boot, env.cx.me.incarnation), Command::Get(id));
-            let submit = Submit {
-                serial,
-                open_from: serial,
-                owner,
-                command,
-                postmark: None,
-                expiry: None,
-                resend: None,
-            };
+            let submit = Submit { serial, open_from: serial, owner, command, expiry: None, resend: None };
             self.handle(env, &me, ToOwner::Submit(submit));
         }
     }

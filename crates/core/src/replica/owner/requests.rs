@@ -14,7 +14,7 @@ use crate::context::pace::RealTime;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::placement;
 use crate::replica::env::Env;
-use crate::types::{Ballot, Id, Mode, Postmark, Sender, Span, Time, Vote, kept, ms, secs};
+use crate::types::{Ballot, Id, Mode, Sender, Span, Time, Vote, kept, ms, secs};
 use crate::wire::{Class, Command, Expiry, Outcome, Resend, Route, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
@@ -25,7 +25,6 @@ pub(super) struct Job {
     pub client: Client,
     pub id: Id,
     pub command: Command,
-    pub postmark: Option<Postmark>,
     pub resend: Option<Resend>,
     pub len: usize,
     pub refuse_at: Time,
@@ -63,22 +62,11 @@ impl Requests {
             id: command.id(),
             len: OVERHEAD + command.len(),
             command,
-            postmark: submit.postmark,
             resend: submit.resend,
             refuse_at: env.cx.now + WAIT_MAX,
             expiry: submit.expiry,
             expires_at: expires_at(env.cx, submit.expiry),
         })
-    }
-
-    /// Refuses a write for good, unless it has arrived already.
-    pub fn withdraw(&mut self, env: &mut Env, from: &Sender, submit: Submit) {
-        let (client, id) = (Client { sender: *from, serial: submit.serial }, submit.command.id());
-        match self.sessions.arrive(env, from.boot, &submit) {
-            Arrival::First => self.refuse(env, client, id),
-            Arrival::Again(Some(outcome)) => self.answer(env, client, outcome),
-            Arrival::Again(None) => {}
-        }
     }
 
     pub fn answer(&mut self, env: &mut Env, client: Client, outcome: Outcome) {
@@ -152,12 +140,6 @@ impl Requests {
                         .pages
                         .begin(env, claim, job.client, span, (limit, keys_only), filter.clone())
                         .is_some() => {}
-            Command::Write(_)
-                if is_open && job.postmark.is_some_and(|at| env.marks.bars(at, claim.ballot)) =>
-            {
-                self.refuse(env, job.client, job.id);
-                return true;
-            }
             Command::Write(_) if is_open && claim.lacks_hosts(env) => {
                 self.answer(env, job.client, Outcome::TooFewHosts);
                 return true;

@@ -99,7 +99,7 @@ impl Claim {
         member::sweep(
             env,
             &me,
-            Sweep { order, contents, seal: None, mark: None, unproven: None, ticks: self.ticks_for_sweep() },
+            Sweep { order, contents, seal: None, unproven: None, ticks: self.ticks_for_sweep() },
         );
     }
 
@@ -137,15 +137,21 @@ impl Claim {
         let full = if let Contents::Records { full, .. } = &contents { &full[..] } else { &[] };
         let records = writes.iter().flat_map(|(_, record)| record).chain(full);
         env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
-        let (seal, mark, unproven) = (self.sealed_into().cloned(), Some(self.mark(env)), self.unproven());
+        let (seal, unproven) = (self.sealed_into().cloned(), self.unproven());
         let accept = |(id, record)| {
             ToMember::Accept(
-                Accept { order: write_order, id, record, receipts: Vec::new(), mark, swapped: Vec::new() }
-                    .into(),
+                Accept {
+                    order: write_order,
+                    id,
+                    record,
+                    receipts: Vec::new(),
+                    mark: None,
+                    swapped: Vec::new(),
+                }
+                .into(),
             )
         };
-        let sweep =
-            ToMember::Sweep(Sweep { order, contents, seal, mark, unproven, ticks: self.ticks_for_sweep() });
+        let sweep = ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks: self.ticks_for_sweep() });
         writes.into_iter().map(accept).chain([sweep]).collect()
     }
 

@@ -90,7 +90,6 @@ impl Case {
                         Reply::Promised {
                             vote,
                             seal_states: vec![(order.span, state)],
-                            last_writer: None,
                             ticks: None,
                             time: None,
                         },
@@ -228,33 +227,32 @@ fn an_owner_that_hears_no_quorum_makes_way() {
 }
 
 #[test]
-fn a_write_from_a_read_only_node_or_with_no_deadline_is_refused() {
+fn a_write_is_refused_from_a_read_only_node_with_no_deadline_or_with_a_birth_and_no_trails() {
     use crate::types::{Change, Write};
-    use crate::wire::{Command, Outcome, Submit, ToEntry};
+    use crate::wire::{Command, Outcome, Resend, Submit, ToEntry};
 
     let in_time = Some(crate::wire::Expiry::At { owners_clock: u64::MAX / 2, date: None });
-    for (is_read_only, expiry, is_taken) in
-        [(true, in_time, false), (false, None, false), (false, in_time, true)]
-    {
+    let born = Some(Resend { after: 0, birth: Default::default(), silent: None });
+    for (is_read_only, expiry, resend, refusal) in [
+        (true, in_time, None, Some(Outcome::Refused(None))),
+        (false, None, None, Some(Outcome::Refused(None))),
+        (false, in_time, born, Some(Outcome::Misborn { due: None, clock: None })),
+        (false, in_time, None, None),
+    ] {
         let mut case = Case::leading();
         let write = Write::new("k".into(), Change::Delete, Vec::new());
         let (me, command) = (&case.bench.cx.me, Command::Write(write));
-        let submit = Submit {
-            serial: 1,
-            open_from: 1,
-            owner: (me.boot, me.incarnation),
-            command,
-            postmark: None,
-            resend: None,
-            expiry,
-        };
+        let submit =
+            Submit { serial: 1, open_from: 1, owner: (me.boot, me.incarnation), command, resend, expiry };
         let from = Sender { is_read_only, ..Sender::new(Bench::contact(2), Boot(1)) };
         case.owner.handle(&mut case.bench.env(), &from, ToOwner::Submit(submit));
         case.run();
         let is_proposed = case.sent.iter().any(|sent| matches!(sent, Message::Member(ToMember::Accept(_))));
-        let is_refused =
-            case.sent.contains(&ToEntry::Outcome { serial: 1, outcome: Outcome::Refused(None) }.into());
-        assert_eq!((is_proposed, is_refused), (is_taken, !is_taken));
+        let told = case.sent.iter().find_map(|sent| match sent {
+            Message::Entry(ToEntry::Outcome { outcome, .. }) => Some(outcome.clone()),
+            _ => None,
+        });
+        assert_eq!((is_proposed, told), (refusal.is_none(), refusal));
     }
 }
 
@@ -280,8 +278,7 @@ fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
     let mut case = Case::leading();
     let command = Command::Scan { span: Span::ALL, limit: 1, keys_only: false, filter: Default::default() };
     let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
-    let submit =
-        Submit { serial: 1, open_from: 1, owner, command, postmark: None, resend: None, expiry: None };
+    let submit = Submit { serial: 1, open_from: 1, owner, command, resend: None, expiry: None };
     case.hear(ToOwner::Submit(submit));
     assert!(case.owner.requests.pages.has_any());
 

@@ -56,17 +56,16 @@ impl Requests {
     pub fn purge(&mut self, env: &mut Env, claim: &mut Claim, id: Id) {
         let client =
             Client { sender: Sender::new(env.cx.me.contact, env.cx.me.boot), serial: env.cx.next_serial() };
-        let (order, mark) = (claim.order(claim.span, client.serial), Some(claim.mark(env)));
+        let order = claim.order(claim.span, client.serial);
         claim.owe_pass(env.cx.now);
-        let accept = Accept { order, id, record: None, receipts: Vec::new(), mark, swapped: Vec::new() };
+        let accept =
+            Accept { order, id, record: None, receipts: Vec::new(), mark: None, swapped: Vec::new() };
         self.proposals.add(env, claim, accept, (client, as_read(None)));
     }
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
     pub fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
-        let Job { client, id, ref command, postmark, .. } = job;
-        postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
-        let mark = Some(env.marks.own_mark(env.cx.mark()));
+        let Job { client, id, ref command, .. } = job;
         if let Command::Write(write) = command {
             env.cx.activity.note_write(client.sender.contact, write.change == Change::Delete);
         }
@@ -108,7 +107,7 @@ impl Requests {
         self.proposals.add(
             env,
             claim,
-            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark, swapped },
+            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark: None, swapped },
             (client, written),
         );
     }

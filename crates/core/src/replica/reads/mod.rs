@@ -99,7 +99,6 @@ impl Reads {
 fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
     let own = env.disk.cell(read.id)?;
     let is_assumed = |roster: &Roster| read.assumed == fingerprint(roster.seats.iter().map(|seat| seat.id()));
-    report.void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
     let (holding, barrier) = env.disk.holding_to_report(read.id);
     if let Some(holding) = holding {
         report.is_blank = holding.blank;

@@ -422,7 +422,6 @@ impl Forward {
             open_from: self.load.open_from,
             owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
             command: self.command.clone(),
-            postmark: None,
             expiry: attempt.expiry,
             resend: attempt.resend,
         };

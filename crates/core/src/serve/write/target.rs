@@ -117,7 +117,6 @@ impl Target {
             open_from: 0,
             owner: (self.boot, self.peer.incarnation),
             command: Command::Get(key),
-            postmark: None,
             resend: None,
             expiry: Some(Expiry::At { owners_clock: 0, date: None }),
         })
