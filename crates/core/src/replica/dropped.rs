@@ -21,6 +21,8 @@ const SEARCH_MAX: usize = 1024;
 /// Half a second of the busiest key's writes.
 const EXCERPT_NOTES: usize = 256;
 const EXCERPT_SWAPS_LEN_MAX: usize = 64 << 10;
+/// A write's own resends come within seconds, and its client's within a minute. So there is more room for tags.
+const TAGGED_ROOM_TIMES: usize = 16;
 /// About what a note takes of the memory.
 const NOTE_LEN: usize = 160;
 
@@ -28,8 +30,8 @@ const NOTE_LEN: usize = 160;
 pub(crate) struct DroppedNotes {
     /// For each key, the oldest chain first.
     keys: FxHashMap<Id, Vec<Chain>>,
-    /// At least the number of notes, with records counted by their size.
-    len: usize,
+    /// About the number of notes, with records counted by their size: in chains with no tag, and in the others.
+    lens: [usize; 2],
 }
 
 #[derive(Clone)]
@@ -78,6 +80,11 @@ impl Link {
 }
 
 impl Chain {
+    /// Its place in [`DroppedNotes::lens`]. Each tag is one more clue.
+    fn class(&self) -> usize {
+        (self.index.len() > self.links.len()).into()
+    }
+
     fn push(&mut self, link: Link) {
         link.clues().for_each(|clue| *self.index.entry(clue).or_default() += 1);
         self.links.push_back(link);
@@ -144,19 +151,20 @@ impl DroppedNotes {
         self.absorb(id, record, cx.now);
         let Some(chains) = self.keys.get_mut(&id) else { return };
         for (salt, record) in swapped {
-            let mut links = chains.iter_mut().rev().flat_map(|it| it.links.iter_mut().rev().take(SEARCH_MAX));
-            if let Some(link) = links.find(|link| link.salt == salt) {
-                link.previous = Some(record.into());
-                self.len += link.weight() - 1;
+            for chain in chains.iter_mut() {
+                if let Some(last) = chain.len_at(salt).and_then(|len| len.checked_sub(1)) {
+                    chain.links[last].previous = Some(record.clone().into());
+                    self.lens[chain.class()] += chain.links[last].weight() - 1;
+                }
             }
         }
         self.make_room(cx);
     }
 
-    /// The salt from which on this node knows every write that led to `tip`.
-    pub fn known_since(&mut self, now: Time, id: Id, tip: &Record) -> Option<u64> {
+    /// The salt from which on this node knows every write that led to `tip`, and how many those are.
+    pub fn known_since(&mut self, now: Time, id: Id, tip: &Record) -> Option<(u64, usize)> {
         self.absorb(id, tip, now);
-        self.chain_to(id, tip).map(|(chain, _)| chain.salt)
+        self.chain_to(id, tip).map(|(chain, len)| (chain.salt, len))
     }
 
     /// The last writes that led to a salt, and the swaps among the key's latest writes.
@@ -188,10 +196,13 @@ impl DroppedNotes {
     }
 
     fn make_room(&mut self, cx: &Context) {
-        while self.len > cx.config.trails.dropped_max {
-            let firsts = self.keys.values().flatten().filter_map(|chain| chain.links.front());
-            let oldest = firsts.map(|link| link.seen_at).min().unwrap_or(cx.now);
-            self.forget_until(oldest + (cx.now - oldest) / 4);
+        for (class, times) in [1, TAGGED_ROOM_TIMES].into_iter().enumerate() {
+            while self.lens[class] > times * cx.config.trails.dropped_max {
+                let chains = self.keys.values().flatten().filter(|chain| chain.class() == class);
+                let oldest =
+                    chains.filter_map(|chain| Some(chain.links.front()?.seen_at)).min().unwrap_or(cx.now);
+                self.forget_until(oldest + (cx.now - oldest) / 4, |chain| chain.class() == class);
+            }
         }
     }
 
@@ -214,8 +225,8 @@ impl DroppedNotes {
             chains.push(chain);
             (chains.len() - 1, trail.note_count())
         });
-        self.len += added;
         let mut grown = chains.remove(at);
+        self.lens[grown.class()] += added;
         chains.retain_mut(|later| grown.graft(later.salt, later.links.make_contiguous()).is_none());
         chains.push(grown);
     }
@@ -256,19 +267,22 @@ impl DroppedNotes {
         })
     }
 
-    fn forget_until(&mut self, time: Time) {
+    fn forget_until(&mut self, time: Time, is_meant: impl Fn(&Chain) -> bool) {
         self.keys.retain(|_, chains| {
-            chains.iter_mut().for_each(|chain| chain.forget_until(time));
+            chains.iter_mut().filter(|chain| is_meant(chain)).for_each(|chain| chain.forget_until(time));
             chains.retain(|chain| !chain.links.is_empty());
             !chains.is_empty()
         });
         self.keys.shrink_to(2 * self.keys.len());
-        self.len = self.keys.values().flatten().flat_map(|chain| &chain.links).map(Link::weight).sum();
+        self.lens = [0; 2];
+        for chain in self.keys.values().flatten() {
+            self.lens[chain.class()] += chain.links.iter().map(Link::weight).sum::<usize>();
+        }
     }
 
     pub fn tidy(&mut self, cx: &Context) {
         if let Some(time) = cx.now.0.checked_sub(cx.config.trails.dropped_life.as_micros() as u64) {
-            self.forget_until(Time(time));
+            self.forget_until(Time(time), |_| true);
         }
     }
 }
@@ -288,6 +302,10 @@ mod tests {
     }
 
     fn write(tip: &State, serial: u64) -> State {
+        write_tagged(tip, serial, false)
+    }
+
+    fn write_tagged(tip: &State, serial: u64, has_tag: bool) -> State {
         let (tick, zero) = (Tick(serial + 1), Tick(0));
         let turn = Turn {
             tick,
@@ -296,7 +314,7 @@ mod tests {
             notes_max: 3,
             births_until: tick,
             recovered_at: 0,
-            tags_from: None,
+            tags_from: Some(tick),
             time: tick,
         };
         let origin = Origin {
@@ -304,6 +322,8 @@ mod tests {
             ..Origin::sent_once(version(serial))
         };
         let put = Write::new("k".into(), Change::Put("v".into()), Vec::new());
+        let put =
+            Write { tag: has_tag.then(|| Tag::new(&serial.to_be_bytes(), &put, Default::default())), ..put };
         (apply(&put, origin, tip.0.clone(), turn).unwrap().0, [&tip.1[..], &[serial]].concat())
     }
 
@@ -333,7 +353,7 @@ mod tests {
                 fellow.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
                 let since = tip.0.as_ref().and_then(|tip| memory.known_since(cx.now, Id(1), tip));
                 if let Some((excerpt, _)) =
-                    since.and_then(|salt| fellow.excerpt(Id(1), salt)).filter(|_| rng.u8(..9) == 0)
+                    since.and_then(|(salt, _)| fellow.excerpt(Id(1), salt)).filter(|_| rng.u8(..9) == 0)
                 {
                     memory.take_in(&cx, Id(1), &excerpt, Vec::new());
                 }
@@ -351,6 +371,27 @@ mod tests {
             }
         }
         assert!(recalled > 50_000, "{recalled}");
+    }
+
+    #[test]
+    fn a_flood_of_writes_with_no_tags_leaves_the_tagged_their_room() {
+        let (mut cx, mut memory, mut tips) =
+            (Bench::new().cx, DroppedNotes::default(), [State::default(), State::default()]);
+        cx.config.trails.dropped_max = 20;
+        let knows_the_first = |memory: &mut DroppedNotes, key: usize, tip: &State| {
+            let recalled =
+                memory.recall(Time(0), (Id(key as u128), tip.0.as_ref().unwrap()), version(1), None);
+            recalled.is_some_and(|recalled| !recalled.notes.is_empty())
+        };
+        for serial in 1..=400 {
+            cx.now = Time(serial);
+            for (key, tip) in tips.iter_mut().enumerate() {
+                *tip = write_tagged(tip, serial, key == 1);
+                memory.observe(&cx, Id(key as u128), None, tip.0.as_ref());
+            }
+            let is_known = [0, 1].map(|key| knows_the_first(&mut memory, key, &tips[key]));
+            assert!(serial < 3 || is_known == [serial <= 20, serial <= 320], "{serial}: {is_known:?}");
+        }
     }
 
     #[test]

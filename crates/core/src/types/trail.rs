@@ -20,7 +20,7 @@ pub struct TrailTuning {
     pub note_life: Duration,
     /// How long a member remembers the notes of a busy key.
     pub dropped_life: Duration,
-    /// The most that it remembers, of all keys.
+    /// The most that it remembers, of all keys. Keys with tagged writes have 16 times as much.
     pub dropped_max: usize,
     /// The longest that a deleted key's name stays, by the owners' ticks.
     pub grave_life: Duration,

@@ -8,28 +8,39 @@ use crate::replica::env::Env;
 use crate::types::{Id, Record, Time, secs};
 use crate::wire::ToMember;
 
-/// For each key, the salt that was last asked about, and how long the answers have.
+/// The latest question about a key.
+#[derive(Clone, Copy)]
+struct Question {
+    salt: u64,
+    /// How many notes were known then.
+    known: usize,
+    /// How long the answers have.
+    until: Time,
+}
+
 #[derive(Default)]
-pub(super) struct Recalls(FxHashMap<Id, (u64, Time)>);
+pub(super) struct Recalls(FxHashMap<Id, Question>);
 
 impl Recalls {
     /// Asks for the writes before those that this node knows of. Returns whether the job should wait for them.
     pub fn ask(&mut self, env: &mut Env, claim: &Claim, job: &Job, tip: &Record) -> bool {
         let timeout = claim.timeout(env);
-        let Some(salt) = env.dropped.known_since(env.cx.now, job.id, tip) else { return false };
-        if self.0.get(&job.id).is_none_or(|(asked, _)| *asked != salt) {
-            self.0.insert(job.id, (salt, env.cx.now + 2 * timeout));
+        let Some((salt, known)) = env.dropped.known_since(env.cx.now, job.id, tip) else { return false };
+        // Answers that find no room move the salt too, and each would set off a question to every member.
+        let is_new = |last: &Question| last.salt != salt && (known > last.known || env.cx.now >= last.until);
+        if self.0.get(&job.id).is_none_or(is_new) {
+            self.0.insert(job.id, Question { salt, known, until: env.cx.now + 2 * timeout });
             for member in &claim.followers {
                 if !env.cx.is_me(&member.peer) {
                     env.cx.send(&member.peer.contact, ToMember::Recall { id: job.id, salt });
                 }
             }
         }
-        let until = self.0[&job.id].1;
+        let until = self.0[&job.id].until;
         until < job.refuse_at && !env.cx.is_due(until)
     }
 
     pub fn tidy(&mut self, now: Time) {
-        self.0.retain(|_, (_, until)| now - *until < secs(5));
+        self.0.retain(|_, last| now - last.until < secs(5));
     }
 }
