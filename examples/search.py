@@ -29,8 +29,12 @@ CREATE VIRTUAL TABLE IF NOT EXISTS words USING fts5(body);
 """
 
 
-def unpack(blob: str | dict[str, str]) -> bytes:
-    return blob.encode() if isinstance(blob, str) else base64.b64decode(blob["base64"])
+def unpack(blob: str | dict[str, Any]) -> bytes:
+    if isinstance(blob, str):
+        return blob.encode()
+    if "set_members" in blob:
+        return b" ".join(map(unpack, blob["set_members"]))
+    return base64.b64decode(blob["base64"])
 
 
 def drop(db: sqlite3.Connection, first: str, last: str, prefix: bytes) -> None:

@@ -2,5 +2,4 @@
 
 mod absences;
 mod bad_lines;
-mod feed;
 mod scale;

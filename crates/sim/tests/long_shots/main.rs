@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod caches;
+mod feed;
 mod intact;
 mod last_copies;
 mod leaving;

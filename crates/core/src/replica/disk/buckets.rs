@@ -7,7 +7,8 @@ use super::Stored;
 use super::as_of::{AsOf, BucketRow};
 use super::rows::Rows;
 use crate::types::{
-    BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Stamp, Summary, Table, is_reserved, reserved_key,
+    BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Stamp, Summary, Table, Tick, is_reserved,
+    reserved_key,
 };
 
 const STRETCHES_MAX: usize = 8;
@@ -259,7 +260,8 @@ impl Buckets {
             rows.fetches.awaited = awaited;
             return None;
         }
-        Some(self.rough_summary(span))
+        // It goes to other members, who have no use for that tick.
+        Some(Summary { newest: Tick::default(), ..self.rough_summary(span) })
     }
 
     pub fn rough_summary(&self, span: Span) -> Summary {

@@ -18,6 +18,8 @@ use crate::wire::{Poll, Read, ToOwner};
 pub(super) const SHORT_PAGE_LEN: usize = 2500;
 /// A place that has not answered for so long is named as lagging.
 const SILENCE_MAX: Duration = secs(2);
+/// A poll that took longer was lost, or waited.
+pub(super) const TOOK_MAX: Duration = ms(600);
 const RETRY_MIN: Duration = ms(500);
 /// Timers are rounded to this, so that a gateway sends many polls each time that it wakes.
 const TIMER_STEP: u64 = 4000;
@@ -30,6 +32,8 @@ pub(super) struct Place {
     /// The follower whose wish was polled last. They take turns.
     pub leader: u64,
     pub trip: Option<Box<Trip>>,
+    /// How long its last poll took. That includes the orderer's way to its quorum, which nothing else measures.
+    pub took: Duration,
     unanswered_since: Option<Time>,
     tries: u32,
     wake_at: Time,
@@ -60,8 +64,8 @@ pub(super) struct Places {
 
 impl Place {
     fn new(last: Id, wake_at: Time) -> Place {
-        let (orderer, leader, trip, unanswered_since, tries) = Default::default();
-        Place { last, orderer, len_max: SHORT_PAGE_LEN, leader, trip, unanswered_since, tries, wake_at }
+        let (orderer, leader, trip, took, unanswered_since, tries) = Default::default();
+        Place { last, orderer, len_max: SHORT_PAGE_LEN, leader, trip, took, unanswered_since, tries, wake_at }
     }
 
     fn is_silent(&self, now: Time) -> bool {
@@ -195,7 +199,7 @@ impl Places {
 
     /// Sends a place's poll, or sends it again. From the third try on, its members are asked who orders it.
     pub fn send(&mut self, env: &mut Env, first: Id, lap: Duration) {
-        let Place { trip: Some(trip), orderer, tries, unanswered_since, .. } = self.get(first) else {
+        let Place { trip: Some(trip), orderer, took, tries, unanswered_since, .. } = self.get(first) else {
             return;
         };
         let (tag, span) = (trip.poll.tag, trip.poll.span);
@@ -222,6 +226,7 @@ impl Places {
         }
         let timeout =
             orderer.map_or(env.cx.links.stranger_timeout(), |it| env.cx.links.write_timeout(it.id()));
+        let timeout = timeout.max(*took * 3 / 2).max(lap / 4);
         let wait =
             backoff(timeout, *tries / 2).min(RETRY_MIN.max(timeout)).max(lap * (*tries / 4).min(4) / 4);
         unanswered_since.get_or_insert(env.cx.now);

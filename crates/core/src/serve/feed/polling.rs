@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Feed;
-use super::places::{SHORT_PAGE_LEN, Trip};
+use super::places::{SHORT_PAGE_LEN, TOOK_MAX, Trip};
 use super::rounding::share;
 use crate::serve::Env;
 use crate::serve::search::Search;
@@ -118,6 +118,7 @@ impl Feed {
         }
         self.has_news = true;
         let first = self.places.fit(first, ordered, from.contact, env.cx.now);
+        self.places.get(first).took = (env.cx.now - trip.sent_at).min(TOOK_MAX);
         let len: usize = page.records.iter().map(|record| record.len()).sum();
         let is_cut_short = last < asked.last.min(ordered.last);
         let len_max = if is_cut_short { GROWTH * trip.poll.len_max as usize } else { 2 * len };
