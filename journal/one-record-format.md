@@ -56,7 +56,7 @@ most of them moved. Void proofs and read-backs can go only once writes are resen
 - A recovery may lose notes without raising a floor. A resend must name the `recovered_at` that it was born under.
 - Tags and writers are stored, but nothing sets, matches or limits them. Date a tag by a tick that `Ticks::closed` gave 30 s before, never by its age in ticks.
 
-**The feed**
+**The feed** has [since been built](change-feed.md).
 
 - Close a page at `Ticks::closed`, after `Ticker::wind`. Nothing in a node calls it yet. Buckets don't yet keep their newest tick.
 - `Trail::tick` moves only on a change. On an absent key, a delete or a failed condition leaves a grave with tick 0.
