@@ -6,6 +6,7 @@ pub mod check;
 pub mod clock;
 pub mod dataset;
 pub mod history;
+pub mod tally;
 pub mod workload;
 
 pub use check::{Verdict, check};

@@ -153,6 +153,15 @@ impl Ring {
         Ok(answers)
     }
 
+    /// Keeps a request's answer for [`Ring::take_watched`].
+    pub fn watch(&mut self, tag: u64) {
+        self.awaited.insert(tag, None);
+    }
+
+    pub fn take_watched(&mut self, tag: u64) -> Option<Answer> {
+        self.awaited.get_mut(&tag)?.take()
+    }
+
     fn wait_for_one(&mut self, tag: u64) -> Checked<Answer> {
         Ok(self.wait_for(&[tag])?.remove(0))
     }

@@ -47,6 +47,9 @@ impl Clients {
                 self.take_page(tag, span, keys_only, page)?;
             }
             (Request::Measure { .. }, _, Ok(Response::Value(_) | Response::Long { .. }))
+            // The story that asked judges these.
+            | (Request::Get { .. }, None, Ok(Response::Value(_)))
+            | (Request::Write(_), None, Ok(Response::Written(_)))
             | (Request::Locate { .. }, _, Ok(Response::Located(_)))
             | (Request::Inspect(_), _, Ok(Response::Status(_)))
             | (Request::Recover(_), _, Ok(Response::Ordered { .. })) => {}

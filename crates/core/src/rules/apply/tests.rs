@@ -154,3 +154,14 @@ fn a_set_stays_one_on_the_disk_and_for_readers() {
         assert_eq!((record.kind, codec::decode(&codec::encode(&record))), (RecordKind::Set, Some(record)));
     }
 }
+
+#[test]
+fn one_edit_of_two_values_makes_two_versions() {
+    let version = |serial| Version { boot: Boot(1), serial };
+    let write = Write::new("k".into(), Change::Edit(crate::types::Edit::Increment(1)), Vec::new());
+    let after = |old: u64| {
+        let tip = Record::new("k".into(), old.to_string().into(), version(old));
+        apply_without_trail(&write, version(9), Some(tip)).1.version
+    };
+    assert_ne!(after(1), after(2));
+}
