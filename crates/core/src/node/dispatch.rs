@@ -151,6 +151,7 @@ impl Node {
             }
             Message::Entry(message) => {
                 if let ToEntry::Report(report) = &message {
+                    report.route.iter().for_each(|route| self.ring.note_relays(&route.roster.seats));
                     self.replica.handle_report(&mut self.cx, &mut self.ring, from, report);
                     self.follow(|feed, env| feed.handle_report(env, from, report));
                 }
@@ -166,6 +167,7 @@ impl Node {
     pub(super) fn handle_overlay_event(&mut self, event: OverlayEvent) {
         match event {
             OverlayEvent::Found { tag, result, hops } => {
+                result.iter().for_each(|found| self.ring.note_relays(&found.successors));
                 self.serve(|entry, env| entry.handle_found(env, tag, &result, hops));
                 self.follow(|feed, env| feed.handle_found(env, tag, &result));
                 self.replica.handle_found(&mut self.cx, &mut self.ring, tag, &result);

@@ -270,7 +270,8 @@ impl Node {
                 self.publish_intake();
             }
         }
-        self.relays.tick(&mut self.cx, &mut self.ring, self.replica.departure().is_some());
+        let departure = self.replica.departure().map(|it| matches!(it, Departure::Lingering { .. }));
+        self.relays.tick(&mut self.cx, &mut self.ring, departure.is_some(), departure == Some(true));
         self.review_stall();
         self.review_room();
         if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
@@ -420,6 +421,7 @@ impl Node {
         self.set_time(now);
         if !matches!(self.replica.departure(), Some(Departure::Lingering { .. })) {
             self.replica.shut_down(&mut self.cx, &mut self.ring);
+            self.relays.tick(&mut self.cx, &mut self.ring, true, true);
             self.publish_intake();
         }
     }

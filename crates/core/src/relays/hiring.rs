@@ -19,6 +19,8 @@ const TRIES: u32 = 4;
 const TRIES_LISTED: u32 = TRIES + 2;
 /// And is asked for so many, unless it is among the last that the node had.
 const TRIES_KEPT: u32 = TRIES + 30;
+/// A search that has no offer waits for this long, since a stranger may be much farther than the peers that are known.
+const SEARCH_TIME_MAX: Duration = secs(2);
 const SEARCH_GAP_MIN: Duration = ms(250);
 const SEARCH_GAP_PRESSING_MAX: Duration = secs(4);
 const SEARCH_GAP_MAX: Duration = secs(30);
@@ -34,6 +36,7 @@ struct Hire {
     is_granted: bool,
     /// The renewals since its last answer.
     tries: u32,
+    asked_at: Time,
     due: Time,
 }
 
@@ -49,10 +52,21 @@ impl Hire {
 
 struct Search {
     began: Time,
+    /// Once it has an offer.
     ends: Time,
     unanswered: Vec<Peer>,
     offers: Vec<(Duration, Peer)>,
     refusals: usize,
+}
+
+impl Search {
+    fn due(&self) -> Time {
+        match (self.unanswered.is_empty(), self.offers.is_empty()) {
+            (true, _) => self.began,
+            (false, true) => self.ends.max(self.began + SEARCH_TIME_MAX),
+            (false, false) => self.ends,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -70,7 +84,8 @@ pub(super) struct Hiring {
 impl Hiring {
     /// For a node that starts with relays in its record.
     pub fn of(relays: &[Peer], now: Time) -> Hiring {
-        let hire = |peer: &Peer| Hire { peer: peer.clone(), is_granted: true, tries: 0, due: now };
+        let hire =
+            |peer: &Peer| Hire { peer: peer.clone(), is_granted: true, tries: 0, asked_at: now, due: now };
         Hiring { hires: relays.iter().map(hire).collect(), ..Hiring::default() }
     }
 
@@ -101,7 +116,7 @@ impl Hiring {
     }
 
     pub fn next_timer(&self) -> Time {
-        let search = self.search.as_ref().map_or(self.search_at, |search| search.ends);
+        let search = self.search.as_ref().map_or(self.search_at, Search::due);
         self.hires.iter().map(|hire| hire.due).fold(search, Time::min)
     }
 
@@ -109,6 +124,9 @@ impl Hiring {
         if binds && let Some(at) = self.hires.iter().position(|hire| hire.peer.id() == from) {
             if tenants.is_some() {
                 let hire = &mut self.hires[at];
+                if hire.tries > 0 {
+                    cx.links.note_reply(from, cx.pace.stretch(cx.now - hire.asked_at));
+                }
                 (hire.is_granted, hire.tries, hire.due) = (true, 0, cx.now + cx.jitter(RENEWAL));
             } else {
                 self.snubbed.insert(from, cx.now);
@@ -120,6 +138,7 @@ impl Hiring {
             && let Some(at) = search.unanswered.iter().position(|peer| peer.id() == from)
         {
             let peer = search.unanswered.remove(at);
+            cx.note_round_trip(from, search.began);
             match tenants {
                 Some(tenants) => {
                     search.offers.push((relay_cost(cx.now - search.began, tenants.into()), peer))
@@ -138,13 +157,16 @@ impl Hiring {
 
     pub fn advance(&mut self, cx: &mut Context, ring: &Overlay, is_on_ring: bool) {
         self.follow_records(cx, ring);
-        if let Some(search) = self.search.take_if(|it| it.unanswered.is_empty() || it.ends <= cx.now) {
+        if let Some(search) = self.search.take_if(|search| search.due() <= cx.now) {
             self.end_search(cx, search);
         }
         let sound = self.sound();
         let is_pressing = is_on_ring && sound.len() < RELAYS;
         let (now, mut has_lost_one) = (cx.now, false);
         for hire in self.hires.iter_mut().filter(|hire| hire.due <= now) {
+            if hire.tries == 0 {
+                hire.asked_at = now;
+            }
             hire.tries = hire.tries.saturating_add(1);
             has_lost_one |= hire.is_granted && hire.tries == TRIES + 1;
             let wait =
@@ -237,6 +259,8 @@ impl Hiring {
     }
 
     fn end_search(&mut self, cx: &Context, Search { unanswered, mut offers, refusals, .. }: Search) {
+        // The record is brought up to date between searches.
+        self.search_at = self.search_at.max(cx.now + SEARCH_GAP_MIN);
         self.snubbed.extend(unanswered.iter().map(|peer| (peer.id(), cx.now)));
         offers.sort_by_key(|(cost, _)| *cost);
         self.obstacle = match (offers.is_empty(), refusals) {
@@ -247,7 +271,7 @@ impl Hiring {
         let kept = self.those(|hire| !hire.is_silent());
         for peer in choose_relays(&cx.me, kept.iter().chain(offers.iter().map(|(_, peer)| peer))) {
             if self.hires.iter().all(|hire| hire.peer.id() != peer.id()) {
-                self.hires.push(Hire { peer, is_granted: false, tries: 0, due: cx.now });
+                self.hires.push(Hire { peer, is_granted: false, tries: 0, asked_at: cx.now, due: cx.now });
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::types::{Contact, Time, secs};
+use crate::types::{Contact, Sender, Time, secs};
 use crate::wire::Relaying;
 
 pub const TENANTS_MAX: usize = 16;
@@ -15,9 +15,10 @@ const LEASE_LIFE: Duration = secs(8);
 const GRACE: Duration = secs(60);
 const LEASES_MAX: usize = 3 * TENANTS_MAX;
 
-/// Each tenant, where its last renewal came from, and when. The oldest is first.
+/// Each run of a tenant, where its last renewal came from, and when. The newest is first. Two copies of a node need a lease
+/// each, or they could not find each other out.
 #[derive(Default)]
-pub(super) struct Leases(Vec<(Contact, Time)>);
+pub(super) struct Leases(Vec<(Sender, Time)>);
 
 impl Leases {
     pub fn is_empty(&self) -> bool {
@@ -25,24 +26,33 @@ impl Leases {
     }
 
     pub fn honoured(&self) -> Vec<Contact> {
-        self.0.iter().map(|(tenant, _)| *tenant).collect()
+        self.0.iter().map(|(tenant, _)| tenant.contact).collect()
     }
 
     pub fn current(&self, now: Time) -> impl Iterator<Item = Contact> {
-        self.0.iter().filter(move |(_, renewed)| now - *renewed < LEASE_LIFE).map(|(tenant, _)| *tenant)
+        self.0
+            .iter()
+            .filter(move |(_, renewed)| now - *renewed < LEASE_LIFE)
+            .map(|(tenant, _)| tenant.contact)
     }
 
     /// How many others it serves, if it takes this one too.
-    pub fn consider(&mut self, asker: Contact, binds: bool, is_pressing: bool, now: Time) -> Option<u8> {
-        let others = self.current(now).filter(|tenant| tenant.key != asker.key).count();
+    pub fn consider(&mut self, asker: &Sender, binds: bool, is_pressing: bool, now: Time) -> Option<u8> {
+        let others = self.current(now).filter(|tenant| tenant.key != asker.contact.key).count();
         let is_tenant = others < self.current(now).count();
         if others >= if is_tenant || is_pressing { TENANTS_MAX } else { TENANTS_USUAL_MAX } {
             return None;
         }
         if binds {
-            self.0.retain(|(tenant, _)| tenant.key != asker.key);
-            self.0.drain(..self.0.len().saturating_sub(LEASES_MAX - 1));
-            self.0.push((asker, now));
+            let mut earlier_runs = 0;
+            self.0.retain(|(tenant, _)| {
+                let is_its = tenant.contact.key == asker.contact.key;
+                let is_replaced = is_its && (tenant.boot == asker.boot || tenant.contact == asker.contact);
+                earlier_runs += usize::from(is_its && !is_replaced);
+                !is_its || !is_replaced && earlier_runs == 1
+            });
+            self.0.truncate(LEASES_MAX - 1);
+            self.0.insert(0, (*asker, now));
         }
         Some(others as u8)
     }

@@ -130,8 +130,9 @@ impl Relays {
     }
 
     /// The chores that have no hurry.
-    pub fn tick(&mut self, cx: &mut Context, ring: &mut Overlay, is_departing: bool) {
+    pub fn tick(&mut self, cx: &mut Context, ring: &mut Overlay, is_departing: bool, has_departed: bool) {
         self.is_departing = is_departing;
+        self.is_waiting &= !has_departed;
         self.leases.expire(cx.now);
         if !cx.config.gateway && cx.now >= self.tunnelled_until && self.crowding.tick(cx, ring) {
             self.tunnelled_until = cx.now + TUNNEL_LIFE;
@@ -156,7 +157,7 @@ impl Relays {
             Relaying::Ask { .. } | Relaying::Terms { .. } if !is_direct => {}
             Relaying::Ask { binds, is_pressing } => {
                 self.review_willingness(cx);
-                let consider = || self.leases.consider(from.contact, binds, is_pressing, cx.now);
+                let consider = || self.leases.consider(from, binds, is_pressing, cx.now);
                 let tenants = self.is_willing.then(consider).flatten();
                 cx.send_direct(&from.contact, Relaying::Terms { binds, tenants });
                 self.review_duties(cx, ring);
@@ -182,7 +183,7 @@ impl Relays {
                 ring.publish_relays(cx, Some(addresses(&relays)));
             }
         }
-        if self.is_waiting && !self.is_departing && (is_open || cx.me.relays().len() >= RELAYS_MIN) {
+        if self.is_waiting && (is_open || cx.me.relays().len() >= RELAYS_MIN) {
             self.is_waiting = false;
             ring.come_back(cx);
         }

@@ -272,7 +272,8 @@ impl Switchboard {
                 (tenant, next, Envelope::Pass(Pass { onward: None, origin: Some(source), ..pass }))
             }
             None => {
-                let tenant = tenants.iter().find(|tenant| name_of(tenant) == pass.to)?;
+                let tenant =
+                    tenants.iter().find(|tenant| name_of(tenant) == pass.to && tenant.addr != source)?;
                 (tenant, tenant.addr, Envelope::Passed(passed))
             }
         };

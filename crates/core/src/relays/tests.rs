@@ -60,7 +60,9 @@ fn no_zone_provider_or_region_has_all_the_relays_of_a_node_outside_it() {
 fn the_last_places_are_kept_for_members_and_a_lapsed_lease_frees_its_own() {
     let mut leases = Leases::default();
     let mut granted = |askers: std::ops::Range<u8>, is_pressing, now| {
-        askers.filter_map(|it| leases.consider(open(it).contact, true, is_pressing, now)).count()
+        askers
+            .filter_map(|it| leases.consider(&Sender::new(open(it).contact, Boot(1)), true, is_pressing, now))
+            .count()
     };
     assert_eq!(granted(0..50, false, Time(0)), TENANTS_USUAL_MAX);
     assert_eq!(granted(50..100, true, Time(0)), TENANTS_MAX - TENANTS_USUAL_MAX);

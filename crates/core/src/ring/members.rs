@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::seen::Seen;
-use crate::types::{Id, Peer, Time, secs};
+use crate::types::{Id, Peer, Recent, Time, secs};
 
 /// Long enough to outlast every stale list and message that names the node.
 pub(super) const DEATH_LIFE: Duration = secs(20);
@@ -41,6 +41,8 @@ pub(super) struct Members {
     /// Nodes that were lately told of two runs with one incarnation.
     pub ties_reported: Seen,
     pub has_met_hidden: bool,
+    /// Records that were only met in passing.
+    pub hidden: Recent<Id, Peer>,
     /// Records of hidden runs that are not their nodes' newest. One may be a copy that is running, and must be told.
     pub hidden_rivals: Vec<Peer>,
 }
@@ -60,6 +62,14 @@ impl Members {
 
     pub fn all(&self) -> impl Iterator<Item = &Peer> {
         self.records.values().map(|(peer, _)| peer)
+    }
+
+    pub fn note_hidden(&mut self, peer: &Peer) {
+        self.has_met_hidden = true;
+        let known = self.hidden.touch(peer.id(), RECORDS_MAX, || peer.clone(), |_| 1);
+        if known.incarnation < peer.incarnation {
+            *known = peer.clone();
+        }
     }
 
     pub fn note_rival(&mut self, run: &Peer) {

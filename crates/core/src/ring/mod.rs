@@ -184,6 +184,15 @@ impl Overlay {
         self.step(cx, |_, env| Identity::revise(env, |me| me.set_relays(relays)));
     }
 
+    /// For records that are met in passing. Without a table, nothing else would say how to call the hidden ones.
+    pub fn note_relays(&mut self, peers: &[Peer]) {
+        for peer in peers.iter().filter(|peer| peer.is_hidden()) {
+            if self.view.table.get(peer.id()).is_none() {
+                self.view.members.note_hidden(peer);
+            }
+        }
+    }
+
     /// Whether a node has left something unanswered, here or at a node that this one is a witness for.
     pub fn is_probing(&self, id: Id) -> bool {
         self.detector.is_probing(id) || self.view.members.deaths.contains_key(&id)

@@ -328,7 +328,17 @@ impl Puller {
     /// The source with the most room in its window.
     fn choose_source(&mut self, env: &mut Env, job: &Job, besides: Option<Id>) -> Option<(Contact, Window)> {
         let mut best = None;
-        for source in job.sources.iter().filter(|source| Some(source.id()) != besides) {
+        // A copy between two hidden nodes costs a relay as much again, so it is left to open sources while one is prompt.
+        let is_relayed = |source: &Contact| env.cx.me.is_hidden() && env.ring.hidden_at(source).is_some();
+        let is_direct = |source: &Contact| {
+            !is_relayed(source)
+                && !env.ring.is_probing(source.id())
+                && self.windows.get(&source.id()).is_none_or(Window::is_wide)
+        };
+        let spares_relays = besides.is_none() && job.sources.iter().any(is_direct);
+        let is_wanted =
+            |source: &&Contact| Some(source.id()) != besides && !(spares_relays && is_relayed(source));
+        for source in job.sources.iter().filter(is_wanted).collect::<Vec<_>>() {
             let (id, on_order) = (source.id(), self.on_order(source.id(), job.priority));
             let window = *self.windows.entry(id).or_insert_with(|| Window::new(env.cx.links.timeout(id)));
             let rank = ((on_order + job.chunk_len) * 1024 / window.len.max(1), env.cx.rng.u8(..));

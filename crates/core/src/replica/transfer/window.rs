@@ -45,6 +45,11 @@ impl Window {
         }
     }
 
+    /// Whether its source has been neither slow nor silent, or has made up for it.
+    pub fn is_wide(&self) -> bool {
+        self.len >= FIRST
+    }
+
     pub fn note_timeout(&mut self) {
         self.len = (self.len / 2).max(MIN);
     }

@@ -29,7 +29,9 @@ impl View {
     /// The record that names the relays of the node at that IP address, dead or alive, if it is hidden.
     pub fn hidden_at(&self, to: &Contact) -> Option<&Peer> {
         let absent = || self.table.absent.get(to.id()).map(|absence| &absence.peer);
-        let newest = self.record(to.id()).or_else(absent).filter(|_| to.key != self.me.contact.key);
+        let known =
+            self.members.hidden.peek(&to.id()).into_iter().chain(self.record(to.id()).or_else(absent));
+        let newest = known.max_by_key(|peer| peer.incarnation).filter(|_| to.key != self.me.contact.key);
         let is_there = |peer: &&Peer| peer.contact.key == to.key && peer.contact.addr.ip() == to.addr.ip();
         newest.into_iter().chain(&self.members.hidden_rivals).find(is_there).filter(|peer| peer.is_hidden())
     }
