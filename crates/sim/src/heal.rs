@@ -35,10 +35,14 @@ impl Ring {
             self.world.end_quarantine(m);
             self.world.stop_sharing_address(m);
             self.world.tell_replicas(m);
+            self.world.tell_of_port(m);
             self.world.set_intake(m, Intake::Open);
             self.restart_if_stopped(m);
         }
-        while self.count_hosts(Machine::is_staying) < self.hosts_needed() {
+        self.world.settings.hidden_share = 0.0;
+        while self.count_hosts(Machine::is_staying) < self.hosts_needed()
+            || self.world.lacks_relays(|_| false)
+        {
             self.join();
         }
     }
@@ -132,7 +136,7 @@ impl Ring {
 
     /// The seed has no twin, since one of a pair is about to stop.
     fn introduce_all(&mut self) {
-        let seeds = self.world.select(Machine::is_staying);
+        let seeds = self.world.select(|seed| seed.is_staying() && !seed.is_hidden());
         if let Some(seed) = seeds.into_iter().find(|&seed| !self.world.has_twin(seed)) {
             self.present().into_iter().filter(|&m| m != seed).for_each(|m| self.world.offer_seed(m, seed));
         }

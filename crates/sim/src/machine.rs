@@ -1,12 +1,14 @@
 //! One node's surroundings: its key, address, disk and clock, and its process if that is running.
 
 use bytes::Bytes;
+use ringkeep_core::relays::Switchboard;
 use ringkeep_core::{
     Boot, Contact, Features, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
 };
 use rustc_hash::FxHashMap;
 
 use crate::uplink::Uplink;
+use crate::world::Nat;
 use crate::{Clocks, Disk, Line, Micros, Rows};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,7 @@ pub struct Machine {
     pub line: Line,
     pub(crate) line_free_at: [Micros; 2],
     pub(crate) uplink: Option<Uplink>,
+    pub(crate) nat: Option<Nat>,
     pub(crate) starts: u64,
     /// Every boot that it has had.
     pub(crate) runs: Vec<Boot>,
@@ -71,6 +74,7 @@ impl Machine {
             line: Line::Good,
             line_free_at: [0; 2],
             uplink: None,
+            nat: None,
             starts: 0,
             runs: Vec::new(),
             shut_down_at: None,
@@ -144,10 +148,12 @@ pub(crate) enum Input {
     Intake(Intake),
     Replicas,
     Moved,
+    Port,
 }
 
 pub(crate) struct Process {
     pub node: Node,
+    pub switchboard: Switchboard,
     pub boot: Boot,
     /// The inputs that wait for a paused process.
     pub paused: Option<Vec<Input>>,

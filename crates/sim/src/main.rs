@@ -77,11 +77,15 @@ struct Mix {
     /// Also fail the seeds that heal with less than this to spare
     #[arg(long, value_name = "SECONDS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=15))]
     margin: u64,
+    /// The share of nodes whose port is closed, beyond three open hosts [default: each seed draws it]
+    #[arg(long, value_name = "SHARE", value_parser = ringkeep_wan::parse_share)]
+    hidden: Option<f64>,
 }
 
 impl Mix {
     fn options(&self) -> Options {
-        let mut options = Options { margin: self.margin * SECOND, ..Options::default() };
+        let mut options =
+            Options { margin: self.margin * SECOND, hidden_share: self.hidden, ..Options::default() };
         options.faults.retain(|kind| {
             !self.calm
                 && (self.faults.is_empty() || self.faults.contains(kind))

@@ -46,7 +46,7 @@ pub enum FaultKind {
     Blackout,
     /// A node shuts down in good order and starts again
     Restart,
-    /// A node gets a new address, or two swap theirs
+    /// A node gets a new address, or two swap theirs. Among hidden nodes, a router also restarts, or a port opens or closes
     Move,
     /// A node restarts under another host's label or a new one, or comes to share another's IP address
     Relabel,
@@ -201,6 +201,7 @@ impl Plan {
         }
         // From a copy, so that the rest of a seed's story is the same with trails and without.
         plan.draw_trails(&mut rng.clone());
+        plan.settings.hidden_share = pick(&mut rng.clone().fork(), &[0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.6, 1.0]);
         plan
     }
 

@@ -22,6 +22,7 @@ pub(crate) fn describe_nodes(world: &mut World) -> String {
         let flags = [
             (!status.ready, " NOT-READY"),
             (machine.gateway, " gateway"),
+            (machine.is_hidden(), " hidden"),
             (status.leaving, " leaving"),
             (status.disk_stalled, " stalled"),
             (status.has_set_aside, " set-aside"),

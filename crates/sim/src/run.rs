@@ -18,6 +18,8 @@ pub struct Options {
     pub faults: Vec<FaultKind>,
     /// So much of the promised time to heal must be left over. It shows the near misses, which are far more common.
     pub margin: Micros,
+    /// In place of the share of hidden nodes that a seed draws.
+    pub hidden_share: Option<f64>,
     pub trace_from: Option<Micros>,
     /// Whether a failure comes with the state of every node.
     pub describes: bool,
@@ -30,6 +32,7 @@ impl Default for Options {
         Options {
             faults: FaultKind::all().to_vec(),
             margin: 0,
+            hidden_share: None,
             trace_from: None,
             describes: false,
             dumps: false,
@@ -104,8 +107,9 @@ thread_local! {
 /// The same seed and the same kinds of fault give the same run.
 pub fn run(seed: u64, options: &Options) -> Outcome {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let story =
+    let mut story =
         Story { plan: Plan::draw(&mut rng, &options.faults), seed: rng.u64(..), margin: options.margin };
+    options.hidden_share.into_iter().for_each(|share| story.plan.settings.hidden_share = share);
     let mut ring = story.new_ring();
     ring.world.trace_from = options.trace_from.unwrap_or(Micros::MAX);
     let finished = panic::catch_unwind(AssertUnwindSafe(|| {

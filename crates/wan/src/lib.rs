@@ -17,6 +17,14 @@ use serde::{Deserialize, Serialize};
 pub const DELAY_MS_MAX: f64 = 600_000.0;
 const RATE_MBIT_S_MIN: f64 = 0.001;
 
+/// For a command line.
+pub fn parse_share(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|share| (0.0..=1.0).contains(share))
+        .ok_or("give a share from 0 to 1, such as 0.6")
+}
+
 /// What a network file holds. A region is its index in the lists.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

@@ -49,7 +49,9 @@ impl Faults<'_> {
         for m in self.row_from(first).into_iter().take(count) {
             let id = self.ring.world.machines[m].id();
             let stays = |other: &Machine| other.is_staying() && other.is_ready() && other.id() != id;
-            if self.ring.count_hosts(stays) >= self.ring.hosts_needed() && !self.ring.world.has_twin(m) {
+            let is_needed =
+                self.ring.world.has_twin(m) || self.ring.world.lacks_relays(|other| other.id() == id);
+            if self.ring.count_hosts(stays) >= self.ring.hosts_needed() && !is_needed {
                 self.may_be_strangers |= !self.plan.is_graceful();
                 self.ring.world.leave(m);
             }

@@ -38,6 +38,8 @@ enum Undo {
     FullDisk(usize),
     Clock(usize),
     SharedAddress(usize),
+    /// A node has yet to find that its port has opened or closed.
+    UntestedPort(usize),
     /// A node has yet to hear of a new replica count.
     Unaware(usize),
     /// The rest of a roster loses power, after the laggards.
@@ -139,6 +141,7 @@ impl<'a> Faults<'a> {
             Undo::Blackout { laggards, rest } => self.finish_blackout(&laggards, &rest),
             Undo::Quarantine(m) => world.end_quarantine(m),
             Undo::SharedAddress(m) => world.stop_sharing_address(m),
+            Undo::UntestedPort(m) => world.tell_of_port(m),
             Undo::Clock(m) => world.set_clock_rate(m, 100),
         }
     }
@@ -212,6 +215,7 @@ impl<'a> Faults<'a> {
                 world.set_clock_rate(m, percent);
                 self.later(Undo::Clock(m));
             }
+            FaultKind::Move if world.settings.hidden_share > 0.0 && world.rng.bool() => self.upset_router(m),
             FaultKind::Move => self.move_away(m),
             FaultKind::Relabel => self.relabel(m),
             FaultKind::Join => self.join(m, 1),

@@ -62,6 +62,16 @@ impl Faults<'_> {
         self.later(Undo::Cut(cut));
     }
 
+    pub(super) fn upset_router(&mut self, m: usize) {
+        let is_hidden = self.ring.world.machines[m].is_hidden();
+        if is_hidden && self.rng().bool() {
+            return self.ring.world.reboot_router(m);
+        }
+        self.may_be_strangers = true;
+        self.ring.world.set_hidden(m, !is_hidden);
+        self.later(Undo::UntestedPort(m));
+    }
+
     pub(super) fn move_away(&mut self, m: usize) {
         let present = self.ring.present();
         let other = pick(self.rng(), &present);

@@ -156,6 +156,7 @@ impl World {
         }
         let is_from_copy = matches!(&input, Input::Packet(from, _) if self.is_copy(from, m));
         let machine = &mut self.machines[m];
+        let relay_terms = machine.relay_terms();
         let Some(process) = &mut machine.process else { return };
         process.hears_copy |= is_from_copy;
         let (now, node) = (machine.clock.read(self.now), &mut process.node);
@@ -190,6 +191,7 @@ impl World {
                 node.set_intake(now, intake);
             }
             Input::Replicas => node.set_replicas(now, self.signed_replicas.unwrap_or(self.settings.replicas)),
+            Input::Port => node.set_relay_terms(now, relay_terms),
             Input::Moved => node.set_address(now, machine.contact.addr),
         }
     }
@@ -208,6 +210,7 @@ impl World {
         process.node.flush(machine.clock.read(self.now));
         let from = Sender::new(machine.contact, process.boot);
         let hears_copy = std::mem::take(&mut process.hears_copy);
+        process.node.poll_duties().into_iter().for_each(|duties| process.switchboard.set_duties(duties));
         for mut transmit in process.node.poll_transmits() {
             if !self.filter_for_quarantine(m, &mut transmit.packet) {
                 continue;

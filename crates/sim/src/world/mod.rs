@@ -4,6 +4,7 @@ mod census;
 mod drive;
 mod lateness;
 mod ledger;
+mod nat;
 mod processors;
 mod snapshot;
 mod snares;
@@ -24,6 +25,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::census::Census;
 use self::drive::Happening;
 pub(crate) use self::ledger::Ledger;
+pub(crate) use self::nat::Nat;
 pub(crate) use self::processors::Processors;
 pub(crate) use self::snapshot::ABANDONED;
 pub use self::snapshot::{Clocks, Snapshot};
@@ -74,6 +76,8 @@ pub struct Settings {
     pub names_hosts: bool,
     /// If not zero, most hosts name one of this many zones.
     pub zones: usize,
+    /// How often a new machine is behind a router that forwards nothing, once three hosts are open.
+    pub hidden_share: f64,
     /// How often a node starts with a made-up position.
     pub wrong_position_percent: u8,
     /// When the first node hears that ranges are to keep trails. The rest do within 3 s. At zero, the ring is
@@ -99,6 +103,7 @@ impl Default for Settings {
             uplink_mbit_s: None,
             names_hosts: true,
             zones: 0,
+            hidden_share: 0.0,
             wrong_position_percent: 0,
             trails: TrailTuning::default(),
             trails_from: Some(0),
@@ -227,7 +232,8 @@ impl World {
         let contact = Contact { key: NodeKey(key), addr: self.new_address() };
         self.addresses.insert(contact.addr, self.machines.len());
         let uplink = self.settings.uplink_mbit_s.map(Uplink::new);
-        self.machines.push(Machine { uplink, ..Machine::new(contact, host) });
+        let nat = self.draw_nat();
+        self.machines.push(Machine { uplink, nat, ..Machine::new(contact, host) });
         self.machines.len() - 1
     }
 
@@ -261,6 +267,7 @@ impl World {
             lineage: self.lineage,
             shared_ring: self.shared_ring.clone(),
             gateway: machine.gateway,
+            relay_terms: machine.relay_terms(),
             was_member: machine.starts > 0,
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
@@ -324,6 +331,7 @@ impl World {
                 node.set_wall_clock(machine.clock.read(self.now), Duration::from_micros(wall_clock));
                 machine.process = Some(Process {
                     node,
+                    switchboard: Default::default(),
                     boot,
                     paused: None,
                     backlog: Vec::new(),
@@ -384,6 +392,7 @@ impl World {
     /// Adds a machine with a copy of another's key and disk, and doesn't start it.
     pub fn copy_folder(&mut self, m: usize) -> usize {
         let twin = self.add(self.machines[m].id(), self.machines[m].host);
+        self.machines[twin].nat = self.machines[m].nat.as_ref().map(|_| Nat::default());
         self.replace_disk(twin, self.machines[m].disk.copy());
         twin
     }
@@ -396,6 +405,7 @@ impl World {
             self.addresses.remove(&old);
         }
         self.addresses.insert(addr, m);
+        self.machines[m].nat.iter_mut().for_each(|nat| *nat = Nat::default());
         self.give(m, Input::Moved);
     }
 
@@ -481,6 +491,7 @@ impl World {
     }
 
     pub fn offer_seed(&mut self, m: usize, seed: usize) {
+        let seed = self.open_seed(m, seed);
         self.offer_contact(m, self.machines[seed].contact);
     }
 
