@@ -49,6 +49,9 @@ pub struct Setup {
     hosts: Option<usize>,
     #[arg(long)]
     replicas: Option<u8>,
+    /// The share of nodes whose port is closed, as if by a NAT
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = ringkeep_wan::parse_share)]
+    hidden: f64,
     /// Send all requests through this many gateways in the first region, with 1 Gbit/s each
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8))]
     gateways: u8,
@@ -195,6 +198,7 @@ impl Setup {
         };
         let mut ring_options = RingOptions {
             replicas: self.replicas.unwrap_or(shape.replicas),
+            hidden_share: self.hidden,
             cpus: shape.cpus.into_iter().collect(),
             args: shape
                 .node_args

@@ -59,6 +59,9 @@ pub struct Host {
     /// [default: each node draws a region]
     #[arg(long, value_name = "HOST=REGION", value_delimiter = ',', value_parser = values::machine)]
     machines: Vec<(IpAddr, String)>,
+    /// The share of nodes whose port is closed, as if by a NAT
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = ringkeep_wan::parse_share)]
+    hidden: f64,
     /// This often, add each node's traffic, addresses met, CPU and memory to DIR/costs.jsonl
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     costs_every: Option<Duration>,
@@ -205,6 +208,7 @@ impl Host {
             ip: self.ip,
             base_port: self.base_port,
             emulation: network.map(|network| Emulation { watch, machines, ..network }),
+            hidden_share: self.hidden,
             bundle_port: self.bundle_port,
             args: self.node_args.clone(),
             node_list: Some(self.dir.join("nodes")),

@@ -51,6 +51,8 @@ pub struct RingOptions {
     pub base_port: u16,
     /// Set `watch` in it if it is to change, as it does for [`Ring::cut`].
     pub emulation: Option<Emulation>,
+    /// The share of nodes that are behind an emulated NAT, as far as that leaves three open.
+    pub hidden_share: f64,
     /// Gives each node a network namespace of its own, and links with these conditions.
     pub links: Option<Conditions>,
     /// Where the [`DelayLine`] of each machine takes bundles from the others.
@@ -73,6 +75,7 @@ impl RingOptions {
             client_ip: None,
             base_port: 15000,
             emulation: None,
+            hidden_share: 0.0,
             links: None,
             bundle_port: None,
             args: Vec::new(),
@@ -89,6 +92,8 @@ pub struct Node {
     pub process: Option<Process>,
     /// Whether it was told to stop or to leave.
     dismissed: bool,
+    /// Whether an emulated NAT lets in only answers.
+    pub is_hidden: bool,
 }
 
 /// Nodes are numbered in the order they were made, and keep their numbers. Dropping it kills them all.
@@ -138,7 +143,10 @@ impl Ring {
     }
 
     /// No nodes yet. Those that are added join a ring that exists.
-    pub fn attach(options: RingOptions, invitation: PathBuf, seeds: Vec<SocketAddr>) -> Result<Ring> {
+    pub fn attach(mut options: RingOptions, invitation: PathBuf, seeds: Vec<SocketAddr>) -> Result<Ring> {
+        if options.hidden_share > 0.0 {
+            options.emulation.get_or_insert_default().watch = true;
+        }
         let RingOptions { binary, dir, base_port, .. } = &options;
         ensure!(binary.is_file(), "{} does not exist; run `cargo build --release`", binary.display());
         std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -181,9 +189,13 @@ impl Ring {
     pub fn create(&mut self, host: &str) -> Result<usize> {
         let index = self.nodes.len();
         let (endpoint, peer, namespace) = self.take_addresses()?;
+        let (hidden, open): (Vec<_>, Vec<_>) =
+            self.members().into_iter().partition(|it| self.nodes[*it].is_hidden);
+        let hidden_max = self.options.hidden_share * (hidden.len() + open.len() + 1) as f64;
+        let is_hidden = open.len() + self.seeds.len() >= SEEDS && (hidden.len() + 1) as f64 <= hidden_max;
         let mut join = self.seeds.clone();
         if join.is_empty() {
-            join = self.members().into_iter().map(|node| self.nodes[node].spec.peer).collect();
+            join = open.into_iter().map(|node| self.nodes[node].spec.peer).collect();
         }
         let RingOptions { binary, dir, args, env, cpus, emulation, .. } = &self.options;
         let emulate =
@@ -206,13 +218,16 @@ impl Ring {
             cpus: cpus.iter().cycle().nth(index).cloned(),
             namespace,
         };
-        self.nodes.push(Node { spec, process: None, dismissed: false });
+        self.nodes.push(Node { spec, process: None, dismissed: false, is_hidden });
         Ok(index)
     }
 
     /// Starts a node from its spec, after killing it if it runs.
     pub fn restart(&mut self, node: usize) -> Result<()> {
         self.kill(node);
+        if self.nodes[node].is_hidden {
+            self.write_emulation()?;
+        }
         let takes_load = self.gateways.is_empty() || self.gateways.contains(&node);
         let node = &mut self.nodes[node];
         (node.process, node.dismissed) = (Some(node.spec.spawn()?), false);
@@ -355,7 +370,11 @@ impl Ring {
 
     fn write_emulation(&self) -> Result<()> {
         let Some(emulation) = &self.options.emulation else { return Ok(()) };
-        emulation.write(&self.emulation_path()).context("cannot write the emulation file")
+        let hidden =
+            self.nodes.iter().filter(|node| node.is_hidden).map(|node| node.spec.peer.port()).collect();
+        Emulation { hidden, ..emulation.clone() }
+            .write(&self.emulation_path())
+            .context("cannot write the emulation file")
     }
 
     /// For clients and for peers, and the namespace that they are in.
