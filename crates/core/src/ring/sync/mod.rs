@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::pull::{LANES, Lane, short_hash};
+use super::broadcast::drops_relays;
 use super::chord::UNBROKEN;
 use super::env::Env;
 use super::signal::Signal;
@@ -130,7 +131,9 @@ impl Sync {
         let is_useful = env.view.table.len() > 1 && env.cx.rng.u8(..8) > 0;
         let listed =
             env.view.table.random(&mut env.cx.rng).filter(|peer| is_useful && peer.id() != env.cx.me.id());
-        listed.map(|peer| peer.contact).or_else(|| env.view.chord.random_contact(&mut env.cx.rng))
+        let chosen =
+            listed.map(|peer| peer.contact).or_else(|| env.view.chord.random_contact(&mut env.cx.rng));
+        chosen.filter(|it| !env.view.record(it.id()).is_some_and(|peer| drops_relays(env.view, peer)))
     }
 
     pub fn tick(&mut self, env: &mut Env) {

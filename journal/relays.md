@@ -1,0 +1,61 @@
+# Members behind NAT
+
+A node whose port was closed held nothing: none of four such volunteers in a lab of real NATs got a range. In like networks over half of all machines are so.
+A study had simulated relays beneath the protocol, with relays chosen by an oracle: at 2,000 nodes and 60% hidden, one relay failed 306 requests when 80 open nodes died, two failed 32, and three none.
+Hole punching gained 3 KB/s and no time, and a rule that kept a quorum on open nodes gained nothing. So neither was built. [The manual](../docs/internals/relays.md) has the design.
+
+## Where the way is chosen
+
+| option | verdict |
+| --- | --- |
+| Put the relays in `Contact` | Every message that names a node grows, and `Contact` stops being `Copy` or doubles. |
+| The core's `Relay` message | It has background priority, forwards whole messages, and the relay can read them. |
+| The core picks a path for each packet | Acknowledgements, pieces and challenges never reach the core, so a flow could not leave a dead relay. |
+| **A `Switchboard` that the driver holds, fed by the core** | Chosen. The core gives a hint with each packet: the receiver's record, and whether it is silent. |
+
+## A relay's death
+
+The study sent each datagram through a random relay. I reckoned what that does to the failure detector: four pings that each take the dead relay one time in three, and two of four probers as unlucky, is about one false
+death in 10,000 trials, and every relay's death starts dozens. Taking turns does not mend it, since other traffic falls between the pings. Random paths would also pass for jitter in a flow.
+
+So a way is kept, and a *silent* peer is sent each short datagram by all ways. The replay window already drops the copies. My first idea was to let the switchboard notice silence by itself: sent to, and not heard for 250 ms.
+But a reply is never answered, so a neighbour's next message would have gone fourfold most of the time. The core knows what it is waiting for, and tells.
+
+Those copies also say that the sender is not open. If its own port has just closed, the answers then come back through the relay.
+
+## What distinct hosts mean
+
+Placement counts unnamed nodes at one IP address as one host. Behind a carrier's NAT that makes many homes one. I left it: that NAT does fail them together, and the cost is only that they share seats.
+A changed address is a relabelling, which owners already mend. For relays the rule is stricter: one address is one line, whatever the hosts are called.
+
+A ring with one open host gets no hidden members. That shuts out one server and some homes, which is a natural small ring. But it would claim seven copies and stop with that one server.
+
+## The full table
+
+The test must not take a cut for a full table: from the smaller side, strangers are silent and steady peers answer too. So each stranger is also hailed through a steady peer, and counts only if that is answered.
+With 60 entries for 120 nodes 80 ms apart, gets took 167 ms at the median both before and after tunnelling, since a detour is as long as a relay. The gain is the tail, and the household's connections.
+TUNNEL
+
+## What the simulator found
+
+The lab's script passed at the first try. Seeds with hidden nodes did not: 7 of 100 failed.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| Two copies of a hidden node ran on | They shared one lease at each relay, so a challenge came back to its sender. | A lease for each run. |
+| A newcomer waited for ever | Its one known peer was near, so a search ended before the far offers came, and it never measured those. | A search with no offer waits 2 s, and offers count as round trips. |
+| A leave never ended, with no table | It knew no relays of the members that lookups and reports named. And a waiting node that was told to leave was never let onto the ring. | Such records are kept. It joins, and then leaves. |
+| Newcomers stayed gateways | Over 12 hidden nodes on three open ones. That is the design. | The simulator keeps within the relays' room. |
+
+Writing the leave fault showed that the last open nodes could leave gracefully and strand everyone. `leave` now refuses.
+
+The new feature bit changed every record's hash, and with it a test of news after a cut failed. The bit was innocent: 3 seeds of 8 failed, because one lost ping cost a returning node's poll up to 750 ms.
+It now costs a timeout, and 24 of 24 are right half a second early.
+
+## Figures
+
+FIGURES
+
+## Size
+
+The core grows by about 1,450 lines and loses none: `relays/`, its messages, and hooks in the ring. The node loses its wait for an open port.
