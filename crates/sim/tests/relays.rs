@@ -141,3 +141,16 @@ fn of_two_copies_of_a_hidden_node_with_the_same_relays_one_stops() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn two_open_hosts_and_a_hidden_one_found_a_ring() -> Checked {
+    let mut ring = Ring::new(0, Settings { table_capacity: 100, ..Settings::default() });
+    ring.join();
+    let hidden = join_hidden(&mut ring);
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(ring.world.machines[hidden].relay_status().unwrap().lack, Some(RelayLack::FewOpenHosts));
+    ring.join();
+    ring.settle()?;
+    assert!(ring.put(hidden, "key")?.is_ok() && holds_ranges(&mut ring, hidden));
+    Ok(())
+}
