@@ -10,6 +10,7 @@ use ringkeep_core::{Id, Tuning};
 use ringkeep_history::{Dataset, Generator, History, Workload};
 use ringkeep_wan::Wan;
 
+use super::feed::Follower;
 use super::progress::Progress;
 use super::shard::Shard;
 use super::{Mix, Options};
@@ -27,6 +28,7 @@ const REQUESTS_PER_NODE_S: f64 = 3.4;
 const KEYS_PER_NODE: u64 = 250;
 const RECORDS_PER_NODE: u32 = 50;
 const GATEWAY_MBIT_S: f64 = 1000.0;
+const CATCHING_UP_MAX: Micros = 30 * SECOND;
 const GATEWAY_JOIN_MAX: Micros = 60 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,6 +137,36 @@ impl Fleet {
         while self.shards.iter().any(|it| it.gateways.iter().any(|&m| !it.world.machines[m].is_ready())) {
             demand!(self.now() < give_up, "a gateway is not ready", "it did not join");
             self.run_for(SECOND)?;
+        }
+        Ok(())
+    }
+
+    /// Call it before the gateways that take the load are opened. Returns once each has its first cursor.
+    pub fn start_followers(&mut self, count: u32) -> Checked {
+        self.open_gateways(count.min(1))?;
+        let shard = &mut self.shards[0];
+        let gateway = shard.gateways.pop();
+        for (number, machine) in (0..count as usize).zip(gateway.into_iter().cycle()) {
+            shard.followers.push(Follower::new(machine));
+            shard.follow(number);
+        }
+        self.let_followers_catch_up()
+    }
+
+    pub fn stop_followers(&mut self) -> Checked<Vec<Follower>> {
+        self.let_followers_catch_up()?;
+        Ok(std::mem::take(&mut self.shards[0].followers))
+    }
+
+    fn let_followers_catch_up(&mut self) -> Checked {
+        let began = self.now();
+        while self.shards[0].followers.iter().any(|follower| follower.caught_up_at < began) {
+            demand!(
+                self.now() < began + CATCHING_UP_MAX,
+                "promise 12: a follower does not catch up",
+                "in time"
+            );
+            self.run_for(SECOND / 4)?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod blame;
 mod churn;
+mod feed;
 mod fleet;
 #[cfg(test)]
 mod floors;
@@ -60,6 +61,9 @@ pub struct Options {
     /// Send all requests through this many gateways in the first region, with 1 Gbit/s each
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000))]
     pub gateways: u32,
+    /// So many follow the change feed, through one more such gateway
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=8))]
+    pub followers: u32,
     /// Spread popularity over this many keys, as the load tool does [default: 250 for each node]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1 << 40))]
     pub keys: Option<u64>,
@@ -207,6 +211,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
     cut_regions.retain(|_| !is_ordeal);
     let mut fleet = start::converged(options, &Arc::new(wan));
     fleet.run_for(3 * SECOND)?;
+    fleet.start_followers(options.followers)?;
     fleet.open_gateways(options.gateways)?;
     let (began, length) = (fleet.now() + (options.ramp + options.warm_up) * SECOND, options.seconds * SECOND);
     let mut churner = Churner::new(options, &mut fleet, began, cut_regions);
@@ -239,9 +244,11 @@ pub fn measure(options: &Options) -> Checked<Report> {
     fleet.mend_lines();
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
+    let followers = fleet.stop_followers()?;
     let history = fleet.finish()?;
     let kill = churner.kill.as_ref();
     let mut report = Report::new(options, &history, began, &windows, &stages, kill, news_bytes);
+    report.feed = (options.followers > 0).then(|| feed::judge(&followers, &history, began));
     report.conclude(&history, roster_changes, churner.counts, recovery, hops);
     Ok(report)
 }

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::Options;
 use super::churn::{Counts, Kill};
+use super::feed::FeedFigures;
 use super::fleet::Fleet;
 use super::ordeal::{self, Ended, Stage};
 use super::shard::{CUT_OFF, PROBE};
@@ -47,6 +48,8 @@ pub struct Report {
     /// Gateways are in none of those four.
     pub gateway_bytes_sent_per_s: Spread,
     pub gateway_datagrams_sent_per_s: Spread,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feed: Option<FeedFigures>,
     pub finger_hops: Hops,
     pub churn: Counts,
     pub roster_changes: u64,
@@ -120,7 +123,7 @@ pub struct AfterKill {
 }
 
 impl Spread {
-    fn of(values: impl Iterator<Item = f64>) -> Spread {
+    pub(super) fn of(values: impl Iterator<Item = f64>) -> Spread {
         let mut values: Vec<f64> = values.collect();
         values.sort_unstable_by(f64::total_cmp);
         let round = |value: f64| (value * 10.0).round() / 10.0;
@@ -282,6 +285,9 @@ impl Report {
         let verdict = ringkeep_history::check(history, Duration::ZERO);
         self.faults.extend((!verdict.passed()).then(|| format!("promise 1: {verdict}")));
         self.faults.extend(recovery.fault.take());
+        if let Some(missed @ 1..) = self.feed.as_ref().map(|feed| feed.missed) {
+            self.faults.push(format!("promise 12: followers missed {missed} puts"));
+        }
         for stage in &self.stages {
             self.faults.extend(stage.misses.iter().map(|miss| format!("{:?}: {miss}", stage.trial)));
         }

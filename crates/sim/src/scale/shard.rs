@@ -4,6 +4,7 @@ use ringkeep_core::{Answer, Change, Failure, Request, Response, Write};
 use ringkeep_history::{Action, Dataset, Generator, Intent, Key, Outcome, Record};
 use slab::Slab;
 
+use super::feed::Follower;
 use crate::network::serial_of;
 use crate::{Checked, Micros, SECOND, World};
 
@@ -16,8 +17,13 @@ pub(super) const CUT_OFF: u16 = 2;
 const UNRANKED: Key = 1 << 40;
 
 enum Open {
-    Recorded { machine: usize, record: Record },
+    Recorded {
+        machine: usize,
+        record: Record,
+    },
     Other(Request),
+    /// By the follower's number.
+    Feed(usize),
 }
 
 pub(super) struct Shard {
@@ -25,6 +31,7 @@ pub(super) struct Shard {
     pub dataset: Dataset,
     /// If there are any, this shard's requests enter by these machines alone.
     pub gateways: Vec<usize>,
+    pub followers: Vec<Follower>,
     pub records: Vec<Record>,
     /// The ends of [`Shard::ask`].
     pub answered: Vec<(Request, Answer)>,
@@ -46,6 +53,7 @@ impl Shard {
             world,
             dataset,
             gateways: Vec::new(),
+            followers: Vec::new(),
             records,
             answered,
             load: None,
@@ -64,8 +72,9 @@ impl Shard {
         self.next_request = self.world.now.saturating_add(gap);
     }
 
+    /// But for the followers', who always have one.
     pub fn open_requests(&self) -> usize {
-        self.open.len()
+        self.open.iter().filter(|(_, open)| !matches!(open, Open::Feed(_))).count()
     }
 
     pub fn run_until(&mut self, until: Micros) -> Checked {
@@ -127,9 +136,21 @@ impl Shard {
         self.world.request(machine, tag as u64, request);
     }
 
+    pub fn follow(&mut self, number: usize) {
+        let (tag, follower) = (self.open.insert(Open::Feed(number)), &mut self.followers[number]);
+        self.world.request(follower.machine, tag as u64, follower.request(self.world.now));
+    }
+
     fn take_answer(&mut self, tag: u64, answer: Answer) {
         let (machine, mut record) = match self.open.remove(tag as usize) {
             Open::Recorded { machine, record } => (machine, record),
+            Open::Feed(number) => {
+                let Some(follower) = self.followers.get_mut(number) else { return };
+                // One that is refused stops, and is found not to catch up. Asking again would take no time.
+                let Ok(Response::Changes(Ok(changes))) = answer else { return };
+                follower.take_changes(self.dataset, self.world.now, changes);
+                return self.follow(number);
+            }
             Open::Other(request) => return self.answered.push((request, answer)),
         };
         record.took = (self.world.now - record.sent) as u32;
