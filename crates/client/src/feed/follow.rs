@@ -8,7 +8,7 @@ use anyhow::ensure;
 use ringkeep_json::{Blob, CURSOR_ALL, Changes, ChangesRequest};
 
 use super::archive::{Place, Writer};
-use super::{Line, TROUBLE_INTERVAL, describe_lag, next_changes};
+use super::{Backlog, Line, TROUBLE_INTERVAL, describe_lag, next_changes};
 use crate::backup::prefix_parser;
 use crate::http::Client;
 use crate::retry::Interrupts;
@@ -31,7 +31,7 @@ pub struct Args {
     /// Leave the values out
     #[arg(long, conflicts_with = "out")]
     keys_only: bool,
-    /// End once there is nothing new; exits 4 if some range's changes are held up
+    /// End once the changes so far have come; exits 4 if some range's changes are held up
     #[arg(long)]
     once: bool,
     /// Print no changes
@@ -62,6 +62,7 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         (prefix, cursor) = (kept.clone(), Some(saved.clone()));
     }
     let (mut has_begun, mut complain_at, mut is_lagging) = (false, Instant::now(), false);
+    let mut backlog = Backlog::until_now();
     loop {
         let wait = (has_begun && !args.once).then_some(WAIT_SECONDS);
         let request = ChangesRequest {
@@ -74,7 +75,7 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         // A wrong address should show at once.
         let patience = if has_begun && !args.once { Duration::MAX } else { client.timeout() };
         let reply = next_changes(&client, request, patience).await?;
-        let is_last = args.once && !reply.has_news();
+        let is_last = args.once && backlog.ends_with(&reply);
         let (Changes { changes, cursor: next, lagging, reread }, mut lines) = (reply, Vec::new());
         Line::all_of(changes, reread).for_each(|line| line.write(&mut lines));
         tokio::task::block_in_place(|| {

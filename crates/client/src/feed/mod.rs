@@ -6,7 +6,7 @@ pub mod history;
 mod index;
 pub mod revert;
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use ringkeep_json::{CHANGES_LIMIT_MAX, Change, Changes, ChangesRequest, IdSpan};
@@ -17,6 +17,8 @@ use crate::retry::backoff;
 use crate::words;
 
 const TROUBLE_INTERVAL: Duration = Duration::from_secs(10);
+/// Longer than a node takes to poll every range.
+const LAP_TIME: Duration = Duration::from_secs(5);
 
 /// A line of `follow`'s output, and of an archive.
 enum Line {
@@ -49,6 +51,26 @@ impl Line {
 
     fn all_of(changes: Vec<Change>, reread: Vec<IdSpan>) -> impl Iterator<Item = Line> {
         reread.into_iter().map(Line::Reread).chain(changes.into_iter().map(Line::Change))
+    }
+}
+
+/// The changes that were made before a command began.
+struct Backlog {
+    began: SystemTime,
+    last_seen: Instant,
+}
+
+impl Backlog {
+    fn until_now() -> Backlog {
+        Backlog { began: SystemTime::now(), last_seen: Instant::now() }
+    }
+
+    /// A busy ring always has news, so it also ends once a whole lap has brought only later changes.
+    fn ends_with(&mut self, reply: &Changes) -> bool {
+        if !reply.reread.is_empty() || reply.changes.iter().any(|change| change.moment() < Some(self.began)) {
+            self.last_seen = Instant::now();
+        }
+        !reply.has_news() || self.last_seen.elapsed() > LAP_TIME
     }
 }
 

@@ -13,7 +13,7 @@ use ringkeep_json::{Blob, Change, ChangesRequest};
 
 use super::archive::{Reader, Spot};
 use super::history::State;
-use super::{Line, describe_lag, next_changes};
+use super::{Backlog, Line, describe_lag, next_changes};
 use crate::backup::{self, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -144,21 +144,18 @@ async fn catch_up(
     archive: &Reader,
     cases: &mut Cases,
 ) -> anyhow::Result<(Vec<Line>, bool)> {
-    let (mut lines, mut cursor, began) = (Vec::new(), archive.place.cursor.clone(), SystemTime::now());
+    let (mut lines, mut cursor, mut backlog) =
+        (Vec::new(), archive.place.cursor.clone(), Backlog::until_now());
     let prefixes = archive.place.prefix.iter().chain(&args.prefix);
     let prefix = prefixes.clone().max_by_key(|prefix| prefix.0.len()).cloned();
     if prefixes.clone().any(|one| prefix.as_ref().is_some_and(|longest| !longest.0.starts_with(&one.0))) {
         bail!("the archive follows no key with that prefix");
     }
-    let mut newer_since = None;
     loop {
         let (prefix, values) = (prefix.clone(), Some(false));
         let request = ChangesRequest { cursor: Some(cursor), prefix, values, ..ChangesRequest::default() };
         let reply = next_changes(client, request, args.patience.limit()).await?;
-        // A busy ring always has news. Once all of it has long been newer than this command, the rest has come.
-        let has_older = !reply.reread.is_empty() || reply.changes.iter().any(|it| it.moment() < Some(began));
-        newer_since = newer_since.or_else(|| Some(std::time::Instant::now())).filter(|_| !has_older);
-        let is_done = !reply.has_news() || newer_since.is_some_and(|since| since.elapsed() > QUIET_TIME);
+        let is_done = backlog.ends_with(&reply);
         for line in Line::all_of(reply.changes, reply.reread) {
             if let Line::Change(change) = &line {
                 args.blames(change).then(|| cases.open(change));
@@ -174,9 +171,6 @@ async fn catch_up(
         cursor = reply.cursor;
     }
 }
-
-/// Longer than the feed takes to go round the ring.
-const QUIET_TIME: Duration = Duration::from_secs(5);
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let (archive, mut cases) = (Reader::open(&args.archive)?, Cases::default());
