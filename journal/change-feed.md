@@ -19,6 +19,7 @@ held for 30,000 runs, and `crates/model` checks that no write lands under a clos
 | When to reread after a recovery | `recovered_at` differs | It is higher | A roster that returns from before a recovery has a lower one. |
 | `time` | The tick, less its lead over the members' median clock, in the trail | The tick; a second date | Ticks leap ten minutes at a change of owner. The lead takes no bytes while it is zero, and three after a leap. |
 | Whether an archive missed a state | A count of changes in the trail | The previous version; guessing from times | One byte against 18. It also tells a key that a vandal created from one that is older than the archive. |
+| Room for those two | A trimmed trail leaves out a floor that is its tick | Shorter names | That frees 8 bytes. A key with the longest name whose last write failed its condition still rests at up to 58, over the budget of 50. |
 | The archive | JSON Lines, a cursor that counts their bytes, and an index for each full file | SQLite | No C library, `grep` works, and old files can be deleted. |
 | `revert`'s writes | The lines of `diff --undo`, given to `import` | Its own batches | That already has conditions, retries and `--dry-run`. |
 

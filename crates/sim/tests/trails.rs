@@ -185,7 +185,7 @@ fn bounds_at(ring: &Ring, m: usize, key: &str) -> TickBounds {
 fn put_anew(ring: &mut Ring, member: usize, key: &str) -> Checked<(Tick, Tick)> {
     assert!(stored(ring, member, key).is_none() && ring.put(0, key)?.is_ok());
     ring.run_for(SECOND)?;
-    Ok(stored(ring, member, key).unwrap().trail.map(|trail| (trail.tick, trail.floor)).unwrap())
+    Ok(stored(ring, member, key).unwrap().trail.map(|trail| (trail.tick, trail.floor())).unwrap())
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl DroppedNotes {
         let tuning = &cx.config.trails;
         let is_busy = |trail: &Trail| {
             trail.note_count() >= tuning.notes_max
-                || trail.last_tick() - trail.floor < tuning.dropped_life / 2
+                || trail.last_tick() - trail.floor() < tuning.dropped_life / 2
         };
         let Some(new) = new.filter(|new| new.trail.as_deref().is_some_and(is_busy)) else { return };
         if let Some(old) = old.filter(|old| self.chain_to(id, old).is_none()) {
@@ -218,7 +218,7 @@ impl DroppedNotes {
         let fit =
             chains.iter_mut().enumerate().rev().find_map(|(at, it)| Some((at, it.graft(salt, &links)?)));
         let (at, added) = fit.unwrap_or_else(|| {
-            let (floor, birth_floor, index) = (trail.floor, trail.birth_floor(), FxHashMap::default());
+            let (floor, birth_floor, index) = (trail.floor(), trail.birth_floor(), FxHashMap::default());
             let mut chain = Chain { salt, floor, birth_floor, links: VecDeque::new(), index };
             links.into_iter().for_each(|link| chain.push(link));
             chains.drain(..(chains.len() + 1).saturating_sub(CHAINS_MAX));

@@ -104,8 +104,8 @@ pub struct Trail {
     #[n(0)] pub tick: Tick,
     /// The sum of the hashes of all notes, dropped ones too.
     #[n(1)] pub salt: u64,
-    /// No note above it has been dropped.
-    #[n(2)] pub floor: Tick,
+    /// Unless it is the tick, as it mostly is once the notes have gone.
+    #[n(2)] floor: Option<Tick>,
     /// The oldest first.
     #[n(3)] notes: Vec<BriefNote>,
     /// The name of the token that made the last change.
@@ -121,16 +121,22 @@ pub struct Trail {
 impl Trail {
     /// For a key that has none.
     pub fn above(floor: Tick) -> Trail {
-        Trail { floor, ..Trail::default() }
+        Trail { floor: Some(floor), ..Trail::default() }
+    }
+
+    /// No note above it has been dropped.
+    pub fn floor(&self) -> Tick {
+        self.floor.unwrap_or(self.tick)
     }
 
     /// For notes that are taken from a longer history.
     pub(crate) fn of_excerpt(salt: u64, floor: Tick, birth_floor: Tick) -> Trail {
-        Trail { salt, floor, birth_floor: Some(birth_floor), ..Trail::default() }
+        Trail { salt, floor: Some(floor), birth_floor: Some(birth_floor), ..Trail::default() }
     }
 
     /// `existed` is for a record that was written before it had a trail.
     pub(crate) fn note_change(&mut self, tick: Tick, time: Tick, writer: Option<Box<str>>, existed: bool) {
+        self.floor = Some(self.floor());
         self.earlier_changes = self.earlier_changes.saturating_add((existed || self.tick > Tick(0)).into());
         (self.tick, self.writer, self.lead) = (tick, writer, tick.0.wrapping_sub(time.0) as i64 / LEAD_UNIT);
     }
@@ -144,7 +150,7 @@ impl Trail {
     /// Every write whose note has been dropped was born below it. Ticks leap ahead of the clocks that births follow,
     /// so the floor itself would bar new writes for minutes.
     pub fn birth_floor(&self) -> Tick {
-        self.birth_floor.unwrap_or(self.floor)
+        self.birth_floor.unwrap_or(self.floor())
     }
 
     /// `notes` are the oldest. A floor below `stale` bars no write that is still wanted.
@@ -153,8 +159,8 @@ impl Trail {
         let births = notes.iter().filter_map(|note| note.born_below);
         let births = births.filter(|_| kept("a-dropped-note-raises-the-birth-floor"));
         let birth_floor = births.fold(self.birth_floor(), Tick::max);
-        self.floor = last.tick;
-        self.birth_floor = Some(birth_floor).filter(|it| *it < self.floor && self.floor >= stale);
+        self.floor = Some(last.tick);
+        self.birth_floor = Some(birth_floor).filter(|it| *it < last.tick && last.tick >= stale);
     }
 
     pub fn note_count(&self) -> usize {
@@ -197,7 +203,7 @@ impl Trail {
 
     /// At or above the tick of every write to the key so far.
     pub fn last_tick(&self) -> Tick {
-        self.notes.last().map_or(self.floor, |last| last.tick.unwrap_or(self.tick))
+        self.notes.last().map_or(self.floor(), |last| last.tick.unwrap_or(self.tick))
     }
 
     pub fn is_too_long_to_rest(&self) -> bool {
@@ -207,7 +213,7 @@ impl Trail {
     /// It knows less, and says so. The salt stays, so members need not agree on when to do this.
     pub fn without_notes(&self) -> Trail {
         Trail {
-            floor: self.last_tick(),
+            floor: Some(self.last_tick()).filter(|floor| *floor != self.tick),
             birth_floor: None,
             notes: Vec::new(),
             writer: self.writer.clone(),

@@ -111,8 +111,8 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
     let floor = if kept("an-absent-keys-floor-is-the-horizon") { turn.horizon } else { Tick::default() };
     let mut trail = tip.as_ref().and_then(|tip| tip.trail.as_deref().cloned()).unwrap_or(Trail::above(floor));
     let (floor, birth_floor) = match &recalled {
-        Some(recalled) => (trail.floor.min(recalled.floor), trail.birth_floor().min(recalled.birth_floor)),
-        None => (trail.floor, trail.birth_floor()),
+        Some(recalled) => (trail.floor().min(recalled.floor), trail.birth_floor().min(recalled.birth_floor)),
+        None => (trail.floor(), trail.birth_floor()),
     };
     if let Some(tag) = write.tag {
         let earlier = tags::earlier_try(tag, known().cloned(), floor, turn.tags_from);

@@ -131,8 +131,24 @@ fn a_record_at_rest_grows_by_at_most_fifty_bytes() {
     let at_rest = records
         .each_ref()
         .map(|record| if record.needs_trimming() { record.without_notes() } else { record.clone() });
-    assert_eq!(at_rest.each_ref().map(growth), [31, 44, RESTING_TRAIL_LEN_MAX, 31]);
+    assert_eq!(at_rest.each_ref().map(growth), [31, 44, 42, 23]);
     assert_eq!(at_rest.each_ref().map(Record::name), records.each_ref().map(Record::name));
+
+    let mut busiest = records[2].trail.as_deref().unwrap().clone();
+    busiest.earlier_changes = 1 << 31;
+    busiest.note_change(Tick(TODAY + 600_000_000), Tick(TODAY), busiest.writer.clone(), true);
+    let note = Note { tick: busiest.tick, ..records[2].notes().next().unwrap() };
+    assert_eq!(
+        growth(&records[2].clone().with_trail(busiest, vec![note]).without_notes()),
+        RESTING_TRAIL_LEN_MAX
+    );
+}
+
+#[test]
+fn a_change_leaves_a_trimmed_trails_floor_where_it_was() {
+    let trimmed = history(&[put(), put()]).0.without_notes();
+    let trail = apply(&put(), origin(7), Some(trimmed), turn(7)).unwrap().0.unwrap().trail.unwrap();
+    assert_eq!((trail.floor(), trail.tick, trail.earlier_changes), (Tick(TODAY + 2), Tick(TODAY + 7), 2));
 }
 
 #[test]
