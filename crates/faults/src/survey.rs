@@ -25,6 +25,7 @@ pub struct Status {
     pub id: Id,
     pub host: String,
     pub ready: bool,
+    pub relays: Option<Vec<std::net::SocketAddr>>,
     pub predecessor: Option<Peer>,
     pub successors: Vec<Peer>,
     pub ranges: Vec<Range>,
