@@ -48,6 +48,8 @@ The lab's script passed at the first try. Seeds with hidden nodes did not: 7 of 
 | Newcomers stayed gateways | Over 12 hidden nodes on three open ones. That is the design. | The simulator keeps within the relays' room. |
 
 Writing the leave fault showed that the last open nodes could leave gracefully and strand everyone. `leave` now refuses.
+That was not enough: a test on real processes had three relays leave at once, each before it had heard of the others, and the ring stopped for good. A cap on traffic could have done the same.
+Asking again, with a tie-break, would rest on tables. So a relay that retires now goes on until each tenant lets it go, which only the tenant can judge.
 
 The new feature bit changed every record's hash, and with it a test of news after a cut failed. The bit was innocent: 3 seeds of 8 failed, because one lost ping cost a returning node's poll up to 750 ms.
 It now costs a timeout, and 24 of 24 are right half a second early.

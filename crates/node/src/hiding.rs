@@ -14,6 +14,11 @@ const HAND_OVER_AFTER: Duration = Duration::from_secs(180);
 /// A lack of relays that ends sooner is not worth a word.
 const LACK_TOLD_AFTER: Duration = Duration::from_secs(5);
 
+/// By then a tenant that has found others has let its lease lapse.
+const RETIREMENT_TOLD_AFTER: Duration = Duration::from_secs(20);
+
+const STILL_NEEDED: &str = "this node would stop relaying, but members whose ports are closed have found too few other relays, \
+    so it goes on, and a leave waits; the ring needs more hosts whose ports are open";
 const FULL_TABLE: &str =
     "the router's table of connections has been full, which also keeps the household from making new ones";
 const FULL_TABLE_CURE: &str =
@@ -24,6 +29,7 @@ pub struct Hiding {
     pub port: Option<Reachability>,
     lacking_since: Option<Time>,
     stranded_since: Option<Time>,
+    retiring_since: Option<Time>,
     /// How peers were last said to get through.
     told: Reach,
 }
@@ -50,7 +56,7 @@ fn explain(lack: RelayLack) -> String {
 impl Hiding {
     pub fn new(is_port_closed: bool) -> Hiding {
         let port = is_port_closed.then(Reachability::default);
-        Hiding { port, lacking_since: None, stranded_since: None, told: Reach::Open }
+        Hiding { port, lacking_since: None, stranded_since: None, retiring_since: None, told: Reach::Open }
     }
 
     /// A member that neither its port nor a relay has served for long gives up its ranges, until one does again.
@@ -58,6 +64,11 @@ impl Hiding {
         let is_stranded = self.port.is_some_and(|port| !port.udp) && status.relays.is_empty();
         self.stranded_since = self.stranded_since.or(Some(now)).filter(|_| is_stranded);
         self.lacking_since = self.lacking_since.or(Some(now)).filter(|_| status.lack.is_some());
+        self.retiring_since = self.retiring_since.or(Some(now)).filter(|_| status.is_retiring);
+        match self.retiring_since.is_some_and(|since| now - since >= RETIREMENT_TOLD_AFTER) {
+            true => board.raise(Topic::Tenants, STILL_NEEDED.into()),
+            false => _ = board.clear(Topic::Tenants),
+        }
         let is_lasting = self.lacking_since.is_some_and(|since| now - since >= LACK_TOLD_AFTER);
         let lack = status.lack.filter(|lack| is_lasting || *lack == RelayLack::NotAllowed);
         let closed = self.port.filter(|port| !port.is_whole());

@@ -102,6 +102,7 @@ pub(crate) enum Topic {
     Name,
     Reachability,
     RouterTable,
+    Tenants,
     Line,
     Width,
     Seeds,

@@ -116,6 +116,22 @@ fn a_relay_may_not_leave_its_tenants_with_one_host() -> Checked {
 }
 
 #[test]
+fn relays_that_leave_at_once_go_on_until_others_have_come() -> Checked {
+    let mut ring = ring(3, 3, 8)?;
+    (0..3).for_each(|m| ring.world.leave(m));
+    assert_eq!(ring.world.select(|machine| machine.is_leaving()).len(), 3);
+    serve_flawlessly(&mut ring, &[3, 4, 5], 40)?;
+    assert!(ring.world.machines[..3].iter().all(|it| it.relay_status().is_some_and(|it| it.is_retiring)));
+    for _ in 0..3 {
+        let newcomer = ring.join();
+        ring.world.offer_seed(newcomer, 0);
+    }
+    serve_flawlessly(&mut ring, &[3, 4, 5], 40)?;
+    assert!(ring.world.machines[..3].iter().all(|machine| !machine.is_running()));
+    ring.finish_quietly()
+}
+
+#[test]
 fn hidden_members_find_their_ring_again_after_every_node_and_router_restarts() -> Checked {
     for seed in 0..4 {
         let mut ring = ring(seed, 4, 12)?;

@@ -59,6 +59,8 @@ pub(crate) struct Context {
     /// The bytes of values in answers that the driver has yet to pass on.
     pub undelivered_len: usize,
     pub uplink: uplink::Uplink,
+    /// Whether hidden nodes are called through this one.
+    pub has_tenants: bool,
     /// The earliest time for which a role has asked to be woken.
     pub alarm: Time,
     /// What an orderer has shown the wall clock to be behind by, in microseconds.
@@ -97,6 +99,7 @@ impl Context {
             parcels: Parcels::default(),
             undelivered_len: 0,
             uplink: uplink::Uplink::default(),
+            has_tenants: false,
             alarm: now,
             birth_skew: 0,
             wall_clock: Default::default(),

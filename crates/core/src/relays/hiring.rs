@@ -34,6 +34,7 @@ const SNUB_LIFE: Duration = secs(60);
 struct Hire {
     peer: Peer,
     is_granted: bool,
+    is_retiring: bool,
     /// The renewals since its last answer.
     tries: u32,
     asked_at: Time,
@@ -43,6 +44,11 @@ struct Hire {
 impl Hire {
     fn is_silent(&self) -> bool {
         self.tries > TRIES
+    }
+
+    /// Whether no other is sought in its place.
+    fn is_kept(&self) -> bool {
+        !self.is_silent() && !self.is_retiring
     }
 
     fn is_sound(&self) -> bool {
@@ -84,8 +90,14 @@ pub(super) struct Hiring {
 impl Hiring {
     /// For a node that starts with relays in its record.
     pub fn of(relays: &[Peer], now: Time) -> Hiring {
-        let hire =
-            |peer: &Peer| Hire { peer: peer.clone(), is_granted: true, tries: 0, asked_at: now, due: now };
+        let hire = |peer: &Peer| Hire {
+            peer: peer.clone(),
+            is_granted: true,
+            is_retiring: false,
+            tries: 0,
+            asked_at: now,
+            due: now,
+        };
         Hiring { hires: relays.iter().map(hire).collect(), ..Hiring::default() }
     }
 
@@ -120,7 +132,14 @@ impl Hiring {
         self.hires.iter().map(|hire| hire.due).fold(search, Time::min)
     }
 
-    pub fn handle_terms(&mut self, cx: &mut Context, from: Id, binds: bool, tenants: Option<u8>) {
+    pub fn handle_terms(
+        &mut self,
+        cx: &mut Context,
+        from: Id,
+        binds: bool,
+        tenants: Option<u8>,
+        is_retiring: bool,
+    ) {
         if binds && let Some(at) = self.hires.iter().position(|hire| hire.peer.id() == from) {
             if tenants.is_some() {
                 let hire = &mut self.hires[at];
@@ -128,6 +147,9 @@ impl Hiring {
                     cx.links.note_reply(from, cx.pace.stretch(cx.now - hire.asked_at));
                 }
                 (hire.is_granted, hire.tries, hire.due) = (true, 0, cx.now + cx.jitter(RENEWAL));
+                if !std::mem::replace(&mut hire.is_retiring, is_retiring) && is_retiring {
+                    self.hasten_search(cx.now);
+                }
             } else {
                 self.snubbed.insert(from, cx.now);
                 if self.hires.remove(at).is_granted {
@@ -197,22 +219,28 @@ impl Hiring {
 
     /// A relay is let go only once another has taken its place, or is sure not to be needed.
     fn let_go(&mut self, cx: &Context) {
-        let best = choose_relays(&cx.me, &self.sound());
+        let best = choose_relays(&cx.me, &self.those(|hire| hire.is_granted && hire.is_kept()));
+        let has_none = !self.hires.iter().any(Hire::is_sound);
         self.hires.retain(|hire| match (hire.is_granted, hire.is_silent()) {
             (false, is_silent) => !is_silent,
+            (true, false) if hire.is_retiring => best.len() < RELAYS_MIN,
             (true, false) => best.iter().any(|peer| peer.id() == hire.peer.id()),
-            (true, true) => best.is_empty() || best.len() < RELAYS && hire.tries <= TRIES_KEPT,
+            (true, true) => has_none || best.len() < RELAYS && hire.tries <= TRIES_KEPT,
         });
         // The record must never name more.
         while self.hires.iter().filter(|hire| hire.is_granted).count() > RELAYS
-            && let Some(at) = self.hires.iter().position(Hire::is_silent)
+            && let Some(at) = self
+                .hires
+                .iter()
+                .position(Hire::is_silent)
+                .or(self.hires.iter().position(|it| it.is_retiring))
         {
             self.hires.remove(at);
         }
     }
 
     fn begin_search(&mut self, cx: &mut Context, ring: &Overlay, is_pressing: bool) {
-        let kept = self.those(|hire| !hire.is_silent());
+        let kept = self.those(Hire::is_kept);
         let gap_max = if kept.len() < RELAYS_MIN { SEARCH_GAP_PRESSING_MAX } else { SEARCH_GAP_MAX };
         self.search_gap = (2 * self.search_gap).clamp(SEARCH_GAP_MIN, gap_max);
         self.search_at = cx.now + cx.jitter(self.search_gap);
@@ -268,10 +296,17 @@ impl Hiring {
             (true, 0) => Some(RelayLack::FewOpenHosts),
             (true, _) => Some(RelayLack::AllFull),
         };
-        let kept = self.those(|hire| !hire.is_silent());
+        let kept = self.those(Hire::is_kept);
         for peer in choose_relays(&cx.me, kept.iter().chain(offers.iter().map(|(_, peer)| peer))) {
             if self.hires.iter().all(|hire| hire.peer.id() != peer.id()) {
-                self.hires.push(Hire { peer, is_granted: false, tries: 0, asked_at: cx.now, due: cx.now });
+                self.hires.push(Hire {
+                    peer,
+                    is_granted: false,
+                    is_retiring: false,
+                    tries: 0,
+                    asked_at: cx.now,
+                    due: cx.now,
+                });
             }
         }
     }

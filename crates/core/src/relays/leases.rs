@@ -58,9 +58,9 @@ impl Leases {
     }
 
     /// Tells the tenants to look elsewhere, sooner than their next renewal would.
-    pub fn give_notice(&self, cx: &mut Context) {
+    pub fn give_notice(&self, cx: &mut Context, terms: Relaying) {
         for tenant in self.current(cx.now) {
-            cx.send_direct(&tenant, Relaying::Terms { binds: true, tenants: None });
+            cx.send_direct(&tenant, terms);
         }
     }
 

@@ -40,6 +40,22 @@ const ONE_NETWORK_RATE: u64 = 125_000_000;
 /// A table would fill again within minutes, so direct calls are seldom tried anew.
 const TUNNEL_LIFE: Duration = secs(6 * 3600);
 
+/// How a node stands to relaying for others, from the most willing to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stance {
+    Willing,
+    /// It serves only the members that can't do without it. Several may retire at once, unknown to each other.
+    Retiring,
+    Unable,
+}
+
+impl Stance {
+    fn terms(self, binds: bool, tenants: Option<u8>) -> Relaying {
+        let tenants = tenants.filter(|_| self != Stance::Unable);
+        Relaying::Terms { binds, tenants, is_retiring: self == Stance::Retiring }
+    }
+}
+
 pub(crate) struct Relays {
     terms: RelayTerms,
     /// Present while the record says that the node is hidden.
@@ -50,7 +66,7 @@ pub(crate) struct Relays {
     /// A newcomer that few could reach would only do the ring harm.
     is_waiting: bool,
     is_departing: bool,
-    is_willing: bool,
+    stance: Stance,
     duties: Duties,
     has_new_duties: bool,
 }
@@ -74,7 +90,7 @@ impl Relays {
             tunnelled_until: Time(0),
             is_waiting: needs_relays && !holds_ranges && first.is_empty(),
             is_departing: false,
-            is_willing: false,
+            stance: Stance::Unable,
             duties: Duties::default(),
             has_new_duties: false,
         }
@@ -113,6 +129,7 @@ impl Relays {
             tenants: self.leases.current(cx.now).map(|tenant| (tenant, host(&tenant))).collect(),
             lack: lack.filter(|_| reach != Reach::Open),
             is_waiting: self.is_waiting,
+            is_retiring: self.stance == Stance::Retiring && cx.has_tenants,
         }
     }
 
@@ -156,14 +173,18 @@ impl Relays {
             Relaying::Hailed { is_direct } => self.crowding.handle_hailed(from.id(), is_direct),
             Relaying::Ask { .. } | Relaying::Terms { .. } if !is_direct => {}
             Relaying::Ask { binds, is_pressing } => {
-                self.review_willingness(cx);
-                let consider = || self.leases.consider(from, binds, is_pressing, cx.now);
-                let tenants = self.is_willing.then(consider).flatten();
-                cx.send_direct(&from.contact, Relaying::Terms { binds, tenants });
+                self.review_stance(cx);
+                let may_serve =
+                    self.stance == Stance::Willing || self.stance == Stance::Retiring && binds && is_pressing;
+                let tenants =
+                    may_serve.then(|| self.leases.consider(from, binds, is_pressing, cx.now)).flatten();
+                cx.send_direct(&from.contact, self.stance.terms(binds, tenants));
                 self.review_duties(cx, ring);
             }
-            Relaying::Terms { binds, tenants } => {
-                self.hiring.iter_mut().for_each(|it| it.handle_terms(cx, from.id(), binds, tenants));
+            Relaying::Terms { binds, tenants, is_retiring } => {
+                self.hiring
+                    .iter_mut()
+                    .for_each(|it| it.handle_terms(cx, from.id(), binds, tenants, is_retiring));
                 self.advance(cx, ring);
             }
         }
@@ -187,17 +208,22 @@ impl Relays {
             self.is_waiting = false;
             ring.come_back(cx);
         }
-        self.review_willingness(cx);
+        self.review_stance(cx);
         self.review_duties(cx, ring);
     }
 
-    fn review_willingness(&mut self, cx: &mut Context) {
-        let is_willing = self.reach(cx) == Reach::Open
-            && !(cx.config.gateway || self.is_departing || self.terms.is_spent)
-            && cx.me.fitness() != Fitness::Unfit;
-        if std::mem::replace(&mut self.is_willing, is_willing) && !is_willing {
-            self.leases.give_notice(cx);
+    fn review_stance(&mut self, cx: &mut Context) {
+        let stance = if self.reach(cx) != Reach::Open || cx.config.gateway {
+            Stance::Unable
+        } else if self.is_departing || self.terms.is_spent || cx.me.fitness() == Fitness::Unfit {
+            Stance::Retiring
+        } else {
+            Stance::Willing
+        };
+        if std::mem::replace(&mut self.stance, stance) < stance {
+            self.leases.give_notice(cx, stance.terms(true, Some(0)));
         }
+        cx.has_tenants = stance != Stance::Unable && self.leases.current(cx.now).next().is_some();
     }
 
     fn review_duties(&mut self, cx: &Context, ring: &Overlay) {

@@ -49,6 +49,8 @@ pub struct RelayStatus {
     pub lack: Option<RelayLack>,
     /// Whether that lack keeps it off the ring, as a gateway.
     pub is_waiting: bool,
+    /// Whether it would stop relaying, if its tenants had others.
+    pub is_retiring: bool,
 }
 
 impl PeerInfo {

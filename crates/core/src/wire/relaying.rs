@@ -24,6 +24,9 @@ pub enum Relaying {
         /// How many others the relay serves. `None` is a refusal.
         #[n(1)]
         tenants: Option<u8>,
+        /// It goes on only until the tenant has found others.
+        #[n(2)]
+        is_retiring: bool,
     },
     /// Tests whether new flows get through the sender's router.
     #[n(2)]
