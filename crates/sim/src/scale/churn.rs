@@ -53,6 +53,7 @@ pub(super) struct Kill {
 
 pub(super) struct Churner {
     churn: Churn,
+    kills_open: bool,
     /// Departures a second.
     rate: f64,
     turns: Queue<Turn>,
@@ -100,6 +101,7 @@ impl Churner {
         }
         Churner {
             churn: options.churn,
+            kills_open: options.kill_open,
             rate,
             turns,
             young: Vec::new(),
@@ -230,7 +232,7 @@ impl Churner {
         let audit = fleet.audit();
         let mut dead = std::collections::BTreeMap::<Id, Vec<Key>>::new();
         for _ in 0..count {
-            let place = fleet.random_node();
+            let place = if self.kills_open { fleet.random_open_node() } else { fleet.random_node() };
             dead.insert(fleet.machine(place).id(), Vec::new());
             fleet.world(place).destroy(place.machine);
         }
@@ -265,6 +267,6 @@ fn plan_nights(churn: Churn, fleet: &mut Fleet, turns: &mut Queue<Turn>, place: 
 }
 
 fn random_contact(fleet: &mut Fleet) -> Contact {
-    let place = fleet.random_node();
+    let place = fleet.random_open_node();
     fleet.machine(place).contact
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use ringkeep_core::relays::RELAYS;
 use ringkeep_core::{Id, Tuning};
 use ringkeep_history::{Dataset, Generator, History, Workload};
 use ringkeep_wan::Wan;
@@ -48,6 +49,7 @@ pub(super) struct Fleet {
     /// Whether each shard is one host.
     shares_hosts: bool,
     slow_share: f32,
+    hidden_share: f64,
 }
 
 impl Fleet {
@@ -90,6 +92,7 @@ impl Fleet {
             progress: options.progress.then(Progress::default),
             shares_hosts: options.hosts.is_some(),
             slow_share: troubled,
+            hidden_share: options.hidden,
         }
     }
 
@@ -114,6 +117,10 @@ impl Fleet {
         if let Some(uplink) = &mut world.machines[machine].uplink {
             uplink.mbit_s = world.settings.wan.uplink(self.rng.f64());
             uplink.delay = if self.rng.f32() < self.slow_share { 500 * MS } else { 0 };
+        }
+        // The first are open, so that even a small ring has relays.
+        if self.hidden_share > 0.0 && self.places.len() > RELAYS && self.rng.f64() < self.hidden_share {
+            world.set_hidden(machine, true);
         }
         self.places.push(Place { shard, machine });
         Place { shard, machine }
@@ -176,6 +183,15 @@ impl Fleet {
         loop {
             let place = self.places[self.rng.usize(..self.places.len())];
             if self.machine(place).is_running() {
+                return place;
+            }
+        }
+    }
+
+    pub fn random_open_node(&mut self) -> Place {
+        loop {
+            let place = self.random_node();
+            if !self.machine(place).is_hidden() {
                 return place;
             }
         }

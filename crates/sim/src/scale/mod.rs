@@ -10,6 +10,7 @@ mod matrix;
 mod ordeal;
 mod positions;
 mod progress;
+mod relays;
 mod report;
 mod shard;
 mod start;
@@ -86,6 +87,12 @@ pub struct Options {
     pub table: usize,
     #[arg(long, default_value_t = 7, value_parser = value_parser!(u8).range(3..=7))]
     pub replicas: u8,
+    /// The share of nodes whose port is closed
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = ringkeep_wan::parse_share)]
+    pub hidden: f64,
+    /// Let --kill take only nodes whose port is open
+    #[arg(long)]
+    pub kill_open: bool,
     /// Kill this many nodes at once, a third of the way through, and probe their ranges
     #[arg(long, default_value_t = 0)]
     pub kill: u32,
@@ -200,6 +207,10 @@ pub enum Strike {
 /// The result depends on the options alone, and not on the number of threads.
 pub fn measure(options: &Options) -> Checked<Report> {
     demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
+    let open = f64::from(options.nodes) * (1.0 - options.hidden);
+    demand!(options.hidden <= 0.8, "--hidden is too large", "relays have room for a share of at most 0.8");
+    let spares_half = !options.kill_open || f64::from(options.kill) < open / 2.0;
+    demand!(spares_half, "--kill is too large", "it must be under half of the open nodes");
     let is_minority = options.cut == 0 || options.hosts.is_some_and(|hosts| options.cut <= hosts / 2);
     demand!(is_minority, "--cut is too large", "it must be at most half of --hosts");
     let is_ordeal = !options.ordeal.is_empty();

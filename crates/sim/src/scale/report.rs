@@ -50,6 +50,9 @@ pub struct Report {
     pub gateway_datagrams_sent_per_s: Spread,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feed: Option<FeedFigures>,
+    /// The same two for the nodes whose port is open, which relay for the rest.
+    pub open_bytes_sent_per_s_copying_aside: Spread,
+    pub open_addresses_met_in_window: Spread,
     pub finger_hops: Hops,
     pub churn: Counts,
     pub roster_changes: u64,
@@ -163,6 +166,7 @@ pub(super) struct Window {
     began: Micros,
     /// Bytes a second, datagrams a second, addresses, and bytes a second less those that copied ranges.
     nodes: Vec<[f64; 4]>,
+    open_nodes: Vec<[f64; 4]>,
     gateways: Vec<[f64; 4]>,
 }
 
@@ -173,7 +177,7 @@ impl Window {
             (uplink.bytes, uplink.bulk_bytes, uplink.datagrams) = (0, 0, 0);
             uplink.met.clear();
         }
-        Window { began: fleet.now(), nodes: Vec::new(), gateways: Vec::new() }
+        Window { began: fleet.now(), nodes: Vec::new(), open_nodes: Vec::new(), gateways: Vec::new() }
     }
 
     pub fn close(mut self, fleet: &mut Fleet) -> Window {
@@ -189,6 +193,7 @@ impl Window {
                 u.met.len() as f64,
                 (u.bytes - u.bulk_bytes) as f64 / length + openings,
             ]);
+            self.open_nodes.extend(self.nodes.last().filter(|_| !machine.gateway && !machine.is_hidden()));
         }
         self
     }
@@ -235,6 +240,8 @@ impl Report {
         };
         let per_node =
             |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.nodes).map(|node| node[figure]));
+        let per_open_node =
+            |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.open_nodes).map(|it| it[figure]));
         let per_gateway =
             |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.gateways).map(|it| it[figure]));
         let step = options.seconds.div_ceil(TIMELINE_ROWS_MAX);
@@ -263,6 +270,8 @@ impl Report {
             bytes_sent_per_s_copying_aside: per_node(3),
             datagrams_sent_per_s: per_node(1),
             addresses_met_in_window: per_node(2),
+            open_bytes_sent_per_s_copying_aside: per_open_node(3),
+            open_addresses_met_in_window: per_open_node(2),
             gateway_bytes_sent_per_s: per_gateway(0),
             gateway_datagrams_sent_per_s: per_gateway(1),
             timeline: (0..options.seconds)
