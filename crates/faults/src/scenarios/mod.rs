@@ -16,6 +16,7 @@ mod orderers;
 mod overload;
 mod power;
 mod recovery;
+mod relays;
 #[cfg(target_arch = "x86_64")]
 mod reverted;
 mod room;
@@ -107,6 +108,7 @@ pub const ALL: &[Scenario] = &[
     Scenario { story: "the same on the usual uplinks, at a third of the load", ..internet("internet-handoff-narrow", handoff::kill_sender_on_usual_lines).known_issue() },
     internet("internet-handoff-kill-receiver", handoff::kill_receiver),
     internet("internet-handoff-joiner-dies", handoff::joiner_and_replica_die),
+    internet("internet-relays-die", relays::die),
     internet("internet-join-storm", membership::join_storm).short(),
     internet("internet-replace-all", membership::replace_all),
     internet("internet-leave-together", membership::leave_together).short(),
@@ -132,6 +134,8 @@ pub const ALL: &[Scenario] = &[
     full("handoff-joiner-dies", 3, handoff::joiner_and_replica_die, "a newcomer dies while it copies, and a replica too").short(),
     full("deletes-moved-back", 3, handoff::deletes_moved_back, "keys deleted in a slow handoff; the range moves back").short(),
     full("deletes-free-space", 3, disks::deletes_free_space, "deleted records give their room back"),
+    full("relays-die", 7, relays::die, "most members are behind NAT; a relay and its tenant die, and a relay leaves"),
+    full("relays-all-restart", 7, relays::all_restart, "every node of such a ring is killed and started again"),
     full("join-storm", 7, membership::join_storm, "500 joins a minute through one seed, which then dies").short(),
     full("host-destroyed", 3, membership::host_destroyed, "a host that runs most of the nodes is lost").short(),
     full("replace-all", 3, membership::replace_all, "every original node is replaced in turn"),
