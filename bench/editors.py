@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Many editors of one set, and of one counter, in a ring of real processes on the emulated internet.
+"""Many editors of one set, and of one counter, among real processes on the emulated internet.
 
     bench/editors.py [FOLDER WITH ringkeep AND ringkeep-load]
 
-Each editor waits for its answer, and then sends its next edit through its own node. It fails if a count is wrong.
+Each editor sends one edit at a time, through its own node. It fails if a count is wrong.
 """
 
 import http.client
