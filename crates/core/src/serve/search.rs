@@ -170,6 +170,14 @@ impl Search {
         }
     }
 
+    /// The nearest node, and each of the others in turn. Every third time, all are to be asked.
+    pub fn guides(&self, key: Id, round: u32) -> Option<[Id; 2]> {
+        let mut nodes = Vec::from_iter(&self.nodes);
+        nodes.sort_by_cached_key(|node| node.path.rank(node.id(), key));
+        let (nearest, rest) = nodes.split_first().filter(|_| !round.is_multiple_of(3))?;
+        Some([nearest.id(), rest.iter().cycle().nth(round as usize - 1)?.id()])
+    }
+
     /// Asks the chosen nodes for their routes.
     pub fn canvass(&mut self, env: &mut Env, read: Read, is_chosen: impl Fn(&Candidate) -> bool) {
         for node in self.nodes.iter_mut().filter(|node| is_chosen(node)) {

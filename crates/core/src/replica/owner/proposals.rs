@@ -172,13 +172,16 @@ impl Proposals {
     fn combine(&mut self, env: &mut Env, previous_seq: u64, next: &mut Proposal) {
         let is_alike = |previous: &&Proposal| previous.accept.order.ballot == next.accept.order.ballot;
         let Some(previous) = self.by_seq.get(&previous_seq).filter(is_alike) else { return };
-        let mut writes_max = env.cx.config.tuning.combined_writes_max;
+        let combined_max = env.cx.config.tuning.combined_writes_max;
+        let mut writes_max = combined_max;
         if next.roster.keeps_trails() {
             // Members must see every note.
             writes_max = writes_max.min(env.cx.config.trails.notes_max);
         }
         if previous.tries > 0 || previous.answers.len() >= writes_max {
-            next.sent_at = next.sent_at.max(previous.sent_at + previous.gap(env));
+            // One that the trail has cut short is followed the sooner, or the key would take fewer writes.
+            let parts = if previous.answers.len() >= writes_max { combined_max / writes_max } else { 1 };
+            next.sent_at = next.sent_at.max(previous.sent_at + previous.gap(env) / parts as u32);
         } else if let Some(previous) = self.remove(previous_seq) {
             env.cx.modes.note(Mode::CombinedWrites);
             next.len += swapped_len(&previous.accept);

@@ -22,6 +22,7 @@ const QUEUE_PARTS: u32 = 5;
 const UNCHANGED_PARTS: u32 = 4;
 /// A key takes no more writes while its latest will not be sent for so long.
 const TURN_WAIT_MAX: Duration = ms(500);
+const BACKLOG_MIN: Duration = ms(30);
 /// One sender's old values may take one part in so many of the memory for requests.
 const KEPT_PARTS: usize = 3;
 
@@ -86,10 +87,12 @@ impl Requests {
             return self.answer(env, client, Outcome::Written(written));
         }
         let entry = client.sender.contact;
-        // Receipts save half a round trip, which is not worth their cost on one network, or on a full uplink.
+        // Receipts save half a round trip, which is not worth their cost on one network, on a full uplink, or
+        // behind a backlog, where they are most of an accept.
         let wants_receipts = is_unique
             && written.previous.is_none()
             && env.cx.budget.has_room(Class::Write)
+            && self.proposals.next_turn(id) - env.cx.now <= BACKLOG_MIN
             && !env.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });

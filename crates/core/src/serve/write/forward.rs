@@ -16,7 +16,7 @@ use crate::context::parcels::Parcel;
 use crate::context::ring_clock::Due;
 use crate::context::uplink::QUEUE_TIME_MAX;
 use crate::serve::agenda::Timed;
-use crate::serve::search::Search;
+use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
 use crate::types::{
     Answer, Boot, Contact, Failure, Features, Fitness, Id, Mode, Neighbourhood, Response, Sender, TagRefusal,
@@ -30,6 +30,8 @@ const SPARE_COPY_GAP: Duration = ms(2);
 /// With more under way, the client is loading in bulk, and cares more for its uplink than for one write's wait.
 const SPARED_WRITES_MAX: usize = 32;
 const CANVASSES_PER_IDLE_LOOKUP: u32 = 10;
+/// A member with a state sends no route to a reader that assumes some roster, and asks for no bytes.
+const ANY_MEMBERS: u32 = 1;
 const SHORT_LEN_MAX: usize = 3000;
 /// The rest is for the members to get the value and sync it.
 const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
@@ -95,8 +97,6 @@ pub(super) struct Forward {
     deferrals: u32,
     /// How often one has found fault with its deadline or its birth.
     expiries: u32,
-    /// The route that this node has is then in doubt.
-    was_refused: bool,
     has_met_holder: bool,
     /// The owner that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
@@ -135,7 +135,6 @@ impl Forward {
             began: env.cx.now,
             deferrals: 0,
             expiries: 0,
-            was_refused: false,
             has_met_holder: false,
             resends: Resends::default(),
             undated: None,
@@ -331,10 +330,14 @@ impl Forward {
         }
         let owner = match &self.state {
             State::Sent(attempt) => Some(attempt.owner.boot),
-            _ if self.was_refused => None,
             _ => Target::likely_owner(env, self.id).map(|owner| owner.boot),
         };
-        self.search.canvass(env, Read { owner, ..Read::of_route(self.tag, self.id, owner_silent) }, |_| true);
+        // All must hear of a silence, but a route from each would fill a busy key's members' lines.
+        let read = Read { owner, ..Read::of_route(self.tag, self.id, owner_silent) };
+        let guides = self.search.guides(self.id, self.canvasses).filter(|_| has_hint && self.is_write());
+        let is_guide = |node: &Candidate| guides.is_none_or(|guides| guides.contains(&node.id()));
+        self.search.canvass(env, read, is_guide);
+        self.search.canvass(env, Read { assumed: ANY_MEMBERS, ..read }, |node| !is_guide(node));
     }
 
     fn canvass_the_rest(&mut self, env: &mut Env) {
@@ -430,7 +433,7 @@ impl Forward {
 
     fn submit(&mut self, env: &mut Env) {
         let State::Sent(attempt) = &mut self.state else { return };
-        attempt.resent_at = env.cx.now;
+        let last_sent_at = std::mem::replace(&mut attempt.resent_at, env.cx.now);
         let State::Sent(attempt) = &self.state else { return };
         let (owner, submit) = (&attempt.owner, self.compose(attempt));
         if self.tries == 0 {
@@ -445,12 +448,12 @@ impl Forward {
                 && env.cx.links.detour(owner.id(), env.cx.now).is_none();
             let message =
                 if is_on_its_way { Read::of_route(self.tag, self.id, false).into() } else { submit };
-            paths::send_by_relay(
-                env,
-                owner.relay(env, self.id, self.tries).into_iter(),
-                &owner.contact,
-                message.clone(),
-            );
+            // An owner that has answered, and is still heard, is only busy. A relay would double what it sends.
+            let is_reached = self.search.answered().any(|it| it.id() == owner.id())
+                && attempt.heard_at(env) > last_sent_at;
+            let relay =
+                owner.relay(env, self.id, self.tries).filter(|_| !is_reached || self.tries.is_multiple_of(4));
+            paths::send_by_relay(env, relay.into_iter(), &owner.contact, message.clone());
             env.cx.send(&owner.contact, message);
         }
         let transfer = match &self.parcel {
@@ -567,7 +570,6 @@ impl Forward {
     /// Looks for the owner again. The latest attempt stays open only if the caller has kept it.
     fn start_over(&mut self, env: &mut Env, refuser: Option<Id>, vouched: Option<Sender>) -> Step {
         env.cx.counters.redirected_writes += 1;
-        self.was_refused = true;
         self.enter(State::Seeking { refuser, vouched });
         self.seek(env)
     }
