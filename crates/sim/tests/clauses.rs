@@ -188,7 +188,9 @@ fn a_late_sweep_does_not_undo_a_put() -> Checked {
 
 #[test]
 fn a_late_sweep_does_not_undo_a_delete() -> Checked {
-    let (mut ring, key, start) = ring_and_key(1, 4)?;
+    // Where trails are kept, a delete leaves no tombstone, and no sweep is owed for it.
+    let (mut ring, key, start) =
+        with_key(Ring::formed(1, Settings { trails_from: None, ..Settings::default() }, 0..4)?)?;
     assert!(ring.delete(1, &key)?.is_ok());
     ring.world.snare([2], sweep_from(start));
     let sweep = ring.await_snared(2)?;
