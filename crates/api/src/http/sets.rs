@@ -8,8 +8,8 @@ use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Edited, Misfit, Record, Request, Written};
-use ringkeep_json::{LIST_LIMIT_MAX, Patch, Patched, SetPage, members_of};
+use ringkeep_core::{Change, Edited, Members, Misfit, Record, Request, Written};
+use ringkeep_json::{Blob, LIST_LIMIT_MAX, Patch, Patched, SetPage};
 
 use super::conditions::failure;
 use super::described::{ConditionParams, KeyParam, TryParams};
@@ -99,11 +99,11 @@ pub(super) async fn members(
     if record.as_ref().is_some_and(|record| !record.is_set()) {
         return Err(Misfit::IsPlain.into());
     }
-    let all = record.as_ref().map_or(Vec::new(), |record| members_of(&record.value));
-    let rest = &all[after.map_or(0, |after| all.partition_point(|member| member.0 <= after))..];
-    let next = (rest.len() > limit).then(|| rest[limit - 1].clone());
-    let page = SetPage { members: rest[..limit.min(rest.len())].to_vec(), count: all.len(), next };
-    Ok((etag(record.map(|record| record.version)), Json(page)).into_response())
+    let (version, value) = record.map_or_else(Default::default, |it| (Some(it.version), it.value));
+    let mut rest = Members::each_in(&value).skip_while(|member| Some(*member) <= after.as_deref());
+    let members = Vec::from_iter(rest.by_ref().take(limit).map(|member| Blob(value.slice_ref(member))));
+    let next = rest.next().and(members.last().cloned());
+    Ok((etag(version), Json(SetPage { members, count: Members::count_in(&value), next })).into_response())
 }
 
 /// `Query` would replace the bytes of `after` that are not UTF-8.

@@ -106,6 +106,7 @@ struct Connection {
 impl Connection {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut commands_left = TURN_COMMANDS;
+        self.pipeline.begin_turn();
         for _ in 0..TURN_ROUNDS {
             let read = self.read(cx)?;
             let parsed = self.parse(&mut commands_left);
@@ -121,7 +122,7 @@ impl Connection {
                     return Poll::Ready(Ok(()));
                 }
             }
-            if commands_left == 0 {
+            if commands_left == 0 || self.pipeline.has_had_its_turn() {
                 break;
             }
             if !(read || parsed || answered || wrote) {

@@ -16,13 +16,15 @@ use super::reply::{Dialect, Gathering, Reply, Shape};
 use super::sets::Question;
 use crate::memory::{Lease, Pool};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
-use crate::service::Service;
+use crate::service::{Service, value_bytes};
 use smallvec::smallvec;
 
 /// How far replies may pile up behind one that is slow.
 const SLOTS_MAX: usize = 4096;
 const HELD_BYTES_MAX: usize = 16 << 20;
 const SLOTS_KEPT: usize = 8;
+/// Once a connection has gone through so much of sets, the thread that serves every client turns to the others.
+const TURN_SET_BYTES: usize = 64 << 10;
 
 enum Progress {
     Gathering(Gathering),
@@ -59,6 +61,8 @@ pub(super) struct Pipeline {
     lease: Lease,
     /// The key and arrival of a `GET` that has the pipeline to itself, and so may be read again.
     lone_get: Option<(Bytes, Moment)>,
+    /// In this turn.
+    set_bytes: usize,
 }
 
 impl Pipeline {
@@ -73,7 +77,16 @@ impl Pipeline {
             pool,
             lease,
             lone_get: None,
+            set_bytes: 0,
         }
+    }
+
+    pub fn begin_turn(&mut self) {
+        self.set_bytes = 0;
+    }
+
+    pub fn has_had_its_turn(&self) -> bool {
+        self.set_bytes >= TURN_SET_BYTES
     }
 
     pub fn is_empty(&self) -> bool {
@@ -135,14 +148,17 @@ impl Pipeline {
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
     pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut Output, resender: Option<Unpushed>) -> bool {
         let mut moved = false;
-        while let Poll::Ready(Some(((number, place), answer))) = self.sequencer.poll_answer(cx) {
+        while !self.has_had_its_turn()
+            && let Poll::Ready(Some(((number, place), answer))) = self.sequencer.poll_answer(cx)
+        {
             moved = true;
             let slot = &mut self.slots[(number - self.first) as usize];
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
+            self.set_bytes += gathering.question.as_ref().map_or(0, |_| value_bytes(&answer));
             let mut part = gathering.part(answer);
             let len = match &part {
                 Ok(Reply::Bulk(value)) => Some(value.len()),
-                Ok(members @ (Reply::Set(_) | Reply::Array(_))) => Some(members.size()),
+                Ok(members @ (Reply::Members { .. } | Reply::Array(_))) => Some(members.size()),
                 _ => None,
             };
             if let Some(len) = len {

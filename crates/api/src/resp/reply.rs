@@ -25,7 +25,12 @@ pub(super) enum Reply {
     Bulk(Bytes),
     Null,
     Array(Vec<Reply>),
-    Set(Vec<Reply>),
+    /// Strings that are encoded already, since a reply for each would take ten times the room of a short one.
+    Members {
+        count: usize,
+        encoded: Bytes,
+        is_set: bool,
+    },
     Map(Vec<(&'static str, Reply)>),
 }
 
@@ -39,6 +44,12 @@ impl Reply {
 
     pub fn text(text: impl Into<Bytes>) -> Reply {
         Reply::Bulk(text.into())
+    }
+
+    pub fn members<'a>(members: impl Iterator<Item = &'a [u8]>, is_set: bool) -> Reply {
+        let mut encoded = BytesMut::new();
+        let count = members.map(|member| bulk(&mut encoded, member)).count();
+        Reply::Members { count, encoded: Bytes::copy_from_slice(&encoded), is_set }
     }
 
     /// go-redis sends a whole pipeline again, with the writes that were applied, if its first reply starts with
@@ -56,8 +67,8 @@ impl Reply {
         size_of::<Reply>()
             + match self {
                 Reply::Error(text) => text.len(),
-                Reply::Bulk(bytes) => bytes.len(),
-                Reply::Array(items) | Reply::Set(items) => items.iter().map(Reply::size).sum(),
+                Reply::Bulk(bytes) | Reply::Members { encoded: bytes, .. } => bytes.len(),
+                Reply::Array(items) => items.iter().map(Reply::size).sum(),
                 Reply::Map(pairs) => pairs.iter().map(|(_, value)| value.size()).sum(),
                 Reply::Simple(_) | Reply::Integer(_) | Reply::Null => 0,
             }
@@ -77,9 +88,16 @@ impl Reply {
             (Reply::Bulk(bytes), _) => bulk(out, bytes),
             (Reply::Null, Dialect::Resp2) => line(out, b'$', "-1"),
             (Reply::Null, Dialect::Resp3) => line(out, b'_', ""),
-            (Reply::Array(items) | Reply::Set(items), _) => {
-                let is_set = matches!((self, dialect), (Reply::Set(_), Dialect::Resp3));
-                number(out, if is_set { b'~' } else { b'*' }, items.len());
+            (Reply::Members { count, encoded, is_set }, _) => {
+                number(out, if *is_set && dialect == Dialect::Resp3 { b'~' } else { b'*' }, *count);
+                if encoded.len() < SHARED_MIN {
+                    out.put_slice(encoded)
+                } else {
+                    output.share(encoded.clone())
+                }
+            }
+            (Reply::Array(items), _) => {
+                number(out, b'*', items.len());
                 items.iter().for_each(|item| item.encode(dialect, output));
             }
             (Reply::Map(pairs), _) => {

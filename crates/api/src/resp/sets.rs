@@ -71,19 +71,17 @@ impl Question {
             Some(record) if !record.is_set() => return Ok(Misfit::IsPlain.into()),
             record => record.map(|record| record.value).unwrap_or_default(),
         };
-        let members = Members::within(&value);
-        let bulk = |member: &[u8]| Reply::Bulk(value.slice_ref(member));
+        let mut members = Members::each_in(&value);
         Ok(match self {
-            Question::Members => Reply::Set(members.into_iter().map(bulk).collect()),
-            Question::Count => Reply::Integer(members.len() as i64),
-            Question::Has(member) => Reply::Integer(members.binary_search(&&member[..]).is_ok().into()),
+            Question::Members => Reply::members(members, true),
+            Question::Count => Reply::Integer(Members::count_in(&value) as i64),
+            Question::Has(member) => Reply::Integer(members.any(|it| it == member).into()),
             Question::Scan { .. } if self.held_len() * value.len() > MATCH_STEPS_MAX => {
                 Reply::error("LIMIT the pattern is too long for so large a set")
             }
             Question::Scan { pattern } => {
                 let matches = |member: &&[u8]| pattern.as_ref().is_none_or(|it| glob_matches(it, member));
-                let found = members.into_iter().filter(matches).map(bulk).collect();
-                Reply::Array(vec![Reply::text("0"), Reply::Array(found)])
+                Reply::Array(vec![Reply::text("0"), Reply::members(members.filter(matches), false)])
             }
         })
     }

@@ -25,9 +25,17 @@ impl Members {
 
     /// The members in a set's value.
     pub fn within(value: &[u8]) -> Vec<&[u8]> {
+        Members::each_in(value).collect()
+    }
+
+    pub fn each_in(value: &[u8]) -> impl Iterator<Item = &[u8]> {
         let mut decoder = minicbor::Decoder::new(value);
-        let members = decoder.array_iter::<&ByteSlice>().into_iter().flatten();
-        members.map_while(Result::ok).map(|member| &member[..]).collect()
+        let count = decoder.array().ok().flatten().unwrap_or(0);
+        (0..count).map_while(move |_| decoder.bytes().ok())
+    }
+
+    pub fn count_in(value: &[u8]) -> usize {
+        minicbor::Decoder::new(value).array().ok().flatten().unwrap_or(0) as usize
     }
 }
 
@@ -48,7 +56,7 @@ impl Edit {
     }
 
     pub fn only_removes(&self) -> bool {
-        matches!(self, Edit::Members { add, .. } if Members::within(&add.0).is_empty())
+        matches!(self, Edit::Members { add, .. } if Members::count_in(&add.0) == 0)
     }
 }
 
