@@ -124,3 +124,35 @@ pub mod blob {
         d.bytes().map(Bytes::copy_from_slice)
     }
 }
+
+pub trait Marked {
+    /// Whether release 0.3.0 would take it for something else.
+    fn would_mislead(&self) -> bool;
+}
+
+/// Puts a CBOR tag before a value that would mislead release 0.3.0, which then can't decode the message.
+pub mod marked {
+    use minicbor::data::{Tag, Type};
+
+    use super::*;
+
+    const MARK: Tag = Tag::new(6);
+
+    pub fn encode<C, W: Write>(
+        value: &(impl Marked + Encode<()>),
+        e: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        if value.would_mislead() {
+            e.tag(MARK)?;
+        }
+        e.encode(value)?.ok()
+    }
+
+    pub fn decode<'b, C, T: Decode<'b, ()>>(d: &mut Decoder<'b>, _: &mut C) -> Result<T, DecodeError> {
+        if d.datatype()? == Type::Tag {
+            d.tag()?;
+        }
+        d.decode()
+    }
+}

@@ -61,30 +61,9 @@ pub enum TagRefusal {
     #[n(2)] NoTrails,
 }
 
-/// Release 0.3.0 skips the fields that it doesn't know, and would apply every try. It can't decode what this marks.
-pub(crate) mod marked_if_tagged {
-    use minicbor::data::{Tag, Type};
-    use minicbor::{Decoder, Encoder};
-
-    use crate::types::Write;
-
-    const MARK: Tag = Tag::new(6);
-
-    pub fn encode<C, W: minicbor::encode::Write>(
-        write: &Write,
-        encoder: &mut Encoder<W>,
-        _: &mut C,
-    ) -> Result<(), minicbor::encode::Error<W::Error>> {
-        if write.tag.is_some() {
-            encoder.tag(MARK)?;
-        }
-        encoder.encode(write)?.ok()
-    }
-
-    pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Write, minicbor::decode::Error> {
-        if decoder.datatype()? == Type::Tag {
-            decoder.tag()?;
-        }
-        decoder.decode()
+/// Release 0.3.0 skips the fields that it doesn't know, and would apply every try.
+impl codec::Marked for Write {
+    fn would_mislead(&self) -> bool {
+        self.tag.is_some()
     }
 }

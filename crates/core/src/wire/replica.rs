@@ -255,7 +255,7 @@ pub struct KeyState {
     #[n(0)] pub size: u8,
     #[n(1)] pub vote: Vote,
     #[n(2)] pub stamp: Stamp,
-    #[n(3)] pub content: Content,
+    #[cbor(n(3), with = "crate::types::codec::marked")] pub content: Content,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -265,6 +265,13 @@ pub enum Content {
     #[n(1)] Present { #[n(0)] version: Version, #[n(1)] len: u32 },
     /// The epoch's first state, which this member has yet to be sent.
     #[n(2)] Unknown,
+}
+
+/// Release 0.3.0 tells a long record's type and length from this alone.
+impl crate::types::codec::Marked for Content {
+    fn would_mislead(&self) -> bool {
+        matches!(self, Content::Present { version, .. } if version.is_of_a_set())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -304,7 +311,7 @@ pub enum Expiry {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Command {
-    #[n(0)] Write(#[cbor(n(0), with = "crate::types::marked_if_tagged")] Write),
+    #[n(0)] Write(#[cbor(n(0), with = "crate::types::codec::marked")] Write),
     /// A get that the members' reports could not settle.
     #[n(1)] Get(#[n(0)] Id),
     #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool, #[n(3)] filter: Filter },

@@ -136,6 +136,24 @@ fn release_0_3_decodes_no_tagged_write() {
 }
 
 #[test]
+fn release_0_3_decodes_no_report_of_a_set() {
+    #[derive(minicbor::Decode)]
+    struct Released {
+        #[n(3)]
+        content: Content,
+    }
+
+    for version in [VERSION, VERSION.for_a_set()] {
+        let content = Content::Present { version, len: 5000 };
+        let state = KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content };
+        let bytes = crate::types::codec::encode(&state);
+        let released = minicbor::decode(&bytes).ok().map(|Released { content }| content);
+        assert_eq!(released, (!version.is_of_a_set()).then_some(content));
+        assert_eq!(minicbor::decode::<KeyState>(&bytes).unwrap(), state);
+    }
+}
+
+#[test]
 fn a_seal() {
     let seats = vec![Peer::new(PeerInfo {
         contact: Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 7402).into() },
