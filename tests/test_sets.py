@@ -64,6 +64,18 @@ def test_a_set_is_read_in_pages_and_goes_with_its_last_member(node: Node, key: s
     assert members(node, key) == []
 
 
+def test_a_pipeline_about_a_large_set_is_answered_in_order(node: Node, key: str) -> None:
+    names = {str(number).encode() for number in range(20_000)}
+    for protocol in (2, 3):
+        pipeline = node.redis(protocol=protocol).pipeline(transaction=False)
+        pipeline.sadd(key, *names).smembers(key).sismember(key, "7").sscan(key, match="1999?")
+        pipeline.srem(key, "7").sismember(key, "7").scard(key).smembers(key)
+        _, before, was_member, (cursor, found), removed, is_member, count, after = pipeline.execute()
+        assert (set(before), set(after), count) == (names, names - {b"7"}, 19_999)
+        assert (was_member, removed, is_member, cursor) == (1, 1, 0, 0)
+        assert found == [b"1999%d" % digit for digit in range(10)]
+
+
 def test_an_addition_past_the_limit_changes_nothing(ring: Ring, key: str) -> None:
     books = [f"/books/OL{number:040}M" for number in range(10_000)]
     assert patch(ring.nodes[0], key, {"add": books}).json["count"] == 10_000
