@@ -37,7 +37,7 @@ Both waits only pick among quorums that were already allowed, so they add no exe
 
 Among three seats, or when two of seven stay silent, the others are no quorum. The earlier entry argues that no rule on the stored state can tell a forked owner from a true write that
 an old disk lost. That holds only for what was stored. If a record names the writes that led to it, the two stories differ: the true write's record names the put that the others hold,
-and the fork's doesn't. So this is a bug that waits for such records, and no limit.
+and the fork's doesn't. [Such records have since mended it](a-state-replaces-only-its-ancestors.md).
 
 Holding a failed condition back from the owner's own disk, as routine sweeps are, was weighed. It leaves conditions that succeed, so it would be a second mechanism beside that one.
 

@@ -1,6 +1,6 @@
 # An owner that was put back with its memory undid a write that had been read
 
-**Fixed where the other members are a quorum without it. Where they are not, it is open for keys that it wrote while unheard.** It has not been shown on real processes.
+**Fixed where the other members are a quorum without it. [Trails](a-state-replaces-only-its-ancestors.md) later mended the rest.** It has not been shown on real processes.
 
 **Found by** a campaign of the simulator: seed 20270107831716, on 7877d7b.
 
@@ -41,4 +41,4 @@ The first has one old disk, which is promised to be survived.
 - Ranking a former owner's key by its cell's stamp and not its floor. That does nothing for absent keys, or for writes.
 - Having the owner's disk take every write second too. Each write would wait for two syncs in turn, and the owner's copy would no longer be the tip that rule 12 rests on.
 
-**Tests.** crates/sim/tests/reverted_owners.rs: `…_that_the_quorum_needs_sweeps_no_write_away`, and for the open case `known_issue_a_reverted_owner_that_the_quorum_needs_…`. The model's `reverted-owner` scenarios.
+**Tests.** crates/sim/tests/reverted_owners.rs: `…_that_the_quorum_needs_sweeps_no_write_away`. The model's `reverted-owner` scenarios.

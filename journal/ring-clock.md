@@ -63,8 +63,7 @@ The simulator's judge had excused every frozen owner, and now excuses only its o
 
 Heeding a peer that is ahead at any time would let one wild clock cost a small ring a round trip for good.
 
-**Still open.** A write to an owner of 0.3.0 could wait for a poll. But the first upgraded node has nobody to ask, and a dead witness would hold writes up during an upgrade.
-A pause of most hosts could be shown by the rest, at the price of letting one wild clock refuse writes. Neither is impossible, so both are known issues.
+**Left open here,** and [mended later](pauses-that-the-ring-clock-missed.md): owners of 0.3.0, a pause of most hosts, and one before a clock is set.
 
 ## Cost
 

@@ -41,6 +41,10 @@ pub struct Bounds {
     pub old_disks: u8,
     /// Whether such a copy may be of an owner's memory too, which stamps its own disk before the restart.
     pub old_disks_run_on: bool,
+    /// How many writes it may take meanwhile. With any, the rosters keep trails.
+    pub forked_writes: u8,
+    /// Whether it is heard instead, and goes on as the same run. Those that lag must then be no quorum with it.
+    pub is_fork_heard: bool,
     /// Whether every member answers before a new owner's wait for the rest is over.
     pub all_answer_in_time: bool,
     /// Restarts under another node's host label.
@@ -94,6 +98,8 @@ const ONE_PUT: Bounds = Bounds {
     wipes_fences_only: false,
     old_disks: 0,
     old_disks_run_on: false,
+    forked_writes: 0,
+    is_fork_heard: false,
     all_answer_in_time: false,
     relabellings: 0,
     slow_gets: 0,
@@ -114,6 +120,8 @@ const EXCUSED: Bounds = Bounds { moves: 1, excuses: 1, bids: 1, old_disks: 1, ..
 const WITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, bids: 1, ..ONE_PUT };
 const REVERTED: Bounds = Bounds { bids: 1, old_disks: 1, old_disks_run_on: true, ..ONE_PUT };
 const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..REVERTED };
+const FORKED: Bounds = Bounds { forked_writes: 3, restarts: 1, bids_come_last: true, ..REVERTED };
+const HEARD: Bounds = Bounds { is_fork_heard: true, forked_writes: 2, restarts: 0, ..FORKED };
 
 const PAIR: Bounds = Bounds { first_seats: Some(2), ..ONE_PUT };
 const LONE_DISK: Bounds =
@@ -164,6 +172,19 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
     quick("withdrawn-seal", Bounds { spares: 1, ..WITHDRAWN }),
     quick("reverted-owner", Bounds { puts: 2, ..REVERTED }),
+    quick("fork", FORKED),
+    quick("heard-fork", HEARD),
+    quick("heard-fork-and-seal", Bounds { puts: 0, moves: 1, sweeps: 1, bids: 0, forked_writes: 1, ..HEARD }),
+    quick("heard-fork-and-move", Bounds { moves: 1, bids: 0, forked_writes: 1, ..HEARD }),
+    quick("heard-fork-seal-and-bid", Bounds { puts: 0, moves: 1, forked_writes: 1, ..HEARD }),
+    quick("fork-and-seal", Bounds { puts: 0, moves: 1, forked_writes: 1, ..FORKED }),
+    long("fork-of-long-runs", Bounds { puts: 3, ..FORKED }),
+    long("fork-and-move", Bounds { moves: 1, forked_writes: 1, ..FORKED }),
+    long("fork-and-rival", Bounds { bids: 2, bids_come_last: false, forked_writes: 1, ..FORKED }),
+    long("fork-of-five", Bounds { replicas: 5, forked_writes: 1, ..FORKED }),
+    long("heard-fork-and-sweep", Bounds { sweeps: 1, restarts: 1, forked_writes: 1, ..HEARD }),
+    long("heard-fork-and-moves", Bounds { moves: 2, forked_writes: 1, ..HEARD }),
+    long("heard-fork-of-five", Bounds { replicas: 5, forked_writes: 1, ..HEARD }),
     quick("resends", Bounds { has_early_births: true, trims: 1, ..RESENT }),
     quick("resend-and-bid", Bounds { attempts: 2, bids: 1, ..RESENT }),
     quick("purge-and-bid", PURGED_AND_BID),

@@ -2,13 +2,16 @@
 
 use std::hash::{Hash, Hasher};
 
+use ringkeep_core::rules::descent::Verdict;
 use ringkeep_core::rules::{self, Cell, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState};
 use ringkeep_core::{
-    Ballot, Boot, Contact, Features, NodeKey, Peer, PeerInfo, Profile, Roster, Stamp, TickBounds, Vote,
+    Ballot, Boot, Contact, Features, NodeKey, Peer, PeerInfo, Profile, Record, Roster, Stamp, TickBounds,
+    Vote,
 };
 
 use crate::clients::Value;
+use crate::trails::Trails;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
@@ -120,6 +123,22 @@ impl Member {
         }
         let (vote, _) = self.prepare(ballot)?;
         Some((Some(vote), self.holding()?.state_of(&cell)))
+    }
+
+    /// The real owner ends its run when it is told of a fork. This one runs on, which only allows it more.
+    pub fn objects_to(&self, Proposal { stamp, value, kind }: &Proposal, trails: &Trails) -> bool {
+        let Some(holding) = self.holding() else { return false };
+        let [record, next] = [self.disk.value, *value].map(|value| trails.record(value?));
+        let own = Cell { stamp: self.disk.stamp, record };
+        let judge = |horizon| holding.judge(&own, *stamp, next.as_ref(), horizon);
+        match kind {
+            Kind::Write => judge(None) != Verdict::Sound,
+            Kind::Sweep { seal, ticks } => {
+                holding.is_at_odds_with(*stamp, seal.as_ref())
+                    || seal.is_some() && holding.outlives_seal(&own, *stamp, next.as_ref().map(Record::name))
+                    || judge(ticks.map(|bounds| bounds.horizon)) == Verdict::Forked
+            }
+        }
     }
 
     pub fn take(&mut self, Proposal { stamp, value, kind }: &Proposal) -> Option<Vote> {

@@ -2,7 +2,11 @@
 //!
 //! Unlike the real owner it never hears that it has been deposed, which only allows it more.
 
-use ringkeep_core::rules::{self, Electorate, Promises, Recall, Ticks, Votes, Withdrawal};
+use std::time::Duration;
+
+use ringkeep_core::rules::descent::Unchosen;
+use ringkeep_core::rules::{self, Electorate, Fetched, Promises, Recall, Ticks, Votes, Withdrawal};
+use ringkeep_core::wire::Content;
 use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
@@ -18,6 +22,7 @@ pub struct Owner {
     votes: Votes,
     /// The sequence number of its latest proposal that has a quorum. An epoch's first state counts as zero.
     chosen: Option<u64>,
+    unchosen: Unchosen,
     phase: Phase,
     read: Option<OwnRead>,
     /// A seal that this run took back before it bid.
@@ -36,7 +41,7 @@ struct OwnRead {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Preparing(Promises),
-    Recalling { electorate: Electorate, seal: Option<Roster>, recall: Recall<()> },
+    Recalling { electorate: Electorate, seal: Option<Roster>, recall: Recall },
     Leading(Value),
     Sealing { tip: Value, next: Roster, is_own: bool },
 }
@@ -64,6 +69,7 @@ impl Owner {
             seq: 0,
             votes: Votes::default(),
             chosen: None,
+            unchosen: Unchosen::default(),
             phase,
             read: None,
             withdrawn,
@@ -108,7 +114,7 @@ impl Owner {
     }
 
     /// Gets a member's promise, or its state of the key.
-    pub fn ask(&mut self, member: &mut Member) -> Option<()> {
+    pub fn ask(&mut self, member: &mut Member, clients: &Clients) -> Option<()> {
         match &mut self.phase {
             Phase::Preparing(promises) => {
                 let (vote, mut seal_state) = member.prepare(self.ballot)?;
@@ -122,7 +128,11 @@ impl Owner {
                     |seat| electorate.reads_from_seat(seat) && electorate.reads_from_run(member.me.boot);
                 self.roster.seat_of(member.me.id()).is_none_or(is_source).then_some(())?;
                 let (vote, (stamp, content)) = member.fetch(self.ballot, self.roster.nonce)?;
-                recall.add(&self.roster, vote, (stamp, content, ()));
+                let value =
+                    member.disk.value.filter(|_| content != Content::Unknown && self.roster.keeps_trails());
+                let record = value.and_then(|value| clients.trails.record(value));
+                let is_sealed = vote.is_some() && member.holding()?.seal_state.seal.is_some();
+                recall.add(Fetched { vote, stamp, content, record, is_sealed });
             }
             Phase::Leading(_) | Phase::Sealing { .. } => return None,
         }
@@ -143,14 +153,13 @@ impl Owner {
     pub fn conclude(&mut self, clients: &mut Clients, own: Option<Value>) -> Option<Option<Proposal>> {
         match self.phase.clone() {
             Phase::Preparing(promises) => {
-                let (_, seal, electorate) = promises.conclude(self.roster.size())?.pop()?;
+                let (_, seal, electorate) = promises.conclude(&self.roster)?.pop()?;
                 self.phase = Phase::Recalling { electorate, seal, recall: Recall::default() };
                 Some(None)
             }
-            Phase::Recalling { electorate, seal, recall }
-                if recall.is_complete(&electorate, self.roster.size()) =>
-            {
-                let newest = clients.value_of(recall.into_newest(&electorate, self.roster.size())?.1);
+            Phase::Recalling { electorate, seal, recall } => {
+                let newest = recall.conclude(&self.roster, &electorate, self.ticks.offered().horizon)?;
+                let newest = clients.value_of(newest.content);
                 let tip = clients.trails.fetched(own, newest);
                 self.phase = Phase::Leading(tip);
                 Some(seal.map(|next| self.seal(clients, tip, next, false)))
@@ -162,6 +171,20 @@ impl Owner {
     pub fn propose(&mut self, clients: &Clients, tip: Value, kind: Kind) -> Proposal {
         (self.seq, self.votes, self.phase) = (self.seq + 1, Votes::default(), Phase::Leading(tip));
         Proposal { stamp: Stamp { ballot: self.ballot, seq: self.seq }, value: clients.stored(tip), kind }
+    }
+
+    /// One that is sent once.
+    pub fn write(&mut self, clients: &mut Clients, is_delete: bool) -> Option<Proposal> {
+        let tip = match self.roster.keeps_trails() {
+            true => {
+                let (seq, tip) = (self.seq + 1, self.tip()?);
+                clients.write_with_trail(tip, &mut self.ticks, |since, next| {
+                    self.unchosen.extend(seq, since, next)
+                })?
+            }
+            false => clients.write(self.tip()?, is_delete),
+        };
+        Some(self.propose(clients, tip, Kind::Write))
     }
 
     pub fn sweep(&mut self, clients: &Clients, tip: Value, seal: Option<Roster>) -> Proposal {
@@ -180,10 +203,10 @@ impl Owner {
         Some([write, seal])
     }
 
-    /// What it stamps next, long after. A real owner's sequence numbers also run on while it proposes nothing.
-    pub fn run_on(mut self, clients: &Clients, seal: Option<Roster>) -> Option<Proposal> {
+    /// A real owner's sequence numbers and ticks also run on while it proposes nothing.
+    pub fn run_on(&mut self) {
         self.seq += 100;
-        Some(self.sweep(clients, self.tip()?, seal))
+        self.ticks.advance_to(self.ticks.now() + Duration::from_micros(100));
     }
 
     pub fn draw_up(&self, next: RosterInfo) -> Roster {
@@ -198,12 +221,22 @@ impl Owner {
 
     pub fn acknowledge(&mut self, proposal: &Proposal, vote: Vote) -> Option<Chosen> {
         let size = self.roster.size();
+        // A forgotten proposal may have had the same stamp. A vote for a write names its state.
+        let is_own = match (&self.phase, &proposal.kind) {
+            (Phase::Sealing { tip, next, .. }, Kind::Sweep { seal: Some(seal), .. }) if seal == next => {
+                Some(tip)
+            }
+            (Phase::Leading(tip), Kind::Write | Kind::Sweep { seal: None, .. }) => Some(tip),
+            _ => None,
+        };
+        is_own.filter(|tip| proposal.value.is_none_or(|value| value == **tip))?;
         if proposal.stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || self.votes.is_quorum(size) {
             return None;
         }
         self.votes.add(vote);
         if self.votes.is_quorum(size) {
             self.chosen = Some(self.seq);
+            self.unchosen.note_chosen(self.seq);
             if let Kind::Sweep { ticks: Some(bounds), .. } = proposal.kind {
                 self.ticks.note_synced(bounds);
             }

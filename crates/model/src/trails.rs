@@ -18,6 +18,9 @@ pub enum Resent {
     Put,
 }
 
+/// The entry node of the writes that are never sent again, whose answers are not judged.
+const SENT_ONCE: Boot = Boot(3);
+
 /// Whether a write was applied, whether the key existed, and its version afterwards.
 type Answer = (bool, Option<bool>, Option<Version>);
 
@@ -64,7 +67,7 @@ pub struct Trails {
 }
 
 impl Trails {
-    fn record(&self, value: Value) -> Option<Record> {
+    pub fn record(&self, value: Value) -> Option<Record> {
         self.steps.iter().find(|it| it.value == value).map_or(Some(value.record()), |it| it.record.clone())
     }
 
@@ -160,6 +163,9 @@ impl Clients {
         };
         let before = self.trails.record(tip);
         let (record, told) = apply(&request, origin, before.clone(), turn).ok()?;
+        if id.boot == SENT_ONCE {
+            return Some(self.step(tip, record, None));
+        }
         let (answer, is_repeat) = self.trails.truth(write, id, tip);
         // An owner that has been deposed ticks below what its heir has closed, but nothing that it makes is chosen.
         if is_repeat && record != before && tags_from > Some(Tick(0)) {
@@ -170,6 +176,22 @@ impl Clients {
             self.broken = Some("a write's answer is untrue");
         }
         Some(if is_repeat { tip } else { self.step(tip, record, Some((write, turn.tick, id))) })
+    }
+
+    /// A put that is sent once. `attest` takes the last tick of the tip, and the next record.
+    pub fn write_with_trail(
+        &mut self,
+        tip: Value,
+        ticks: &mut Ticks,
+        attest: impl FnOnce(Option<Tick>, Record) -> Record,
+    ) -> Option<Value> {
+        let id = Version { boot: SENT_ONCE, serial: self.trails.steps.len() as u64 };
+        let origin = Origin::sent_once(id);
+        let next = self.take_turn(Resent::Put, Resent::Put.request(), origin, None, tip, ticks)?;
+        let since = self.trails.record(tip).and_then(|tip| Some(tip.trail?.last_tick()));
+        let step = self.trails.steps.last_mut()?;
+        step.record = Some(attest(since, step.record.take()?));
+        Some(next)
     }
 
     pub fn purge(&mut self, tip: Value, ticks: &Ticks) -> Option<Value> {

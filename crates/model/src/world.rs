@@ -76,9 +76,14 @@ pub enum Event {
     },
     CopyDisk(Node),
     RestoreDisk,
-    /// The copy's owner comes back too, sweeps or seals its own disk unheard, and restarts.
+    /// The copy's owner comes back too, writes and then sweeps or seals its own disk unheard, and restarts.
     Revert {
+        writes: u8,
         seals: bool,
+    },
+    /// Or it goes on, from its old sequence number or a far higher one.
+    RevertHeard {
+        runs_on: bool,
     },
 }
 
@@ -91,6 +96,8 @@ pub struct World {
     proposals: Vec<Proposal>,
     installed: Vec<Roster>,
     copy: Option<(Node, Disk, Option<Owner>)>,
+    /// A node that was put back, and what it had proposed. An owner's own disk gets nothing late.
+    forgotten: Option<(Node, Vec<Proposal>)>,
     pub clients: Clients,
 }
 
@@ -106,7 +113,7 @@ impl World {
         let mut members: Vec<Member> = (0..size + bounds.spares).map(Member::new).collect();
         let size = size.into();
         let seats = members.iter().take(size).map(|member| member.me.clone()).collect();
-        let ticks = (!bounds.resent.is_empty()).then(TickBounds::default);
+        let ticks = (!bounds.resent.is_empty() || bounds.forked_writes > 0).then(TickBounds::default);
         let first = RosterInfo::first(seats).with_ticks(ticks);
         let roster = Roster::new(first);
         for member in &mut members[..size] {
@@ -116,7 +123,16 @@ impl World {
         let mut owners = vec![None; members.len()];
         owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default()));
         let (proposals, installed) = (Vec::new(), vec![roster]);
-        World { left: bounds, members, owners, proposals, installed, copy: None, clients: Clients::default() }
+        World {
+            left: bounds,
+            members,
+            owners,
+            proposals,
+            installed,
+            copy: None,
+            forgotten: None,
+            clients: Clients::default(),
+        }
     }
 
     pub fn list_events(&self, events: &mut Vec<Event>) {
@@ -124,8 +140,11 @@ impl World {
         let may_bid = left.bids > 0 && (!left.bids_come_last || left.wipes + left.old_disks == 0);
         let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
         offer(self.copy.is_some(), Event::RestoreDisk);
-        for seals in [false, true] {
-            offer(self.copy.is_some() && left.old_disks_run_on, Event::Revert { seals });
+        for either in [false, true].into_iter().filter(|_| self.copy.is_some() && left.old_disks_run_on) {
+            offer(left.is_fork_heard, Event::RevertHeard { runs_on: either });
+            for writes in 0..=left.forked_writes {
+                offer(!left.is_fork_heard, Event::Revert { writes, seals: either });
+            }
         }
         for node in nodes.clone() {
             let is_leading = self.owners[node].as_ref().is_some_and(|owner| owner.tip().is_some());
@@ -196,7 +215,9 @@ impl World {
     fn apply(&mut self, event: Event) -> Option<()> {
         match event {
             Event::Bid { node, round } => self.bid(node, round)?,
-            Event::Ask { owner, member } => self.owners[owner].as_mut()?.ask(&mut self.members[member])?,
+            Event::Ask { owner, member } => {
+                self.owners[owner].as_mut()?.ask(&mut self.members[member], &self.clients)?
+            }
             Event::Conclude(node) => {
                 let owner = self.owners[node].as_mut()?;
                 (!self.left.all_answer_in_time || !owner.should_hear_the_rest()).then_some(())?;
@@ -217,8 +238,7 @@ impl World {
                 } else if hosts.len() > 1 && hosts.len() < seated.len() {
                     self.clients.broken = Some("one of several hosts could acknowledge a write twice");
                 }
-                let tip = self.clients.write(owner.tip()?, is_delete);
-                let proposal = owner.propose(&self.clients, tip, Kind::Write);
+                let proposal = owner.write(&mut self.clients, is_delete)?;
                 self.send(proposal);
             }
             Event::Attempt { owner, write, is_ahead } => {
@@ -264,7 +284,8 @@ impl World {
                     let now = owner.ticks.now();
                     owner.ticks.offer(TickBounds {
                         ceiling: now + CEILING_LEAD,
-                        horizon: now,
+                        // A reverted owner is found out within a grave's life.
+                        horizon: if self.left.is_fork_heard { Default::default() } else { now },
                         ..Default::default()
                     });
                 }
@@ -322,7 +343,8 @@ impl World {
                 let owner = self.owners[node].clone().filter(|_| self.left.old_disks_run_on);
                 self.copy = Some((node, self.members[node].disk.clone(), owner));
             }
-            Event::Revert { seals } => self.revert(seals)?,
+            Event::Revert { writes, seals } => self.revert(writes, seals)?,
+            Event::RevertHeard { runs_on } => self.revert_heard(runs_on)?,
             Event::RestoreDisk => {
                 spend(&mut self.left.old_disks)?;
                 let (node, disk, _) = self.copy.take()?;
@@ -333,16 +355,38 @@ impl World {
         Some(())
     }
 
-    fn revert(&mut self, seals: bool) -> Option<()> {
+    fn revert(&mut self, writes: u8, seals: bool) -> Option<()> {
         spend(&mut self.left.old_disks)?;
         let (node, disk, owner) = self.copy.take()?;
-        let (owner, member) = (owner?, &mut self.members[node]);
+        let (mut owner, member) = (owner?, &mut self.members[node]);
         let RosterInfo { epoch, seats, .. } = &*owner.roster;
         let next = RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..*owner.roster };
         let next = owner.draw_up(next);
         member.disk = disk;
-        member.take(&owner.run_on(&self.clients, seals.then_some(next))?)?;
+        owner.run_on();
+        for _ in 0..writes {
+            member.take(&owner.write(&mut self.clients, false)?)?;
+        }
+        member.take(&owner.sweep(&self.clients, owner.tip()?, seals.then_some(next)))?;
         self.restart(node, node);
+        Some(())
+    }
+
+    fn revert_heard(&mut self, runs_on: bool) -> Option<()> {
+        spend(&mut self.left.old_disks)?;
+        let (node, disk, mut owner) = self.copy.take()?;
+        let latest = self.proposals.last()?;
+        let has_latest = |member: &&Member| {
+            member.holding().is_some_and(|holding| holding.floor.max(member.disk.stamp) >= latest.stamp)
+        };
+        let others = (0..).zip(&self.members).filter(|(other, _)| *other != node).map(|(_, member)| member);
+        let forgetful = self.members.len() - others.filter(has_latest).count();
+        let is_same_run = disk.boots == self.members[node].disk.boots;
+        (is_same_run && 2 * forgetful <= self.members.len()).then_some(())?;
+        owner.iter_mut().filter(|_| runs_on).for_each(Owner::run_on);
+        (self.members[node].disk, self.owners[node]) = (disk, Some(owner?));
+        self.left.puts += self.left.forked_writes;
+        self.forgotten = Some((node, self.proposals.clone()));
         Some(())
     }
 
@@ -399,6 +443,9 @@ impl World {
     }
 
     fn deliver(&mut self, proposal: usize, member: Node) -> Option<()> {
+        let sent = &self.proposals[proposal];
+        let is_forgotten = self.forgotten.as_ref().is_some_and(|it| it.0 == member && it.1.contains(sent));
+        (!is_forgotten && !self.members[member].objects_to(sent, &self.clients.trails)).then_some(())?;
         let vote = self.members[member].take(&self.proposals[proposal])?;
         for node in 0..self.owners.len() {
             match self.owners[node]

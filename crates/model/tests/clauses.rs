@@ -49,6 +49,19 @@ const NEEDED: &[(&str, &[&str])] = &[
         "reverted-owner",
         &["a-get-spans-no-other-version", "a-quorum-outranks-a-former-owner", "a-former-owner-is-no-sealer"],
     ),
+    ("fork", &["a-fetch-follows-descent", "a-record-names-its-unchosen-ancestors"]),
+    ("fork-and-seal", &["two-seals-go-by-their-backers"]),
+    (
+        "heard-fork",
+        &[
+            "a-stamp-vouches-for-one-state",
+            "a-state-replaces-only-its-ancestors",
+            "a-vote-is-for-the-state-held",
+        ],
+    ),
+    ("heard-fork-and-seal", &["a-ballot-seals-once", "sealed-contents-are-final"]),
+    ("heard-fork-and-move", &["no-write-outlives-a-seal"]),
+    ("heard-fork-seal-and-bid", &["no-state-follows-a-seal"]),
     ("restart-and-old-disk", &["a-former-owner-that-is-needed-counts"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
     (

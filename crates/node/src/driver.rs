@@ -57,7 +57,7 @@ pub struct Surroundings<'a> {
     pub transport: &'a Transport,
     pub disk: &'a mut Disk,
     /// The last reading of the ring's clock. Requests outlive a boot, so the next must find out what time this one missed.
-    pub ring_time: &'a mut Option<(RingTime, Moment)>,
+    pub ring_time: &'a mut Option<(RingTime, Moment, Vec<ringkeep_core::Stopwatch>)>,
 }
 
 pub struct Driver<'a> {
@@ -128,8 +128,9 @@ impl<'a> Driver<'a> {
         mut findings: mpsc::Receiver<Finding>,
         mut stop: watch::Receiver<bool>,
     ) -> ControlFlow<Stop, Infallible> {
-        if let Some((time, at)) = *self.around.ring_time {
-            self.core.resume_ring_time(RingTime(time.0.wrapping_add((self.origin - at).as_micros() as u64)));
+        if let Some((time, at, stopwatches)) = self.around.ring_time.clone() {
+            let time = RingTime(time.0.wrapping_add((self.origin - at).as_micros() as u64));
+            self.core.resume_ring_time(time, stopwatches);
         }
         self.read_wall_clock();
         if self.core.seeds().is_empty() {
@@ -206,7 +207,8 @@ impl<'a> Driver<'a> {
                 "this machine's clock missed {missed:.1?} by its peers', as when a virtual machine is paused"
             );
         }
-        *self.around.ring_time = self.core.ring_time().map(|time| (time, self.origin + (now - Time(0))));
+        *self.around.ring_time =
+            self.core.ring_time().map(|time| (time, self.origin + (now - Time(0)), self.core.stopwatches()));
     }
 
     fn read_wall_clock(&mut self) {

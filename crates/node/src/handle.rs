@@ -246,6 +246,11 @@ impl Handle {
         self.board.is_ready()
     }
 
+    /// Until it has, no peer could have shown it a pause.
+    pub fn has_been_ready(&self) -> bool {
+        self.board.has_been_ready.load(Ordering::Relaxed)
+    }
+
     /// Whether the node refuses every write, by the terms of its invitation.
     pub fn is_read_only(&self) -> bool {
         self.board.is_read_only.load(Ordering::Relaxed)

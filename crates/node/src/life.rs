@@ -59,7 +59,7 @@ pub struct Life {
     pub mapping: ringkeep_net::PortMapping,
     /// Whether the folder has had a member's store before the next boot.
     pub was_member: bool,
-    pub ring_time: Option<(ringkeep_core::wire::RingTime, crate::Moment)>,
+    pub ring_time: Option<(ringkeep_core::wire::RingTime, crate::Moment, Vec<ringkeep_core::Stopwatch>)>,
 }
 
 impl Life {
@@ -128,6 +128,7 @@ impl Life {
             has_seeds: !self.args.join.is_empty(),
             was_member: self.was_member,
             read_only: link.is_read_only,
+            drain_time: Duration::from_millis(250),
             begins_trails: link.transport.release_min() >= Some(Release::TRAILS),
             relay_terms: hiding::relay_terms(
                 self.folder.state.is_port_closed,

@@ -114,6 +114,7 @@ pub(crate) enum Topic {
 #[derive(Debug)]
 pub(crate) struct Board {
     ready: AtomicBool,
+    pub has_been_ready: AtomicBool,
     takes_tags: AtomicBool,
     pub is_read_only: AtomicBool,
     started: Instant,
@@ -128,6 +129,7 @@ impl Board {
         let report = Report { version: env!("CARGO_PKG_VERSION"), ..Report::default() };
         Board {
             ready: false.into(),
+            has_been_ready: false.into(),
             is_read_only: false.into(),
             started: Instant::now(),
             due: u64::MAX.into(),
@@ -170,7 +172,9 @@ impl Board {
     }
 
     pub fn set_ready(&self, ready: bool) {
-        self.ready.store(ready, Ordering::Relaxed);
+        if self.ready.swap(ready, Ordering::Relaxed) != ready {
+            self.has_been_ready.store(true, Ordering::Relaxed);
+        }
     }
 
     pub fn report(&self) -> Report {

@@ -1,15 +1,29 @@
 //! An owner goes back to a snapshot of its memory, from before a put. It still holds its ballot, and while nobody hears
-//! it, it may stamp the value before the put ever higher on its own disk. Then it restarts.
+//! it, it may stamp the value before the put ever higher on its own disk. Then it restarts, or is heard.
 
 use ringkeep_core::{Id, Response, Version};
 use ringkeep_sim::{Checked, Clocks, Cut, MS, Ring, SECOND, Settings, is};
 
+fn settings(replicas: u8, has_trails: bool) -> Settings {
+    Settings { replicas, trails_from: has_trails.then_some(0), ..Settings::default() }
+}
+
+type Forked = (Ring, String, Option<Version>);
+
+fn forked(laggards: &[usize], rewrites_key: bool) -> Checked<Forked> {
+    forked_in(settings(7, false), laggards, (10, rewrites_key))
+}
+
 /// Returns a ring of three with machine 0 down, a key of that machine, and the put's version. `laggards` miss the put.
 ///
 /// The reverted owner has a sweep due, and takes writes: to another key, or else to this one, on a condition that fails.
-fn forked(laggards: &[usize], rewrites_key: bool) -> Checked<(Ring, String, Option<Version>)> {
+fn forked_in(
+    settings: Settings,
+    laggards: &[usize],
+    (writes, rewrites_key): (usize, bool),
+) -> Checked<Forked> {
     let story = || {
-        let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..3)?;
+        let mut ring = Ring::formed(1, settings.clone(), 0..3)?;
         let [key, other] = [0, 1].map(|n| ring.keys_of(0).nth(n).unwrap());
         assert!(ring.put(0, &key)?.is_ok());
         ring.run_for(40 * SECOND)?;
@@ -24,7 +38,7 @@ fn forked(laggards: &[usize], rewrites_key: bool) -> Checked<(Ring, String, Opti
     let version = ring.version(0, &key)?;
     ring.world.cuts = (0..3).map(|m| Cut::Apart(vec![m])).collect();
     ring.world.revert(snapshot, Clocks::GoBack);
-    for _ in 0..10 {
+    for _ in 0..writes {
         match rewrites_key {
             true => ring.begin_put_if_absent(0, &key),
             false => ring.begin_write(0, &other, true),
@@ -71,8 +85,7 @@ fn read_beside_a_laggard(rewrites_key: bool) -> Checked {
 }
 
 /// The others are then no quorum without it, and one of them may be the old disk.
-fn return_beside_a_restarted_member(rewrites_key: bool) -> Checked {
-    let (mut ring, key, version) = forked(&[], rewrites_key)?;
+fn return_beside_a_restarted_member((mut ring, key, version): Forked) -> Checked {
     ring.world.crash(2);
     ring.world.start(2);
     bring_it_back(&mut ring)?;
@@ -82,20 +95,25 @@ fn return_beside_a_restarted_member(rewrites_key: bool) -> Checked {
 
 #[test]
 fn a_reverted_owner_that_the_quorum_needs_sweeps_no_write_away() -> Checked {
-    return_beside_a_restarted_member(false)
+    return_beside_a_restarted_member(forked(&[], false)?)
 }
 
+/// With 40 writes, its record has no note from before the snapshot.
 #[test]
-#[should_panic(expected = "the put is undone")]
-fn known_issue_a_reverted_owner_that_the_quorum_needs_undoes_a_write_to_a_key_that_it_took() {
-    return_beside_a_restarted_member(true).expect("the set-up failed");
+fn a_reverted_owner_that_the_quorum_needs_undoes_no_write_to_a_key_that_it_took() -> Checked {
+    for laggards in [&[][..], &[2]] {
+        for writes in [(10, true), (40, true), (10, false)] {
+            return_beside_a_restarted_member(forked_in(settings(7, true), laggards, writes)?)?;
+        }
+    }
+    Ok(())
 }
 
 const HOSTS: usize = 14;
 
 /// A settled ring in which machine 0 owns a stored key, and that key's other members.
-fn with_a_key(seed: u64, replicas: u8) -> Checked<(Ring, String, Vec<usize>)> {
-    let mut ring = Ring::formed(seed, Settings { replicas, ..Settings::default() }, 0..HOSTS)?;
+fn with_a_key(seed: u64, replicas: u8, has_trails: bool) -> Checked<(Ring, String, Vec<usize>)> {
+    let mut ring = Ring::formed(seed, settings(replicas, has_trails), 0..HOSTS)?;
     let key = ring.keys_of(0).next().unwrap();
     assert!(ring.put(0, &key)?.is_ok());
     ring.run_for(40 * SECOND)?;
@@ -122,9 +140,10 @@ fn version_after_restarts(ring: &mut Ring, key: &str, restarted: &[usize]) -> Ch
 
 #[test]
 fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
-    for (seed, restarts) in (1..=24).zip([1, 2, 6].into_iter().cycle()) {
-        let (mut ring, key, others) = with_a_key(seed, 7)?;
-        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+    for (seed, restarts) in (1..=36).zip([1, 2, 6].into_iter().cycle()) {
+        let has_trails = seed > 24;
+        let (mut ring, key, others) = with_a_key(seed, 7, has_trails)?;
+        let snapshot = with_a_key(seed, 7, has_trails)?.0.world.into_snapshot(0);
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         ring.world.cuts = vec![Cut::Apart(vec![0])];
@@ -136,30 +155,113 @@ fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
     Ok(())
 }
 
-/// Its writes carry the ballot that the members have promised, and rising serials, so they look like any others.
-fn act_before_a_pulse_comes(seed: u64) -> Checked {
-    let (mut ring, key, _) = with_a_key(seed, 7)?;
-    let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
-    assert!(ring.put(0, &key)?.is_ok());
-    let version = ring.version(0, &key)?;
-    ring.world.revert(snapshot, Clocks::GoBack);
-    (0..10).for_each(|_| _ = ring.begin_put_if_absent(0, &key));
-    ring.run_for(500 * MS)?;
-    assert!(version_after_restarts(&mut ring, &key, &[])? == version, "the put is undone");
-    ring.finish()
+/// Its writes carry the ballot that the members have promised, and rising serials, so only their trails are amiss.
+#[test]
+fn a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_no_write() -> Checked {
+    for seed in 1..=24 {
+        let (mut ring, key, _) = with_a_key(seed, 7, true)?;
+        let snapshot = with_a_key(seed, 7, true)?.0.world.into_snapshot(0);
+        assert!(ring.put(0, &key)?.is_ok());
+        let version = ring.version(0, &key)?;
+        ring.world.revert(snapshot, Clocks::GoBack);
+        (0..10).for_each(|_| _ = ring.begin_put_if_absent(0, &key));
+        ring.run_for(500 * MS)?;
+        assert!(version_after_restarts(&mut ring, &key, &[])? == version, "seed {seed}: the put is undone");
+        ring.finish()?;
+    }
+    Ok(())
 }
 
+/// Machine 0 goes back to before so many puts of its key, which `laggards` of the other six miss. No pulse reaches it.
+fn put_back(seed: u64, puts: usize, laggards: usize) -> Checked<(Forked, Vec<usize>)> {
+    let (mut ring, key, others) = with_a_key(seed, 7, true)?;
+    let snapshot = with_a_key(seed, 7, true)?.0.world.into_snapshot(0);
+    ring.world.screen(others[..laggards].to_vec(), is!(Member(Accept(_))));
+    // Its own would have the versions that it will give out again.
+    for _ in 0..puts {
+        assert!(ring.put(1, &key)?.is_ok());
+    }
+    let version = ring.version(0, &key)?;
+    ring.run_for(20 * MS)?;
+    ring.world.lift_snares();
+    ring.world.screen([0], is!(Pulse(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+    Ok(((ring, key, version), others))
+}
+
+/// Its stamps are below the forgotten ones or above them, and its first writes are lost on the way. Then it repairs the members.
 #[test]
-#[should_panic(expected = "the put is undone")]
-fn known_issue_a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_a_write() {
-    (1..=24).try_for_each(act_before_a_pulse_comes).expect("the set-up failed");
+fn a_reverted_owner_gets_no_vote_for_a_write_and_repairs_nobody() -> Checked {
+    for (seed, (puts, writes)) in (1..).zip([(30, 1), (1, 1), (1, 40), (1, 0), (30, 0)].repeat(2)) {
+        let ((mut ring, key, version), others) = put_back(seed, puts, 0)?;
+        let other_key = ring.keys_of(0).nth(1).unwrap();
+        ring.world.screen(others, is!(Member(Accept(_))));
+        let mut sent: Vec<u64> = (1..writes).map(|_| ring.begin_write(0, &key, true)).collect();
+        ring.run_for(20 * MS)?;
+        ring.world.lift_snares();
+        ring.world.screen([0], is!(Pulse(_)));
+        sent.extend((writes > 0).then(|| ring.begin_write(0, &key, true)));
+        // Its serials pass the forgotten ones.
+        for _ in (0..200).filter(|_| writes == 0) {
+            ring.begin_write(0, &other_key, true);
+        }
+        assert!(
+            ring.wait_for(&sent)?.iter().all(Result::is_err) || ring.version(1, &key)? != version,
+            "seed {seed}"
+        );
+        // A member that restarts is swept.
+        ring.world.crash(1);
+        ring.world.start(1);
+        ring.run_for(15 * SECOND)?;
+        ring.world.lift_snares();
+        assert!(writes > 0 || ring.version(1, &key)? == version, "seed {seed}: the put is undone");
+        ring.version(1, &key)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Two members that missed the put take its writes, under higher stamps. With the owner they are three of seven.
+#[test]
+fn a_reverted_owner_and_too_few_laggards_undo_no_write() -> Checked {
+    for seed in 1..=12 {
+        let ((mut ring, key, version), others) = put_back(seed, 1, 2)?;
+        (0..10).for_each(|_| _ = ring.begin_put_if_absent(0, &key));
+        ring.run_for(50 * MS)?;
+        // The next owner's first quorum has as many of one history as of the other.
+        ring.world.crash(0);
+        ring.world.lift_snares();
+        ring.world.cuts = vec![Cut::Apart(others[4..].to_vec())];
+        ring.run_for(4 * SECOND)?;
+        assert!(version_after_restarts(&mut ring, &key, &[])? == version, "seed {seed}: the put is undone");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Three that missed the put are a quorum with the owner, so either history may stand. One does, everywhere.
+#[test]
+fn a_reverted_owner_and_a_quorum_of_laggards_leave_one_history() -> Checked {
+    for seed in 1..=4 {
+        let ((mut ring, key, _), others) = put_back(seed, 1, 3)?;
+        ring.world.screen(others[3..].to_vec(), is!(Member(Accept(_))));
+        assert!(ring.put(0, &key)?.is_ok(), "seed {seed}");
+        ring.world.lift_snares();
+        let version = version_after_restarts(&mut ring, &key, &[])?;
+        for m in others {
+            assert_eq!(ring.version(m, &key)?, version, "seed {seed}");
+        }
+        assert!(ring.put(1, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]
 fn a_reverted_owner_undoes_no_write_under_a_seal_that_it_forgot() -> Checked {
-    for (seed, restarts) in (1..=24).zip([1, 2, 6].into_iter().cycle()) {
-        let (mut ring, key, others) = with_a_key(seed, 7)?;
-        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+    for (seed, restarts) in (1..=36).zip([1, 2, 6].into_iter().cycle()) {
+        let has_trails = seed > 24;
+        let (mut ring, key, others) = with_a_key(seed, 7, has_trails)?;
+        let snapshot = with_a_key(seed, 7, has_trails)?.0.world.into_snapshot(0);
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         // The others take the seal that seats a restarted member again, and never hear that it is installed.
@@ -183,8 +285,8 @@ fn a_reverted_owner_undoes_no_write_under_a_seal_that_it_forgot() -> Checked {
 /// The disks are then those that a reverted owner leaves, and the silent members never answer.
 #[test]
 fn a_power_cut_while_only_the_owner_has_a_put_stops_no_range() -> Checked {
-    for (seed, (replicas, dead)) in (1..=12).zip([(3, 0), (7, 0), (7, 1), (7, 2)].into_iter().cycle()) {
-        let (mut ring, key, others) = with_a_key(seed, replicas)?;
+    for (seed, (replicas, dead)) in (1..=20).zip([(3, 0), (7, 0), (7, 1), (7, 2)].into_iter().cycle()) {
+        let (mut ring, key, others) = with_a_key(seed, replicas, seed > 12)?;
         ring.world.cuts = vec![Cut::Apart(vec![0])];
         ring.begin_write(0, &key, true);
         ring.run_for(100 * MS)?;

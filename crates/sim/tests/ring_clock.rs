@@ -1,6 +1,6 @@
 //! Writes are dated on a clock that peers keep, so a machine whose own stands still or is slewed begins none late.
 
-use ringkeep_core::wire::{self, Expiry, Reply, Submit, ToOwner};
+use ringkeep_core::wire::{self, Reply, ToOwner};
 use ringkeep_core::{Failure, Features, Message};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
@@ -69,31 +69,38 @@ fn a_write_that_waited_at_a_frozen_machine_is_refused() -> Checked {
 #[test]
 fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
     for seed in 1..=12 {
-        let (mut ring, key) = ring(seed, 0..6)?;
-        if seed % 2 == 1 {
-            ring.world.cuts.push(Cut::Apart(vec![OWNER]));
-            ring.run_for(5 * SECOND)?;
-        }
-        ring.world.freeze(OWNER);
-        ring.world.cuts.clear();
-        ring.begin_write(OWNER, &key, true);
-        ring.run_for(15 * SECOND)?;
-        assert!(ring.put(ENTRY, &key)?.is_ok());
-        let newer = ring.version(ENTRY, &key)?;
-        ring.world.screen([OWNER], is!(Time(_)));
-        ring.world.resume(OWNER);
-        // It can't tell these from writes that a proxy has held.
-        for _ in 0..15 {
-            ring.begin_write(OWNER, &key, true);
-            ring.run_for(200 * MS)?;
-        }
-        ring.world.lift_snares();
-        ring.run_for(15 * SECOND)?;
-        assert_eq!(ring.version(ENTRY, &key)?, newer, "seed {seed}");
-        assert!(ring.put(OWNER, &key)?.is_ok(), "seed {seed}");
-        ring.finish()?;
+        let (ring, key) = ring(seed, 0..6)?;
+        win_back_and_write(ring, &key, seed)?;
     }
     Ok(())
+}
+
+fn win_back_and_write(mut ring: Ring, key: &str, seed: u64) -> Checked {
+    if seed % 2 == 1 {
+        ring.world.cuts.push(Cut::Apart(vec![OWNER]));
+        ring.run_for(5 * SECOND)?;
+    }
+    ring.world.freeze(OWNER);
+    ring.world.cuts.clear();
+    ring.begin_write(OWNER, key, true);
+    ring.run_for(15 * SECOND)?;
+    assert!(ring.put(ENTRY, key)?.is_ok());
+    let newer = ring.version(ENTRY, key)?;
+    ring.world.screen([OWNER], is!(Time(_)));
+    if ring.world.machines[ENTRY].lacks == Features::RING_CLOCK {
+        ring.world.screen([OWNER], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })));
+    }
+    ring.world.resume(OWNER);
+    // It can't tell these from writes that a proxy has held.
+    for _ in 0..15 {
+        ring.begin_write(OWNER, key, true);
+        ring.run_for(200 * MS)?;
+    }
+    ring.world.lift_snares();
+    ring.run_for(15 * SECOND)?;
+    assert_eq!(ring.version(ENTRY, key)?, newer, "seed {seed}");
+    assert!(ring.put(OWNER, key)?.is_ok(), "seed {seed}");
+    ring.finish()
 }
 
 #[test]
@@ -136,56 +143,110 @@ fn freeze_with_a_put(ring: &mut Ring, frozen: &[usize], key: &str) -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_thawed_node_lands_a_late_write_at_an_owner_of_0_3_0() {
+fn a_thawed_node_lands_no_late_write_at_an_owner_of_0_3_0() -> Checked {
     for seed in 0..12 {
-        let (mut ring, key) = ring(seed, 0..6).unwrap();
-        ring.world.crash(OWNER);
-        ring.world.machines[OWNER].lacks = Features::RING_CLOCK;
-        ring.world.start(OWNER);
+        let (mut ring, key) = ring(seed, 0..6)?;
+        // The gateway may be the first node to be upgraded.
+        go_back_to_0_3_0(&mut ring, if seed % 2 == 0 { OWNER..OWNER + 1 } else { 0..6 })?;
         let gateway = add_gateway(&mut ring);
-        ring.run_for(30 * SECOND).unwrap();
-        ring.world.screen([gateway], is!(Time(_)));
-        ring.world.snare([OWNER], is!(Owner(Submit(it)) if matches!(it.command, wire::Command::Write(_))));
-        freeze_with_a_put(&mut ring, &[gateway], &key).unwrap();
-        let mut writes = ring.await_snared(OWNER).unwrap();
-        for write in &mut writes {
-            // That release skips the field.
-            if let Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) =
-                write.message_mut()
-            {
-                *date = None;
-            }
+        ring.run_for(30 * SECOND)?;
+        if seed % 4 < 2 {
+            assert!(ring.put(gateway, &key)?.is_ok(), "seed {seed}");
         }
-        ring.world.deliver(writes);
-        ring.run_for(5 * SECOND).unwrap();
+        let before = ring.version(ENTRY, &key)?;
+        // Its own checks are slower than the owner's answer.
+        ring.world.screen([gateway], is!(Time(_)));
+        freeze_with_a_put(&mut ring, &[gateway], &key)?;
+        ring.run_for(5 * SECOND)?;
+        ring.world.lift_snares();
+        ring.run_for(10 * SECOND)?;
+        assert_eq!(ring.version(ENTRY, &key)?, before, "seed {seed}");
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
     }
+    Ok(())
+}
+
+fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
+    for m in machines {
+        ring.world.crash(m);
+        ring.world.machines[m].lacks = Features::RING_CLOCK;
+        ring.world.start(m);
+        ring.run_for(5 * SECOND)?;
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_pause_of_most_hosts_outvotes_the_clocks_that_ran() {
-    for seed in 0..24 {
-        let (mut ring, key) = ring(seed, 0..12).unwrap();
-        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(5..12).collect();
-        ring.run_for(10 * SECOND).unwrap();
-        freeze_with_a_put(&mut ring, &frozen, &key).unwrap();
-        ring.run_for(15 * SECOND).unwrap();
+fn a_thawed_owner_that_wins_its_range_back_from_members_of_0_3_0_undoes_no_write() -> Checked {
+    for seed in 1..=12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        go_back_to_0_3_0(&mut ring, (0..6).filter(|m| *m != OWNER))?;
+        ring.run_for(10 * SECOND)?;
+        win_back_and_write(ring, &key, seed)?;
     }
+    Ok(())
+}
+
+/// Only the owner and the next two hosts run on, or the next one.
+#[test]
+fn two_hosts_show_a_pause_of_all_the_others() -> Checked {
+    for seed in 0..36 {
+        let (mut ring, key) = ring(seed, 0..12)?;
+        let rest = if seed < 24 { 5..12 } else { 4..12 };
+        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(rest).collect();
+        ring.run_for(10 * SECOND)?;
+        freeze_with_a_put(&mut ring, &frozen, &key)?;
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.version(OWNER, &key)?.is_none(), "seed {seed}");
+        ring.run_for(20 * SECOND)?;
+        assert!(is_put_direct(&mut ring, frozen[0], OWNER)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Their checks are lost during the pause, so neither knows that another host has its time.
+#[test]
+fn members_that_ran_ask_each_other_before_they_step_back() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, key) = ring(seed, 0..24)?;
+        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(4..24).collect();
+        ring.run_for(10 * SECOND)?;
+        ring.world.screen([OWNER, OWNER + 1], is!(Time(_)));
+        freeze_with_a_put(&mut ring, &frozen, &key)?;
+        ring.world.lift_snares();
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.version(OWNER, &key)?.is_none(), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// That looks like one clock that leaps. No range has a quorum meanwhile, so nothing newer can be saved.
+#[test]
+fn a_pause_of_all_hosts_but_one_saves_no_write_to_undo() -> Checked {
+    let (mut ring, key) = ring(1, 0..6)?;
+    let frozen = ring.world.select(|machine| machine.host != OWNER);
+    frozen.iter().for_each(|&m| ring.world.freeze(m));
+    assert!(ring.put(OWNER, &key)?.is_err());
+    ring.run_for(10 * SECOND)?;
+    frozen.iter().for_each(|&m| ring.world.resume(m));
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.put(OWNER, &key)?.is_ok());
+    ring.finish()
 }
 
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_pause_before_a_clock_is_set_goes_unseen() {
+fn a_write_that_waited_before_a_clock_was_set_is_refused() -> Checked {
     for seed in 0..24 {
-        let (mut ring, key) = ring(seed, 0..6).unwrap();
+        let (mut ring, key) = ring(seed, 0..6)?;
         let gateway = add_gateway(&mut ring);
         ring.world.screen([gateway], is!(Time(_)));
-        ring.run_for(3 * SECOND).unwrap();
+        ring.run_for(3 * SECOND)?;
         ring.world.lift_snares();
-        freeze_with_a_put(&mut ring, &[gateway], &key).unwrap();
-        ring.run_for(15 * SECOND).unwrap();
+        freeze_with_a_put(&mut ring, &[gateway], &key)?;
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.version(OWNER, &key)?.is_none() && ring.put(gateway, &key)?.is_ok(), "seed {seed}");
     }
+    Ok(())
 }
 
 /// The write arrives a second after its client was told that its time was up, which is the margin that the ports leave.

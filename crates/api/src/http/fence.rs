@@ -18,21 +18,29 @@ const WRITES_KEPT: usize = 1 << 16;
 const FAR_ROOMS: [(Duration, usize); 2] =
     [(Duration::from_secs(15), WRITES_KEPT / 2), (Duration::from_secs(60), WRITES_KEPT / 4)];
 const FENCE_TIME_MAX: Duration = Duration::from_secs(3600);
+/// What the clock gains as its node is first ready. A pause before then goes unseen, so earlier fences must be void.
+const FIRST_LEAP: Duration = Duration::from_secs(24 * 3600);
 
 pub(super) struct Clock {
     run: u64,
+    has_been_ready: Box<dyn Fn() -> bool + Send + Sync>,
     origin: Moment,
     /// The fence, in milliseconds, and the ID of each write that has come. Those with the earliest fences make room.
     writes: Mutex<BTreeSet<(u64, u64)>>,
 }
 
 impl Clock {
-    pub fn new() -> Clock {
-        Clock { run: fastrand::u64(..), origin: Moment::now(), writes: Mutex::default() }
+    pub fn new(has_been_ready: impl Fn() -> bool + Send + Sync + 'static) -> Clock {
+        let has_been_ready = Box::new(has_been_ready);
+        Clock { run: fastrand::u64(..), has_been_ready, origin: Moment::now(), writes: Mutex::default() }
+    }
+
+    fn leap(&self) -> Duration {
+        if (self.has_been_ready)() { FIRST_LEAP } else { Duration::ZERO }
     }
 
     pub fn tell(&self, deadline: Duration, headers: &mut HeaderMap) {
-        let reading = Reading { run: self.run, time: self.origin.elapsed() }.to_string();
+        let reading = Reading { run: self.run, time: self.origin.elapsed() + self.leap() }.to_string();
         headers.insert(CLOCK_HEADER, reading.try_into().expect("a reading is printable"));
         headers.insert(DEADLINE_HEADER, HeaderValue::from(deadline.as_millis() as u64));
     }
@@ -79,12 +87,16 @@ impl Clock {
             Refusal::bad_request(format!("{UNTIL_HEADER} takes times in the form of {CLOCK_HEADER}"))
         })?;
         let own = readings.iter().filter(|reading| reading.run == self.run).map(|reading| reading.time);
-        Ok(Some(self.origin + own.min().ok_or(Failure::Overdue)?))
+        Ok(Some(
+            self.origin + own.min().and_then(|time| time.checked_sub(self.leap())).ok_or(Failure::Overdue)?,
+        ))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
     use super::*;
 
     fn is_taken(clock: &Clock, millis: u64, id: &str) -> bool {
@@ -95,8 +107,27 @@ mod tests {
     }
 
     #[test]
+    fn a_fence_from_before_the_node_was_ready_is_void_afterwards() {
+        static IS_READY: AtomicBool = AtomicBool::new(false);
+        let clock = Clock::new(|| IS_READY.load(Ordering::Relaxed));
+        let fence = || {
+            let mut told = HeaderMap::new();
+            clock.tell(Duration::ZERO, &mut told);
+            let Reading { run, time } = told[CLOCK_HEADER].to_str().unwrap().parse().unwrap();
+            let until = Reading { run, time: time + Duration::from_secs(10) }.to_string();
+            HeaderMap::from_iter([(UNTIL_HEADER.parse().unwrap(), until.parse().unwrap())])
+        };
+        let stands = |fence| matches!(clock.limit_in(fence), Ok(Some(limit)) if limit > Moment::now());
+        let early = fence();
+        assert!(stands(&early));
+        IS_READY.store(true, Ordering::Relaxed);
+        let late = fence();
+        assert!(!stands(&early) && stands(&late));
+    }
+
+    #[test]
     fn no_write_is_taken_up_twice_however_many_come_between() {
-        let clock = Clock::new();
+        let clock = Clock::new(|| false);
         let is_nth_taken = |nth: u64| is_taken(&clock, nth / 8, &format!("{nth:x}"));
         let all = 0..WRITES_KEPT as u64 + 10;
         let is_far_one_taken = || is_taken(&clock, 600_000, "a");
@@ -109,7 +140,7 @@ mod tests {
 
     #[test]
     fn writes_with_far_fences_leave_room_for_others() {
-        let clock = Clock::new();
+        let clock = Clock::new(|| false);
         for (millis, room, nearer) in [(600_000, WRITES_KEPT / 4, 30_000), (40_000, WRITES_KEPT / 2, 10_000)]
         {
             // As they would stand after a client had sent so many.

@@ -88,7 +88,9 @@ impl Port {
             .layer(axum::extract::DefaultBodyLimit::disable())
             .with_state(service.clone());
         let name = addr.rsplit_once(':').map_or(addr, |(name, _)| name).to_owned();
-        Arc::new(Port { service, router: TowerToHyperService::new(router), name, clock: fence::Clock::new() })
+        let node = service.node.clone();
+        let clock = fence::Clock::new(move || node.has_been_ready());
+        Arc::new(Port { service, router: TowerToHyperService::new(router), name, clock })
     }
 
     pub async fn serve(self: Arc<Port>, mut client: Client) {

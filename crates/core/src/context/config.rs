@@ -40,6 +40,9 @@ pub struct Config {
     pub shared_ring: Option<SharedRing>,
     /// How long a request may take.
     pub deadline: Duration,
+    /// How long the driver needs to hand over the writes that wait in its sockets. Those that waited before the ring's
+    /// clock was set may be of any age, so all are refused until so long after.
+    pub drain_time: Duration,
     /// The most client requests in flight.
     pub requests_max: usize,
     pub tuning: Tuning,
@@ -66,6 +69,7 @@ impl Config {
             table_capacity: 32_768,
             shared_ring: None,
             deadline: Duration::from_secs(10),
+            drain_time: Duration::ZERO,
             requests_max: 16_384,
             tuning: Tuning::default(),
             trails: TrailTuning::default(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::pace::RealTime;
 use crate::types::{Mark, kept, least_elsewhere, ms, secs};
-use crate::wire::{Date, RingTime};
+use crate::wire::{Date, RingTime, Standing};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
 const PROBATION: Duration = secs(5);
@@ -16,7 +16,9 @@ const WAY_TIME_MAX: Duration = secs(600);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
 /// Half of the last second, in which the ports begin no write.
-const LEAD_UNHEEDED_MICROS: i64 = 500_000;
+pub(crate) const LEAD_UNHEEDED_MICROS: i64 = 500_000;
+/// A reading that was given before the clock was set is void afterwards, by so much.
+const SETTING_LEAP: Duration = secs(3600);
 
 /// When a write must have begun, on the driver's clock with the time that it missed added.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,8 +28,10 @@ pub(crate) struct Due(RealTime);
 pub(crate) struct RingClock {
     /// The ring's time less the driver's, in microseconds. It wraps.
     offset: Option<u64>,
-    /// Until it is, its corrections are no sign that time was missed.
-    pub is_set: bool,
+    /// When it may first date a write, once it is set. Until then, its corrections are no sign that time was missed.
+    dates_from: Option<RealTime>,
+    /// The latest time that two hosts have agreed on. One wild clock can't have made it up.
+    seconded: Option<RingTime>,
     pub missed: Duration,
     /// When peers last bore it out, and to within how much.
     confirmed: Option<(RealTime, Duration)>,
@@ -38,6 +42,8 @@ pub(crate) struct RingClock {
     pub wants_check: bool,
     /// A later time that one member has told, and when. Writes are held to it until a poll has settled the matter.
     warning: Option<(RingTime, RealTime)>,
+    /// When a promise came that told no time. Writes wait for a poll that begins later.
+    untimed_promise: Option<RealTime>,
 }
 
 impl RingTime {
@@ -54,7 +60,47 @@ impl RingClock {
     }
 
     pub fn if_set(&self, now: RealTime) -> Option<RingTime> {
-        self.is_set.then(|| self.at(now))
+        self.is_set().then(|| self.at(now))
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.dates_from.is_some()
+    }
+
+    pub fn set(&mut self, dates_from: RealTime) {
+        self.dates_from.get_or_insert(dates_from);
+    }
+
+    /// Whether any pause that a write now in hand has waited through could be seen.
+    pub fn can_date(&self, now: RealTime) -> bool {
+        self.dates_from.is_some_and(|from| now >= from) || !kept("no-write-is-taken-before-the-clock-is-set")
+    }
+
+    pub fn standing(&self, now: RealTime) -> Option<Standing> {
+        self.seconded.map(|seconded| Standing { time: self.at(now), seconded })
+    }
+
+    pub fn note_seconded(&mut self, time: RingTime) {
+        self.seconded = self.seconded.filter(|known| known.lead_over(time) > 0).or(Some(time));
+    }
+
+    /// Takes a peer's time, if two hosts have been well past this clock's. However many lag with it, they were paused.
+    pub fn follow(&mut self, Standing { time, seconded }: Standing, now: RealTime) {
+        if self.is_set()
+            && seconded.lead_over(self.at(now)) > LEAD_UNHEEDED_MICROS
+            && kept("two-hosts-outweigh-a-paused-majority")
+        {
+            self.correct(time.lead_over(self.at(now)).max(seconded.lead_over(self.at(now))), now);
+            self.note_seconded(seconded);
+        }
+    }
+
+    pub fn is_warned(&self) -> bool {
+        self.warning.is_some()
+    }
+
+    pub fn holds_writes(&self) -> bool {
+        self.untimed_promise.is_some()
     }
 
     /// The time that it may be, for all that this node has heard.
@@ -73,9 +119,16 @@ impl RingClock {
         }
     }
 
-    /// For a poll of several hosts, none of which was asked before `began`.
-    pub fn note_poll(&mut self, began: RealTime) {
-        self.warning.take_if(|(_, at)| *at <= began);
+    /// The same for a promise of 0.3.0, or of a member whose clock is not yet set.
+    pub fn hear_no_time(&mut self, now: RealTime) {
+        self.untimed_promise = Some(now).filter(|_| kept("an-untimed-promise-waits-for-a-poll"));
+    }
+
+    /// For a poll in which nobody was asked before `began`.
+    pub fn note_poll(&mut self, began: RealTime, has_asked_fellows: bool) {
+        let is_set = self.is_set();
+        self.warning.take_if(|(_, at)| *at <= began && has_asked_fellows);
+        self.untimed_promise.take_if(|at| *at <= began && is_set);
     }
 
     /// Wall clocks mostly agree, so nodes that start apart have little to settle when they meet.
@@ -84,12 +137,12 @@ impl RingClock {
     }
 
     pub fn resume(&mut self, time: RingTime, now: RealTime) {
-        (self.offset, self.is_set) = (Some(time.0.wrapping_sub(now.as_micros())), true);
+        (self.offset, self.dates_from) = (Some(time.0.wrapping_sub(now.as_micros())), Some(now));
     }
 
     /// Puts it forward by so many microseconds, or back.
     pub fn correct(&mut self, by: i64, now: RealTime) {
-        if self.is_set && kept("missed-time-counts-against-writes") {
+        if self.is_set() && kept("missed-time-counts-against-writes") {
             self.missed += Duration::from_micros(by.max(0) as u64);
             if self.error(now).is_some_and(|error| Duration::from_micros(by.unsigned_abs()) > error) {
                 self.probation_ends = self.probation_ends.max(now + PROBATION);
@@ -118,11 +171,16 @@ impl RingClock {
     /// How far it may be from the ring's, if the node can be sure of that.
     pub fn sure_error(&self, now: RealTime) -> Option<Duration> {
         let is_doubted = self.is_disputed || self.warning.is_some();
-        self.error(now).filter(|_| self.is_set && !is_doubted && now >= self.probation_ends)
+        self.error(now).filter(|_| self.is_set() && !is_doubted && now >= self.probation_ends)
     }
 
     pub fn due(&self, time: RealTime) -> Due {
         Due(time + self.missed)
+    }
+
+    /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.
+    pub fn reading(&self, time: RealTime) -> RealTime {
+        time + self.missed + if self.is_set() { SETTING_LEAP } else { Duration::ZERO }
     }
 
     pub fn left(&self, due: Due, now: RealTime) -> Duration {
@@ -132,7 +190,7 @@ impl RingClock {
     pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
         let left = self.left(due, now);
         let error = self.sure_error(now).map(|error| error + (left - least_elsewhere(left)));
-        self.is_set.then_some(Date {
+        self.is_set().then_some(Date {
             begin_by: self.at(now + left),
             left_ms: left.as_millis() as u32,
             // The receiver needs some of the time for its own error.

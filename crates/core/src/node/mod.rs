@@ -5,6 +5,7 @@ mod dispatch;
 mod relaying;
 mod sending;
 mod stall;
+mod stopwatches;
 mod timekeeper;
 mod trace;
 
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::stall::Stall;
+pub use self::stopwatches::Stopwatch;
 use self::timekeeper::Timekeeper;
 use self::trace::Trace;
 use crate::context::Context;
@@ -154,11 +156,17 @@ impl Node {
 
     /// The time on the ring's clock, once peers have set this node's.
     pub fn ring_time(&self) -> Option<RingTime> {
-        self.cx.ring_clock.is_set.then(|| self.cx.ring_clock.at(self.cx.pace.real_now()))
+        self.cx.ring_clock.if_set(self.cx.pace.real_now())
+    }
+
+    /// Its readings of nodes of 0.3.0, by which the next run can tell what time this one missed.
+    pub fn stopwatches(&self) -> Vec<Stopwatch> {
+        self.timekeeper.stopwatches.all.clone()
     }
 
     /// For a run that takes over the requests of an earlier one, whose clock would now show `time`.
-    pub fn resume_ring_time(&mut self, time: RingTime) {
+    pub fn resume_ring_time(&mut self, time: RingTime, stopwatches: Vec<Stopwatch>) {
+        self.timekeeper.stopwatches.resume(stopwatches, self.cx.pace.real_now());
         self.cx.ring_clock.resume(time, self.cx.pace.real_now());
     }
 
@@ -293,7 +301,9 @@ impl Node {
     /// Finishes the work that the inputs began.
     pub fn flush(&mut self, now: Time) {
         self.set_time(now);
-        self.timekeeper.advance(&mut self.cx, &self.ring);
+        for (from, reading) in self.timekeeper.advance(&mut self.cx, &self.ring, &self.replica.disk().slots) {
+            self.serve(|entry, env| entry.handle(env, &from, reading));
+        }
         self.count_members();
         let me = Sender::new(self.cx.me.contact, self.cx.me.boot);
         while self.replica.disk().fault().is_none() {
@@ -360,7 +370,10 @@ impl Node {
 
     /// Whether the node takes requests for any key.
     pub fn is_ready(&self) -> bool {
-        self.ring.is_joined() && self.replica.lineage().is_some() && self.replica.departure().is_none()
+        self.ring.is_joined()
+            && self.cx.ring_clock.can_date(self.cx.pace.real_now())
+            && self.replica.lineage().is_some()
+            && self.replica.departure().is_none()
     }
 
     pub fn status(&mut self) -> Status {

@@ -3,14 +3,19 @@
 //! A node asks its successor for the time along with a heartbeat, and now and then a random peer. If the two disagree it
 //! asks more, each on another host, and takes the median.
 //! No node's word counts for more than another's, so each side of a cut keeps its own time.
+//!
+//! But two hosts that agree on a later time outweigh any number. Many clocks can stop together, and none leap together.
 
 use std::time::Duration;
 
+use super::stopwatches::Stopwatches;
 use crate::context::Context;
 use crate::context::pace::RealTime;
+use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
+use crate::replica::disk::Slots;
 use crate::ring::Overlay;
-use crate::types::{Features, Id, Peer, Sender, ms, secs};
-use crate::wire::TimeCheck;
+use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
+use crate::wire::{RingTime, Standing, TimeCheck, ToEntry};
 
 /// A check that joins a heartbeat costs no packet. This is every second one.
 const JOINED_INTERVAL: Duration = ms(1200);
@@ -21,6 +26,8 @@ const RANDOM_INTERVAL: Duration = secs(30);
 /// While the node is not sure of its clock.
 const UNSURE_INTERVAL: Duration = secs(1);
 const WANTED_INTERVAL: Duration = ms(250);
+/// While writes wait for a poll.
+const URGENT_INTERVAL: Duration = ms(10);
 /// How long a silent peer holds a poll up.
 const PATIENCE: Duration = secs(1);
 /// Nodes that all start together must agree for so long, or the first pairs to meet would each set a time of their own.
@@ -49,6 +56,15 @@ impl Lead {
         Lead { least: of(|lead| lead.least), most: of(|lead| lead.most) }
     }
 
+    /// Whether the two clocks may agree.
+    fn may_be(self, other: Lead) -> bool {
+        self.least.max(other.least) - self.most.min(other.most) <= TOLERANCE_MICROS
+    }
+
+    fn after(self, correction: i64) -> Lead {
+        Lead { least: self.least - correction, most: self.most - correction }
+    }
+
     /// Zero, unless the clocks certainly differ.
     fn correction(self) -> i64 {
         let one_way = ((self.most - self.least) / 2).min(ONE_WAY_MICROS_MAX);
@@ -70,16 +86,31 @@ impl Lead {
 struct Witness {
     peer: Peer,
     asked_at: RealTime,
-    lead: Option<Lead>,
+    answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    time: RingTime,
+    lead: Lead,
     is_set: bool,
+}
+
+/// Whom a poll has asked so far.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Reach {
+    One,
+    Several,
+    /// Those that share a range with this node too. Any write that was saved during a pause has reached two of them.
+    Fellows,
 }
 
 pub(super) struct Timekeeper {
     rng: fastrand::Rng,
     /// Those of the poll that is under way.
     witnesses: Vec<Witness>,
-    /// Whether it has gone beyond its first witness.
-    is_wide: bool,
+    reach: Reach,
+    pub stopwatches: Stopwatches,
     nonce: u32,
     began: Option<RealTime>,
     /// The size of the table then.
@@ -95,7 +126,8 @@ impl Timekeeper {
         Timekeeper {
             rng,
             witnesses: Vec::new(),
-            is_wide: false,
+            reach: Reach::One,
+            stopwatches: Stopwatches::default(),
             nonce: 0,
             began: None,
             ring_len: 0,
@@ -106,128 +138,267 @@ impl Timekeeper {
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: &Sender, message: TimeCheck) {
-        let (now, clock) = (cx.pace.real_now(), &cx.ring_clock);
+        let now = cx.pace.real_now();
         match message {
-            TimeCheck::Ask { nonce } => {
-                cx.send(&from.contact, TimeCheck::Tell { nonce, time: clock.at(now), is_set: clock.is_set })
+            TimeCheck::Ask { nonce, standing } => {
+                standing.into_iter().for_each(|standing| self.follow(cx, standing));
+                let clock = &cx.ring_clock;
+                let seconded = standing.and(clock.standing(now)).map(|own| own.seconded);
+                cx.send(
+                    &from.contact,
+                    TimeCheck::Tell { nonce, time: clock.at(now), is_set: clock.is_set(), seconded },
+                )
             }
-            TimeCheck::Tell { nonce, time, is_set } => {
-                let is_awaited = |it: &&mut Witness| it.peer.id() == from.id() && it.lead.is_none();
-                if let Some(witness) =
-                    self.witnesses.iter_mut().find(is_awaited).filter(|_| nonce == self.nonce)
-                {
-                    let [least, most] = [now, witness.asked_at].map(|then| time.lead_over(clock.at(then)));
-                    (witness.lead, witness.is_set) = (Some(Lead { least, most: most.max(least) }), is_set);
+            TimeCheck::Tell { nonce, time, is_set, seconded } => {
+                seconded.into_iter().for_each(|seconded| self.follow(cx, Standing { time, seconded }));
+                if nonce == self.nonce {
+                    self.note_answer(cx, from, time, is_set);
                 }
             }
         }
     }
 
-    /// It sets no alarm, as the node's ticks come often enough.
-    pub fn advance(&mut self, cx: &mut Context, ring: &Overlay) {
+    /// The answers so far were measured against the time before.
+    fn follow(&mut self, cx: &mut Context, standing: Standing) {
+        let missed = cx.ring_clock.missed;
+        cx.ring_clock.follow(standing, cx.pace.real_now());
+        if cx.ring_clock.missed != missed {
+            self.witnesses.clear();
+            cx.ring_clock.wants_check = true;
+        }
+    }
+
+    fn note_answer(&mut self, cx: &Context, from: &Sender, time: RingTime, is_set: bool) {
+        let is_awaited = |it: &&mut Witness| it.peer.id() == from.id() && it.answer.is_none();
+        if let Some(witness) = self.witnesses.iter_mut().find(is_awaited) {
+            let [least, most] =
+                [cx.pace.real_now(), witness.asked_at].map(|then| time.lead_over(cx.ring_clock.at(then)));
+            witness.answer = Some(Answer { time, lead: Lead { least, most: most.max(least) }, is_set });
+        }
+    }
+
+    /// Gives a message back, unless it is a reading of the clock of a node of 0.3.0.
+    pub fn screen(
+        &mut self,
+        cx: &Context,
+        ring: &Overlay,
+        from: &Sender,
+        message: ToEntry,
+    ) -> Option<ToEntry> {
+        if let Some(time) = self.stopwatches.read(cx, from, &message) {
+            self.note_answer(cx, from, time, cx.ring_clock.is_set());
+            return None;
+        }
+        match cx.me.supports(Features::RING_CLOCK) {
+            true => self.stopwatches.hold(cx, ring, from, message),
+            false => Some(message),
+        }
+    }
+
+    /// Returns the readings that a poll has cleared. It sets an alarm only while writes wait.
+    pub fn advance(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) -> Vec<(Sender, ToEntry)> {
         let now = cx.pace.real_now();
-        let age = self.began.map_or(Duration::MAX, |began| now - began);
         if ring.listed_peer_count() > self.ring_len + self.ring_len / 8 {
             // The newcomers may be the other side of a cut, with a time of its own.
             self.meeting_ends = now + MEETING_TIME;
             (cx.ring_clock.is_disputed, cx.ring_clock.wants_check) = (true, true);
         }
-        let is_sure = cx.ring_clock.sure_error(now).is_some();
         if self.witnesses.is_empty() {
-            let is_joinable = |peer: &&Peer| {
-                is_sure
-                    && age >= JOINED_INTERVAL
-                    && now < self.random_due
-                    && cx.outbox.contains_key(&(peer.contact, false))
-                    && peer.supports(Features::RING_CLOCK)
-                    && !peer.shares_host(&cx.me)
-            };
-            let neighbour = ring.successor().filter(is_joinable).cloned();
-            let interval = match is_sure {
-                _ if cx.ring_clock.wants_check || !cx.ring_clock.is_set => WANTED_INTERVAL,
-                true if neighbour.is_some() => JOINED_INTERVAL,
-                true => CHECK_INTERVAL,
-                false => UNSURE_INTERVAL,
-            };
-            if age >= interval && ring.is_joined() {
-                (self.began, self.nonce, self.ring_len) =
-                    (Some(now), self.rng.u32(..), ring.listed_peer_count());
-                (self.is_wide, cx.ring_clock.wants_check) = (!is_sure, false);
-                match neighbour {
-                    Some(peer) => self.ask(cx, peer),
-                    None => self.ask_at_random(cx, ring),
-                }
-            }
-            return;
+            self.begin_if_due(cx, ring);
         }
-        let answers = self.leads().count();
-        let is_over = answers == self.witnesses.len() || age >= PATIENCE;
-        let is_borne_out = is_sure && self.leads().any(|lead| lead.error_after(0).is_some());
-        if is_over && !is_borne_out && !std::mem::replace(&mut self.is_wide, true) {
-            self.began = Some(now);
+        if self.is_urgent(cx) {
+            cx.wake_after(URGENT_INTERVAL);
+        }
+        let Some(first_asked_at) = self.witnesses.first().map(|it| it.asked_at) else { return Vec::new() };
+        let (answers, age) = (self.answers().count(), self.age(now));
+        let is_overdue = |it: &Witness| self.is_urgent(cx) && age >= cx.links.timeout_for(&it.peer);
+        if age < PATIENCE && !self.witnesses.iter().all(|it| it.answer.is_some() || is_overdue(it)) {
+            return Vec::new();
+        }
+        let is_borne_out = cx.ring_clock.sure_error(now).is_some()
+            && answers > 0
+            && self.answers().all(|it| it.lead.error_after(0).is_some());
+        let may_lag = || cx.ring_clock.is_warned() || self.correction(cx) < -LEAD_UNHEEDED_MICROS;
+        if self.reach == Reach::One && !is_borne_out {
+            (self.reach, self.began) = (Reach::Several, Some(now));
             self.ask_at_random(cx, ring);
-            self.advance(cx, ring);
-        } else if is_over && answers > 0 {
+        } else if self.reach == Reach::Several && answers > 0 && may_lag() {
+            (self.reach, self.began) = (Reach::Fellows, Some(now));
+            self.ask_fellows(cx, ring, slots);
+        } else if answers > 0 {
             self.conclude(cx);
-        } else if age >= CHECK_INTERVAL {
+            return self.stopwatches.release(first_asked_at);
+        } else if age >= CHECK_INTERVAL || self.is_urgent(cx) && age >= PATIENCE {
             cx.ring_clock.is_disputed = true;
             self.witnesses.clear();
         }
+        Vec::new()
     }
 
-    fn leads(&self) -> impl Iterator<Item = Lead> {
-        self.witnesses.iter().filter_map(|witness| witness.lead)
+    fn age(&self, now: RealTime) -> Duration {
+        self.began.map_or(Duration::MAX, |began| now - began)
     }
 
-    /// The nodes of one host lose time together, so a host has one voice. Its own is asked only for want of another.
+    fn is_urgent(&self, cx: &Context) -> bool {
+        cx.ring_clock.is_set() && (cx.ring_clock.holds_writes() || self.stopwatches.holds_any())
+    }
+
+    fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay) {
+        let (now, is_urgent) = (cx.pace.real_now(), self.is_urgent(cx));
+        let (age, is_sure) = (self.age(now), cx.ring_clock.sure_error(now).is_some());
+        let is_joinable = |peer: &&Peer| {
+            is_sure
+                && !is_urgent
+                && age >= JOINED_INTERVAL
+                && now < self.random_due
+                && cx.outbox.contains_key(&(peer.contact, false))
+                && peer.supports(Features::RING_CLOCK)
+                && !peer.shares_host(&cx.me)
+        };
+        let neighbour = ring.successor().filter(is_joinable).cloned();
+        let interval = match is_sure {
+            _ if is_urgent => URGENT_INTERVAL,
+            _ if cx.ring_clock.wants_check || !cx.ring_clock.is_set() => WANTED_INTERVAL,
+            true if neighbour.is_some() => JOINED_INTERVAL,
+            true => CHECK_INTERVAL,
+            false => UNSURE_INTERVAL,
+        };
+        if !ring.is_joined() {
+            return;
+        } else if ring.successor().is_none_or(|peer| cx.is_me(peer)) || !cx.me.supports(Features::RING_CLOCK)
+        {
+            // Nobody could show it a pause, or it plays release 0.3.0 in the simulator.
+            cx.ring_clock.set(now);
+            return cx.ring_clock.note_poll(now, true);
+        } else if age < interval {
+            return;
+        }
+        (self.began, self.nonce, self.ring_len) = (Some(now), self.rng.u32(..), ring.listed_peer_count());
+        (self.reach, cx.ring_clock.wants_check) = (if is_sure { Reach::One } else { Reach::Several }, false);
+        match neighbour {
+            Some(peer) => self.ask(cx, peer),
+            None => self.ask_at_random(cx, ring),
+        }
+    }
+
+    fn answers(&self) -> impl Iterator<Item = Answer> {
+        self.witnesses.iter().filter_map(|witness| witness.answer)
+    }
+
+    /// The nodes of one host lose time together, so a host has one voice.
+    fn is_unasked(&self, cx: &Context, peer: &Peer) -> bool {
+        peer.supports(Features::RING_CLOCK)
+            && !cx.is_me(peer)
+            && !self.witnesses.iter().any(|it| it.peer.id() == peer.id() || it.peer.shares_host(peer))
+    }
+
+    /// Its own host is asked only for want of another.
     fn ask_at_random(&mut self, cx: &mut Context, ring: &Overlay) {
         self.random_due = cx.pace.real_now() + RANDOM_INTERVAL;
         let successors = ring.successors();
-        while self.witnesses.len() < if self.is_wide { HOSTS_ASKED } else { 1 } {
+        for _ in self.witnesses.len()..if self.reach == Reach::One { 1 } else { HOSTS_ASKED } {
             let peers = ring.clockwise(Id(self.rng.u128(..))).chain(&successors);
-            let is_fit = |peer: &&Peer| {
-                peer.supports(Features::RING_CLOCK)
-                    && !cx.is_me(peer)
-                    && !self.witnesses.iter().any(|it| it.peer.id() == peer.id() || it.peer.shares_host(peer))
-            };
+            let is_fit = |peer: &&Peer| self.is_unasked(cx, peer);
             let housemate = || successors.iter().find(is_fit).filter(|_| self.witnesses.is_empty());
             let stranger = peers.filter(is_fit).find(|peer| !peer.shares_host(&cx.me));
-            let Some(peer) = stranger.or_else(housemate).cloned() else { return };
+            let Some(peer) = stranger.or_else(housemate).cloned() else { break };
             self.ask(cx, peer);
+        }
+        if !self.witnesses.iter().any(|it| !it.peer.supports(Features::RING_CLOCK)) {
+            let asked_at = cx.pace.real_now();
+            let asked = self.stopwatches.ask(cx, ring, &successors).into_iter();
+            self.witnesses.extend(asked.map(|peer| Witness { peer, asked_at, answer: None }));
+        }
+    }
+
+    fn ask_fellows(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
+        for seat in slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats) {
+            let peer = ring.latest(cx, seat);
+            if self.is_unasked(cx, &peer) && !peer.shares_host(&cx.me) && kept("a-step-back-asks-the-fellows")
+            {
+                self.ask(cx, peer);
+            }
         }
     }
 
     fn ask(&mut self, cx: &mut Context, peer: Peer) {
-        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce });
-        self.witnesses.push(Witness { peer, asked_at: cx.pace.real_now(), lead: None, is_set: false });
+        let asked_at = cx.pace.real_now();
+        let standing = cx.ring_clock.standing(asked_at).filter(|_| self.reach > Reach::One);
+        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing });
+        self.witnesses.push(Witness { peer, asked_at, answer: None });
+    }
+
+    /// A stopwatch only repeats this node's own time, so it votes only for want of others.
+    fn voters(&self) -> impl Iterator<Item = Answer> {
+        let keeps_time = |it: &&Witness| it.peer.supports(Features::RING_CLOCK);
+        let has_others = self.witnesses.iter().filter(keeps_time).any(|it| it.answer.is_some());
+        self.witnesses.iter().filter(move |it| keeps_time(it) || !has_others).filter_map(|it| it.answer)
+    }
+
+    /// The answers of other hosts whose clocks are set.
+    fn seconders<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Answer> + 'a {
+        let strangers = self.witnesses.iter().filter(|it| !it.peer.shares_host(&cx.me));
+        strangers.filter_map(|it| it.answer).filter(|it| it.is_set)
+    }
+
+    fn correction(&self, cx: &Context) -> i64 {
+        let (now, clock) = (cx.pace.real_now(), &cx.ring_clock);
+        // Nobody asks a gateway, so one that outvoted a lone member would never agree with it.
+        let own = (!cx.config.gateway).then_some((Lead::default(), clock.is_set()));
+        let voices = || self.voters().map(|it| (it.lead, it.is_set)).chain(own);
+        let is_any_set = voices().any(|(_, is_set)| is_set);
+        let votes: Vec<Lead> = voices().filter(|(_, is_set)| *is_set == is_any_set).map(|it| it.0).collect();
+        let median = Lead::median(&votes);
+        let is_ahead = |lead: i64| {
+            lead > median.most + LEAD_UNHEEDED_MICROS && kept("two-hosts-outweigh-a-paused-majority")
+        };
+        let own = clock.is_set().then_some(Lead::default());
+        let ahead: Vec<Lead> =
+            self.seconders(cx).map(|it| it.lead).chain(own).filter(|it| is_ahead(it.least)).collect();
+        let seconded =
+            ahead.iter().filter(|lead| ahead.iter().filter(|other| lead.may_be(**other)).count() > 1);
+        let stands = clock.standing(now).is_some_and(|it| is_ahead(it.seconded.lead_over(it.time)));
+        seconded.map(|lead| lead.correction()).chain(stands.then_some(0)).max().unwrap_or(median.correction())
     }
 
     fn conclude(&mut self, cx: &mut Context) {
+        let correction = if self.reach > Reach::One { self.correction(cx) } else { 0 };
+        let agreeing = self.seconders(cx).filter(|it| it.lead.error_after(correction).is_some());
+        let seconded = agreeing.min_by_key(|it| it.lead.most - it.lead.least).map(|it| it.time);
         let (now, clock) = (cx.pace.real_now(), &mut cx.ring_clock);
-        // Nobody asks a gateway, so one that outvoted a lone member would never agree with it.
-        let own = (!cx.config.gateway).then_some((Lead::default(), clock.is_set));
-        let voices = || self.witnesses.iter().filter_map(|it| Some((it.lead?, it.is_set))).chain(own);
-        let is_any_set = voices().any(|(_, is_set)| is_set);
-        let votes: Vec<Lead> = voices().filter(|(_, is_set)| *is_set == is_any_set).map(|it| it.0).collect();
-        let correction = if self.is_wide { Lead::median(&votes).correction() } else { 0 };
         clock.correct(correction, now);
-        if self.is_wide {
-            clock.note_poll(self.witnesses[0].asked_at);
-        }
         let is_agreed =
-            correction.abs() <= TOLERANCE_MICROS && self.leads().any(|it| it.error_after(0).is_some());
+            correction.abs() <= TOLERANCE_MICROS && self.voters().any(|it| it.lead.error_after(0).is_some());
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
-        clock.is_set |= is_any_set || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME);
-        let dissenters = self.witnesses.iter().filter(|it| it.is_set).filter_map(|it| it.lead);
+        let was_set = clock.is_set();
+        if self.voters().any(|it| it.is_set)
+            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME)
+        {
+            clock.set(now + cx.config.drain_time);
+        }
+        clock.note_poll(self.witnesses[0].asked_at, self.reach == Reach::Fellows);
+        // Neither host's clock need be past the other's.
+        let own = clock.at(now);
+        seconded
+            .into_iter()
+            .for_each(|time| clock.note_seconded(if time.lead_over(own) < 0 { time } else { own }));
+        let dissenters = self.voters().filter(|it| it.is_set).map(|it| it.lead);
         let dissenters: Vec<Lead> =
             dissenters.filter(|lead| lead.error_after(correction).is_none()).collect();
         if now < self.meeting_ends {
             dissenters.iter().for_each(|lead| clock.beware_of_dates(lead.least - correction, now));
         }
-        match self.leads().filter_map(|lead| lead.error_after(correction)).min() {
+        match self.voters().filter_map(|it| it.lead.error_after(correction)).min() {
             Some(error) if dissenters.len() <= 1 => clock.confirm(error, now),
             _ => clock.is_disputed = true,
         }
-        self.witnesses.clear();
+        for Witness { peer, answer, .. } in self.witnesses.drain(..) {
+            answer
+                .into_iter()
+                .for_each(|it| self.stopwatches.reset(peer.id(), it.lead.after(correction).correction()));
+        }
+        if !was_set && cx.ring_clock.is_set() {
+            cx.wake_after(cx.config.drain_time);
+        }
     }
 }

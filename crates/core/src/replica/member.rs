@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::{aside, recovery};
+use crate::rules::descent::{Verdict, salt_of};
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
-    Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, TickBounds, Version, Vote, kept,
+    Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick, TickBounds, Version, Vote,
+    kept,
 };
 use crate::wire::{
     Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep, TickReport,
@@ -138,6 +140,7 @@ pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
     if let Some(record) = record.as_ref().filter(|_| !swapped.is_empty()) {
         env.dropped.take_in(env.cx, id, record, swapped);
     }
+    let salt = salt_of(record.as_ref());
     let Some((vote, size)) = store_cell(env, from, order, (id, record), None) else { return };
     let barrier = env.disk.key_barrier(id);
     // An entry node of an earlier version would count a blank member's receipt.
@@ -147,10 +150,18 @@ pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
         let receipt = ToEntry::Receipt { serial: asked.serial, size, vote, written: asked.written };
         env.send_synced(barrier, &asked.entry, receipt);
     }
-    env.send_synced(barrier, from, ToOwner::Accepted { seq: order.tag, vote });
+    env.send_synced(barrier, from, ToOwner::Accepted { seq: order.tag, vote, salt });
 }
 
-/// Returns the vote and the roster's size. A write that a later one has overtaken gets a vote too.
+/// Tells the owner of a ballot that it has been put back with its memory.
+fn report_fork(env: &mut Env, owner: &Contact, order: Order) {
+    if let Some((_, holding)) = env.disk.slots.holding(order.span.first) {
+        let reason = Refusal::Forked(holding.roster.owner(order.ballot).1);
+        refuse(env, owner, order.span, order.ballot, reason);
+    }
+}
+
+/// Returns the vote and the roster's size. Without trails, a write that a later one has overtaken gets a vote too.
 pub(crate) fn store_cell(
     env: &mut Env,
     from: &Contact,
@@ -169,7 +180,15 @@ pub(crate) fn store_cell(
         env.disk.slots.update(found_unsealed, |holding| holding.note_write(order.ballot));
     }
     let old = env.disk.cell(id)?;
+    let is_own = from.id() == env.cx.me.id();
+    let verdict =
+        if is_own { Verdict::Sound } else { holding.judge(&old, order.stamp(), record.as_ref(), None) };
+    if verdict == Verdict::Forked {
+        report_fork(env, from, Order { span: shared, ..order });
+        return None;
+    }
     env.dropped.observe(env.cx, id, old.record.as_ref(), record.as_ref());
+    (verdict == Verdict::Sound).then_some(())?;
     if holding.takes(order.stamp(), old.stamp) {
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
@@ -186,6 +205,9 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     }
     let Some(vote) = admit(env, from, order.span, order.ballot) else { return };
     let stamp = order.stamp();
+    if env.disk.slots.held(order.span).any(|(_, held)| held.is_at_odds_with(stamp, seal.as_ref())) {
+        return report_fork(env, from, order);
+    }
     let matched = match contents {
         Contents::Digest(theirs) => match env.disk.summary(order.span) {
             None => return,
@@ -194,7 +216,12 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         },
         Contents::Records { named, full } => {
             let Some(records) = env.disk.records(order.span) else { return };
-            match_records(env, (order, unproven), records, named, full).map_err(Reply::Lacks)
+            let horizon = ticks.map(|bounds| bounds.horizon).unwrap_or_default();
+            match match_records(env, (order, unproven), (horizon, seal.is_some()), records, named, full) {
+                Err(Mismatch::Forked) => return report_fork(env, from, order),
+                Err(Mismatch::Lacks(ids)) => Err(Reply::Lacks(ids)),
+                Ok(()) => Ok(()),
+            }
         }
     };
     if let Err(reply) = matched {
@@ -210,14 +237,20 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote, report)));
 }
 
-/// Makes the keys whose state is older than a sweep match it, or changes nothing and lists what is lacking.
+enum Mismatch {
+    Lacks(Vec<Id>),
+    Forked,
+}
+
+/// Makes the keys whose state is older than a sweep match it, or changes nothing.
 fn match_records(
     env: &mut Env,
     (order, unproven): (Order, Option<Unproven>),
+    (horizon, is_seal): (Tick, bool),
     records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
-) -> Result<(), Vec<Id>> {
+) -> Result<(), Mismatch> {
     let stamp = order.stamp();
     env.cx.counters.copied_bytes_received += full.iter().map(Record::len).sum::<usize>() as u64;
     let mut own: BTreeMap<Id, (Stamp, Option<Record>)> =
@@ -237,6 +270,15 @@ fn match_records(
             && env.disk.slots.holding(id).is_some_and(|(_, held)| held.takes(stamp, own_stamp))
     };
     let own_record = |id: Id| own.get(&id).and_then(|(_, record)| record.as_ref());
+    let cell =
+        |id: Id| own.get(&id).cloned().map_or(Cell::default(), |(stamp, record)| Cell { stamp, record });
+    let outlives_seal = |id: &Id| {
+        let sealed = wanted.get(id).map(|(name, _)| *name);
+        env.disk.slots.holding(*id).is_some_and(|(_, held)| held.outlives_seal(&cell(*id), stamp, sealed))
+    };
+    if is_seal && own.keys().any(outlives_seal) {
+        return Err(Mismatch::Forked);
+    }
     let mut changes: Vec<(Id, Option<Record>)> =
         own.keys().filter(|id| !wanted.contains_key(id) && is_older(**id)).map(|id| (*id, None)).collect();
     let mut lacking = Vec::new();
@@ -249,7 +291,16 @@ fn match_records(
         }
     }
     if !lacking.is_empty() {
-        return Err(lacking);
+        return Err(Mismatch::Lacks(lacking));
+    }
+    let is_fork = |(id, next): &(Id, Option<Record>)| {
+        let holding = env.disk.slots.holding(*id);
+        holding.is_some_and(|(_, it)| {
+            it.judge(&cell(*id), stamp, next.as_ref(), Some(horizon)) == Verdict::Forked
+        })
+    };
+    if changes.iter().any(is_fork) {
+        return Err(Mismatch::Forked);
     }
     for (id, record) in changes {
         let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
@@ -282,7 +333,9 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<V
     };
     let is_under_recovery = vote.is_some() && is_under_recovery(env, Span::point(id));
     let record = record_unless_had(cell, content, have);
-    let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery };
+    let is_sealed =
+        vote.is_some() && env.disk.slots.holding(id).is_some_and(|(_, it)| it.seal_state.seal.is_some());
+    let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery, is_sealed };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
 }
 

@@ -8,6 +8,7 @@
 mod acceptor;
 pub mod apply;
 pub mod cache;
+pub mod descent;
 mod promises;
 pub mod proof;
 mod quorum;
@@ -20,5 +21,5 @@ pub use self::acceptor::{Cell, Holding, Slot, adopt, check, retire};
 pub use self::promises::{Electorate, Promises, Withdrawal};
 pub use self::quorum::Votes;
 use self::quorum::is_own_word;
-pub use self::recall::Recall;
+pub use self::recall::{Fetched, Recall};
 pub use self::ticks::Ticks;

@@ -4,8 +4,9 @@
 
 use rangemap::RangeInclusiveMap;
 
+use super::descent::backers_max;
 use super::{Votes, is_own_word};
-use crate::types::{Ballot, Boot, Id, Roster, RosterInfo, Span, Vote, kept};
+use crate::types::{Ballot, Boot, Id, Roster, RosterInfo, Span, Vote, kept, majority};
 use crate::wire::SealState;
 
 /// Whose word an owner needs.
@@ -111,19 +112,44 @@ impl Promises {
 
     /// Rule 21: whether a former owner would be among the sealers, though those yet to promise could do instead.
     pub fn should_hear_the_rest(&self, roster: &RosterInfo) -> bool {
-        self.sealers_beside_former_owner(roster).is_some_and(|it| it.may_become_quorum(roster, self.votes()))
+        !roster.keeps_trails()
+            && self
+                .sealers_beside_former_owner(roster)
+                .is_some_and(|it| it.may_become_quorum(roster, self.votes()))
             && kept("a-former-owners-promise-waits-for-the-rest")
+    }
+
+    /// Rule 22: how many seats may have taken a seal, if its ballot has left another on the same keys.
+    fn backers_of_disputed(&self, roster: &RosterInfo, (span, state): &(Span, SealState)) -> Option<usize> {
+        let shows = |promise: &Promise, is_same: bool| {
+            let mut there = promise.seal_states.iter().filter(|(part, _)| part.overlap(*span).is_some());
+            there.any(|(_, it)| it.ballot == state.ballot && it.seal.is_some() && (it == state) == is_same)
+        };
+        let heeded = || self.0.iter().filter(|promise| !promise.vote.blank);
+        let denies = |seat| heeded().any(|it| it.vote.seat == seat && !shows(it, true));
+        (state.seal.is_some() && heeded().any(|it| shows(it, false)) && kept("two-seals-go-by-their-backers"))
+            .then(|| backers_max(roster, state.ballot, denies))
     }
 
     /// Rule 9: once there are enough promises, each part of the span with the seal that the highest ballot left
     /// there, if any, and whom to read that part from.
-    pub fn conclude(&self, size: u8) -> Option<Vec<(Span, Option<Roster>, Electorate)>> {
-        if !self.votes().is_quorum(size) {
+    pub fn conclude(&self, roster: &RosterInfo) -> Option<Vec<(Span, Option<Roster>, Electorate)>> {
+        if !self.votes().is_quorum(roster.size()) {
             return None;
         }
-        let heeded = self.0.iter().filter(|promise| !promise.vote.blank);
+        let heeded = self.0.iter().rev().filter(|promise| !promise.vote.blank);
         let mut states: Vec<&(Span, SealState)> = heeded.flat_map(|promise| &promise.seal_states).collect();
-        states.sort_by_key(|(_, state)| (state.ballot, state.seal.is_some()));
+        states.sort_by_cached_key(|it| {
+            (it.1.ballot, it.1.seal.is_some(), self.backers_of_disputed(roster, it))
+        });
+        let may_stand = |it: &&(Span, SealState)| {
+            self.backers_of_disputed(roster, it) >= Some(majority(roster.seats.len()))
+                && backers_max(roster, it.1.ballot, |seat| self.votes().has(seat)) > 1
+        };
+        let open: Vec<_> = states.iter().copied().filter(may_stand).collect();
+        if open.iter().any(|one| open.iter().any(|it| it.0.overlap(one.0).is_some() && it.1 != one.1)) {
+            return None;
+        }
         let seals: RangeInclusiveMap<Id, Option<Roster>> = (states.into_iter())
             .map(|(span, state)| {
                 (span.range(), state.seal.clone().filter(|_| kept("a-fetched-seal-is-final")))

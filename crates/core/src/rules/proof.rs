@@ -12,10 +12,17 @@ use crate::wire::{Content, KeyState};
 pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
     let is_proven = |candidate: &&KeyState| {
         let ballot = candidate.stamp.ballot;
+        // Rule 22: two histories of a ballot may have given one stamp to two states.
+        let is_twin = |other: &KeyState| {
+            other.stamp == candidate.stamp
+                && ![candidate.content, Content::Unknown].contains(&other.content)
+                && kept("a-stamp-vouches-for-one-state")
+        };
         let peers = || {
-            reports
-                .iter()
-                .filter(|other| other.stamp.ballot.epoch == ballot.epoch || !kept("a-get-counts-one-epoch"))
+            let is_of_epoch = move |other: &KeyState| other.stamp.ballot.epoch == ballot.epoch;
+            let of_epoch =
+                reports.iter().filter(move |it| is_of_epoch(it) || !kept("a-get-counts-one-epoch"));
+            of_epoch.filter(|other| !is_twin(other))
         };
         let is_alike = |other: &&KeyState| {
             other.stamp.ballot == ballot

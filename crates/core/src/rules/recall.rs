@@ -1,74 +1,121 @@
 //! How a new owner learns one key's state, which it must before it writes that key.
 
+use std::cmp::Reverse;
+
+use super::descent::{backers_max, includes};
 use super::{Electorate, Votes, is_own_word};
-use crate::types::{RosterInfo, Stamp, Vote, kept};
+use crate::types::{Record, RosterInfo, Stamp, Tick, Vote, kept, majority};
 use crate::wire::Content;
 
-/// The replies to one fetch. `T` is what came with each state.
+/// The replies to one fetch, in order of stamps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Recall<T> {
-    all: Replies<T>,
-    /// Those that are no former owner's word for its own ballot.
-    others: Replies<T>,
+pub struct Recall(Vec<Fetched>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fetched {
+    /// A witness has none.
+    pub vote: Option<Vote>,
+    pub stamp: Stamp,
+    pub content: Content,
+    pub record: Option<Record>,
+    pub is_sealed: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Replies<T> {
-    votes: Votes,
-    newest: Option<(Stamp, Content, T)>,
-}
-
-impl<T> Replies<T> {
-    fn add(&mut self, vote: Option<Vote>, state: (Stamp, Content, T)) {
-        vote.into_iter().for_each(|vote| self.votes.add(vote));
-        let is_of_use = state.1 != Content::Unknown && vote.is_none_or(|vote| !vote.blank);
-        if is_of_use
-            && self
-                .newest
-                .as_ref()
-                .is_none_or(|newest| state.0 > newest.0 || !kept("fetch-takes-the-highest-stamp"))
-        {
-            self.newest = Some(state);
+impl Fetched {
+    /// For two states of one ballot. Nothing follows a seal.
+    fn stands_for(&self, other: &Fetched, horizon: Tick) -> bool {
+        match other.is_sealed && kept("no-state-follows-a-seal") {
+            true => self.content == other.content,
+            false => includes(self.record.as_ref(), other.record.as_ref(), horizon),
         }
+    }
+
+    fn is_of_use(&self) -> bool {
+        self.content != Content::Unknown && self.vote.is_none_or(|vote| !vote.blank)
+    }
+}
+
+struct Replies<'a>(Vec<&'a Fetched>);
+
+impl<'a> Replies<'a> {
+    fn votes(&self) -> Votes {
+        self.0.iter().filter_map(|reply| reply.vote).collect()
+    }
+
+    fn newest(&self) -> Option<&'a Fetched> {
+        let mut of_use = self.0.iter().copied().filter(|reply| reply.is_of_use());
+        if kept("fetch-takes-the-highest-stamp") { of_use.next_back() } else { of_use.next() }
     }
 
     /// Rule 10: the newest state of a quorum stands, if someone is not hollow or a witness has joined in.
     fn suffice(&self, electorate: &Electorate, size: u8) -> bool {
-        let has_quorum = electorate.has_read(self.votes, size) || !kept("fetch-from-a-quorum");
-        has_quorum && self.newest.is_some()
+        let has_quorum = electorate.has_read(self.votes(), size) || !kept("fetch-from-a-quorum");
+        has_quorum && self.newest().is_some()
+    }
+
+    /// Rule 22: the state that drops no write which a quorum may have had. `None` while that is for others to tell.
+    fn settle(&self, roster: &RosterInfo, horizon: Tick) -> Option<&'a Fetched> {
+        let ballot = self.newest()?.stamp.ballot;
+        let rivals = || self.0.iter().rev().copied().filter(|it| it.is_of_use() && it.stamp.ballot == ballot);
+        let dropped_by = |state: &'a Fetched| rivals().filter(move |other| !state.stands_for(other, horizon));
+        if let Some(tip) = rivals().find(|state| dropped_by(state).next().is_none()) {
+            return Some(tip);
+        }
+        let is_of = |reply: &Fetched, seat| reply.vote.is_some_and(|vote| vote.seat == seat && !vote.blank);
+        let risk = |state| {
+            backers_max(roster, ballot, |seat| {
+                self.0.iter().any(|it| is_of(it, seat)) && !dropped_by(state).any(|it| is_of(it, seat))
+            })
+        };
+        let best = rivals().min_by_key(|state| (risk(state), Reverse(state.stamp)))?;
+        let has_heard_all = backers_max(roster, ballot, |seat| self.votes().has(seat)) == 1;
+        let is_safe = risk(best) < majority(roster.seats.len()) || !kept("a-fork-waits-for-the-rest");
+        (is_safe || has_heard_all).then_some(best)
     }
 }
 
-impl<T: Clone> Recall<T> {
-    /// A witness has no vote.
-    pub fn add(&mut self, roster: &RosterInfo, vote: Option<Vote>, state: (Stamp, Content, T)) {
-        if !vote.is_some_and(|vote| is_own_word(roster, vote, state.0.ballot)) {
-            self.others.add(vote, state.clone());
+impl Recall {
+    pub fn add(&mut self, reply: Fetched) {
+        let rank = |it: &Fetched| (it.stamp, it.vote.map(|vote| vote.seat));
+        if !self
+            .0
+            .iter()
+            .any(|it| (it.vote, it.stamp, it.content) == (reply.vote, reply.stamp, reply.content))
+        {
+            self.0.insert(self.0.partition_point(|it| rank(it) <= rank(&reply)), reply);
         }
-        self.all.add(vote, state);
     }
 
-    pub fn is_complete(&self, electorate: &Electorate, size: u8) -> bool {
-        self.all.suffice(electorate, size)
+    /// All the replies, and those that are no former owner's word for its own ballot.
+    fn replies(&self, roster: &RosterInfo) -> [Replies<'_>; 2] {
+        let is_others =
+            |it: &&Fetched| !it.vote.is_some_and(|vote| is_own_word(roster, vote, it.stamp.ballot));
+        [Replies(self.0.iter().collect()), Replies(self.0.iter().filter(is_others).collect())]
     }
 
     /// Rule 21: whether the state rests on a former owner's word alone, which those yet to reply could outrank.
     pub fn should_hear_the_rest(&self, roster: &RosterInfo, electorate: &Electorate) -> bool {
-        let content = |replies: &Replies<T>| replies.newest.as_ref().map(|newest| newest.1);
-        *electorate == Electorate::AnyQuorum
-            && content(&self.all) != content(&self.others)
-            && !self.others.suffice(electorate, roster.size())
-            && self.others.votes.may_become_quorum(roster, self.all.votes)
+        let [all, others] = self.replies(roster);
+        let content = |replies: &Replies| replies.newest().map(|newest| newest.content);
+        !roster.keeps_trails()
+            && *electorate == Electorate::AnyQuorum
+            && content(&all) != content(&others)
+            && !others.suffice(electorate, roster.size())
+            && others.votes().may_become_quorum(roster, all.votes())
             && kept("a-former-owners-state-waits-for-the-rest")
     }
 
-    pub fn into_newest(self, electorate: &Electorate, size: u8) -> Option<(Stamp, Content, T)> {
-        let others_suffice =
-            self.others.suffice(electorate, size) && kept("a-quorum-outranks-a-former-owner");
-        if others_suffice || self.others.newest.is_some() && !kept("a-former-owner-that-is-needed-counts") {
-            self.others.newest
+    /// The key's state, once the replies are enough. The `horizon` is the highest that the promises showed.
+    pub fn conclude(&self, roster: &RosterInfo, electorate: &Electorate, horizon: Tick) -> Option<&Fetched> {
+        let [all, others] = self.replies(roster);
+        if !all.suffice(electorate, roster.size()) {
+            None
+        } else if roster.keeps_trails() && kept("a-fetch-follows-descent") {
+            all.settle(roster, horizon)
+        } else if others.suffice(electorate, roster.size()) && kept("a-quorum-outranks-a-former-owner") {
+            others.newest()
         } else {
-            self.all.newest
+            others.newest().filter(|_| !kept("a-former-owner-that-is-needed-counts")).or(all.newest())
         }
     }
 }

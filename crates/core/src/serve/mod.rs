@@ -113,7 +113,9 @@ impl Entry {
             1..=SHORT_VALUE_LEN_MAX => 2 * env.cx.config.tuning.entry_held_len_max,
             _ => env.cx.config.tuning.entry_held_len_max,
         };
-        if !env.ring.is_joined() {
+        let is_undatable =
+            matches!(request, Request::Write(_)) && !env.cx.ring_clock.can_date(env.cx.pace.real_now());
+        if !env.ring.is_joined() || is_undatable {
             return Err(Failure::NotJoined);
         } else if request.is_for_records() && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);

@@ -9,7 +9,7 @@ use minicbor::encode::{Error, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
 use crate::types::codec::Shared;
-use crate::types::{Boot, Note, Tick, Trail, kept};
+use crate::types::{Ancestors, Boot, Note, Tick, Trail, kept};
 
 const SHORT_VALUE_LEN_MAX: usize = 3000;
 
@@ -157,12 +157,21 @@ impl Record {
     }
 
     /// The oldest first.
-    pub fn notes(&self) -> impl Iterator<Item = Note> {
+    pub fn notes(&self) -> impl DoubleEndedIterator<Item = Note> {
         self.trail.iter().flat_map(|trail| trail.notes(self.version))
     }
 
     pub(crate) fn with_trail(self, trail: Trail, notes: Vec<Note>) -> Record {
         Record { trail: Some(Shared::new(trail.with_notes(notes, self.version))), ..self }
+    }
+
+    pub(crate) fn with_unchosen(mut self, unchosen: Option<Ancestors>) -> Record {
+        if let Some(trail) = self.trail.as_mut().filter(|trail| trail.unchosen != unchosen) {
+            let mut changed = Trail::clone(trail);
+            changed.unchosen = unchosen;
+            *trail = Shared::new(changed);
+        }
+        self
     }
 
     /// Whether its trail is too long to keep for good.

@@ -97,6 +97,16 @@ const FLAG_BITS: u32 = 3;
 const BIRTH_STEP: u64 = 125_000;
 const BIRTH_STEPS_MAX: u64 = 1 << 28;
 
+/// The states between the last that was chosen and the first that still has its note.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Ancestors {
+    /// The last tick of the chosen one.
+    #[n(0)] pub since: Tick,
+    /// The low half of each.
+    #[n(1)] pub salts: Vec<u32>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Trail {
@@ -116,6 +126,8 @@ pub struct Trail {
     #[cbor(n(6), default, skip_if = "codec::is_zero")] lead: i64,
     /// Unless it is the floor.
     #[n(7)] birth_floor: Option<Tick>,
+    /// Only where notes were dropped before their writes were chosen, as on a very busy key.
+    #[n(8)] pub unchosen: Option<Ancestors>,
 }
 
 impl Trail {
@@ -168,7 +180,7 @@ impl Trail {
     }
 
     /// `own` is its record's version.
-    pub(super) fn notes(&self, own: Version) -> impl Iterator<Item = Note> {
+    pub(super) fn notes(&self, own: Version) -> impl DoubleEndedIterator<Item = Note> {
         self.notes.iter().map(move |brief| {
             let (id, has) = (brief.id.unwrap_or(own), |flag| brief.flags & flag != 0);
             let (tick, steps) = (brief.tick.unwrap_or(self.tick), (brief.flags >> FLAG_BITS).checked_sub(1));
@@ -217,6 +229,7 @@ impl Trail {
             birth_floor: None,
             notes: Vec::new(),
             writer: self.writer.clone(),
+            unchosen: None,
             ..*self
         }
     }

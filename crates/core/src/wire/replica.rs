@@ -74,7 +74,8 @@ pub enum ToElection {
 #[rustfmt::skip]
 pub enum ToOwner {
     #[n(0)] Submit(#[n(0)] Submit),
-    #[n(1)] Accepted { #[n(0)] seq: u64, #[n(1)] vote: Vote },
+    /// `salt` is that of the record's trail, if it has one.
+    #[n(1)] Accepted { #[n(0)] seq: u64, #[n(1)] vote: Vote, #[n(2)] salt: Option<u32> },
     /// A member's reply to the [`Order`] with that tag, whose span started `at`.
     #[n(2)] Reply { #[n(0)] at: Id, #[n(1)] tag: u64, #[n(2)] reply: Reply },
     #[n(3)] Refused { #[n(0)] span: Span, #[n(1)] epoch: u64, #[n(2)] reason: Refusal },
@@ -300,6 +301,20 @@ pub struct Resend {
     #[n(2)] pub silent: Option<Boot>,
 }
 
+impl Submit {
+    /// A get that has expired already, which every release answers with its clock.
+    pub(crate) fn clock_question(serial: u64, owner: (Boot, u64), key: Id) -> Submit {
+        Submit {
+            serial,
+            open_from: 0,
+            owner,
+            command: Command::Get(key),
+            resend: None,
+            expiry: Some(Expiry::At { owners_clock: 0, date: None }),
+        }
+    }
+}
+
 /// When a write's client stops waiting. The owner must not begin it after that.
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -447,6 +462,7 @@ pub enum Reply {
         #[n(3)] record: Option<Record>,
         /// The sender has a recovery's seal there, so its stamp may outrank writes that it never saw.
         #[n(4)] #[cbor(default)] is_under_recovery: bool,
+        #[cbor(n(5), default, skip_if = "codec::is_false")] is_sealed: bool,
     },
     #[n(3)] Surveyed(#[n(0)] Surveyed),
     #[n(4)] Swept(#[n(0)] Vote, #[n(1)] Option<TickReport>),
@@ -520,4 +536,6 @@ pub enum Refusal {
     #[n(3)] Fenced(#[n(0)] u64),
     /// To a handover: the node is leaving or stopping, or its disk is in trouble.
     #[n(4)] Unwilling,
+    /// That run has forgotten what it did under its ballot. Only where trails are kept.
+    #[n(5)] Forked(#[n(0)] Boot),
 }

@@ -85,7 +85,7 @@ fn a_put() {
     let messages = vec![
         ToOwner::Submit(submit).into(),
         ToMember::Accept(accept.into()).into(),
-        ToOwner::Accepted { seq: 6, vote: VOTE }.into(),
+        ToOwner::Accepted { seq: 6, vote: VOTE, salt: None }.into(),
         ToEntry::Outcome { serial: 9, outcome: Outcome::Written(written) }.into(),
     ];
     let frozen = [

@@ -10,9 +10,18 @@ pub struct RingTime(#[n(0)] pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum TimeCheck {
-    #[n(0)] Ask { #[n(0)] nonce: u32 },
+    /// Only a node in doubt gives its `standing`, and only that is answered with `seconded`.
+    #[n(0)] Ask { #[n(0)] nonce: u32, #[n(1)] standing: Option<Standing> },
     /// A clock that no peer has yet `set` goes by its machine's wall clock.
-    #[n(1)] Tell { #[n(0)] nonce: u32, #[n(1)] time: RingTime, #[n(2)] is_set: bool },
+    #[n(1)] Tell { #[n(0)] nonce: u32, #[n(1)] time: RingTime, #[n(2)] is_set: bool, #[n(3)] seconded: Option<RingTime> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Standing {
+    #[n(0)] pub time: RingTime,
+    /// The latest time that two hosts are known to have agreed on.
+    #[n(1)] pub seconded: RingTime,
 }
 
 /// The time from which no node may begin a write. It holds at any node.

@@ -146,9 +146,10 @@ impl World {
         }
     }
 
-    pub(super) fn apply(&mut self, m: usize, input: Input) {
-        match &input {
+    pub(super) fn apply(&mut self, m: usize, mut input: Input) {
+        match &mut input {
             Input::Packet(from, packet) => {
+                packet.messages.iter_mut().for_each(|it| self.strip_ring_time(from, m, it));
                 packet.messages.iter().for_each(|it| self.note_received(m, from.boot, it))
             }
             Input::Request(_, request) => self.note_sent(request),
@@ -355,7 +356,7 @@ impl World {
                 self.replace_disk(m, self.machines[m].disk.salvage());
             }
             Stop::LostTime if has_wrong_clocks || process.reverted.is_some() || process.was_found_old => {
-                let ring_time = process.node.ring_time();
+                let (ring_time, stopwatches) = (process.node.ring_time(), process.node.stopwatches());
                 if process.reverted.is_some() {
                     self.totals.plights.note(Plight::RevertFoundOut);
                 } else if process.was_found_old {
@@ -365,7 +366,7 @@ impl World {
                 self.start(m);
                 // As the driver does, whose process goes on.
                 if let Some((process, time)) = self.machines[m].process.as_mut().zip(ring_time) {
-                    process.node.resume_ring_time(time);
+                    process.node.resume_ring_time(time, stopwatches);
                 }
                 return;
             }

@@ -4,11 +4,12 @@
 //! be the first to propose a put under a ballot that it bid for after the deadline, even a put of its own.
 
 use bytes::Bytes;
-use ringkeep_core::wire::{Command, Submit, ToMember, ToOwner};
-use ringkeep_core::{Ballot, Boot, Change, Message, Request, Row, Table, Version, Write};
+use ringkeep_core::wire::{Command, Expiry, Reply, Submit, ToMember, ToOwner};
+use ringkeep_core::{Ballot, Boot, Change, Features, Message, Request, Row, Sender, Table, Version, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{World, trace};
+use crate::machine::Machine;
 use crate::{Micros, SECOND};
 
 /// The ports begin no write in its last second, which covers what ring clocks differ by. The simulator has no ports.
@@ -63,6 +64,27 @@ impl World {
             (request, &self.ledger)
         {
             self.lateness.sent_at.entry(value.clone()).or_insert(self.now);
+        }
+    }
+
+    /// A node of 0.3.0 neither sends nor reads a date, and its promises tell no time.
+    pub(super) fn strip_ring_time(&self, from: &Sender, to: usize, message: &mut Message) {
+        let is_old = |machine: &Machine| machine.lacks.includes(Features::RING_CLOCK);
+        let is_from_old = || self.machines.iter().any(|it| is_old(it) && it.id() == from.id());
+        match message {
+            Message::Relayed { from, message } if self.machines.iter().any(is_old) => {
+                if let Some(mut inner) = ringkeep_core::codec::decode(message) {
+                    self.strip_ring_time(from, to, &mut inner);
+                    *message = ringkeep_core::codec::encode(&inner);
+                }
+            }
+            Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) => {
+                date.take_if(|_| is_old(&self.machines[to]) || is_from_old());
+            }
+            Message::Owner(ToOwner::Reply { reply: Reply::Promised { time, .. }, .. }) => {
+                time.take_if(|_| is_from_old());
+            }
+            _ => {}
         }
     }
 

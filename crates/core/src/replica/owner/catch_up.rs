@@ -15,8 +15,8 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::names::Names;
-use crate::rules::{Cell, Electorate};
-use crate::types::{Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
+use crate::rules::{Cell, Electorate, Fetched};
+use crate::types::{Id, Record, Span, Time, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
@@ -220,31 +220,23 @@ impl Claim {
         (open.count() <= FEW_KEYS).then(|| disputed.into_iter().collect())
     }
 
-    pub fn handle_fetched(
-        &mut self,
-        env: &mut Env,
-        (id, tag): (Id, u64),
-        vote: Option<Vote>,
-        state: (Stamp, Content, Option<Record>),
-    ) {
+    pub fn handle_fetched(&mut self, env: &mut Env, (id, tag): (Id, u64), mut reply: Fetched) {
         let is_asked = |fetch: &&mut Fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies");
         let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(is_asked) else { return };
-        fetch.recall.add(&self.roster, vote, state);
+        let Some(own) = env.disk.cell(id) else { return };
+        // A record that this node has is not sent.
+        reply.record =
+            reply.record.or(own.record).filter(|_| matches!(reply.content, Content::Present { .. }));
+        fetch.recall.add(reply);
         let awaits_rest = fetch.recall.should_hear_the_rest(&self.roster, &self.electorate)
             && env.cx.now - fetch.began < WAIT_FOR_THE_REST;
-        if awaits_rest || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
-            return;
-        }
-        let Some(own) = env.disk.cell(id) else { return };
-        let recall = self.catch_up.fetches.remove(&id).map(|fetch| fetch.recall);
-        let best = recall.and_then(|recall| recall.into_newest(&self.electorate, self.roster.size()));
+        let best = fetch.recall.conclude(&self.roster, &self.electorate, self.ticker.ticks.offered().horizon);
+        let Some(tip) = best.filter(|_| !awaits_rest).map(|best| best.record.clone()) else { return };
+        self.catch_up.fetches.remove(&id);
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
-        if let Some((_, content, sent)) =
-            best.filter(|_| !self.catch_up.knows(id) || !kept("a-fetch-is-void-after-a-write"))
-        {
-            let record = sent.or(own.record).filter(|_| content != Content::Absent);
-            self.store_tip(env, id, record);
+        if !self.catch_up.knows(id) || !kept("a-fetch-is-void-after-a-write") {
+            self.store_tip(env, id, tip);
         }
         self.catch_up.known.insert(id..=id);
     }

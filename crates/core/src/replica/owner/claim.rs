@@ -173,7 +173,7 @@ impl Claim {
         {
             return None;
         }
-        let parts = preparing.promises.conclude(self.roster.size())?;
+        let parts = preparing.promises.conclude(&self.roster)?;
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
             let mut part = Claim { electorate, ..self.restricted(self.span.overlap(span)?) };
             if part.span == self.span && part.electorate == self.electorate {

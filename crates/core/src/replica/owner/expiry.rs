@@ -14,7 +14,7 @@ pub(super) fn expires_at(cx: &mut Context, expiry: Option<Expiry>) -> RealTime {
     let now = cx.pace.real_now();
     match expiry {
         Some(Expiry::At { owners_clock, date }) => {
-            let by_reading = RealTime::from_micros(owners_clock);
+            let by_reading = now + (RealTime::from_micros(owners_clock) - cx.ring_clock.reading(now));
             let Some(date) = date else { return by_reading };
             let (likely, certain) = cx.ring_clock.time_until(date, now);
             let latest = by_reading.max(now + certain);

@@ -58,10 +58,6 @@ impl Claim {
         trails.for_each(|trail| self.ticker.ticks.advance_to(trail.last_tick()));
         let due = records.iter().filter(|(.., record)| may_purge(record, horizon)).map(|(id, ..)| *id);
         let due: Vec<Id> = due.collect();
-        // Rule 21: put back with its memory and unheard, an owner would stamp absences above the puts that it forgot.
-        if !due.is_empty() && !self.has_just_heard_quorum(env) {
-            return;
-        }
         let mut put_off = due.get(STEP_GRAVES).copied();
         for &id in due.iter().take(STEP_GRAVES).rev() {
             // A write to a cold row would be missing from the owner's own copy.

@@ -49,6 +49,7 @@ use self::state::phase::Phase;
 use self::withdrawal::Withdrawals;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Contact, Id, Neighbourhood, Sender, Span, kept};
 use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
@@ -156,13 +157,13 @@ impl Owner {
                     }
                 }
             }
-            ToOwner::Accepted { seq, vote } => {
+            ToOwner::Accepted { seq, vote, salt } => {
                 // A copy of the member may have answered for it, and the run that stays may lack the write.
                 if !vote.fresh {
                     let seated = self.claims.values_mut().filter(|it| it.roster.seat_of(from.id()).is_some());
                     seated.for_each(|claim| claim.owe_pass(env.cx.now));
                 }
-                let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
+                let Some(id) = self.requests.handle_accepted(env, from, (seq, salt), vote) else { return };
                 self.checks.stir();
                 self.polls.stir();
                 if self.requests.pages.has_any()
@@ -221,8 +222,11 @@ impl Owner {
         match reply {
             Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
             Reply::Promised { vote, seal_states, time, .. } => {
-                if let Some(time) = time.filter(|_| kept("a-promise-tells-the-time")) {
-                    env.cx.ring_clock.hear(time, env.cx.pace.real_now());
+                let (now, clock) = (env.cx.pace.real_now(), &mut env.cx.ring_clock);
+                match time {
+                    Some(time) if kept("a-promise-tells-the-time") => clock.hear(time, now),
+                    None if matches!(claim.phase, Phase::Preparing(_)) => clock.hear_no_time(now),
+                    _ => {}
                 }
                 let (first, seal_states) = (claim.span.first, self.withdrawals.sift(seal_states));
                 if let Some(parts) = claim.handle_promise(env.cx.now, (from.boot, tag), vote, seal_states) {
@@ -237,8 +241,8 @@ impl Owner {
             Reply::Fetched { is_under_recovery: true, .. }
             | Reply::Surveyed(Surveyed { is_under_recovery: true, .. })
                 if claim.sealed_into().is_none() => {}
-            Reply::Fetched { vote, stamp, content, record, .. } => {
-                claim.handle_fetched(env, (at, tag), vote, (stamp, content, record));
+            Reply::Fetched { vote, stamp, content, record, is_sealed, .. } => {
+                claim.handle_fetched(env, (at, tag), Fetched { vote, stamp, content, record, is_sealed });
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),
             Reply::Filling { fence, .. } if is_a_recovery_ahead(fence, claim.roster.epoch) => {}
@@ -275,7 +279,7 @@ impl Owner {
                 claim.call_off_handover(env, from.id());
                 self.stirred.push(span.first);
             }
-            (_, None) => {}
+            (Refusal::Forked(_), _) | (_, None) => {}
         }
     }
 

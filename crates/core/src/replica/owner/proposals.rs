@@ -13,7 +13,10 @@ use crate::context::parcels::Parcel;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
-use crate::types::{Ballot, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs};
+use crate::rules::descent::{Unchosen, salt_of};
+use crate::types::{
+    Ballot, Id, Mode, Peer, Record, Roster, Sender, Span, Tick, Time, Vote, Written, kept, secs,
+};
 use crate::wire::{Accept, Class, Letter, Outcome, ToMember};
 
 /// What holding a request costs besides its own bytes.
@@ -28,6 +31,8 @@ const CHOSEN_TIME_MAX: Duration = secs(3);
 /// One key's writes take at most one part in this many of the uplink.
 const UPLINK_PARTS: u32 = 4;
 const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
+/// A key takes no more writes while so many have no quorum, as its record names each.
+const UNCHOSEN_MAX: usize = 256;
 
 /// A key's state that some member has yet to acknowledge.
 struct Proposal {
@@ -39,6 +44,8 @@ struct Proposal {
     answers: Vec<(Client, Written)>,
     /// The sequence number of the first of those writes.
     first_seq: u64,
+    /// The key's proposal before this one, under the same ballot.
+    previous: Option<u64>,
     len: usize,
     /// When it was, or will be, first sent.
     sent_at: Time,
@@ -49,11 +56,18 @@ struct Proposal {
     give_up_at: Time,
 }
 
+/// A key that has proposals.
+#[derive(Default)]
+struct Key {
+    ballot: Ballot,
+    latest: Option<u64>,
+    unchosen: Unchosen,
+}
+
 #[derive(Default)]
 pub(super) struct Proposals {
     by_seq: BTreeMap<u64, Proposal>,
-    /// Each key's latest proposal, where writes are combined.
-    latest: FxHashMap<Id, u64>,
+    keys: FxHashMap<Id, Key>,
     /// For the caller to send.
     pub outcomes: Vec<(Client, Outcome)>,
     pub held_len: usize,
@@ -128,13 +142,26 @@ impl Proposal {
 impl Proposals {
     /// Makes a state the key's tip, and sends it. Across the internet, a write that comes hard on the heels
     /// of another waits a moment, and any that follow take its place.
-    pub fn add(&mut self, env: &mut Env, claim: &Claim, accept: Accept, answer: (Client, Written)) {
+    ///
+    /// `since` is the last tick of the state that it follows.
+    pub fn add(
+        &mut self,
+        env: &mut Env,
+        claim: &Claim,
+        (since, mut accept): (Option<Tick>, Accept),
+        answer: (Client, Written),
+    ) {
+        let (now, seq, key) = (env.cx.now, accept.order.tag, self.keys.entry(accept.id).or_default());
+        if key.ballot != claim.ballot {
+            *key = Key { ballot: claim.ballot, ..Key::default() };
+        }
+        accept.record = accept.record.map(|record| key.unchosen.extend(seq, since, record));
+        let previous = key.latest.replace(seq);
         let me = env.cx.me.contact;
         match kept("a-write-is-the-tip-at-once") {
             true => member::accept(env, &me, accept.clone()),
             false => env.cx.send(&me, ToMember::Accept(accept.clone().into())),
         }
-        let (now, seq) = (env.cx.now, accept.order.tag);
         let mut proposal = Proposal {
             len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len) + swapped_len(&accept),
             parcel: accept.record.as_ref().and_then(|record| Parcel::new(env.cx, accept.id, &record.value)),
@@ -143,15 +170,14 @@ impl Proposals {
             votes: Votes::default(),
             answers: vec![answer],
             first_seq: seq,
+            previous,
             sent_at: now,
             tries: 0,
             has_met_loss: false,
             resend_at: now,
             give_up_at: now + WRITE_TIME_MAX,
         };
-        if env.cx.links.policy().paces_writes
-            && let Some(previous) = self.latest.insert(proposal.accept.id, seq)
-        {
+        if let Some(previous) = previous.filter(|_| env.cx.links.policy().paces_writes) {
             self.combine(env, previous, &mut proposal);
         }
         proposal.resend_at = proposal.sent_at;
@@ -165,13 +191,16 @@ impl Proposals {
 
     /// When the key's latest state was, or will be, first sent.
     pub fn next_turn(&self, id: Id) -> Time {
-        let latest = self.latest.get(&id).and_then(|seq| self.by_seq.get(seq));
+        let latest = self.keys.get(&id).and_then(|key| self.by_seq.get(&key.latest?));
         latest.map_or(Time::default(), |latest| latest.sent_at)
     }
 
+    pub fn is_backed_up(&self, id: Id) -> bool {
+        self.keys.get(&id).is_some_and(|key| key.unchosen.count() >= UNCHOSEN_MAX)
+    }
+
     fn combine(&mut self, env: &mut Env, previous_seq: u64, next: &mut Proposal) {
-        let is_alike = |previous: &&Proposal| previous.accept.order.ballot == next.accept.order.ballot;
-        let Some(previous) = self.by_seq.get(&previous_seq).filter(is_alike) else { return };
+        let Some(previous) = self.by_seq.get(&previous_seq) else { return };
         let combined_max = env.cx.config.tuning.combined_writes_max;
         let mut writes_max = combined_max;
         if next.roster.keeps_trails() {
@@ -188,35 +217,55 @@ impl Proposals {
             next.answers.extend(previous.answers);
             next.accept.receipts.extend(previous.accept.receipts);
             next.accept.swapped.extend(previous.accept.swapped);
-            (next.first_seq, next.sent_at) = (previous.first_seq, previous.sent_at);
+            (next.first_seq, next.previous, next.sent_at) =
+                (previous.first_seq, previous.previous, previous.sent_at);
         }
     }
 
     fn remove(&mut self, seq: u64) -> Option<Proposal> {
         let proposal = self.by_seq.remove(&seq)?;
         self.held_len -= proposal.len;
-        if self.latest.get(&proposal.accept.id) == Some(&seq) {
-            self.latest.remove(&proposal.accept.id);
+        if self.keys.get(&proposal.accept.id).is_some_and(|key| key.latest == Some(seq)) {
+            self.keys.remove(&proposal.accept.id);
         }
         Some(proposal)
     }
 
-    /// Returns the key, if this vote completes its quorum.
-    pub fn handle_accepted(&mut self, env: &mut Env, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
+    /// Returns the key, if this vote completes a quorum.
+    pub fn handle_accepted(
+        &mut self,
+        env: &mut Env,
+        from: &Sender,
+        (seq, salt): (u64, Option<u32>),
+        vote: Vote,
+    ) -> Option<Id> {
         let proposal =
-            self.by_seq.get_mut(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
+            self.by_seq.get(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
+        if proposal.roster.keeps_trails() && salt != salt_of(proposal.accept.record.as_ref()) {
+            return None;
+        }
         // A loss would pass for a long round trip, and put off the next resend.
         if !proposal.votes.has(vote.seat) && !proposal.has_met_loss && proposal.is_short() {
             env.cx.note_reply(from, proposal.sent_at);
         }
+        // A member that has this state gives no vote for those that led to it.
+        let lacks_vote = |seq: &u64| self.by_seq.get(seq).is_some_and(|it| !it.votes.has(vote.seat));
+        let earlier = |seq: &u64| self.by_seq[seq].previous.filter(lacks_vote);
+        let covered: SmallVec<[u64; 4]> = std::iter::successors(Some(seq), earlier).collect();
+        covered.into_iter().rev().fold(None, |chosen, seq| self.count(env, seq, vote).or(chosen))
+    }
+
+    fn count(&mut self, env: &Env, seq: u64, vote: Vote) -> Option<Id> {
+        let proposal = self.by_seq.get_mut(&seq)?;
         proposal.votes.add(vote);
         let (votes, size) = (proposal.votes, proposal.roster.size());
         let chosen = (!proposal.is_chosen() && votes.is_quorum(size)).then_some(proposal.accept.id);
-        if chosen.is_some() {
+        if let Some(id) = chosen {
             if proposal.is_short() {
                 self.usual_time = (7 * self.usual_time + (env.cx.now - proposal.sent_at)) / 8;
             }
             proposal.finish(Outcome::Written, &mut self.outcomes);
+            self.keys.get_mut(&id).into_iter().for_each(|key| key.unchosen.note_chosen(seq));
         }
         if (0..size).all(|seat| votes.has(seat)) {
             self.remove(seq);

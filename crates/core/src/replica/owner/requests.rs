@@ -106,7 +106,11 @@ impl Requests {
         let now = env.cx.pace.real_now();
         if now >= job.expires_at && kept("no-write-begins-after-its-deadline") {
             match job.expiry {
-                Some(_) => self.answer(env, job.client, Outcome::Expired { clock: now.as_micros() }),
+                Some(_) => self.answer(
+                    env,
+                    job.client,
+                    Outcome::Expired { clock: env.cx.ring_clock.reading(now).as_micros() },
+                ),
                 None => self.refuse(env, job.client, job.id),
             }
             return true;
@@ -151,7 +155,8 @@ impl Requests {
             Command::Write(_) | Command::Get(_)
                 if is_open
                     && !lacks_room
-                    && !(matches!(job.command, Command::Write(_)) && claim.seats_a_host_twice())
+                    && !(matches!(job.command, Command::Write(_))
+                        && (claim.seats_a_host_twice() || env.cx.ring_clock.holds_writes()))
                     && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write"))
                     && let Some(tip) = env.disk.cell(job.id) =>
             {
@@ -192,8 +197,14 @@ impl Requests {
     }
 
     /// Returns the key, if this vote completes its quorum.
-    pub fn handle_accepted(&mut self, env: &mut Env, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
-        self.proposals.handle_accepted(env, from, seq, vote).inspect(|_| self.send_outcomes(env))
+    pub fn handle_accepted(
+        &mut self,
+        env: &mut Env,
+        from: &Sender,
+        state: (u64, Option<u32>),
+        vote: Vote,
+    ) -> Option<Id> {
+        self.proposals.handle_accepted(env, from, state, vote).inspect(|_| self.send_outcomes(env))
     }
 
     pub fn has_writes_in_flight(&self, span: Span) -> bool {

@@ -33,6 +33,7 @@ impl Case {
     fn bidding_under(roster: Roster) -> Case {
         let mut case = Case { bench: Bench::new(), owner: Owner::default(), sent: Vec::new() };
         let (env, holding) = (&mut case.bench.env(), Holding::new(roster, false));
+        env.cx.ring_clock.set(env.cx.pace.real_now());
         env.archive.join(env.disk, Lineage(1));
         env.disk.slots.set(Span::ALL, Slot::Held(holding.clone()));
         case.owner.claim(env, holding.route(Span::ALL));
@@ -91,7 +92,7 @@ impl Case {
                             vote,
                             seal_states: vec![(order.span, state)],
                             ticks: None,
-                            time: None,
+                            time: Some(crate::wire::RingTime(0)),
                         },
                     )
                 }
@@ -260,7 +261,7 @@ fn a_write_is_refused_from_a_read_only_node_with_no_deadline_or_with_a_birth_and
 fn a_write_that_another_run_of_a_member_acknowledged_is_followed_by_a_pass() {
     for fresh in [true, false] {
         let mut case = Case::leading();
-        case.hear(ToOwner::Accepted { seq: 1, vote: Vote { fresh, ..Vote::fresh(1) } });
+        case.hear(ToOwner::Accepted { seq: 1, vote: Vote { fresh, ..Vote::fresh(1) }, salt: None });
         let mut is_swept = false;
         for _ in 0..60 {
             case.wait(ms(100));

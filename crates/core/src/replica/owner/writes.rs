@@ -49,6 +49,7 @@ impl Requests {
             || env.cx.has_room_for_value(&sender.contact, returned_len)
                 && self.sessions.kept_len(sender.boot) < env.cx.config.tuning.owner_held_len_max / KEPT_PARTS;
         can_return
+            && !self.proposals.is_backed_up(job.id)
             && claim.roster.seats.iter().filter(is_soon).count() >= majority(claim.roster.seats.len())
             && self.proposals.next_turn(job.id) - env.cx.now <= time_max.min(TURN_WAIT_MAX)
     }
@@ -61,7 +62,7 @@ impl Requests {
         claim.owe_pass(env.cx.now);
         let accept =
             Accept { order, id, record: None, receipts: Vec::new(), mark: None, swapped: Vec::new() };
-        self.proposals.add(env, claim, accept, (client, as_read(None)));
+        self.proposals.add(env, claim, (None, accept), (client, as_read(None)));
     }
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
@@ -72,6 +73,7 @@ impl Requests {
         }
         // Only a write's attempt is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
+        let since = tip.as_ref().and_then(|tip| Some(tip.trail.as_ref()?.last_tick()));
         let before = tip.as_ref().map(Record::name);
         let (record, written) = match next_tip(env, claim, &job, tip.clone()) {
             Ok(applied) => applied,
@@ -110,7 +112,10 @@ impl Requests {
         self.proposals.add(
             env,
             claim,
-            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark: None, swapped },
+            (
+                since,
+                Accept { order, id, record, receipts: receipt.into_iter().collect(), mark: None, swapped },
+            ),
             (client, written),
         );
     }

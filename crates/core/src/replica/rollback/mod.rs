@@ -28,7 +28,9 @@ use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Holding;
 use crate::types::{Contact, Event, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
-use crate::wire::{Message, Pulse, Reading, Recollection, ToElection, ToMember, ToTransfer};
+use crate::wire::{
+    Message, Pulse, Reading, Recollection, Refusal, ToElection, ToMember, ToOwner, ToTransfer,
+};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
 const PULSE_INTERVAL_BUSY: Duration = secs(3);
@@ -373,6 +375,10 @@ impl Rollback {
     pub fn defer(&mut self, env: &mut Env, from: &Sender, message: Message) -> Option<Message> {
         if sole::has_ended_unsealed(env, &message) {
             self.take_disk_for_old(env, from);
+        }
+        if matches!(message, Message::Owner(ToOwner::Refused { reason: Refusal::Forked(run), .. }) if run == env.cx.me.boot)
+        {
+            self.end_run(Barrier::default());
         }
         self.note_heard(env.cx, from);
         if let Message::Transfer(ToTransfer::Fill(fill)) = &message

@@ -7,7 +7,7 @@ use crate::placement;
 use crate::serve::search::likely_members;
 use crate::serve::{Env, paths};
 use crate::types::{Ballot, Boot, Contact, Features, Id, Peer, Sender, ms, secs};
-use crate::wire::{Command, Expiry, Route, Submit, ToOwner};
+use crate::wire::{Expiry, Route, Submit, ToOwner};
 
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
 const NEAR_TRUST: Duration = ms(50);
@@ -90,7 +90,7 @@ impl Target {
         let (now, clock) = (env.cx.pace.real_now(), &env.cx.ring_clock);
         let (date, deadline) = (clock.date(begin_by, now), now + clock.left(begin_by, now));
         let by_reading = match self.boot == env.cx.me.boot {
-            true => Some(deadline),
+            true => Some(clock.reading(deadline)),
             false => env.cx.clocks.translate((self.id(), self.boot), deadline, now),
         };
         if date.is_none_or(|date| date.error_ms.is_none()) || !self.peer.supports(Features::RING_CLOCK) {
@@ -110,16 +110,8 @@ impl Target {
         }
     }
 
-    /// A get that has expired already, which every release answers with its clock.
     pub fn clock_question(&self, env: &mut Env, key: Id) -> ToOwner {
-        ToOwner::Submit(Submit {
-            serial: env.cx.next_serial(),
-            open_from: 0,
-            owner: (self.boot, self.peer.incarnation),
-            command: Command::Get(key),
-            resend: None,
-            expiry: Some(Expiry::At { owners_clock: 0, date: None }),
-        })
+        ToOwner::Submit(Submit::clock_question(env.cx.next_serial(), (self.boot, self.peer.incarnation), key))
     }
 
     pub fn id(&self) -> Id {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::rules::Recall;
-use crate::types::{Id, Record, Span, Summary, Time};
+use crate::types::{Id, Span, Summary, Time};
 use crate::wire::Surveyed;
 use rangemap::RangeInclusiveSet;
 
@@ -44,7 +44,7 @@ pub struct Survey {
 #[derive(Clone, Debug)]
 pub struct Fetch {
     pub tag: u64,
-    pub recall: Recall<Option<Record>>,
+    pub recall: Recall,
     pub began: Time,
     pub resend_at: Time,
     pub tries: u32,

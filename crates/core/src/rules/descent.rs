@@ -1,0 +1,140 @@
+//! Rule 22: under one ballot, a state replaces only those that led to it.
+//!
+//! An owner that is put back with its memory keeps its ballot, and its stamps run on past the writes that it forgot.
+//! So stamps can't order its two histories. Trails can: each write adds its note's hash to the salt, and taking the
+//! hashes off again gives the salts of the states before.
+
+use std::collections::VecDeque;
+
+use super::{Cell, Holding};
+use crate::types::{Ancestors, Ballot, Record, Roster, RosterInfo, Stamp, Tick, Version, is_excused, kept};
+use crate::wire::Content;
+
+/// Whether `earlier` is `later`, or led to it. An earlier state with no trail shows nothing, and passes.
+///
+/// What is older than a trail reaches passes too. Its owner had a quorum for a state that late.
+pub fn includes(later: Option<&Record>, earlier: Option<&Record>, horizon: Tick) -> bool {
+    let Some(earlier) = earlier.and_then(|record| record.trail.as_ref()) else { return true };
+    let Some(record) = later else { return earlier.last_tick() <= horizon };
+    let Some(trail) = &record.trail else { return false };
+    let before = |salt: &mut u64, hash| {
+        *salt = salt.wrapping_sub(hash);
+        Some(*salt)
+    };
+    let noted = record.notes().rev().map(|note| note.hash()).scan(trail.salt, before);
+    [trail.salt].into_iter().chain(noted).any(|salt| salt == earlier.salt)
+        || match &trail.unchosen {
+            Some(Ancestors { since, salts }) => {
+                earlier.last_tick() <= *since || salts.contains(&(earlier.salt as u32))
+            }
+            None => earlier.last_tick() <= trail.floor(),
+        }
+}
+
+/// What a vote names the state by, since both histories may have used its sequence number.
+pub fn salt_of(record: Option<&Record>) -> Option<u32> {
+    Some(record?.trail.as_ref()?.salt as u32)
+}
+
+/// An owner's states of one key that have no quorum yet, the oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Unchosen(VecDeque<Link>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Link {
+    seq: u64,
+    /// That of the state before.
+    since: Tick,
+    tick: Tick,
+    salt: u32,
+}
+
+impl Unchosen {
+    /// Returns the record to propose. If its notes don't reach back to a chosen state, it names those between.
+    pub fn extend(&mut self, seq: u64, tip: Option<Tick>, next: Record) -> Record {
+        let Some(trail) = next.trail.as_ref() else { return next };
+        let (tick, salt, floor) = (trail.last_tick(), trail.salt as u32, trail.floor());
+        self.0.push_back(Link { seq, since: tip.unwrap_or(floor), tick, salt });
+        let dropped = self.0.iter().take_while(|link| link.tick <= floor);
+        let since = self.0[0].since;
+        let ancestors = (since < floor && kept("a-record-names-its-unchosen-ancestors"))
+            .then(|| Ancestors { since, salts: dropped.map(|link| link.salt).collect() });
+        next.with_unchosen(ancestors)
+    }
+
+    pub fn note_chosen(&mut self, seq: u64) {
+        self.0.drain(..self.0.partition_point(|link| link.seq <= seq));
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// What a member makes of a state that its owner sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Sound,
+    /// It can't tell, so it gives no vote.
+    Doubtful,
+    /// The owner has forgotten what it did.
+    Forked,
+}
+
+impl Holding {
+    /// For a write, or for one key of a sweep, which comes with a `horizon`.
+    pub fn judge(&self, own: &Cell, stamp: Stamp, next: Option<&Record>, horizon: Option<Tick>) -> Verdict {
+        let ((own_stamp, content), own) = (self.state_of(own), own.record.as_ref());
+        if !self.roster.keeps_trails()
+            || own_stamp.ballot != stamp.ballot
+            || content == Content::Unknown
+            || own.map(Record::name) == next.map(Record::name)
+        {
+            return Verdict::Sound;
+        }
+        let known = self.ticks.into_iter().chain(self.roster.ticks).map(|bounds| bounds.horizon);
+        if stamp <= own_stamp {
+            // The vote for a later state counts for this one too, if the owner made both.
+            if kept("a-vote-is-for-the-state-held") { Verdict::Doubtful } else { Verdict::Sound }
+        } else if self.seal_under(stamp.ballot).is_some() && kept("sealed-contents-are-final") {
+            Verdict::Forked
+        } else if includes(next, own, known.chain(horizon).max().unwrap_or_default())
+            || !kept("a-state-replaces-only-its-ancestors")
+        {
+            Verdict::Sound
+        } else if next.is_none() && horizon.is_none() {
+            // This member may have missed the horizon that a purge went by.
+            Verdict::Doubtful
+        } else {
+            Verdict::Forked
+        }
+    }
+
+    /// Whether one of this member's floor and a sweep of the same ballot is a seal, and the other comes after it and isn't
+    /// that seal. An owner that remembered a seal would withdraw it by a bid.
+    pub fn is_at_odds_with(&self, stamp: Stamp, seal: Option<&Roster>) -> bool {
+        let own = self.seal_under(stamp.ballot);
+        let is_sealed_first = own.is_some() && self.floor <= stamp || seal.is_some() && stamp <= self.floor;
+        self.roster.keeps_trails() && is_sealed_first && own != seal && kept("a-ballot-seals-once")
+    }
+
+    /// Whether a seal names another state than one that this member was sent under a later stamp, and would keep.
+    pub fn outlives_seal(&self, own: &Cell, stamp: Stamp, sealed: Option<Version>) -> bool {
+        self.roster.keeps_trails()
+            && self.state_of(own).0.ballot == stamp.ballot
+            && !self.takes(stamp, own.stamp)
+            && own.record.as_ref().map(Record::name) != sealed
+            && kept("no-write-outlives-a-seal")
+    }
+
+    fn seal_under(&self, ballot: Ballot) -> Option<&Roster> {
+        self.seal_state.seal.as_ref().filter(|_| self.seal_state.ballot == ballot)
+    }
+}
+
+/// How many seats may have acknowledged one history of a ballot. The owner forgets, so it counts for both.
+pub(super) fn backers_max(roster: &RosterInfo, ballot: Ballot, denies: impl Fn(u8) -> bool) -> usize {
+    let owner = roster.owner(ballot).0.id();
+    let seats = (0..).zip(&roster.seats);
+    seats.filter(|(seat, peer)| peer.id() == owner || !is_excused(peer) && !denies(*seat)).count()
+}

@@ -1,0 +1,59 @@
+# Pauses that the ring clock missed
+
+## The problem
+
+[The ring clock](ring-clock.md) left three ways for a paused machine to begin a late write. Each had a simulated story that failed.
+
+| case | why the write landed |
+| --- | --- |
+| Most hosts are paused | The owner ran, and refused the write. Its next poll then put its clock *back* to the majority's, and the second try looked timely. |
+| The owner or its members run 0.3.0 | They check no date, and their promises tell no time. A new reading of the owner's clock gave the write its whole time again. |
+| The pause comes before the clock is set | A first correction can't be told from a wrong wall clock, so it did not count. |
+
+## Most hosts
+
+Clocks stop together, as when a hypervisor sleeps. They don't leap together. And a write that was saved during the pause took a quorum, so at least two hosts ran.
+
+| option | verdict |
+| --- | --- |
+| The latest clock wins | Each leap of one wild clock refuses every write under way in the ring. |
+| The same, but a host is believed once in ten minutes | It still misses a second pause, and laptops that wake a second off would keep a large ring unsure. |
+| A node that steps back remembers it, and ages the writes from before | Writes and promises would have to carry that. It does nothing for fences, since the paused entry node never learns that it missed time. |
+| **Two hosts that agree on a later time win** | Chosen |
+
+Each node keeps the latest time that it and another host agreed on, which is *seconded*. No clock stays over 0.5 s below such a time. Nodes in doubt pass it on, so it spreads from two hosts to all.
+Five random witnesses may all have been paused, so a node asks its fellows too before it steps back, or dismisses the time of a promise. A node that is sure sends none of this.
+
+The later side of a healed cut now wins, where the larger one did. The other side refuses the writes that it has in hand, if the two differ by a deadline.
+
+## Nodes of 0.3.0
+
+The earlier entry gave this up because the first upgraded node has nobody to ask. But every release tells its own clock, and a difference of two readings needs no common time.
+So three successors that run 0.3.0 serve as *stopwatches* in each poll.
+
+I first meant each write to wait for a poll. It is enough that each *reading* does: a deadline that is reckoned from a reading is safe against any later pause, and the poll counts the earlier ones.
+So the reading is held at the door, and the write path is unchanged. Only a write to an owner that has not been written to for 3 to 6 s waits, for one more round trip. A silent witness holds it up for one timeout.
+
+A promise with no time makes the new owner hold writes until a poll. Its own readings now include the time that it missed, for entry nodes of 0.3.0.
+
+In the simulator, the stand-ins for 0.3.0 at first kept polling one another. Each counted the others' missed time as its own, and their clocks ran away. They now keep no ring time, and are sent no date.
+A story then showed that a thawed member usually begins a new run, which takes over its requests and had lost its stopwatches. They are now handed on with the ring's time.
+
+In qemu, a gateway was paused for 30 s with eight puts waiting. All eight were refused, beside three members of 0.3.0 and beside three of this release, with earlier writes and without (one run each).
+
+## Before the clock is set
+
+A node that starts, is paused and then meets its ring sees just what a node with a slow wall clock sees. Counting the first correction as missed time would mend that for wall clocks that are right, and miss one that is ahead.
+So a node takes no write until its clock is set, and for 0.25 s more, in which the ports read what has waited. It is not ready until then, and its ports' clock then leaps, which voids earlier fences.
+A node with no peers sets its clock at once, so a new ring's nodes take the founder's time in one round trip. After a whole ring's restart, writes wait for 2 s of agreement.
+
+## What can't be mended
+
+| pause | the world that looks the same |
+| --- | --- |
+| No two hosts that the node reaches ran through it | With none, there was no pause. With one, that host's clock leapt. It can leap again at any moment, so a rule that always believes it lets one clock refuse every write, and any other rule misses some pause. No quorum ran, so nothing was saved or read during it. |
+| The owner is paused, and begins the write under its old ballot before it hears a host that ran | The pause fell just after the owner's last look at its clock. No check removes that moment. If another member ordered a write meanwhile, the old ballot gets no quorum. |
+| The paused entry node runs 0.3.0 | It reckons a new deadline from a new reading, and sends the bytes of a new write. |
+
+One case is narrower than it was and not gone. A write to an owner of 0.3.0 rests on the entry node's poll alone. If every host in that poll but one was paused or restarted with it, the pause is unseen, though others ran.
+That owner checks no date, so only a reading of its clock from before the pause would do. No node can hold one of every owner that it may ever write to.
