@@ -276,7 +276,7 @@ impl<'a> Driver<'a> {
             self.around.transport.set_duties(duties);
         }
         for transmit in self.core.poll_transmits() {
-            if let Some(hint) = self.core.hint(&transmit.to) {
+            if let Some(hint) = self.core.hint(&transmit.to, &transmit.packet) {
                 self.around.transport.note_hint(&transmit.to, hint);
             }
             self.around.transport.send(transmit);

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::relays::{Duties, Hint};
 use crate::types::{Contact, RelayStatus, RelayTerms, Time};
+use crate::wire::Packet;
 
 impl Node {
     pub fn set_relay_terms(&mut self, now: Time, terms: RelayTerms) {
@@ -16,8 +17,8 @@ impl Node {
     }
 
     /// For the receiver of each packet. `None` in a ring with no hidden node.
-    pub fn hint(&self, to: &Contact) -> Option<Hint> {
-        self.relays.hint(&self.cx, &self.ring, to)
+    pub fn hint(&self, to: &Contact, packet: &Packet) -> Option<Hint> {
+        self.relays.hint(&self.cx, &self.ring, to, packet)
     }
 
     pub fn relay_status(&self) -> RelayStatus {

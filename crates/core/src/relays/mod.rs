@@ -31,7 +31,8 @@ use crate::ring::Overlay;
 use crate::types::{
     Contact, Fitness, Intake, Peer, Reach, RelayLack, RelayStatus, RelayTerms, Sender, Time, secs,
 };
-use crate::wire::Relaying;
+use crate::wire::ring::OverlayMessage;
+use crate::wire::{Message, Packet, Relaying};
 
 /// A relay gives this part of its uplink.
 const UPLINK_PARTS: u64 = 4;
@@ -257,10 +258,11 @@ impl Relays {
         std::mem::take(&mut self.has_new_duties).then(|| self.duties.clone())
     }
 
-    pub fn hint(&self, cx: &Context, ring: &Overlay, to: &Contact) -> Option<Hint> {
+    pub fn hint(&self, cx: &Context, ring: &Overlay, to: &Contact, packet: &Packet) -> Option<Hint> {
         self.duties.is_needed.then(|| Hint {
             hidden: ring.hidden_at(to).cloned(),
             is_silent: ring.is_probing(to.id()) || cx.links.is_unresponsive(to.id(), cx.now),
+            is_ping: packet.messages.iter().any(|it| matches!(it, Message::Overlay(OverlayMessage::Ping(_)))),
         })
     }
 }

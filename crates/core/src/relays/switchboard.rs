@@ -2,7 +2,8 @@
 //! hold one, since acknowledgements and others' datagrams never reach the core.
 //!
 //! A hidden peer is reached the way that it was last heard, and otherwise through one of its relays. One that has
-//! fallen silent is sent short datagrams by every way, so a relay's death costs one timeout and is never taken for its own.
+//! fallen silent is tried through the next, and is pinged by every way. So a relay's death costs one timeout, and is never
+//! taken for its tenant's. To send it more by every way would feed the congestion that may be why it is silent.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub struct Duties {
 pub struct Hint {
     pub(super) hidden: Option<Peer>,
     pub(super) is_silent: bool,
+    pub(super) is_ping: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +99,8 @@ struct Way {
     hidden: Option<Peer>,
     /// How it was last heard through a relay, and when.
     back: Option<(Leg, Time)>,
-    silent_at: Option<Time>,
+    /// When it was pinged for being silent, if that was the last packet.
+    pinged_at: Option<Time>,
     /// When a flow first sent what has not been answered.
     awaited_since: Option<Time>,
     /// No way by which it was heard before this is trusted.
@@ -151,10 +154,15 @@ impl Switchboard {
     }
 
     /// Comes before each of the core's packets.
-    pub fn note_hint(&mut self, to: &Contact, Hint { hidden, is_silent }: Hint, now: Time) {
+    pub fn note_hint(&mut self, to: &Contact, Hint { hidden, is_silent, is_ping }: Hint, now: Time) {
         if hidden.is_some() || self.duties.is_tunnelled || self.has_way(to) {
             let way = self.way(to);
-            (way.hidden, way.silent_at) = (hidden, is_silent.then_some(now));
+            (way.hidden, way.pinged_at) = (hidden, (is_silent && is_ping).then_some(now));
+            if is_silent {
+                way.turn += 1;
+                // For a peer with no record, that is the only way.
+                way.back.take_if(|(leg, _)| leg.relay.is_some() && way.hidden.is_some() && !is_ping);
+            }
         }
     }
 
@@ -226,7 +234,7 @@ impl Switchboard {
             Some((leg, _)) if leg.relay.is_some() || way.hidden.is_some() => leg,
             _ => legs.get(way.turn % legs.len().max(1)).copied().unwrap_or(Leg { relay: None, to: to.addr }),
         };
-        let is_silent = cargo == Cargo::Short && way.silent_at.is_some_and(|at| at >= heard_at);
+        let is_silent = cargo == Cargo::Short && way.pinged_at.is_some_and(|at| at >= heard_at);
         // The answers to its earlier datagrams may be what is lost, so those to this one must come back the same way.
         let open_port = duties.address.filter(|_| duties.is_open && !is_silent).map(|addr| addr.port());
         let pass = Pass { to: name_of(to), cargo, open_port, onward: None, origin: None };

@@ -116,20 +116,21 @@ fn a_relay_keeps_to_its_budget_and_sheds_copies_first_and_a_quiet_tenant_never()
 }
 
 /// Node 5 calls node 9, which is behind relays 1, 2 and 3.
-struct Caller(Switchboard);
+/// The flag says whether it sends pings.
+struct Caller(Switchboard, bool);
 
 impl Caller {
     fn new(own_relays: &[u8]) -> Caller {
         let (mut board, relays) = (Switchboard::default(), own_relays.iter().map(|it| addr(*it)).collect());
         let is_tunnelled = !own_relays.is_empty();
         board.set_duties(Duties { is_needed: true, relays, is_tunnelled, ..Duties::default() });
-        Caller(board)
+        Caller(board, true)
     }
 
     fn paths(&mut self, cargo: Cargo, is_silent: bool, at_ms: u64) -> Paths {
         let hidden = node(9, |it| it.set_relays(Some([1, 2, 3].map(addr).into())));
         let (to, now) = (hidden.contact, Time(0) + ms(at_ms));
-        self.0.note_hint(&to, Hint { hidden: Some(hidden), is_silent }, now);
+        self.0.note_hint(&to, Hint { hidden: Some(hidden), is_silent, is_ping: self.1 }, now);
         self.0.paths(&to, cargo, now)
     }
 
@@ -142,19 +143,24 @@ impl Caller {
 }
 
 #[test]
-fn a_hidden_peer_is_called_as_it_was_heard_and_by_every_way_once_it_is_silent() {
+fn a_hidden_peer_is_called_as_it_was_heard_and_pinged_by_every_way_once_it_is_silent() {
     let (mut caller, lent) = (Caller::new(&[]), SocketAddr::new(addr(9).ip(), 50_000));
     assert_eq!(caller.next(Cargo::Short, false, 1), [addr(2)]);
     caller.0.note_heard(&Contact { addr: lent, ..open(9).contact }, None, Time(0) + ms(2));
     assert_eq!(caller.next(Cargo::Short, false, 3), [lent]);
     assert_eq!(caller.next(Cargo::Short, true, 4), [addr(1), addr(2), addr(3), lent]);
-    assert_eq!(caller.next(Cargo::Short, false, 21_000), [addr(2)]);
+    assert_eq!(caller.next(Cargo::Short, false, 21_000), [addr(3)]);
+    caller.1 = false;
+    assert_eq!(
+        [1, 2, 3].map(|at| caller.next(Cargo::Short, true, 22_000 + at)),
+        [1, 2, 3].map(|it| [addr(it)])
+    );
 }
 
 #[test]
 fn a_flow_that_is_not_acknowledged_moves_to_another_relay() {
     let mut caller = Caller::new(&[]);
-    let mut tried: Vec<_> = (1..200).flat_map(|step| caller.next(Cargo::Copy, true, 10 * step)).collect();
+    let mut tried: Vec<_> = (1..200).flat_map(|step| caller.next(Cargo::Copy, false, 10 * step)).collect();
     tried.dedup();
     assert_eq!(tried, [2, 3, 1].map(addr));
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use ringkeep_core::relays::{Path, Paths, RELAYS, RELAYS_MIN, TENANTS_USUAL_MAX};
 use ringkeep_core::wire::{Cargo, Envelope};
-use ringkeep_core::{Contact, RelayStatus, RelayTerms, Time};
+use ringkeep_core::{Contact, Packet, RelayStatus, RelayTerms, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{World, trace};
@@ -125,9 +125,9 @@ impl World {
     }
 
     /// `None` while the sender knows of no hidden node.
-    pub(super) fn paths(&mut self, m: usize, to: &Contact, cargo: Cargo) -> Option<Paths> {
+    pub(super) fn paths(&mut self, m: usize, to: &Contact, packet: &Packet, cargo: Cargo) -> Option<Paths> {
         let (now, process) = (Time(self.now), self.machines[m].process.as_mut()?);
-        if let Some(hint) = process.node.hint(to) {
+        if let Some(hint) = process.node.hint(to, packet) {
             process.switchboard.note_hint(to, hint, now);
         }
         (!process.switchboard.is_idle()).then(|| process.switchboard.paths(to, cargo, now))

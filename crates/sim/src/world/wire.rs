@@ -87,7 +87,7 @@ impl World {
             Lane::Value => Cargo::Value,
             Lane::Copy => Cargo::Copy,
         };
-        let Some(paths) = self.paths(flight.source, &flight.to, cargo) else {
+        let Some(paths) = self.paths(flight.source, &flight.to, &flight.packet, cargo) else {
             return self.send_leg(flight, len, bulk);
         };
         let mut wrappings = Wrapping::of_each(paths, flight.from.contact.addr, flight.to.addr);
