@@ -24,7 +24,7 @@ const SEARCH_TIME_MAX: Duration = secs(2);
 const SEARCH_GAP_MIN: Duration = ms(250);
 const SEARCH_GAP_PRESSING_MAX: Duration = secs(4);
 const SEARCH_GAP_MAX: Duration = secs(30);
-const NEAREST_ASKED: usize = 6;
+pub const NEAREST_ASKED: usize = 6;
 /// They are reached even through a router whose table is full.
 const STEADY_ASKED: usize = 3;
 const STEADY: Duration = secs(3);

@@ -23,6 +23,7 @@ use std::time::Duration;
 pub use self::choice::{RELAYS, RELAYS_MIN, choose_relays, relay_cost};
 use self::crowding::Crowding;
 use self::hiring::Hiring;
+pub use self::hiring::NEAREST_ASKED;
 use self::leases::Leases;
 pub use self::leases::{TENANTS_MAX, TENANTS_USUAL_MAX};
 pub use self::switchboard::{Duties, Hint, Path, Paths, RelayTraffic, Switchboard};

@@ -31,7 +31,11 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
         let mut nodes: Vec<_> = configs.iter_mut().flatten().map(|config| &mut config.me).collect();
         super::positions::learn(&mut nodes, &fleet.shards[0].world.settings, &mut fleet.rng);
     }
-    super::relays::assign(configs.iter_mut().flatten().collect(), &mut fleet.rng);
+    super::relays::assign(
+        configs.iter_mut().flatten().collect(),
+        &fleet.shards[0].world.settings,
+        &mut fleet.rng,
+    );
     let mut peers: Vec<Peer> = configs.iter().flatten().map(|config| Peer::new(config.me.clone())).collect();
     peers.sort_by_key(|peer| peer.id());
     let (ids, records): (Vec<Id>, Vec<Record>) = preloaded(fleet.dataset).into_iter().unzip();
