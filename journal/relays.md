@@ -18,7 +18,7 @@ Hole punching gained 3 KB/s and no time, and a rule that kept a quorum on open n
 The study sent each datagram through a random relay. I reckoned what that does to the failure detector: four pings that each take the dead relay one time in three, and two of four probers as unlucky, is about one false
 death in 10,000 trials, and every relay's death starts dozens. Taking turns does not mend it, since other traffic falls between the pings. Random paths would also pass for jitter in a flow.
 
-So a way is kept, and a *silent* peer is sent each short datagram by all ways. The replay window already drops the copies. My first idea was to let the switchboard notice silence by itself: sent to, and not heard for 250 ms.
+So a way is kept, and a *silent* peer is pinged by all ways. The replay window already drops the copies. My first idea was to let the switchboard notice silence by itself: sent to, and not heard for 250 ms.
 But a reply is never answered, so a neighbour's next message would have gone fourfold most of the time. The core knows what it is waiting for, and tells.
 
 Those copies also say that the sender is not open. If its own port has just closed, the answers then come back through the relay.
@@ -45,6 +45,8 @@ The lab's script passed at the first try. Seeds with hidden nodes did not: 7 of 
 | Two copies of a hidden node ran on | They shared one lease at each relay, so a challenge came back to its sender. | A lease for each run. |
 | A newcomer waited for ever | Its one known peer was near, so a search ended before the far offers came, and it never measured those. | A search with no offer waits 2 s, and offers count as round trips. |
 | A leave never ended, with no table | It knew no relays of the members that lookups and reports named. And a waiting node that was told to leave was never let onto the ring. | Such records are kept. It joins, and then leaves. |
+| After a crush on lines of 0.5 Mbit/s, requests still failed 15 s later | Every datagram to a silent peer went threefold, unseen by the send budget, and was answered through a relay. Relays shed 13,000 of 29,000 messages in 7 s, which made more peers silent. | Only pings go by every way. All else takes the next relay. |
+| A hidden node in south Asia, with relays on other continents, was found unfit | A line's trial takes any wait over 400 ms for a bad line, and these round trips had four legs. | The limit grows with the legs. |
 | Newcomers stayed gateways | Over 12 hidden nodes on three open ones. That is the design. | The simulator keeps within the relays' room. |
 
 Writing the leave fault showed that the last open nodes could leave gracefully and strand everyone. `leave` now refuses.

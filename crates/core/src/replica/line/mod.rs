@@ -187,7 +187,10 @@ impl LineJudge {
                     Fitness::Good => (QUORUM_TIME_MAX, 0),
                     _ => (SPARED_TIME_MAX, 1),
                 };
-                let is_late = cx.is_due(*began + time_max.max(self.allowance));
+                // A call to a hidden fellow takes a leg more, and so does its answer to a hidden node.
+                let is_relayed = awaited.iter().any(|fellow| fellow.is_hidden());
+                let legs = 2 + u32::from(is_relayed) + u32::from(is_relayed && cx.me.is_hidden());
+                let is_late = cx.is_due(*began + (time_max * legs / 2).max(self.allowance));
                 if is_choked || is_late || waits.len() >= awaited.len() + margin {
                     self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
                         && cx.budget.rate() >= SWIFT_RATE;
