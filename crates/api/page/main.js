@@ -156,7 +156,7 @@ function showRelaying({ relays, tenants, advice, relayed_bytes, forwarded_bytes,
     "relaying",
     ...row("Peers reach this node through", relays, `${size(relayed_bytes)} sent through relays`),
     ...row("This node relays for", tenants, passed),
-    ...(advice ? [html("p", "note", `That is enough, but ${advice}, if you can.`)] : []),
+    ...(advice ? [html("p", "note", `That is enough. Directly, ${advice}, if you can.`)] : []),
   );
 }
 

@@ -110,7 +110,7 @@ fn describe_relaying(Process { relaying, .. }: &Process) -> Vec<String> {
         ));
         lines.extend(listed(&relaying.relays));
         lines.extend(
-            relaying.advice.iter().map(|advice| format!("That is enough, but {advice}, if you can.")),
+            relaying.advice.iter().map(|advice| format!("That is enough. Directly, {advice}, if you can.")),
         );
     }
     if !relaying.tenants.is_empty() {
