@@ -1,5 +1,6 @@
 """Drives the status page in Chromium. With SCREENSHOT=docs/status-page.png, also renews that picture."""
 
+import json
 import os
 import random
 import re
@@ -59,6 +60,26 @@ def test_markup_in_a_host_and_a_key_stays_text(page: Page, tmp_path: Path) -> No
 
         process.kill()
         expect(page.locator("#state")).to_have_text("No answer")
+
+
+def test_the_page_and_status_say_who_relays_for_whom(
+    page: Page, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with dev_ring(tmp_path, nodes=3, replicas=7) as ring:
+        closed = set(range(1024, 2**16)) - {node.http_port + 2 for node in ring.nodes}
+        (tmp_path / "nat.json").write_text(json.dumps({"hidden": list(closed)}))
+        monkeypatch.setenv("RINGKEEP_EMULATE", str(tmp_path / "nat.json"))
+        page.goto(ring.nodes[0].url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        expect(page.locator("#relay-card")).to_be_hidden()
+        with ring.joined(MARKUP) as (hidden, _):
+            expect(page.locator("#relaying")).to_contain_text(f"This node relays for {MARKUP}")
+            expect(page.locator("img")).to_have_count(1)
+            page.goto(hidden.url)
+            expect(page.locator("#relaying")).to_contain_text("Peers reach this node through")
+            expect(page.locator("#state")).to_have_text("Ready")
+            assert b"Peers reach it through" in run(RINGKEEP, "status", "--node", hidden.url)
+            assert b"\nringkeep_hidden 1\n" in hidden.http("GET", "/metrics").body
 
 
 def test_the_page_says_only_what_is_true_now(page: Page, tmp_path: Path) -> None:
