@@ -2,4 +2,5 @@
 
 mod absences;
 mod bad_lines;
+mod relays;
 mod scale;
