@@ -21,6 +21,7 @@ ROOT = Path(__file__).resolve().parent.parent
 RINGKEEP = Path(os.environ.get("RINGKEEP", ROOT / "target/release/ringkeep")).resolve()
 WRITE_TOKEN, READ_TOKEN = "test-write-token", "test-read-token"
 MIB = 1 << 20
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 def wait_for(condition: Callable[[], object], what: str, seconds: float = 90) -> None:

@@ -15,7 +15,8 @@ from threading import Event
 from typing import Any
 
 import pytest
-from harness import MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
+from harness import FAKETIME, MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
+from known_issue import known_issue, the_bug
 
 TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
 
@@ -125,6 +126,32 @@ def test_an_archive_and_an_index_equal_an_export_after_kills_under_load(tmp_path
             wait_for(lambda: lines(run(*search, "find", *value.split())) == [key], "the latest value")
 
 
+@pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
+def test_once_prints_a_whole_backlog_by_a_slow_clock_and_ends_under_load(
+    node: Node, key: str, tmp_path: Path
+) -> None:
+    follow = [str(RINGKEEP), "follow", f"--node={node.url}", f"--prefix={key}", f"--out={tmp_path}", "--once"]
+    clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME=-1h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    backlog, stop = {f"{key}/{number}" for number in range(60)}, Event()
+
+    def write() -> None:
+        while not stop.wait(0.005):
+            node.http("PUT", f"/v1/keys/{key}/busy", b"v")
+
+    run(*follow)
+    for name in backlog:
+        assert node.http("PUT", f"/v1/keys/{name}", b"v" * 200_000).status == 201
+    with ThreadPoolExecutor() as pool, subprocess.Popen([*clock, *follow], stdout=subprocess.PIPE) as process:
+        pool.submit(write)
+        try:
+            time.sleep(7)  # A reader that is slower than a lap.
+            output, _ = process.communicate(timeout=90)
+        finally:
+            stop.set()
+            process.kill()
+    assert (process.returncode, backlog - {change["key"] for change in lines(output)}) == (0, set())
+
+
 @pytest.fixture
 def named(small_ring: Ring, tmp_path: Path) -> Iterator[Node]:
     """A gateway whose tokens have names."""
@@ -202,3 +229,30 @@ def test_revert_undoes_a_vandal_and_no_other_edit(named: Node, key: str, tmp_pat
     after = good | {"mended": "better", "unseen": "better", "early": "kept", "older": "bad"}
     assert records() == after
     assert (json.loads(command(*revert, "--json").stdout)["reverted"], records()) == (0, after)
+
+
+@known_issue
+def test_revert_keeps_a_member_that_another_writer_added(named: Node, key: str, tmp_path: Path) -> None:
+    tokens = {name: {"Authorization": f"Bearer {token}"} for name, token in TOKENS.items()}
+    (tmp_path / "admin").write_text(TOKENS["admin"])
+    access = [f"--node={named.url}", f"--token-file={tmp_path / 'admin'}"]
+
+    def add(writer: str, member: str) -> None:
+        assert named.http("PATCH", f"/v1/keys/{key}", {"add": [member]}, tokens[writer]).status == 200
+
+    add("editor", "first")
+    run(RINGKEEP, "follow", *access, f"--prefix={key}", f"--out={tmp_path / 'a'}", "--all", "--once")
+    add("editor", "second")
+    add("vandal", "spam")
+    revert = [
+        str(RINGKEEP),
+        "revert",
+        *access,
+        f"--archive={tmp_path / 'a'}",
+        "--writer=vandal",
+        "--since=1h",
+    ]
+    assert subprocess.run(revert, check=False, timeout=120).returncode in (0, 4)
+    members = named.http("GET", f"/v1/sets/{key}", None, tokens["admin"]).json["members"]
+    with the_bug():
+        assert "second" in members

@@ -6,9 +6,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from harness import RINGKEEP, Node, Ring, free_ports, run, running, wait_for
+from harness import FAKETIME, RINGKEEP, Node, Ring, free_ports, run, running, wait_for
 
-FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 HOUR_MS = 3_600_000
 
 

@@ -62,7 +62,7 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         (prefix, cursor) = (kept.clone(), Some(saved.clone()));
     }
     let (mut has_begun, mut complain_at, mut is_lagging) = (false, Instant::now(), false);
-    let mut backlog = Backlog::until_now();
+    let mut backlog = Backlog::until_now(prefix.clone());
     loop {
         let wait = (has_begun && !args.once).then_some(WAIT_SECONDS);
         let request = ChangesRequest {
@@ -75,7 +75,7 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         // A wrong address should show at once.
         let patience = if has_begun && !args.once { Duration::MAX } else { client.timeout() };
         let reply = next_changes(&client, request, patience).await?;
-        let is_last = args.once && backlog.ends_with(&reply);
+        let is_last = args.once && backlog.ends_with(&client, &reply).await?;
         let (Changes { changes, cursor: next, lagging, reread }, mut lines) = (reply, Vec::new());
         Line::all_of(changes, reread).for_each(|line| line.write(&mut lines));
         tokio::task::block_in_place(|| {

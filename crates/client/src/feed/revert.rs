@@ -144,18 +144,18 @@ async fn catch_up(
     archive: &Reader,
     cases: &mut Cases,
 ) -> anyhow::Result<(Vec<Line>, bool)> {
-    let (mut lines, mut cursor, mut backlog) =
-        (Vec::new(), archive.place.cursor.clone(), Backlog::until_now());
     let prefixes = archive.place.prefix.iter().chain(&args.prefix);
     let prefix = prefixes.clone().max_by_key(|prefix| prefix.0.len()).cloned();
     if prefixes.clone().any(|one| prefix.as_ref().is_some_and(|longest| !longest.0.starts_with(&one.0))) {
         bail!("the archive follows no key with that prefix");
     }
+    let (mut lines, mut cursor, mut backlog) =
+        (Vec::new(), archive.place.cursor.clone(), Backlog::until_now(prefix.clone()));
     loop {
         let (prefix, values) = (prefix.clone(), Some(false));
         let request = ChangesRequest { cursor: Some(cursor), prefix, values, ..ChangesRequest::default() };
         let reply = next_changes(client, request, args.patience.limit()).await?;
-        let is_done = backlog.ends_with(&reply);
+        let is_done = backlog.ends_with(client, &reply).await?;
         for line in Line::all_of(reply.changes, reply.reread) {
             if let Line::Change(change) = &line {
                 args.blames(change).then(|| cases.open(change));
