@@ -215,7 +215,9 @@ fn a_reverted_owner_gets_no_vote_for_a_write_and_repairs_nobody() -> Checked {
         ring.run_for(15 * SECOND)?;
         ring.world.lift_snares();
         assert!(writes > 0 || ring.version(1, &key)? == version, "seed {seed}: the put is undone");
-        ring.version(1, &key)?;
+        // Only now can a pulse end its run, so the fault is not yet over.
+        let last = ring.version(1, &key)?;
+        assert!(version_after_restarts(&mut ring, &key, &[])? == last || writes > 0, "seed {seed}");
         ring.finish()?;
     }
     Ok(())
