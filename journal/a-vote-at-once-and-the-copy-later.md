@@ -31,3 +31,16 @@ The four bugs of a quorum that needs a hollow member stay. One mechanism would m
 loses the writes that only it and the owner have, as was [weighed before](ranges-that-still-stop.md).
 
 A member that dies just after its reboot is mended: any packet of a later run ends the wait.
+
+## What it costs elsewhere
+
+Real links between 16 nodes on a busy machine, with both programs run side by side three times: `ringkeep-load bench links --measure handoff,crash --keys 160000 --range-keys 20000`.
+Node IDs differ between runs, and so do the bytes that move. No request to the handed-over range failed.
+
+| | 0.3.0 | `b7f48970` |
+| --- | --- | --- |
+| A handoff of 20,000 keys, in s (and all the MB that moved) | 5.9 (10), 3.2 (87), 4.2 (10) | 5.1 (32), 5.1 (14), 7.8 (89) |
+| Its longest wait, in ms | 918, 929, 938 | 522, 699, 733 |
+| From a crash to all copies, in s (and MB) | 18.7 (44), 15.2 (42), 13.9 (34) | 12.6 (28), 9.7 (29), 16.4 (44) |
+
+Repair is no slower. Handoffs took longer in two pairs of three, which so few runs can't tell from the luck of the IDs.
