@@ -490,6 +490,18 @@ mod tests {
     }
 
     #[test]
+    fn a_write_that_was_overtaken_by_the_same_state_is_acknowledged() {
+        let mut bench = Bench::new();
+        let env = &mut bench.env();
+        let roster = Roster::new(RosterInfo::first(vec![test_peer(2, "b"), env.cx.me.clone()]));
+        env.disk.slots.set(Span::ALL, Slot::Held(Holding::new(roster, false)));
+        for tag in [2, 1] {
+            let order = Order { span: Span::ALL, ballot: Ballot::first(1), tag };
+            assert!(store_cell(env, &Bench::contact(2), order, (Id(1), None), None).is_some());
+        }
+    }
+
+    #[test]
     fn a_write_voids_a_recoverys_seal_only_at_its_owner_and_for_its_key() {
         assert_eq!([1, 2].map(seals_after_a_write_by), [[false, true], [true, true]]);
     }
