@@ -34,7 +34,7 @@ A ring with one open host gets no hidden members. That shuts out one server and 
 
 The test must not take a cut for a full table: from the smaller side, strangers are silent and steady peers answer too. So each stranger is also hailed through a steady peer, and counts only if that is answered.
 With 60 entries for 120 nodes 80 ms apart, gets took 167 ms at the median both before and after tunnelling, since a detour is as long as a relay. The gain is the tail, and the household's connections.
-TUNNEL
+Puts, which the script sends once the node tunnels, had a p99 of 231 ms, against 5,076 ms in the study. Gets had 1.8 s, as before, since their run includes the time before the verdict. The entries of a tunnelled node were not counted.
 
 ## What the simulator found
 
@@ -58,7 +58,12 @@ It now costs a timeout, and 24 of 24 are right half a second early.
 
 ## Figures
 
-FIGURES
+[They are in the manual](../docs/internals/relays.md#figures). Writes miss their target of 8%. A write has three legs, and each one to a hidden stranger adds half of a round trip within a region, 12 to 20 ms.
+The study saw 20 ms more too, but on writes that then took 344 ms. I suspected my start-up choice of relays, which went by positions alone. With measured round trips, as a real search has, writes went from 215 to 217 ms: no change.
+Holes punched between an owner and its members would save one leg of the three. That was not tried.
+
+On real processes, 8 of 13 members behind Linux NATs served 300 requests a second with none failed, while a relay died, a member died, and two routers restarted (`crates/net/tests/relays.sh`).
+A ring founded by 0.3.0 kept four hidden newcomers as gateways until `require-version`, and its last old node then still served every request.
 
 ## Size
 
