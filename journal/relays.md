@@ -56,6 +56,12 @@ Asking again, with a tie-break, would rest on tables. So a relay that retires no
 The new feature bit changed every record's hash, and with it a test of news after a cut failed. The bit was innocent: 3 seeds of 8 failed, because one lost ping cost a returning node's poll up to 750 ms.
 It now costs a timeout, and 24 of 24 are right half a second early.
 
+## One relay took it all
+
+On real processes across an emulated internet, one run of two failed seven writes with no fault under way. The founder had passed on 19 MB and shed 13, while four other relays had passed on under 1 MB each.
+It was first in most records, and where two nodes began by different relays I had them settle on the lower address, which was its own for every pair. A way that loses a part is never left, so nothing moved.
+The tie now goes by a hash of the pair, and a relay that is short of budget marks what it passes on, so that the answer takes another. The simulator's rings were too idle or too large to show it.
+
 ## Figures
 
 [They are in the manual](../docs/internals/relays.md#figures). Writes miss their target of 8%. A write has three legs, and each one to a hidden stranger adds half of a round trip within a region, 12 to 20 ms.

@@ -239,6 +239,7 @@ impl Relays {
         let relays = self.hiring.as_ref().map(Hiring::sound).unwrap_or_default();
         let duties = Duties {
             is_needed: true,
+            name: switchboard::name_of(&cx.me.contact),
             address: Some(cx.me.contact.addr),
             is_open,
             is_tunnelled: self.reach(cx) == Reach::Tunnelled,

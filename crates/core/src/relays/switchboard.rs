@@ -5,9 +5,11 @@
 //! fallen silent is tried through the next, and is pinged by every way. So a relay's death costs one timeout, and is never
 //! taken for its tenant's. To send it more by every way would feed the congestion that may be why it is silent.
 
+use std::hash::BuildHasher;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use smallvec::{SmallVec, smallvec};
 
 use super::RELAYS;
@@ -30,6 +32,7 @@ const GENERATION_LEN: usize = 8192;
 pub struct Duties {
     /// Until the node knows of a hidden one, no datagram costs it anything here.
     pub(super) is_needed: bool,
+    pub(super) name: u64,
     pub(super) address: Option<SocketAddr>,
     pub(super) is_open: bool,
     pub(super) is_tunnelled: bool,
@@ -99,6 +102,8 @@ struct Way {
     hidden: Option<Peer>,
     /// How it was last heard through a relay, and when.
     back: Option<(Leg, Time)>,
+    /// Whether the relay on that way was short of budget.
+    is_back_busy: bool,
     /// When it was pinged for being silent, if that was the last packet.
     pinged_at: Option<Time>,
     /// When a flow first sent what has not been answered.
@@ -122,7 +127,7 @@ pub struct Switchboard {
     pub traffic: RelayTraffic,
 }
 
-fn name_of(peer: &Contact) -> u64 {
+pub(super) fn name_of(peer: &Contact) -> u64 {
     (peer.id().0 >> 64) as u64
 }
 
@@ -187,12 +192,16 @@ impl Switchboard {
             Some((last, passed)) => {
                 self.duties.is_needed = true;
                 let leg = Leg { relay: Some(passed.first_relay.unwrap_or(last)), to: from.addr };
+                // Both nodes reckon the same rank, and each pair its own, or all would settle on one relay.
+                let pair = self.duties.name ^ name_of(from);
+                let rank = |leg: Leg, is_busy: bool| (is_busy, FxBuildHasher.hash_one((leg.relay, pair)));
                 let way = self.way(from);
                 let is_crossing = |(old, at): (Leg, Time)| {
-                    now - at < CROSSING && old.relay.is_some() && old.relay < leg.relay
+                    let is_rival = now - at < CROSSING && old.relay.is_some() && old.relay != leg.relay;
+                    is_rival && rank(old, way.is_back_busy) < rank(leg, passed.is_busy)
                 };
                 if !way.back.is_some_and(is_crossing) {
-                    way.back = Some((leg, now));
+                    (way.back, way.is_back_busy) = (Some((leg, now)), passed.is_busy);
                 }
             }
         }
@@ -220,13 +229,17 @@ impl Switchboard {
             way.note_piece(heard_at, now);
         }
         let relays = way.hidden.as_ref().map_or(&[][..], |peer| peer.relays());
-        let own_legs = relays.iter().take(RELAYS).filter(|relay| Some(**relay) != duties.address);
+        let busy = way.back.filter(|(_, at)| way.is_back_busy && now - *at < WAY_LIFE && relays.len() > 1);
+        let busy = busy.and_then(|(leg, _)| leg.relay);
+        let own_legs =
+            relays.iter().take(RELAYS).filter(|relay| ![duties.address, busy].contains(&Some(**relay)));
         let legs: SmallVec<[Leg; RELAYS]> =
             own_legs.map(|&relay| Leg { relay: Some(relay), to: to.addr }).collect();
         let is_usable = |&(leg, at): &(Leg, Time)| {
             let is_in_service =
                 |relay| relays.is_empty() || relays.contains(&relay) || duties.relays.contains(&relay);
-            now - at < WAY_LIFE && at >= way.doubted_at && leg.relay.is_none_or(is_in_service)
+            let is_shunned = busy.is_some() && leg.relay == busy && !legs.is_empty();
+            now - at < WAY_LIFE && at >= way.doubted_at && !is_shunned && leg.relay.is_none_or(is_in_service)
         };
         let last_heard = heard.into_iter().chain(way.back).filter(is_usable).max_by_key(|(_, at)| *at);
         let first = match last_heard {
@@ -271,8 +284,12 @@ impl Switchboard {
         let Duties { tenants, rate, copy_rate, .. } = &self.duties;
         let seen = pass.origin.unwrap_or(source);
         let origin = SocketAddr::new(seen.ip(), pass.open_port.unwrap_or(seen.port()));
-        let passed =
-            Passed { origin, is_open: pass.open_port.is_some(), first_relay: pass.origin.map(|_| source) };
+        let passed = Passed {
+            origin,
+            is_open: pass.open_port.is_some(),
+            first_relay: pass.origin.map(|_| source),
+            is_busy: self.toll.is_busy(*rate, now),
+        };
         let sender = tenants.iter().find(|tenant| tenant.addr == source);
         let (tenant, next, envelope) = match sender.zip(pass.onward) {
             Some((tenant, Onward::Node(next))) => (tenant, next, Envelope::Passed(passed)),

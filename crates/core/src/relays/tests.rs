@@ -158,6 +158,24 @@ fn a_hidden_peer_is_called_as_it_was_heard_and_pinged_by_every_way_once_it_is_si
 }
 
 #[test]
+fn an_answer_takes_another_relay_once_the_callers_is_short_of_budget() {
+    let (mut relay, mut caller) = (relay(None), Caller::new(&[]));
+    let mut answer_after = |len, at_ms| {
+        let now = Time(0) + ms(at_ms);
+        relay.forward(addr(7), pass_to(8, Cargo::Value), len, now);
+        let Some((_, Envelope::Passed(passed))) = relay.forward(addr(9), pass_to(8, Cargo::Short), 100, now)
+        else {
+            panic!()
+        };
+        caller.0.note_heard(&open(9).contact, Some((addr(2), &passed)), now);
+        caller.next(Cargo::Short, false, at_ms)
+    };
+    assert_eq!(answer_after(1_000, 1), [addr(2)]);
+    assert_eq!(answer_after(200_000, 2), [addr(3)]);
+    assert_eq!(answer_after(0, 5_000), [addr(2)]);
+}
+
+#[test]
 fn a_flow_that_is_not_acknowledged_moves_to_another_relay() {
     let mut caller = Caller::new(&[]);
     let mut tried: Vec<_> = (1..200).flat_map(|step| caller.next(Cargo::Copy, false, 10 * step)).collect();

@@ -41,6 +41,11 @@ impl Toll {
         self.tenants.retain(|name, _| is_tenant(*name));
     }
 
+    /// Copies alone never make it so.
+    pub fn is_busy(&mut self, rate: u64, now: Time) -> bool {
+        self.all.after(0, rate, now) > 0.4
+    }
+
     /// Rates are in bytes a second.
     pub fn admits(
         &mut self,

@@ -100,4 +100,7 @@ pub struct Passed {
     /// The sender's own relay, if there were two.
     #[n(2)]
     pub first_relay: Option<SocketAddr>,
+    /// The last relay is short of budget, so an answer had better take another.
+    #[n(3)]
+    pub is_busy: bool,
 }

@@ -64,8 +64,12 @@ fn an_envelope_opens_only_under_the_rings_key_unaltered_and_round_a_datagram() {
     use crate::crypto::Secret;
     let [ours, theirs] = [1, 2].map(|byte| MacKey::new(&Secret([byte; 32])));
     let origin = "[2001:db8::1]:7402".parse().unwrap();
-    let envelope =
-        Envelope::Passed(ringkeep_core::wire::Passed { origin, is_open: false, first_relay: Some(origin) });
+    let envelope = Envelope::Passed(ringkeep_core::wire::Passed {
+        origin,
+        is_open: false,
+        first_relay: Some(origin),
+        is_busy: false,
+    });
     let datagram = [0x20; 40];
     let wrapped = wrap(&ours, &envelope, &datagram);
     assert!(
