@@ -15,6 +15,8 @@ const TAKEOVER: Micros = 5 * SECOND;
 pub const FORCED: u16 = 100;
 /// [`Record::generator`] of a flood. TCP holds it back, so the nodes don't see when it was sent.
 pub const FLOOD: u16 = 101;
+/// [`Record::generator`] of clients that try each write until it has an answer, which it must get.
+pub const RETRYING: u16 = 102;
 /// From this [`Record::generator`] up, requests go to the Redis port.
 pub const REDIS: u16 = 200;
 
@@ -48,6 +50,9 @@ impl Timeline {
         let failure = record.failure();
         if failure == Some(Failure::Unexpected) {
             return Some("an answer that the interface does not allow");
+        }
+        if record.generator == RETRYING && !record.is_get() {
+            return failure.map(|_| "promise 9, an answer to a write that is sent again");
         }
         let silent = |(port, time): &(u16, _)| *port == record.entry && overlaps(record, time);
         if record.entry_killed || record.generator == FLOOD || self.silences.iter().any(silent) {

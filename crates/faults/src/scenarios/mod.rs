@@ -17,6 +17,7 @@ mod overload;
 mod power;
 mod recovery;
 mod relays;
+mod retries;
 #[cfg(target_arch = "x86_64")]
 mod reverted;
 mod room;
@@ -144,6 +145,8 @@ pub const ALL: &[Scenario] = &[
     full("rolling-restart", 7, membership::rolling_restart, "every node is stopped and started in turn").short(),
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
+    full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short(),
+    internet("internet-retries", retries::through_faults),
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     #[cfg(target_arch = "x86_64")]

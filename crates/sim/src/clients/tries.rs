@@ -24,8 +24,6 @@ pub(crate) struct Tries {
     is_next_keyed: bool,
     /// By the first try's tag, while another may come.
     writes: BTreeMap<u64, Tried>,
-    /// How many tries were told that the ring could not tell.
-    untold: usize,
 }
 
 struct Tried {
@@ -73,7 +71,7 @@ impl Clients {
             return write;
         }
         let (tag, write) = (self.calls.len() as u64, Write { wants_previous: false, ..write });
-        let (first_at, says_first_try) = (world.now, world.rng.bool());
+        let (first_at, says_first_try) = (world.now, self.tries.percent > 0 && world.rng.bool());
         let due = (world.rng.u8(..8) == 0).then_some(first_at);
         let tried = Tried { write, first_at, says_first_try, sent: 0, open: 0, due, told: None };
         self.tries.writes.entry(tag).or_insert(tried).next(world, tag)
@@ -110,7 +108,6 @@ impl Clients {
                 let is_reused = *failure == Failure::Tag(TagRefusal::Reused);
                 demand!(!is_reused, "promise 4: a write was taken for another", "#{first}");
                 if *failure == Failure::Tag(TagRefusal::CannotTell) {
-                    self.tries.untold += 1;
                     world.totals.plights.note(Plight::TryUntold);
                 }
                 if !matches!(earlier, Some(Ok(_))) {
@@ -171,10 +168,5 @@ impl Ring {
     pub fn begin_keyed_put(&mut self, entry: usize, key: &str) -> u64 {
         self.clients.tries.is_next_keyed = true;
         self.begin_write(entry, key, true)
-    }
-
-    /// How many tries so far were told that the ring could not tell.
-    pub fn untold_tries(&self) -> usize {
-        self.clients.tries.untold
     }
 }

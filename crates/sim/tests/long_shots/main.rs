@@ -3,6 +3,7 @@
 mod abandoned;
 mod caches;
 mod feed;
+mod idempotency;
 mod intact;
 mod last_copies;
 mod leaving;
