@@ -146,7 +146,7 @@ pub const ALL: &[Scenario] = &[
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
     full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short(),
-    internet("internet-retries", retries::through_faults),
+    internet("internet-retries", retries::on_wide_lines),
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     #[cfg(target_arch = "x86_64")]

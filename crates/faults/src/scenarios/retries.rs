@@ -11,6 +11,12 @@ const KEYS: u64 = 12;
 /// Longer than a client waits for one reply.
 const OUTAGE_SECONDS: u64 = 6;
 
+/// With their trails, the writes of a long range fill an internet's usual uplink.
+pub fn on_wide_lines(trial: &mut Trial) -> Result<()> {
+    trial.ring.emulate(|emulation| emulation.wan.iter_mut().for_each(|wan| wan.set_uplink(100.0)))?;
+    through_faults(trial)
+}
+
 pub fn through_faults(trial: &mut Trial) -> Result<()> {
     trial.begin(5)?;
     let workload = Workload { ranking: Some((0..KEYS).collect()), new_share: 0.0, ..Workload::conditional() };

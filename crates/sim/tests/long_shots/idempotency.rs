@@ -41,7 +41,7 @@ fn a_key_that_has_dropped_old_notes_takes_them_straight_after_a_power_cut() -> C
         let mut ring = ring(seed, 3)?;
         put_for(&mut ring, "k0", 900, 70 * SECOND)?;
         (0..3).for_each(|m| ring.world.crash(m));
-        (0..3).for_each(|m| _ = ring.world.start(m));
+        (0..3).for_each(|m| ring.world.start(m));
         ring.wait(|ring| ring.put(0, "k1").unwrap().is_ok() && ring.version(0, "k0").is_ok())?;
         put_for(&mut ring, "k0", 1, SECOND)?;
         ring.finish()
@@ -64,7 +64,7 @@ fn a_recovered_range_takes_none_until_it_would_know_of_an_earlier_try() -> Check
     put_for(&mut ring, &key, 1, SECOND)?;
     let running = ring.running();
     running.iter().for_each(|m| ring.world.crash(*m));
-    running.iter().for_each(|m| _ = ring.world.start(*m));
+    running.iter().for_each(|m| ring.world.start(*m));
     ring.wait(|ring| ring.put(0, &key).unwrap().is_ok())?;
     put_for(&mut ring, &key, 1, SECOND)?;
     ring.finish()
