@@ -31,6 +31,9 @@ held for 30,000 runs, and `crates/model` checks that no write lands under a clos
   try canvassed all seven members. At 600 nodes a volunteer sent 22% more. With a timeout from each range's last poll, and at least a quarter of a lap, it is under 5%.
 - **A reread could go on for ever.** The part that had waited longest was polled first, so the start of a range was not polled until its end had been sent.
   On a full disk the horizon passes it by then. What has been sent is now polled every 5 s.
+- **A first cursor took healthy ranges for down.** At 20,000 simulated nodes, a gateway that had just joined began with 210 spans to send whole. A start waited 6 s
+  and gave up on every range that had not answered. I did not trace what made the first lap slow. A start now gives up only on ranges that were asked and are silent.
+  Otherwise it answers 503, and the next request carries on.
 - **My judge asked the impossible.** A follower that takes three changes a request through a new node each time can't catch up where graves live 0 s. At the end of
   a seed with short-lived graves it now keeps to one node. Where they live long, it still roams.
 
@@ -40,5 +43,7 @@ held for 30,000 runs, and `crates/model` checks that no write lands under a clos
   first node within 10 s, gets an earlier state and then the later one again. Giving only pages that were polled after the request came would waste the polls in flight
   at every reply. A lease would hold every change of node up for as long as a queue lives. Saving the cursor with the changes avoids it, as `follow --out` does.
 - An absence has no version, so `revert` can't make its put depend on which deletion it undoes.
+- Each changed record costs its owner a read of its whole bucket, of up to 128 records. At 0.4 changes a second for each range that is nothing. Five nodes that share 8,000
+  spend a fifth more CPU. A list of the latest changed IDs in each bucket would spare that, and is not tried.
 
-The core gained about 1,450 lines, and lost none.
+The core gained about 1,550 lines, and lost none.

@@ -79,7 +79,7 @@ pub struct Changes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FeedRefusal {
     #[error(
-        "this ring does not record its changes yet; upgrade every node, and run `ringkeep require-version 0.4.0`"
+        "this ring does not record its changes yet; upgrade every node, run `ringkeep require-version 0.4.0`, and give that a few seconds"
     )]
     NoTrails,
     #[error("the cursor is damaged; send one exactly as a reply gave it, or begin again with none")]

@@ -146,9 +146,14 @@ impl Shard {
             Open::Recorded { machine, record } => (machine, record),
             Open::Feed(number) => {
                 let Some(follower) = self.followers.get_mut(number) else { return };
-                // One that is refused stops, and is found not to catch up. Asking again would take no time.
-                let Ok(Response::Changes(Ok(changes))) = answer else { return };
-                follower.take_changes(self.dataset, self.world.now, changes);
+                match answer {
+                    Ok(Response::Changes(Ok(changes))) => {
+                        follower.take_changes(self.dataset, self.world.now, changes)
+                    }
+                    Err(Failure::Unavailable) => {}
+                    // It is found not to catch up. Asking again would take no time.
+                    _ => return,
+                }
                 return self.follow(number);
             }
             Open::Other(request) => return self.answered.push((request, answer)),

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ringkeep_core::wire::{Polled, ToEntry, ToOwner};
 use ringkeep_core::{
-    Changes, Cursor, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message, Request, Response, Span,
-    TrailTuning,
+    Changes, Cursor, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message, Request,
+    Response, Span, TrailTuning,
 };
 use ringkeep_sim::{Checked, Cut, Habits, MS, Ring, SECOND, Settings, is};
 
@@ -208,4 +208,15 @@ fn a_ring_with_no_trails_and_a_cursor_that_is_not_its_own_are_refused() -> Check
     let damaged = Cursor { steps: Vec::new(), ..cursor };
     assert_eq!(try_to_follow(&mut ring, 1, FeedStart::At(damaged))?, Err(FeedRefusal::DamagedCursor));
     Ok(())
+}
+
+#[test]
+fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() -> Checked {
+    // Going round the ring takes longer than that.
+    on_some_seeds(20, Settings { deadline: Duration::from_secs(1), ..settings() }, |ring| {
+        let start = Follow { start: FeedStart::Now, interest: Interest::default(), limit: 1 };
+        assert_eq!(ring.ask(0, Request::Follow(start))?, Err(Failure::Unavailable));
+        assert_eq!(follow(ring, 0, None)?.lagging, []);
+        Ok(())
+    })
 }

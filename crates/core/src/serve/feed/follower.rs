@@ -89,9 +89,18 @@ impl Follower {
         self.within(span).map(|(_, reach)| reach.read_at).min().flatten()
     }
 
-    /// The first part from an ID on that has not been read since a time.
-    pub fn first_unread(&self, from: Id, since: Time) -> Option<Span> {
-        self.unread(Span::new(from, Id::MAX), since).next()
+    /// The first ID from one on that has not been read since a time. `excused_until` may give the last ID of a span to pass over.
+    pub fn first_unread(
+        &self,
+        mut from: Id,
+        since: Time,
+        excused_until: impl Fn(Id) -> Option<Id>,
+    ) -> Option<Id> {
+        loop {
+            let first = self.unread(Span::new(from, Id::MAX), since).next()?.first;
+            let Some(last) = excused_until(first) else { return Some(first) };
+            from = (last < Id::MAX).then(|| last.next())?;
+        }
     }
 
     pub fn unread(&self, span: Span, since: Time) -> impl Iterator<Item = Span> {
@@ -156,13 +165,17 @@ impl Follower {
         }
     }
 
-    /// A span whose orderer has not said what "now" is must be sent whole. Returns whether any has.
+    /// A span whose orderer has not said what "now" is must be sent whole. Returns false, and does nothing, if none has.
     pub fn settle_start(&mut self) -> bool {
-        for (span, _) in Vec::from_iter(self.within(Span::ALL).filter(|(_, it)| it.since == Since::Now)) {
+        let unknown = Vec::from_iter(self.within(Span::ALL).filter(|(_, it)| it.since == Since::Now));
+        if unknown.first().is_some_and(|(span, _)| *span == Span::ALL) {
+            return false;
+        }
+        for (span, _) in unknown {
             self.read.insert(span.range(), Reach { since: Since::Ever, read_at: None });
             self.given.insert(span.range(), Since::Ever);
         }
-        self.given.iter().any(|(_, since)| *since != Since::Ever)
+        true
     }
 
     pub fn has_news(&self) -> bool {

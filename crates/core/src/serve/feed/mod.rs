@@ -52,7 +52,11 @@ struct Session {
 
 enum State {
     Asking(Asking),
-    Away { cursor: Cursor, since: Time },
+    /// It has no cursor while its start is unfinished.
+    Away {
+        cursor: Option<Cursor>,
+        since: Time,
+    },
 }
 
 struct Asking {
@@ -113,7 +117,7 @@ impl Feed {
             lineage,
             limit: follow.limit.max(1) as usize,
             is_start: follow.start == FeedStart::Now,
-            came_at: now + Duration::from_micros(1),
+            came_at: if follow.start == FeedStart::Now { Time(0) } else { now + Duration::from_micros(1) },
             unchecked: Some(Id::MIN),
             linger_until: now + lap / LINGER_PARTS,
             answer_by: env.cx.pace.real_now() + WAIT_MAX.min(time_left * 3 / 4),
@@ -129,7 +133,7 @@ impl Feed {
         let follower = Follower::new(follow.interest, self.frontier(follow.start));
         self.places.open(follower.furthest_behind(), now, lap);
         // It may never come back to this node, so one reply should bring it a whole lap.
-        let asking = Asking { came_at: now, linger_until: now + lap + LAP_SLACK, ..asking };
+        let asking = Asking { came_at: Time(0), linger_until: now + lap + LAP_SLACK, ..asking };
         self.sessions.insert(env.cx.next_serial(), Session { follower, state: State::Asking(asking) });
         None
     }
@@ -163,7 +167,9 @@ impl Feed {
     }
 
     fn set_aside(&mut self, env: &Env, id: u64) {
-        if let Some(Session { follower, state: State::Away { cursor, .. } }) = self.sessions.remove(&id) {
+        if let Some(Session { follower, state: State::Away { cursor: Some(cursor), .. } }) =
+            self.sessions.remove(&id)
+        {
             self.absent.push_back((cursor, follower.into_frontier(), env.cx.now));
             self.absent.drain(..self.absent.len().saturating_sub(self.followers_max(env)));
         }
@@ -176,22 +182,18 @@ impl Feed {
         }
         let (now, room) = (env.cx.now, self.room());
         self.review_at = now + ABSENCE_MAX / 10;
-        self.sessions.retain(|_, Session { follower, state }| {
-            let State::Asking(asking) = state else { return true };
+        for Session { follower, state } in self.sessions.values_mut() {
+            let State::Asking(asking) = state else { continue };
             if !asking.is_ready(env, follower, &self.places, room) {
                 let lingers = Some(asking.linger_until).filter(|until| *until > now).unwrap_or(Time::NEVER);
                 let overdue_at = env.cx.pace.paced(asking.answer_by);
                 self.review_at = self.review_at.min(now + REVIEW_GAP).min(lingers).min(overdue_at);
-                return true;
+                continue;
             }
             let (ticket, changes) = (asking.ticket, asking.answer(env, follower, &self.places));
-            if let Ok(changes) = &changes {
-                *state = State::Away { cursor: changes.cursor.clone(), since: now };
-            }
-            let goes_on = changes.is_ok();
+            *state = State::Away { cursor: changes.as_ref().ok().map(|it| it.cursor.clone()), since: now };
             env.cx.events.push_back(Event::Answer(ticket, changes.map(|it| Response::Changes(Ok(it)))));
-            goes_on
-        });
+        }
         let is_gone =
             |session: &Session| session.away_since().is_some_and(|since| now - since >= ABSENCE_MAX);
         for id in Vec::from_iter(self.sessions.iter().filter(|(_, it)| is_gone(it)).map(|(id, _)| *id)) {
@@ -222,26 +224,22 @@ impl Session {
 
     /// Only by its latest cursor. Whoever brings an earlier one may have seen later states than its queue has.
     fn is_resumed_by(&self, follow: &Follow) -> bool {
-        matches!((&self.state, &follow.start), (State::Away { cursor, .. }, FeedStart::At(given)) if cursor == given)
-            && self.follower.interest == follow.interest
+        let is_its_turn = match (&self.state, &follow.start) {
+            (State::Away { cursor: Some(cursor), .. }, FeedStart::At(given)) => cursor == given,
+            (State::Away { cursor: None, .. }, FeedStart::Now) => true,
+            _ => false,
+        };
+        is_its_turn && self.follower.interest == follow.interest
     }
 }
 
 impl Asking {
     fn is_ready(&mut self, env: &Env, follower: &Follower, places: &Places, room: usize) -> bool {
         let now = env.cx.now;
-        while let Some(from) = self.unchecked {
-            let last = match follower.first_unread(from, self.came_at) {
-                Some(part) => {
-                    places.silent_until(part.first, now).filter(|_| !self.is_start).ok_or(part.first)
-                }
-                None => Ok(Id::MAX),
-            };
-            self.unchecked = last.map_or_else(Some, |last| (last < Id::MAX).then(|| last.next()));
-            if last.is_err() {
-                break;
-            }
-        }
+        // A range that is changing owners is waited for at the start, or it would be sent whole.
+        let is_excused = |id| places.silent_until(id, now).filter(|_| !self.is_start);
+        self.unchecked =
+            self.unchecked.and_then(|from| follower.first_unread(from, self.came_at, is_excused));
         let has_enough = now >= self.linger_until || follower.can_fill(self.limit, room);
         self.unchecked.is_none()
             || now >= env.cx.pace.paced(self.answer_by)
@@ -249,7 +247,11 @@ impl Asking {
     }
 
     fn answer(&self, env: &mut Env, follower: &mut Follower, places: &Places) -> Result<Changes, Failure> {
-        if self.is_start && !follower.settle_start() {
+        // A new gateway may take longer than one request to ask 20,000 ranges. The next request carries on.
+        let has_unasked = || {
+            follower.first_unread(Id::MIN, self.came_at, |id| places.silent_until(id, env.cx.now)).is_some()
+        };
+        if self.is_start && (has_unasked() || !follower.settle_start()) {
             return Err(Failure::Unavailable);
         }
         let (records, reread) = if self.is_start { Default::default() } else { follower.give(self.limit) };
