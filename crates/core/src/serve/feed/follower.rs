@@ -79,6 +79,12 @@ impl Follower {
         self.given
     }
 
+    /// For a start, which wants nothing that was read before it.
+    pub fn skip_queue(self) -> Follower {
+        let given = self.read.iter().map(|(span, reach)| (span.clone(), reach.since)).collect();
+        Follower { read: self.read, ..Follower::new(self.interest, given) }
+    }
+
     fn within(&self, span: Span) -> impl Iterator<Item = (Span, Reach)> {
         let parts = self.read.overlapping(span.range());
         parts.filter_map(move |(part, reach)| Some((span.overlap(part.into())?, *reach)))

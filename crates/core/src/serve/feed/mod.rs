@@ -123,8 +123,13 @@ impl Feed {
             answer_by: env.cx.pace.real_now() + WAIT_MAX.min(time_left * 3 / 4),
         };
         self.has_news = true;
-        if let Some(session) = self.sessions.values_mut().find(|session| session.is_resumed_by(&follow)) {
-            session.state = State::Asking(asking);
+        let resumed = self.sessions.extract_if(.., |_, session| session.is_resumed_by(&follow)).next();
+        if let Some((mut id, Session { mut follower, .. })) = resumed {
+            if asking.is_start {
+                // It may be another client's. Under a new name, the polls in flight are not for it either.
+                (id, follower) = (env.cx.next_serial(), follower.skip_queue());
+            }
+            self.sessions.insert(id, Session { follower, state: State::Asking(asking) });
             return None;
         }
         if !self.make_room(env) {
