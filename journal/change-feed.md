@@ -34,6 +34,7 @@ held for 30,000 runs, and `crates/model` checks that no write lands under a clos
 - **A first cursor took healthy ranges for down.** At 20,000 simulated nodes, a gateway that had just joined began with 210 spans to send whole. A start waited 6 s
   and gave up on every range that had not answered. I did not trace what made the first lap slow. A start now gives up only on ranges that were asked and are silent.
   Otherwise it answers 503, and the next request carries on. At first that request also inherited the queue, and was sent states from before it came (1 seed in 500).
+- **A cursor skipped changes under another prefix.** The exact place of a follower that had gone was found by its cursor alone, and had moved on over other keys' changes.
 - **My judge asked the impossible.** A follower that takes three changes a request through a new node each time can't catch up where graves live 0 s. At the end of
   a seed with short-lived graves it now keeps to one node. Where they live long, it still roams.
 

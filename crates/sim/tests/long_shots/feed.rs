@@ -220,3 +220,15 @@ fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() ->
         Ok(())
     })
 }
+
+#[test]
+fn a_cursor_skips_nothing_when_its_follower_comes_back_for_more_keys() -> Checked {
+    let mut ring = Ring::formed(0, settings(), 0..3)?;
+    let interest = Interest { prefix: "other".into(), keys_only: false };
+    let start = ring.ask(0, Request::Follow(Follow { start: FeedStart::Now, interest, limit: 1 }))?;
+    let Ok(Response::Changes(Ok(Changes { cursor, .. }))) = start else { panic!("{start:?}") };
+    ring.fill(1)?;
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(follow(&mut ring, 0, Some(&cursor))?.records.len(), 1);
+    Ok(())
+}

@@ -17,8 +17,8 @@ use self::places::Places;
 use super::Env;
 use crate::context::pace::RealTime;
 use crate::types::{
-    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Id, Lineage, Response, Since,
-    Span, Ticket, Time, ms, secs,
+    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Response,
+    Since, Span, Ticket, Time, ms, secs,
 };
 
 /// A lap takes so long for each node of the ring, within these bounds. Each costs a volunteer a round of heartbeats.
@@ -76,7 +76,7 @@ struct Asking {
 pub(crate) struct Feed {
     sessions: BTreeMap<u64, Session>,
     /// The followers that have been away for long, the latest last.
-    absent: VecDeque<(Cursor, Frontier, Time)>,
+    absent: VecDeque<(Cursor, Interest, Frontier, Time)>,
     places: Places,
     /// How many polls in flight followed hard on another.
     hurried: usize,
@@ -135,7 +135,7 @@ impl Feed {
         if !self.make_room(env) {
             return Some(Err(Failure::Overloaded));
         }
-        let follower = Follower::new(follow.interest, self.frontier(follow.start));
+        let follower = Follower::new(follow.interest.clone(), self.frontier(follow.start, &follow.interest));
         self.places.open(follower.furthest_behind(), now, lap);
         // It may never come back to this node, so one reply should bring it a whole lap.
         let asking = Asking { came_at: Time(0), linger_until: now + lap + LAP_SLACK, ..asking };
@@ -143,14 +143,15 @@ impl Feed {
         None
     }
 
-    fn frontier(&mut self, start: FeedStart) -> Frontier {
+    fn frontier(&mut self, start: FeedStart, interest: &Interest) -> Frontier {
         let cursor = match start {
             FeedStart::Now => return Frontier::from_iter([(Span::ALL.range(), Since::Now)]),
             FeedStart::Beginning => return Frontier::from_iter([(Span::ALL.range(), Since::Ever)]),
             FeedStart::At(cursor) => cursor,
         };
-        let known = self.absent.iter().position(|(last, ..)| *last == cursor);
-        if let Some((_, exact, _)) = known.and_then(|at| self.absent.remove(at)) {
+        // Its exact place may have moved on over changes that it had no interest in.
+        let known = self.absent.iter().position(|(last, same, ..)| *last == cursor && same == interest);
+        if let Some((.., exact, _)) = known.and_then(|at| self.absent.remove(at)) {
             return exact;
         }
         let lasts = cursor.steps.iter().skip(1).map(|(next, _)| next.previous()).chain([Id::MAX]);
@@ -175,7 +176,7 @@ impl Feed {
         if let Some(Session { follower, state: State::Away { cursor: Some(cursor), .. } }) =
             self.sessions.remove(&id)
         {
-            self.absent.push_back((cursor, follower.into_frontier(), env.cx.now));
+            self.absent.push_back((cursor, follower.interest.clone(), follower.into_frontier(), env.cx.now));
             self.absent.drain(..self.absent.len().saturating_sub(self.followers_max(env)));
         }
     }
