@@ -37,9 +37,11 @@ The model then found two more, both with seals, and I had thought of neither:
 - A sealed member reports `x`, and the owner, which forgot that seal, has a true descendant of `x`. Sealing that again gave one epoch two first states. Nothing follows a sealed state now.
 - A seal by names leaves keys with higher stamps alone, so the forgotten put stayed under a seal that lacked it. A member now refuses that seal.
 
+I then took rule 21 for needless beside trails. `purge-and-reverted-owner` refuted that: a purge leaves nothing to descend from, so a quorum of the others must still outrank a former owner.
+
 A member that proves a fork says so, and the owner begins a new run.
 
-The model has thirteen new scenarios, of up to 5 million states, and fails without each of ten clauses. In those where the owner is heard, the members that lag are no quorum with it, and its sweeps leave the horizon alone.
+The model has thirteen new scenarios, of up to 15 million states, and fails without each of ten clauses. In those where the owner is heard, the members that lag are no quorum with it, and its sweeps leave the horizon alone.
 It has not been shown on real processes. This and [the mend for pauses](pauses-that-the-ring-clock-missed.md) add 980 lines to the core, and take out 240.
 
 ## What is left

@@ -111,7 +111,8 @@ impl Recall {
         if !all.suffice(electorate, roster.size()) {
             None
         } else if roster.keeps_trails() && kept("a-fetch-follows-descent") {
-            all.settle(roster, horizon)
+            // An absence has no trail, so descent can't show that a former owner forgot a purge.
+            if others.suffice(electorate, roster.size()) { others } else { all }.settle(roster, horizon)
         } else if others.suffice(electorate, roster.size()) && kept("a-quorum-outranks-a-former-owner") {
             others.newest()
         } else {
