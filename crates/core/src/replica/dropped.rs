@@ -119,8 +119,11 @@ impl Chain {
         Some(links.len() - known)
     }
 
-    fn forget_until(&mut self, time: Time) {
-        while let Some(link) = self.links.pop_front_if(|link| link.seen_at <= time) {
+    /// Tags above `past` stay.
+    fn forget_until(&mut self, time: Time, past: Option<Tick>) {
+        let is_wanted = |note: &Note| note.tag.is_some() && past.is_some_and(|past| past < note.tick);
+        while let Some(link) = self.links.pop_front_if(|link| link.seen_at <= time && !is_wanted(&link.note))
+        {
             self.unlist(&link);
             self.salt = link.salt;
             (self.floor, self.birth_floor) = link.raise((self.floor, self.birth_floor));
@@ -201,7 +204,7 @@ impl DroppedNotes {
                 let chains = self.keys.values().flatten().filter(|chain| chain.class() == class);
                 let oldest =
                     chains.filter_map(|chain| Some(chain.links.front()?.seen_at)).min().unwrap_or(cx.now);
-                self.forget_until(oldest + (cx.now - oldest) / 4, |chain| chain.class() == class);
+                self.forget_until(oldest + (cx.now - oldest) / 4, |chain| chain.class() == class, |_| None);
             }
         }
     }
@@ -267,9 +270,14 @@ impl DroppedNotes {
         })
     }
 
-    fn forget_until(&mut self, time: Time, is_meant: impl Fn(&Chain) -> bool) {
-        self.keys.retain(|_, chains| {
-            chains.iter_mut().filter(|chain| is_meant(chain)).for_each(|chain| chain.forget_until(time));
+    fn forget_until(
+        &mut self,
+        time: Time,
+        is_meant: impl Fn(&Chain) -> bool,
+        past: impl Fn(Id) -> Option<Tick>,
+    ) {
+        self.keys.retain(|id, chains| {
+            chains.iter_mut().filter(|it| is_meant(it)).for_each(|chain| chain.forget_until(time, past(*id)));
             chains.retain(|chain| !chain.links.is_empty());
             !chains.is_empty()
         });
@@ -280,9 +288,10 @@ impl DroppedNotes {
         }
     }
 
-    pub fn tidy(&mut self, cx: &Context) {
+    /// `past` gives a key's stored one. A new owner has no later date for a tag until it has taken its own samples.
+    pub fn tidy(&mut self, cx: &Context, past: impl Fn(Id) -> Option<Tick>) {
         if let Some(time) = cx.now.0.checked_sub(cx.config.trails.dropped_life.as_micros() as u64) {
-            self.forget_until(Time(time), |_| true);
+            self.forget_until(Time(time), |_| true, past);
         }
     }
 }
@@ -392,6 +401,22 @@ mod tests {
             let is_known = [0, 1].map(|key| knows_the_first(&mut memory, key, &tips[key]));
             assert!(serial < 3 || is_known == [serial <= 20, serial <= 320], "{serial}: {is_known:?}");
         }
+    }
+
+    #[test]
+    fn an_old_tag_goes_only_under_the_stored_past() {
+        let (mut cx, mut memory, mut tip) = (Bench::new().cx, DroppedNotes::default(), State::default());
+        for serial in 1..=12 {
+            tip = write_tagged(&tip, serial, true);
+            memory.observe(&cx, Id(1), None, tip.0.as_ref());
+        }
+        cx.now = cx.now + 2 * cx.config.trails.dropped_life;
+        let mut floor_after = |past| {
+            memory.tidy(&cx, |_| past);
+            recall(&mut memory, &tip, 1).map(|recalled| recalled.floor)
+        };
+        let pasts = [Some(Tick(0)), Some(Tick(5)), None];
+        assert_eq!(pasts.map(&mut floor_after), pasts);
     }
 
     #[test]

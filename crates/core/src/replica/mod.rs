@@ -221,7 +221,7 @@ impl Replica {
         let env = &mut self.holdings.env(cx, ring);
         env.disk.tidy();
         self.cold.tidy(env.cx.now);
-        env.dropped.tidy(env.cx);
+        env.dropped.tidy(env.cx, |id| Some(env.disk.slots.holding(id)?.1.ticks?.past.recent));
         env.announced.tidy(env.cx.now);
         self.owner.tidy(env);
     }
