@@ -23,6 +23,9 @@ But a reply is never answered, so a neighbour's next message would have gone fou
 
 Those copies also say that the sender is not open. If its own port has just closed, the answers then come back through the relay.
 
+My reckoning is unconfirmed. With both the pings by every way and the turns taken out, twelve simulated rings of 18 still lost one relay or two with no failed request and no false death.
+Probers' detours and a replacement within 3 s were enough there. One in 10,000 would not show in so few, so only unit tests hold this rule.
+
 ## What distinct hosts mean
 
 Placement counts unnamed nodes at one IP address as one host. Behind a carrier's NAT that makes many homes one. I left it: that NAT does fail them together, and the cost is only that they share seats.

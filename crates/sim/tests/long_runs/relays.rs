@@ -53,17 +53,21 @@ fn serve_flawlessly(ring: &mut Ring, entries: &[usize], seconds: u64) -> Checked
 
 #[test]
 fn a_relays_death_fails_no_request_and_nobody_calls_its_tenants_dead() -> Checked {
-    for seed in 0..6 {
+    for seed in 0..12 {
         let mut ring = ring(seed, 6, 12)?;
         ring.world.noise = Noise { loss: 0.005, ..Noise::default() };
-        let relay = relays_of(&mut ring, 6)[0];
-        let entries: Vec<usize> = (0..18).filter(|m| *m != relay).collect();
+        // Every other time, both of those that strangers call first.
+        let dead = relays_of(&mut ring, 6)[..1 + seed as usize % 2].to_vec();
+        let entries: Vec<usize> = (0..18).filter(|m| !dead.contains(m)).collect();
         serve_flawlessly(&mut ring, &entries, 2)?;
-        ring.world.destroy(relay);
+        dead.iter().for_each(|relay| ring.world.destroy(*relay));
         serve_flawlessly(&mut ring, &entries, 8)?;
         for hidden in 6..18 {
             let relays = relays_of(&mut ring, hidden);
-            assert!(relays.len() == 3 && !relays.contains(&relay), "machine {hidden} has {relays:?}");
+            assert!(
+                relays.len() == 3 && !relays.iter().any(|it| dead.contains(it)),
+                "machine {hidden} has {relays:?}"
+            );
         }
         ring.finish_quietly()?;
     }
