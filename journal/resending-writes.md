@@ -1,3 +1,75 @@
 # Sending a write to the next orderer
 
-To be written with the measurements.
+A write that was in flight when its owner died ended "unknown" unless a [void proof](writes-to-a-dead-owner.md) covered it: 150 to 180 writes a death on a
+key that takes 470 a second. A write that a proof did cover was sent again under a second version, and a recovery could bring the first back.
+[Trails](one-record-format.md) let the record say whether a write was applied. [The manual](../docs/internals/resending.md) has the design; this is why.
+
+## Births can't be ticks
+
+The format assumed that a write is born at a tick, and that the floor is a dropped note's tick. But an entry node seldom knows a range's ticks, and they are up to ten
+minutes ahead of every clock for twenty minutes after a change of owner. That is every range of a new ring. All but the last were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| Birth by wall clock, floor in ticks | After a leap, each write to a key with 16 recent notes is refused once. At 5% churn that is about 2% of writes (estimated), so the p99. At a second death they end unknown. |
+| Entry nodes cache each range's lead | Among 20,000 nodes, a node seldom writes to one range twice. |
+| Trust the deadline, and forget by age | Clocks run at any rate, and a pause hides time. |
+| Births on the ring clock | An absent key's floor is the horizon, a tick. It would need a third bound on each span. |
+| Date notes by their births | Tags need notes in ticks. |
+| **A second floor, of births** | A note stores how far its birth lay below its tick, in eighths of a second, in its flags. That is no byte at first, and two after a leap. |
+
+The trail stores that floor exactly. Stored as a rounded distance, it would have crept up by a step at each write.
+
+The model checker runs `apply` with births that lag by five and ten minutes (`leapt-ticks`).
+
+## An attempt still names one run
+
+The prototype sent one request to any heir. Giving each attempt its own serial and run keeps sessions as they were: a refusal is final, and receipts can't be mixed
+between ballots. A write that is sure of no open attempt may then take a new birth, which is how a wrong clock or a recovery costs only a round trip.
+
+A first attempt that left no note could be applied again once trails began. So an attempt with a birth is refused where trails are not kept, and one without is never resent.
+That alone ends the second versions.
+
+## A failed condition after a resend
+
+Say that the heir fails a write's condition, and the dead owner O has said nothing. In one world O never got the write. In the other it applied it, to its own disk alone,
+before a rival that the heir took first. The heir, the members and the entry node see the same in both. If all but O are then lost, O's disk is the same whether its last state
+was chosen or not, so a recovery must keep it, and shows a write whose client got 412.
+
+Either every such write ends unknown, or a lossy recovery may do that. I chose the 412. It is an answer of the history that the recovery loses, as the rival's 200 is,
+and a retry with an idempotency key would get it anyway. A 503 has no place in any history, so it is still given only once every attempt has been refused.
+
+## Sixteen notes are not enough
+
+| step | what showed the need |
+| --- | --- |
+| Members chain notes by their salts | 16 notes last 34 ms at 470 writes a second. A set of IDs would believe one from a state that was never chosen. |
+| Accepts carry a swap's old record | The simulator's writes are one quarter swaps, and each that had been applied ended unknown. |
+| An owner asks the members for notes | **Wrong guess:** that the heir is always a member that has listened. An owner that restarts within 200 ms wins its own range back, with no memory. So does a newcomer. |
+| It asks again only on progress | Seed 121: an excerpt that found no room moved the salt, and each of six answers set off six questions. |
+| Tagged notes get 16 times the room | 32,768 notes were 700 keyed writes a second. Past that, a calm ring refused 42% of fresh keys. |
+
+## The lines filled at 470 writes a second
+
+`scale --hottest die` left out the writes in flight at the blow. With that mended:
+`ringkeep-sim scale --nodes 1000 --records 10000 --rate 500 --warm-up 5 --seconds 6 --churn none --hottest BLOW --hottest-puts RATE`.
+At 200 a second nothing failed from the start. At 470, writes ended unknown at their deadlines, behind full uplinks. Each row adds to the one before, unless it was taken out.
+
+| change | unknown: die | restart | leave |
+| --- | --- | --- | --- |
+| As first built | 0, 0 | 415, 19 | 0, 48 |
+| Two members send the route, not seven. No relayed copy to an owner that answers. | 0, 8 | 0, 0 | 0, 0 |
+| Count the trail in a proposal's gap (taken out) | 613, 762 | 807, 835 | 131, 161 |
+| Halve the gap after a full proposal | 0, 0 | 13, 0 | 0, 0 |
+| No receipts behind a backlog | 0 in four seeds | 0 in four | not run |
+
+**Wrong guess:** that the trail's bytes were the trouble. They were routes: 3.5 MB a second from seven members. And with at most 16 writes to a proposal, a longer gap
+capped the key below its load before any fault.
+
+## What went
+
+Void proofs, testimony, the bar, marks, read-backs and withdrawals of attempts. The commit that deleted the owner's side took out 446 lines and added 69.
+Resending itself added more than that: the memory of notes and its pull are about 330 lines without their tests, and the entry node's side is as long as before.
+
+Two things nearly broke a ring that mixes with 0.3.0. A beat that kept its clock in the old field would have let members of 0.3.0 testify by beats alone, and so prove applied
+writes void. And a member that passed on an accept of 0.3.0 without its mark would have done the same. So the clock has a new field, and accepts keep the old one.
