@@ -98,8 +98,7 @@ impl Requests {
             && !env.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
-        let may_be_asked_again =
-            |old: &&Record| job.resend.is_some() && old.is_short() && env.cx.budget.has_room(Class::Write);
+        let may_be_asked_again = |old: &&Record| job.resend.is_some() && old.is_short();
         let salt = record
             .as_ref()
             .filter(|it| Some(it.name()) != before)
