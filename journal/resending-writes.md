@@ -44,7 +44,7 @@ and a retry with an idempotency key would get it anyway. A 503 has no place in a
 | step | what showed the need |
 | --- | --- |
 | Members chain notes by their salts | 16 notes last 34 ms at 470 writes a second. A set of IDs would believe one from a state that was never chosen. |
-| Accepts carry a swap's old record | The simulator's writes are one quarter swaps, and each that had been applied ended unknown. |
+| Accepts carry a swap's old record | The simulator's writes are one quarter swaps, and each that had been applied ended unknown. Leaving it out on a full uplink lost just those of a failover's backlog. |
 | An owner asks the members for notes | **Wrong guess:** that the heir is always a member that has listened. An owner that restarts within 200 ms wins its own range back, with no memory. So does a newcomer. |
 | It asks again only on progress | Seed 121: an excerpt that found no room moved the salt, and each of six answers set off six questions. |
 | Tagged notes get 16 times the room | 32,768 notes were 700 keyed writes a second. Past that, a calm ring refused 42% of fresh keys. |
@@ -61,10 +61,31 @@ At 200 a second nothing failed from the start. At 470, writes ended unknown at t
 | Two members send the route, not seven. No relayed copy to an owner that answers. | 0, 8 | 0, 0 | 0, 0 |
 | Count the trail in a proposal's gap (taken out) | 613, 762 | 807, 835 | 131, 161 |
 | Halve the gap after a full proposal | 0, 0 | 13, 0 | 0, 0 |
-| No receipts behind a backlog | 0 in four seeds | 0 in four | not run |
+| No receipts behind a backlog | 0 in four seeds | 0 in four | 0, 0 |
+| Count the trail only while a proposal has room (taken out: the waits were no shorter) | 0, 0 | 0, 0 | 0, 0 |
+
+Together with the guard against reverted owners, which landed later, four runs of `die` and `restart` gave 0, 0, 7 and 0, and the backlog took longer to clear.
 
 **Wrong guess:** that the trail's bytes were the trouble. They were routes: 3.5 MB a second from seven members. And with at most 16 writes to a proposal, a longer gap
 capped the key below its load before any fault.
+
+## Real processes
+
+Both ran in a debug build at `opt-level = 2`, on four cores.
+
+| run | result |
+| --- | --- |
+| `orderers-replaced`: nine nodes on loopback, 200 writes a second to one key; two kills, a pause, a leave and a stop | It passed, so no write ended unknown at a node that was up. |
+| `bench failover --nodes 9 --rate 2000`, five kills | No write failed. Writes resumed in 274 ms at the median, and 292 at worst. |
+| The same scenario on `wan.json` | **It fails.** Before the changes above, 5,799 of 93,793 requests failed. With them and the last row's, 379 of 27,535 did, and the ring did not settle in 25 s. |
+
+In that last run two members took their lines for slow within 8 s of the restart, and requests waited behind uplinks. Every node is a member of most ranges there, and an entry node too.
+I did not trace it further, nor run it on a build without resending. It is a known issue.
+
+## Failover
+
+With 20 of 1,000 owners dead, writes resume in 0.90 to 0.94 s at the median and 1.18 to 1.40 at worst, against 1.10 and 1.74 before. An heir that holds the write saves the void
+proof's sweep and the entry node's round trip. Before only two members sent the route, three seeds gave 0.86 to 0.93 and 1.13 to 1.29. The rest is the first timeout, the members' probes and the promises, which were not tuned.
 
 ## What went
 

@@ -1,5 +1,7 @@
 # Finishing a write that went to a dead owner
 
+[Resending](resending-writes.md) has since replaced this design.
+
 ## The problem
 
 News of a death takes about 2 s to go round, and until then entry nodes send the dead owner writes. Those ended as

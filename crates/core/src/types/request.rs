@@ -201,8 +201,7 @@ pub struct Written {
     /// The key's version afterwards.
     #[n(1)]
     pub version: Option<Version>,
-    /// Whether the key existed before. Always known for a delete; unknown for a put that was
-    /// confirmed by reading it back.
+    /// Whether the key existed before.
     #[n(2)]
     pub existed: Option<bool>,
     /// The record before, if it was asked for.

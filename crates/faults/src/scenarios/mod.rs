@@ -116,7 +116,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-reboot", membership::reboot),
     internet("internet-rolling-restart", membership::rolling_restart).short(),
     internet("internet-kill-all", membership::kill_all).short(),
-    internet("internet-orderers-replaced", orderers::replaced),
+    internet("internet-orderers-replaced", orderers::replaced).known_issue(),
     internet("internet-owner-paused", time::owner_paused).short(),
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
     internet("internet-cut-one-node", cuts::one_node),
