@@ -81,7 +81,7 @@ pub struct Change {
     /// Counts the key's changes, so a gap shows that some were left out. It is 1 if the key was missing before.
     pub revision: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<crate::Value>,
+    pub value: Option<crate::sets::Content>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
 }

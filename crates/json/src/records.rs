@@ -5,7 +5,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_untagged::UntaggedEnumVisitor;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Blob, Patched, Problem, RingId, Value};
+use super::sets::Content;
+use super::{Blob, Patched, Problem, RingId};
 
 pub const BATCH_ITEMS_MAX: usize = 1000;
 /// Room for the largest record, even if JSON spends six characters on each of its bytes.
@@ -97,7 +98,7 @@ pub struct Listing {
 pub struct Record {
     pub key: Blob,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<Value>,
+    pub value: Option<Content>,
     /// The ETag, without its quotes.
     pub version: String,
 }
@@ -123,7 +124,7 @@ pub struct BatchPut {
 #[serde(deny_unknown_fields)]
 pub struct Put {
     pub key: Blob,
-    pub value: Value,
+    pub value: Content,
     /// Write only over this version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_version: Option<String>,
@@ -168,7 +169,7 @@ pub struct Outcome {
     /// What the same request alone would have got: 200, 201, 204, 404, 409, 412, 413, 414, 422, 501, 503 or 504.
     pub status: u16,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<Value>,
+    pub value: Option<Content>,
     /// The ETag, without its quotes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,

@@ -88,7 +88,14 @@ impl Value {
     }
 }
 
-impl ToSchema for Value {}
+/// For fields, since utoipa takes any type that is called `Value` for arbitrary JSON.
+pub(crate) type Content = Value;
+
+impl ToSchema for Value {
+    fn name() -> std::borrow::Cow<'static, str> {
+        "Content".into()
+    }
+}
 
 impl PartialSchema for Value {
     fn schema() -> RefOr<Schema> {

@@ -169,7 +169,7 @@ fn a_second_absence_ends_the_wait() -> Checked {
 
 #[test]
 fn a_member_that_dies_just_after_its_reboot_is_not_waited_for() -> Checked {
-    for seed in 1..=6 {
+    for seed in 1..=60 {
         let mut ring = Ring::formed(seed, Settings { replicas: 7, ..Settings::default() }, 0..10)?;
         ring.fill(200)?;
         ring.run_for(10 * SECOND)?;
@@ -343,13 +343,25 @@ fn the_smaller_side_of_a_cut_refuses_what_is_beyond_it_at_once_and_serves_the_re
     ring.finish()
 }
 
+fn packets_a_second_at_rest(ring: &mut Ring) -> Checked<f64> {
+    let before = ring.world.totals().packets;
+    ring.run_for(120 * SECOND)?;
+    Ok((ring.world.totals().packets - before) as f64 / ring.world.machines.len() as f64 / 120.0)
+}
+
+#[test]
+#[should_panic(expected = "sends too much")]
+fn known_issue_a_ring_at_rest_sends_more_with_trails() {
+    let each_second = packets_a_second_at_rest(&mut ring_of(0, Latency::Flat(80 * MS), 18).unwrap()).unwrap();
+    assert!(each_second < 4.6, "it has grown: {each_second}");
+    assert!(each_second < 4.5, "it sends too much: {each_second}");
+}
+
 #[test]
 fn a_ring_at_rest_sends_little_and_still_replaces_an_owner_that_comes_back_empty() -> Checked {
     let settings = Settings { latency: Latency::Flat(80 * MS), trails_from: None, ..Settings::default() };
     let mut ring = ring_with(0, settings, 18)?;
-    let before = ring.world.totals().packets;
-    ring.run_for(120 * SECOND)?;
-    let each_second = (ring.world.totals().packets - before) as f64 / 18.0 / 120.0;
+    let each_second = packets_a_second_at_rest(&mut ring)?;
     assert!(each_second < 4.5, "{each_second}");
     let key = ring.keys_of(4).next().unwrap();
     ring.world.crash(4);
