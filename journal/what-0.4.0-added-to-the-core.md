@@ -12,3 +12,15 @@ The aim is 30,000 lines without tests, with all of the release's features. Count
 | [The record format](one-record-format.md), less [0.2.0's branches](mixing-with-one-release.md), and later fixes | the rest | Void proofs and read-backs, about 480 lines, can go only once writes are resent. |
 
 Each estimate of a deletion had assumed that the old behaviour could go at once. Stored data and mixed rings keep most of it for one more release.
+
+At c92a1fe it has about 38,100. These are counted by file, so the hooks of each feature are among the rest.
+
+| change | lines, about |
+| --- | --- |
+| [The feed](change-feed.md) | +1,500 |
+| Relays | +1,450 |
+| The cache of former copies | +200 |
+| [Sets and counters](sets-and-counters.md) | +170 |
+| The rest: [resending](resending-writes.md), less void proofs and read-backs; [idempotency keys](idempotency-keys.md); [ancestors](a-state-replaces-only-its-ancestors.md); salvaged digests; substitutes | +2,300 |
+
+The aim is out of reach while rings without trails must be served.
