@@ -42,3 +42,50 @@ The first had the lost put's very stamp, and the second a higher one.
 | Let those packets land before the cut ends | Chosen. The story still fails without its clause, and passes on 16 reshuffles of its 24 seeds. |
 
 The heard case is a stated limit of the promises, and needs no cut or restart of another member. It has an expected-fail test of its own.
+
+## The tests that changed with trails, resending and relays
+
+Every test and judge that changed from 8eb7120 to c92a1fed was read. **Nothing was built or run**, so the changes below are untried, and one that then fails may have found a bug.
+Paths are in crates/sim, unless they name another crate.
+
+### Weaker, worst first
+
+| test or judge | what it no longer catches | change that restores it |
+| --- | --- | --- |
+| The lateness judge, for resent writes | It files an attempt under its own serial, and looks it up by the record's version, which is now the *first* attempt's. So a resend that reaches the heir late may be proposed unseen. The judge was not edited. | In `note_received` (src/world/lateness.rs), bind `resend`, and file under `serial - resend.map_or(0, \|it\| it.after)`. That misses a write whose first attempt came in time. For those, add the machine to the key, and judge only a value's first proposal. |
+| The same, for tagged writes | It skips them all, and the commands now tag their writes. | In `note_sent`, drop `tag: None`, and `insert` the time of each try of a tagged write. The latest try's deadline binds them all. |
+| `Settings::default()` keeps trails | Every story that takes the default has left the rings that are upgraded from 0.3.0. Those have other code for deletes, takeovers and lost writes. Two clauses lost their stories by it: `an-overtaken-write-is-acknowledged` and `no-second-owner-after-silence` now have unit tests. Seeds that never have trails fell from 1 in 3 to 1 in 8, and those that switch from 1 in 3 to 1 in 4. | Run clauses.rs, scenarios.rs and old_disks.rs with `trails_from` both `None` and `Some(0)`. `a_delete_outlasts_its_tombstone_and_a_disk_from_before_it` makes no tombstone now. In `draw_trails`, use `0 \| 1 => return` and `2 \| 3` for the switch. |
+| Stories of 0.3.0 that took that default | They stage what can't be: that release has no seat where trails are kept. They are the two `0_3_0` stories of ring_clock.rs, few_copies.rs and outdated.rs. So the mend for late writes in a mixed ring is simulated only on the path that resends. | Give their rings `trails_from: None`. few_copies.rs needs both, for a new lone node. |
+| The audit of disks (c72b3d5d) | The count had left graves out before, so it failed if one stayed. That was the seeds' only judge of a grave's end, and is why lingering seeds draw lives of 20 s at most. Stories with lives of days needed the excuse, but seeds got it too. Only trails.rs now sees a grave that stays. | In `check_disks`, add `demand!(world.settings.trails.grave_life.as_secs() > 20 \|\| !held.iter().any(\|id\| is_grave(&id)), "promise 3: graves stay", "{id:?}")`. |
+| Promise 9's judge, for tags | It excuses every `Failure::Tag` in every seed, even with no fault. Real rings do refuse fresh keys after a leave, which breaks that promise and is listed. | In `end_if_over` (src/clients/tries.rs), excuse only `CannotTell`, and only if `settings.trails` is not the default. Have one seed in four keep the default. Add a leave to `a_busy_key_takes_them_in_calm_and_through_a_death_and_a_join`. |
+| Two expected failures of reverted_owners.rs | They became passing tests by turning trails on. Without trails the write is still undone, and the row had gone. It is back. | Keep each as a `known_issue_` too: `return_beside_a_restarted_member(forked(&[], true)?)`, and the heard story with `with_a_key(seed, 7, false)`. |
+| dead_owners.rs, and three former known issues: a write on its way, a long write, and a deaf owner | The same. Without trails, writes that 0.3.0 finished now end unknown, and these stories would have shown it. That has a row now. | Run `puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next` with `trails_from: None` as a `known_issue_`. Run `a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed` that way too, as a leave may fail no request. |
+| `forked` in reverted_owners.rs | It stayed without trails. So `a_reverted_owner_does_not_outrank_a_quorum_of_the_others` and `a_reverted_owner_and_a_laggard_prove_no_stale_value` don't cover a new ring. | Loop over `forked_in(settings(7, has_trails), …)`. |
+| Two stories in long_shots/feed.rs | They end with `finish` less `clear_away`, so no disk is audited. They were written two minutes before the audit excused graves. | Replace `stop_faults`, `settle` and `read_back` with `ring.finish()`. |
+| `a_ring_at_rest_sends_little` | Its 4.5 packets a second are now asked only without trails. The miss is an expected failure, capped at 4.6, and had no row. It has one now. | Send less, and then remove `trails_from: None`. |
+| crates/net/tests/nat.sh | It rightly lets a closed node join. But it no longer shows such a node kept from ranges, as it must be until the ring requires 0.4.0. | Keep the old step, in a ring that 0.3.0 founded. |
+| crates/net/tests/lines.sh | Any of five faults may now be in `advice` and not in `problems`. Only the closed port moved there. | Restore `problems`, and look in `advice` for `cone` alone. |
+| `a_long_write_is_finished_when_its_owner_takes_its_line_for_slow` | Nothing shows that the owner did so. | Assert `Fitness::Slow` in at least one seed. |
+
+`no_write_to_a_busy_key_fails` is new, and never checks its histories. It should end with `finish_quietly`.
+
+### As strict, or rightly loosened
+
+| test or judge | verdict |
+| --- | --- |
+| dead_owners.rs and clauses.rs, with trails | Stricter. An answer is demanded where "unknown" was. The stories of void proofs are merged, with all their cases. The clauses that lost their rows are gone from the code. |
+| The other former known issues: a clock ahead, a death after a reboot, cold salvage, a second version, salvaged deletions, a narrow outage, the founder, and `import` | Each keeps its story and demands the mend. |
+| reverted_owners.rs, restaged (82528734) | Right. Pulses had been held back, so the fault had not ended when failures were forbidden. Histories are still judged. |
+| ring_clock.rs, restaged | Right, but for the trails above. The pause of most hosts keeps its 24 seeds, and all three stories now check the key too. Holding back `Expired` hides the time, as holding back `Time` does. |
+| The feed's seed judge | Right. Only the last catch-up is eased, and only for graves that live under a minute, which is the least in a real ring. Every reply is still judged. Its followers also avoid the cursor that is used twice, which has its own test and row. |
+| Trail sizes, in the core's rules/apply/tests.rs | Stricter. Sizes at rest fell, and a new worst case is held to exactly 50 bytes. A busy record's 496 bytes became 498, which is not at rest. |
+| `waiting_spans` | Stricter. Every seat must vote, and only the substitute may lack its copy. |
+| The judge of a cache's end | New, and right. It skips the life of a day, which caches.rs covers. |
+| `internet-retries` | Its lines were widened tenfold after it failed, and the first form is back as `internet-retries-narrow`. That and `internet-orderers-replaced` are known issues which have left ranges unsettled. `--known-issues` rightly excuses no such failure, so either can fail it. |
+| crates/net/tests/addresses.sh | Right. A member with relays keeps its ranges. |
+| `check_ticks_kept` | The same two bounds. The new samples may fall by design. |
+| Versions and values pair up | Stricter. A recovery excuses nothing now. |
+| abandoned.rs, old_disks.rs, absences.rs and last_copies.rs | As strict or stricter. |
+| The fault suite's `check_location`, `founder-second-archive` and `upgrade-revocations` | As exact. The added steps are those of the changelog. |
+| The commands' tests of proxies and late writes | Right. A write with a key may get its first answer, and each still checks the stored value. proxies.rs keeps nodes that take no keys. |
+| The model | No earlier scenario's bounds fell. A deposed owner may apply a tagged write twice to its own copy, but what clients are shown is judged. |
