@@ -54,3 +54,20 @@ A shorter life for the first invitations would only narrow it.
 - The simulator's stored rings kept the records of the copies that they had dropped, so no story had to move one. They now do.
 
 The core gained about 70 lines and lost 15.
+
+## A second order to found
+
+[The permit](a-permit-to-found.md) leaves two cases: `ringkeep found` on a backup, and the original of a founder that was copied and founded elsewhere. An independent review tried to refute both, by reading alone.
+
+**The argument.** Such a backup has the bytes and inputs of a true founder that was moved, and the original has those of one that was never copied. Both of those must found.
+
+| attempt | why it fails |
+| --- | --- |
+| `found` first asks the ring | A first-day folder remembers nobody, and the ring may be behind a cut. |
+| Record the founding beside the authority key | That is restored or copied too. |
+| Admit only invitations that were made after the order | An operator who believes that this is the founder makes them. |
+| The second order voids the first | No message need pass between the two machines, or their newcomers. Copying leaves no mark on the original. |
+| Let the permit expire | A founder may wait days for a third host, and any life leaves a window. |
+| `init` leaves no permit, so that every founding takes `found` | Run `found`, copy the folder and run it there: the same two permits. It only renames the first order. |
+
+**It stands.** Each case takes two orders from the operator for one ring, and one order founds at most one archive, short of a snapshot with memory. `founder-second-archive` tests that the two never mix.

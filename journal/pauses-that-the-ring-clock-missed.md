@@ -57,3 +57,18 @@ A node with no peers sets its clock at once, so a new ring's nodes take the foun
 
 One case is narrower than it was and not gone. A write to an owner of 0.3.0 rests on the entry node's poll alone. If every host in that poll but one was paused or restarted with it, the pause is unseen, though others ran.
 That owner checks no date, so only a reading of its clock from before the pause would do. No node can hold one of every owner that it may ever write to.
+
+## An attempt to refute the last case
+
+An independent review, by reading alone. **It falls, and is a [bug](../docs/known-issues.md).**
+
+The argument shows that a node needs an earlier reading from hosts that ran. It does not show that three successors are all that it can hold. In a ring of twelve hosts, pause the entry node with those three:
+eight ran, they can save a newer value, and the late write undoes it. Eleven readings would have shown the pause, at a few packets a second.
+
+Nor does a large ring force it. A write can be dated by a reading that was taken before the write arrived, and any other can be refused, as before the clock is set.
+That would fail first writes to strangers, so it is a price and no proof.
+
+**Fix.** While the ring has nodes of 0.3.0, keep a stopwatch on each such host, up to a few hundred, and read them in turn. Before a held reading is released, ask the stopwatches among that range's members too: a write that was saved meanwhile reached a quorum of them.
+In a larger ring, refuse a write for which the node has none, and start them.
+
+**Test.** `a_thawed_node_lands_no_late_write_at_an_owner_of_0_3_0`, with the entry node's stopwatches and every upgraded host frozen beside it, and a newer put through a host that ran. The newer value stays.
