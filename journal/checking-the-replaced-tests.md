@@ -89,3 +89,11 @@ Paths are in crates/sim, unless they name another crate.
 | The fault suite's `check_location`, `founder-second-archive` and `upgrade-revocations` | As exact. The added steps are those of the changelog. |
 | The commands' tests of proxies and late writes | Right. A write with a key may get its first answer, and each still checks the stored value. proxies.rs keeps nodes that take no keys. |
 | The model | No earlier scenario's bounds fell. A deposed owner may apply a tagged write twice to its own copy, but what clients are shown is judged. |
+
+### Restored since
+
+The lateness judge follows resends, the audit demands that short-lived graves go, the stories of 0.3.0 run without trails, the feed's two stories end with `finish`, and the two reverted
+owners without trails are expected failures again. Filing a resend under its first attempt alone blamed a thawed owner for a late copy, so the judge goes by the machine that got it.
+The other rows of that table stand.
+
+`a-write-names-the-owners-boot` had been caught only by a seed, and with trails none of the first 800 caught it. It has a script now.

@@ -224,6 +224,12 @@ impl Audit {
                 let row = disk.synced(Row { table: Table::Records, id: **id });
                 row.is_some_and(|row| decode_set_aside(&row).is_ok_and(|(_, record)| record.is_grave()))
             };
+            let may_keep_graves = world.settings.trails.grave_life.as_secs() > 20;
+            demand!(
+                may_keep_graves || !held.iter().any(|id| is_grave(&id)),
+                "promise 3: graves stay",
+                "{id:?}"
+            );
             demand!(
                 counted == (held.len() - held.iter().filter(is_grave).count()) as u64,
                 "a node miscounts its records",

@@ -454,3 +454,25 @@ fn one_refused_write_ends_a_whole_claim() -> Checked {
     assert!(!owns(&mut ring));
     ring.finish()
 }
+
+/// With trails, the record would know the put again.
+#[test]
+fn an_owner_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() -> Checked {
+    for seed in 1..=4 {
+        let settings = Settings { trails_from: None, ..Settings::default() };
+        let (mut ring, key, _) = with_key(Ring::formed(seed, settings, 0..4)?)?;
+        ring.world.snare([1], is!(Owner(Submit(_))));
+        let put = ring.begin_write(0, &key, true);
+        let copies = ring.await_snared(1)?;
+        ring.world.deliver(copies.clone());
+        assert!(ring.wait_for(&[put])?[0].is_ok() && ring.put(2, &key)?.is_ok());
+        ring.world.crash(1);
+        ring.world.start(1);
+        ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.owning))?;
+        ring.run_for(2 * SECOND)?;
+        ring.world.deliver(copies);
+        ring.run_for(SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}

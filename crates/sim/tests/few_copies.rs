@@ -14,7 +14,13 @@ fn on_seeds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
 
 fn settings(seed: u64, replicas: u8) -> Settings {
     let latency = Latency::Flat([100, 20 * MS, 80 * MS][seed as usize % 3]);
-    Settings { replicas, latency, sync: [MS, 30 * MS][seed as usize / 3 % 2], ..Settings::default() }
+    Settings {
+        replicas,
+        latency,
+        sync: [MS, 30 * MS][seed as usize / 3 % 2],
+        trails_from: None,
+        ..Settings::default()
+    }
 }
 
 fn lone_node(seed: u64) -> Checked<Ring> {

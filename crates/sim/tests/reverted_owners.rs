@@ -158,9 +158,25 @@ fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
 /// Its writes carry the ballot that the members have promised, and rising serials, so only their trails are amiss.
 #[test]
 fn a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_no_write() -> Checked {
+    hear_a_reverted_owner(true)
+}
+
+#[test]
+#[should_panic(expected = "the put is undone")]
+fn known_issue_without_trails_a_reverted_owner_that_is_heard_undoes_a_write() {
+    hear_a_reverted_owner(false).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the put is undone")]
+fn known_issue_without_trails_a_reverted_owner_that_the_quorum_needs_undoes_a_write() {
+    return_beside_a_restarted_member(forked(&[], true).unwrap()).unwrap();
+}
+
+fn hear_a_reverted_owner(has_trails: bool) -> Checked {
     for seed in 1..=24 {
-        let (mut ring, key, _) = with_a_key(seed, 7, true)?;
-        let snapshot = with_a_key(seed, 7, true)?.0.world.into_snapshot(0);
+        let (mut ring, key, _) = with_a_key(seed, 7, has_trails)?;
+        let snapshot = with_a_key(seed, 7, has_trails)?.0.world.into_snapshot(0);
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         ring.world.revert(snapshot, Clocks::GoBack);

@@ -9,11 +9,24 @@ const OWNER: usize = 2;
 
 /// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
 fn ring(seed: u64, hosts: impl IntoIterator<Item = usize>) -> Checked<(Ring, String)> {
+    ring_with(seed, hosts, Settings::default())
+}
+
+/// Release 0.3.0 has no seat where trails are kept.
+fn ring_for_0_3_0(seed: u64) -> Checked<(Ring, String)> {
+    ring_with(seed, 0..6, Settings { trails_from: None, ..Settings::default() })
+}
+
+fn ring_with(
+    seed: u64,
+    hosts: impl IntoIterator<Item = usize>,
+    settings: Settings,
+) -> Checked<(Ring, String)> {
     let settings = Settings {
         table_capacity: 100,
         latency: Latency::Flat(80 * MS),
         wall_clock_error: 600 * SECOND,
-        ..Settings::default()
+        ..settings
     };
     let mut ring = Ring::formed(seed, settings, hosts)?;
     ring.run_for(20 * SECOND + seed * 370 * MS)?;
@@ -145,7 +158,7 @@ fn freeze_with_a_put(ring: &mut Ring, frozen: &[usize], key: &str) -> Checked {
 #[test]
 fn a_thawed_node_lands_no_late_write_at_an_owner_of_0_3_0() -> Checked {
     for seed in 0..12 {
-        let (mut ring, key) = ring(seed, 0..6)?;
+        let (mut ring, key) = ring_for_0_3_0(seed)?;
         // The gateway may be the first node to be upgraded.
         go_back_to_0_3_0(&mut ring, if seed % 2 == 0 { OWNER..OWNER + 1 } else { 0..6 })?;
         let gateway = add_gateway(&mut ring);
@@ -179,7 +192,7 @@ fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> C
 #[test]
 fn a_thawed_owner_that_wins_its_range_back_from_members_of_0_3_0_undoes_no_write() -> Checked {
     for seed in 1..=12 {
-        let (mut ring, key) = ring(seed, 0..6)?;
+        let (mut ring, key) = ring_for_0_3_0(seed)?;
         go_back_to_0_3_0(&mut ring, (0..6).filter(|m| *m != OWNER))?;
         ring.run_for(10 * SECOND)?;
         win_back_and_write(ring, &key, seed)?;

@@ -23,6 +23,8 @@ pub(super) struct Lateness {
     sent_at: FxHashMap<Bytes, Micros>,
     /// How long after its deadline each attempt reached its owner.
     attempts: FxHashMap<Version, Micros>,
+    /// The same for later attempts, by the machine that got one and the write's ID.
+    resends: FxHashMap<(usize, Version), Micros>,
     first_bid_at: FxHashMap<Ballot, Micros>,
     proposed: FxHashSet<Bytes>,
     /// By machine. One that is still frozen has `Micros::MAX`.
@@ -97,6 +99,7 @@ impl World {
             Message::Owner(ToOwner::Submit(Submit {
                 serial,
                 owner,
+                resend,
                 command: Command::Write(Write { change: Change::Put(value), .. }),
                 ..
             })) if self.machines[m].runs.last() == Some(&owner.0) => {
@@ -106,6 +109,10 @@ impl World {
                     self.lateness.thawed_at.get(&m) > Some(&sent_at.saturating_sub(READING_LIFE));
                 let late_by = if was_frozen { 0 } else { self.now.saturating_sub(self.deadline_of(sent_at)) };
                 self.lateness.attempts.entry(Version { boot: from, serial: *serial }).or_insert(late_by);
+                if let Some(resend) = resend.filter(|it| it.after > 0) {
+                    let id = Version { boot: from, serial: serial.wrapping_sub(resend.after) };
+                    self.lateness.resends.entry((m, id)).or_insert(late_by);
+                }
             }
             _ => {}
         }
@@ -125,8 +132,8 @@ impl World {
         let Some(record) = accept.record.as_ref().filter(|_| !self.lateness.has_wild_clock) else { return };
         let Some(&sent_at) = self.lateness.sent_at.get(&record.value) else { return };
         let (deadline, lateness) = (self.deadline_of(sent_at), &mut self.lateness);
-        let is_first_after_thaw =
-            lateness.proposed.insert(record.value.clone()) && lateness.thawed_at.contains_key(&m);
+        let is_first = lateness.proposed.insert(record.value.clone());
+        let is_first_after_thaw = is_first && lateness.thawed_at.contains_key(&m);
         // An earlier proposal may have gone by a relay, or in pieces.
         let is_stored = || {
             let mut rows = self
@@ -141,7 +148,10 @@ impl World {
             .filter(|at| is_first_after_thaw && **at > deadline && !is_stored());
         let late_by =
             bid_at.map(|at| at.saturating_sub(deadline)).max(lateness.attempts.get(&record.version).copied());
-        if let Some(late_by @ 1..) = late_by {
+        // An heir that refused a late resend may still propose what an earlier attempt left.
+        let resent =
+            lateness.resends.get(&(m, record.version)).filter(|it| **it > 0 && is_first && !is_stored());
+        if let Some(late_by @ 1..) = late_by.max(resent.copied()) {
             let detail = format!("{record:?}, by {:.3} s", crate::seconds(late_by));
             self.fail("promise 4: a write began after its deadline", detail);
         }

@@ -90,9 +90,7 @@ fn a_follower_that_changes_nodes_is_sent_no_span_whole_through_joins_leaves_and_
         ring.workload = None;
         ring.let_followers_catch_up()?;
         assert_eq!(ring.follower(0).rereads, []);
-        ring.stop_faults();
-        ring.settle()?;
-        ring.read_back()
+        ring.finish()
     })
 }
 
@@ -128,9 +126,7 @@ fn a_range_that_is_down_is_named_and_holds_up_no_other_and_is_sent_whole_once_re
         ring.allow_no_more_loss();
         ring.let_followers_catch_up()?;
         assert_eq!(ring.version(0, &down)?, None);
-        ring.stop_faults();
-        ring.settle()?;
-        ring.read_back()
+        ring.finish()
     })
 }
 
