@@ -19,6 +19,7 @@ from redis.retry import Retry
 
 ROOT = Path(__file__).resolve().parent.parent
 RINGKEEP = Path(os.environ.get("RINGKEEP", ROOT / "target/release/ringkeep")).resolve()
+BROWSERS_REFUSE = {2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, *range(6665, 6670), 6679, 6697}
 WRITE_TOKEN, READ_TOKEN = "test-write-token", "test-read-token"
 MIB = 1 << 20
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
@@ -34,6 +35,8 @@ def wait_for(condition: Callable[[], object], what: str, seconds: float = 90) ->
 def free_ports(count: int) -> int:
     """The first of `count` free ports in a row, below those that the kernel gives to clients."""
     for first in random.SystemRandom().sample(range(2000, 7000), 100):
+        if BROWSERS_REFUSE & set(range(first, first + count)):
+            continue
         try:
             with ExitStack() as sockets:
                 for port in range(first, first + count):

@@ -224,8 +224,12 @@ def test_revert_undoes_a_vandal_and_no_other_edit(named: Node, key: str, tmp_pat
     reverted = command(*revert, "--json")
     assert (reverted.returncode, json.loads(reverted.stdout)["reverted"]) == (4, 6)
     doubts = [line.split(b'"')[1].decode() for line in reverted.stderr.splitlines() if b"missed" in line]
-    assert sorted(doubts) == [f"{key}/hasty", f"{key}/older"]
-    good = dict.fromkeys(["defaced", "twice", "erased", "hasty", "late"], "good")
+    # A node reads on for a follower that has just left, and so may have caught the hasty edit after all.
+    hasty = lines(command("history", f"{key}/hasty", "--archive", tmp_path / "a").stdout)
+    was_caught = "missed" in [state["value"] for state in hasty]
+    assert sorted(doubts) == [f"{key}/hasty"] * (not was_caught) + [f"{key}/older"]
+    good = dict.fromkeys(["defaced", "twice", "erased", "late"], "good")
+    good["hasty"] = "missed" if was_caught else "good"
     after = good | {"mended": "better", "unseen": "better", "early": "kept", "older": "bad"}
     assert records() == after
     assert (json.loads(command(*revert, "--json").stdout)["reverted"], records()) == (0, after)

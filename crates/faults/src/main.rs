@@ -90,13 +90,15 @@ fn main() -> Result<ExitCode> {
     let endings = run_all(&args, &chosen)?;
     let (mut passed, mut failed, mut skipped, mut requests, mut moves) = (0, 0, 0, 0, 0);
     let mut known = 0;
-    for ending in &endings {
+    for (scenario, ending) in &endings {
         match ending {
             Ending::Passed(figures) => {
                 (passed, requests, moves) =
                     (passed + 1, requests + figures.requests, moves + figures.range_moves);
             }
-            Ending::Failed(_, report) if args.known_issues && costs_only_service(report) => known += 1,
+            Ending::Failed(_, report) if args.known_issues && costs_only_service(scenario, report) => {
+                known += 1
+            }
             Ending::Failed(..) => failed += 1,
             Ending::Skipped(_) => skipped += 1,
         }
@@ -112,12 +114,16 @@ fn main() -> Result<ExitCode> {
 }
 
 /// Whether a report tells only of requests that failed or were slow. Its indented lines are examples.
-fn costs_only_service(report: &str) -> bool {
+fn costs_only_service(scenario: &Scenario, report: &str) -> bool {
     let kinds = [" ", "promise 9", "promise 4, an answer by the deadline"];
-    report.lines().all(|line| kinds.iter().any(|kind| line.starts_with(kind)))
+    let is_late =
+        |line: &str| line.starts_with("not within") && line.contains("every range in its place (promise 8)");
+    report.lines().all(|line| {
+        scenario.may_settle_late && is_late(line) || kinds.iter().any(|kind| line.starts_with(kind))
+    })
 }
 
-fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<Ending>> {
+fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Scenario, Ending)>> {
     let binary = args.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ringkeep"));
     ensure!(binary.is_file(), "{} does not exist; build it, or pass --binary", binary.display());
     let run_dir = std::path::absolute(&args.dir)?.join(std::process::id().to_string());
@@ -151,7 +157,7 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<Ending>> {
         if !matches!(ending, Ending::Failed(..)) {
             std::fs::remove_dir_all(&site.dir).ok();
         }
-        ending
+        (scenario, ending)
     };
     let endings = std::thread::scope(|scope| {
         let worker = || std::iter::from_fn(take).map(work).collect::<Vec<_>>();
@@ -221,6 +227,7 @@ mod tests {
         let (_never, word) = mpsc::channel();
         let ending =
             end_within(Duration::from_millis(10), move || Ending::Passed(word.recv().unwrap_or_default()));
-        assert!(matches!(ending, Ending::Failed(_, report) if !costs_only_service(&report)));
+        let Ending::Failed(_, report) = ending else { panic!("it did not fail") };
+        assert!(!scenarios::ALL.iter().any(|scenario| costs_only_service(scenario, &report)));
     }
 }

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub is_long: bool,
     /// It breaks promise 9 now and then.
     pub has_known_issue: bool,
+    /// Its known issue also keeps ranges moving for longer than promise 8 allows.
+    pub may_settle_late: bool,
     pub need: Option<Need>,
     pub script: fn(&mut Trial) -> Result<()>,
 }
@@ -58,6 +60,7 @@ const fn full(
         in_short: false,
         is_long: false,
         has_known_issue: false,
+        may_settle_late: false,
         need: None,
         script,
     }
@@ -75,6 +78,10 @@ impl Scenario {
 
     const fn known_issue(self) -> Scenario {
         Scenario { has_known_issue: true, ..self }
+    }
+
+    const fn settling_late(self) -> Scenario {
+        Scenario { may_settle_late: true, ..self }
     }
 
     const fn needs(self, need: Need) -> Scenario {
@@ -116,7 +123,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-reboot", membership::reboot),
     internet("internet-rolling-restart", membership::rolling_restart).short(),
     internet("internet-kill-all", membership::kill_all).short(),
-    internet("internet-orderers-replaced", orderers::replaced).known_issue(),
+    internet("internet-orderers-replaced", orderers::replaced).known_issue().settling_late(),
     internet("internet-owner-paused", time::owner_paused).short(),
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
     internet("internet-cut-one-node", cuts::one_node),
@@ -147,7 +154,7 @@ pub const ALL: &[Scenario] = &[
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
     full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short(),
     internet("internet-retries", retries::on_wide_lines),
-    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).known_issue() },
+    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).known_issue().settling_late() },
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     #[cfg(target_arch = "x86_64")]
