@@ -38,4 +38,16 @@ pause, leave and are cut off. The random campaigns and the load tool's workloads
 
 `bench/editors.py`: 24 real nodes on `wan.json`, with uplinks of 10 Mbit/s.
 
-FIGURES
+Three runs of a release build of `1b829de9`, on ten CPUs of [a machine that did only benchmarks](what-trails-cost.md). Every count was right.
+
+| | target | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- |
+| Additions a second, 48 editors | 50 | **23** | **20** | **22** |
+| Their waits, p50 / p99 in ms | | 1,948 / 4,393 | 1,809 / 10,886 | 1,644 / 6,816 |
+| Increments a second, 48 editors | 200 | **163** | **190** | **167** |
+| Their waits | | 282 / 612 | 223 / 764 | 250 / 1,018 |
+| An addition's wait, alone | 160 / 330 | **381 / 466** | **333 / 362** | **355 / 531** |
+| An increment's wait, alone | 160 / 330 | 129 / 190 | 130 / 136 | 148 / 153 |
+
+Additions are about 18 times as fast as by conditional puts, but both rates miss their targets, and the cause has not been traced. An earlier run of a debug build on a crowded machine
+gave 18 additions and 163 increments a second, so processor time is unlikely to be the limit.
