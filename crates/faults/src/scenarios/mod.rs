@@ -204,7 +204,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-feed-rough", |it| feed::during(it, marathon::rough, false)),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
-    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").known_issue(),
+    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").known_issue().settling_late(),
     full("slow-clients", 3, input::slow_clients, "clients that stall, trickle or never read").short(),
     full("bad-requests", 3, input::bad_requests, "oversized and malformed input on the client ports").short(),
     full("bad-peers", 3, input::bad_peers, "junk, replays and strangers on the peer port").short(),
