@@ -94,6 +94,6 @@ Paths are in crates/sim, unless they name another crate.
 
 The lateness judge follows resends, the audit demands that short-lived graves go, the stories of 0.3.0 run without trails, the feed's two stories end with `finish`, and the two reverted
 owners without trails are expected failures again. Filing a resend under its first attempt alone blamed a thawed owner for a late copy, so the judge goes by the machine that got it.
-The other rows of that table stand.
+It judges tagged writes again too, by their latest try, and a quarter of the seeds never have trails. The other rows of that table stand.
 
 `a-write-names-the-owners-boot` had been caught only by a seed, and with trails none of the first 800 caught it. It has a script now.

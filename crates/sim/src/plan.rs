@@ -205,12 +205,12 @@ impl Plan {
         plan
     }
 
-    /// Five rings in eight are founded with trails, as new ones are. Two begin them while they suffer.
+    /// Half of the rings are founded with trails, as new ones are. A quarter begin them while they suffer.
     fn draw_trails(&mut self, rng: &mut fastrand::Rng) {
         self.settings.trails_from = None;
         match rng.u8(..8) {
-            0 => return,
-            1 | 2 => self.trails_after = Some(rng.u64(..self.length)),
+            0 | 1 => return,
+            2 | 3 => self.trails_after = Some(rng.u64(..self.length)),
             _ => self.settings.trails_from = Some(0),
         }
         let tuning = &mut self.settings.trails;

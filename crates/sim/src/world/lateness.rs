@@ -61,11 +61,14 @@ impl World {
     }
 
     pub(super) fn note_sent(&mut self, request: &Request) {
-        // Each try of a tagged write has a deadline of its own.
-        if let (Request::Write(Write { change: Change::Put(value), tag: None, .. }), Some(_)) =
+        if let (Request::Write(Write { change: Change::Put(value), tag, .. }), Some(_)) =
             (request, &self.ledger)
         {
-            self.lateness.sent_at.entry(value.clone()).or_insert(self.now);
+            let sent_at = self.lateness.sent_at.entry(value.clone()).or_insert(self.now);
+            // Each try of a tagged write has a deadline of its own, and the latest binds them all.
+            if tag.is_some() {
+                *sent_at = self.now;
+            }
         }
     }
 
