@@ -22,7 +22,8 @@ pub struct Bounds {
     pub rewrites: u8,
     /// New owners' bids.
     pub bids: u8,
-    /// Whether bids wait until every disk has been wiped or put back, which leaves far fewer states.
+    /// Whether bids wait until every disk has been wiped or put back, which leaves far fewer states. One that follows
+    /// a withdrawal never does.
     pub bids_come_last: bool,
     /// Next rosters drawn up.
     pub moves: u8,
@@ -122,6 +123,7 @@ const REVERTED: Bounds = Bounds { bids: 1, old_disks: 1, old_disks_run_on: true,
 const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..REVERTED };
 const FORKED: Bounds = Bounds { forked_writes: 3, restarts: 1, bids_come_last: true, ..REVERTED };
 const HEARD: Bounds = Bounds { is_fork_heard: true, forked_writes: 2, restarts: 0, ..FORKED };
+const UNWITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, forked_writes: 1, ..HEARD };
 
 const PAIR: Bounds = Bounds { first_seats: Some(2), ..ONE_PUT };
 const LONE_DISK: Bounds =
@@ -178,6 +180,10 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("heard-fork-and-move", Bounds { moves: 1, bids: 0, forked_writes: 1, ..HEARD }),
     quick("heard-fork-seal-and-bid", Bounds { puts: 0, moves: 1, forked_writes: 1, ..HEARD }),
     quick("fork-and-seal", Bounds { puts: 0, moves: 1, forked_writes: 1, ..FORKED }),
+    quick("heard-fork-and-withdrawn-seal", UNWITHDRAWN),
+    long("heard-fork-withdrawn-seal-and-another", Bounds { moves: 2, ..UNWITHDRAWN }),
+    long("heard-fork-withdrawn-seal-and-rival", Bounds { bids: 2, ..UNWITHDRAWN }),
+    long("heard-fork-withdrawn-seal-and-newcomer", Bounds { spares: 1, ..UNWITHDRAWN }),
     long("fork-of-long-runs", Bounds { puts: 3, ..FORKED }),
     long("fork-and-move", Bounds { moves: 1, forked_writes: 1, ..FORKED }),
     long("fork-and-rival", Bounds { bids: 2, bids_come_last: false, forked_writes: 1, ..FORKED }),

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ringkeep_core::rules::descent::Unchosen;
-use ringkeep_core::rules::{self, Electorate, Fetched, Promises, Recall, Ticks, Votes, Withdrawal};
+use ringkeep_core::rules::{self, Electorate, Fetched, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
 use ringkeep_core::wire::Content;
 use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
 
@@ -26,7 +26,7 @@ pub struct Owner {
     phase: Phase,
     read: Option<OwnRead>,
     /// A seal that this run took back before it bid.
-    withdrawn: Option<Withdrawal>,
+    pub withdrawn: Option<Withdrawal>,
 }
 
 /// A read of the owner's own copy, which waits for a round of heartbeats.
@@ -43,7 +43,7 @@ enum Phase {
     Preparing(Promises),
     Recalling { electorate: Electorate, seal: Option<Roster>, recall: Recall },
     Leading(Value),
-    Sealing { tip: Value, next: Roster, is_own: bool },
+    Sealing { tip: Value, next: Roster, is_own: bool, resolve: Resolve },
 }
 
 /// What a quorum of acknowledgements has settled.
@@ -78,8 +78,28 @@ impl Owner {
 
     /// An owner that installs its own seal is replaced at once, so this one has not.
     pub fn withdrawal(&self) -> Option<Withdrawal> {
-        let Phase::Sealing { next, is_own: true, .. } = &self.phase else { return None };
-        Some(Withdrawal { ballot: self.ballot, nonce: next.nonce })
+        let Phase::Sealing { next, resolve, .. } = &self.phase else { return None };
+        resolve.may_withdraw().then_some(Withdrawal { ballot: self.ballot, nonce: next.nonce })
+    }
+
+    /// Whether a quorum's answers to a tentative seal have come, or are on their way.
+    pub fn may_confirm_seal(&self) -> bool {
+        matches!(self.phase, Phase::Sealing { .. }) && self.votes.is_quorum(self.roster.size())
+    }
+
+    pub fn confirm_seal(&mut self, member: &mut Member) -> Option<()> {
+        let Phase::Sealing { resolve, .. } = &mut self.phase else { return None };
+        resolve.commit();
+        member.heartbeat(self.ballot).map(|vote| resolve.confirm(vote))
+    }
+
+    pub fn confirmed_seal(&self) -> Option<Chosen> {
+        let Phase::Sealing { tip, next, is_own, resolve } = self.phase.clone() else { return None };
+        (self.may_confirm_seal() && resolve.may_install(self.roster.size())).then_some(Chosen::Seal {
+            tip,
+            next,
+            is_own,
+        })
     }
 
     pub fn read_own_copy(&mut self, clients: &Clients) -> Option<()> {
@@ -197,9 +217,11 @@ impl Owner {
         let (phase, votes) = (self.phase.clone(), self.votes);
         let (Phase::Leading(tip) | Phase::Sealing { tip, is_own: true, .. }) = phase else { return None };
         let write = self.propose(clients, tip, Kind::Write);
-        let Phase::Sealing { next, .. } = phase else { return Some([write, self.sweep(clients, tip, None)]) };
+        let Phase::Sealing { next, .. } = phase.clone() else {
+            return Some([write, self.sweep(clients, tip, None)]);
+        };
         let seal = self.seal(clients, tip, next, true);
-        self.votes = votes;
+        (self.phase, self.votes) = (phase, votes);
         Some([write, seal])
     }
 
@@ -215,7 +237,8 @@ impl Owner {
 
     pub fn seal(&mut self, clients: &Clients, tip: Value, next: Roster, is_own: bool) -> Proposal {
         let proposal = self.sweep(clients, tip, Some(next.clone()));
-        self.phase = Phase::Sealing { tip, next, is_own };
+        let resolve = if is_own { Resolve::of_drawn(&next) } else { Resolve::Firm };
+        self.phase = Phase::Sealing { tip, next, is_own, resolve };
         proposal
     }
 
@@ -243,10 +266,7 @@ impl Owner {
         }
         match self.phase.clone() {
             Phase::Leading(tip) if self.votes.is_quorum(size) => Some(Chosen::Value(tip)),
-            Phase::Sealing { tip, next, is_own } if self.votes.is_quorum(size) => {
-                Some(Chosen::Seal { tip, next, is_own })
-            }
-            _ => None,
+            _ => self.confirmed_seal(),
         }
     }
 }

@@ -49,6 +49,11 @@ pub enum Event {
         excused: Option<Node>,
     },
     Withdraw(Node),
+    ConfirmSeal {
+        owner: Node,
+        member: Node,
+    },
+    InstallConfirmed(Node),
     Deliver {
         proposal: usize,
         member: Node,
@@ -141,7 +146,7 @@ impl World {
         let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
         offer(self.copy.is_some(), Event::RestoreDisk);
         for either in [false, true].into_iter().filter(|_| self.copy.is_some() && left.old_disks_run_on) {
-            offer(left.is_fork_heard, Event::RevertHeard { runs_on: either });
+            offer(left.is_fork_heard && left.withdrawals == 0, Event::RevertHeard { runs_on: either });
             for writes in 0..=left.forked_writes {
                 offer(!left.is_fork_heard, Event::Revert { writes, seals: either });
             }
@@ -150,6 +155,8 @@ impl World {
             let is_leading = self.owners[node].as_ref().is_some_and(|owner| owner.tip().is_some());
             let is_asking = self.owners[node].is_some() && !is_leading;
             let is_reading = self.owners[node].as_ref().is_some_and(Owner::is_reading);
+            let is_confirming = self.owners[node].as_ref().is_some_and(Owner::may_confirm_seal);
+            offer(is_confirming, Event::InstallConfirmed(node));
             offer(left.restarts > 0, Event::Restart(node));
             let is_fenced = matches!(self.members[node].disk.slot, Some(Slot::Fence(_)));
             offer(left.wipes > 0 && (is_fenced || !left.wipes_fences_only), Event::Wipe(node));
@@ -171,9 +178,11 @@ impl World {
             offer(self.owners[node].is_some() && left.withdrawals > 0, Event::Withdraw(node));
             offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
             offer(is_reading, Event::AnswerFromOwnCopy(node));
+            let may_bid = may_bid || left.bids > 0 && self.members[node].withdrawn.is_some();
             self.rounds(node).for_each(|round| offer(may_bid, Event::Bid { node, round }));
             for other in nodes.clone() {
                 offer(is_reading, Event::Confirm { owner: node, member: other });
+                offer(is_confirming, Event::ConfirmSeal { owner: node, member: other });
                 offer(is_asking, Event::Ask { owner: node, member: other });
                 offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
             }
@@ -302,6 +311,10 @@ impl World {
                 spend(&mut self.left.withdrawals)?;
                 self.members[node].withdraw(self.owners[node].take()?.withdrawal()?);
             }
+            Event::ConfirmSeal { owner, member } => {
+                self.owners[owner].as_mut()?.confirm_seal(&mut self.members[member])?
+            }
+            Event::InstallConfirmed(node) => self.act_on(node, self.owners[node].as_ref()?.confirmed_seal()?),
             Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
             Event::Learn { roster, member } => self.members[member].learn(&self.installed[roster]),
             Event::Retire { roster, member } => {
@@ -379,11 +392,14 @@ impl World {
         let has_latest = |member: &&Member| {
             member.holding().is_some_and(|holding| holding.floor.max(member.disk.stamp) >= latest.stamp)
         };
+        let roster = owner.as_ref()?.roster.clone();
         let others = (0..).zip(&self.members).filter(|(other, _)| *other != node).map(|(_, member)| member);
-        let forgetful = self.members.len() - others.filter(has_latest).count();
+        let seated = others.filter(|member| roster.seat_of(member.me.id()).is_some());
+        let forgetful = roster.seats.len() - seated.filter(has_latest).count();
         let is_same_run = disk.boots == self.members[node].disk.boots;
-        (is_same_run && 2 * forgetful <= self.members.len()).then_some(())?;
+        (is_same_run && 2 * forgetful <= roster.seats.len()).then_some(())?;
         owner.iter_mut().filter(|_| runs_on).for_each(Owner::run_on);
+        self.members[node].withdrawn = owner.as_ref()?.withdrawn;
         (self.members[node].disk, self.owners[node]) = (disk, Some(owner?));
         self.left.puts += self.left.forked_writes;
         self.forgotten = Some((node, self.proposals.clone()));
@@ -433,8 +449,8 @@ impl World {
             .map(|seat| seat.boot.0.max(seat.contact.addr.port().into()))
             .chain([lead.into(), self.left.moves.into()]);
         let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
-        let next =
-            owner.draw_up(RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster });
+        let next = RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster };
+        let next = owner.draw_up(next.tentative_if(self.left.withdrawals > 0));
         // Taking every member for full only allows more.
         succession::check(&owner.roster, &next, self.left.replicas, |_| true).ok()?;
         let proposal = owner.seal(&self.clients, owner.tip()?, next, true);
@@ -448,20 +464,23 @@ impl World {
         (!is_forgotten && !self.members[member].objects_to(sent, &self.clients.trails)).then_some(())?;
         let vote = self.members[member].take(&self.proposals[proposal])?;
         for node in 0..self.owners.len() {
-            match self.owners[node]
-                .as_mut()
-                .and_then(|owner| owner.acknowledge(&self.proposals[proposal], vote))
-            {
-                None => {}
-                Some(Chosen::Value(value)) => self.clients.show(value),
-                Some(Chosen::Seal { tip, next, is_own }) => {
-                    self.clients.show(tip);
-                    self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip));
-                    self.install(next);
-                }
+            let owner = self.owners[node].as_mut();
+            if let Some(chosen) = owner.and_then(|owner| owner.acknowledge(&self.proposals[proposal], vote)) {
+                self.act_on(node, chosen);
             }
         }
         Some(())
+    }
+
+    fn act_on(&mut self, node: Node, chosen: Chosen) {
+        match chosen {
+            Chosen::Value(value) => self.clients.show(value),
+            Chosen::Seal { tip, next, is_own } => {
+                self.clients.show(tip);
+                self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip));
+                self.install(next);
+            }
+        }
     }
 
     fn install(&mut self, roster: Roster) {

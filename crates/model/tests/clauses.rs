@@ -38,6 +38,10 @@ const NEEDED: &[(&str, &[&str])] = &[
         &["one-run-speaks-for-a-seat", "restarted-members-count-for-less", "sealers-are-read-by-run"],
     ),
     ("withdrawn-seal-and-rival", &["a-rivals-seal-is-not-withdrawn"]),
+    (
+        "heard-fork-and-withdrawn-seal",
+        &["a-seal-being-confirmed-is-not-withdrawn", "a-tentative-seal-is-confirmed"],
+    ),
     ("own-read", &["a-page-waits-for-its-ballot", "a-page-waits-for-its-writes"]),
     ("changed-labels", &["three-copies-stay-three"]),
     ("all-on-one-host", &["writes-need-three-hosts"]),

@@ -272,15 +272,51 @@ fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checke
     Ok(())
 }
 
+/// Nobody can tell what the dead owner made of the first. The second is sent once the first has met its silence.
 #[test]
-fn a_condition_that_fails_beside_a_dead_owner_is_reported_as_failed_and_soon() -> Checked {
+fn a_condition_that_fails_beside_a_dead_owner_is_reported_as_failed_and_soon_unless_it_went_there() -> Checked
+{
     let (mut ring, key) = ring(0, Settings::default())?;
     ring.world.destroy(OWNER);
     ring.run_for(30 * MS)?;
-    let (sent_at, put) = (ring.world.now, ring.begin_put_if_absent(ENTRY, &key));
-    assert!(matches!(&ring.wait_for(&[put])?[0], Ok(Response::Written(it)) if !it.applied));
+    let (sent_at, first) = (ring.world.now, ring.begin_put_if_absent(ENTRY, &key));
+    ring.watch(first);
+    ring.run_for(600 * MS)?;
+    let second = ring.begin_put_if_absent(ENTRY, &key);
+    assert!(matches!(&ring.wait_for(&[second])?[0], Ok(Response::Written(it)) if !it.applied));
     assert!(ring.world.now - sent_at < 1_200 * MS);
+    ring.run_for(2_500 * MS)?;
+    assert_eq!(ring.take_watched(first), Some(Err(Failure::OutcomeUnknown)));
     ring.finish()
+}
+
+/// The owner is cut off just as it stores the put, and a rival creates the key at its heir.
+#[test]
+fn a_write_that_a_recovery_brings_back_was_not_told_that_its_condition_failed() -> Checked {
+    let settings = Settings { table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..7)?;
+    ring.clear_away()?;
+    let [key, other] = [0, 1].map(|n| ring.keys_of(OWNER).nth(n).unwrap());
+    assert!(ring.put(ENTRY, &other)?.is_ok());
+    ring.world.snare([OWNER], is!(Owner(Submit(_))));
+    let put = ring.begin_put_if_absent(ENTRY, &key);
+    let attempt = ring.await_snared(OWNER)?;
+    ring.world.cuts = vec![Cut::Apart(vec![OWNER]), Cut::Apart(vec![ENTRY])];
+    ring.world.deliver(attempt);
+    // A copy from the next owner would outrank the attempt.
+    ring.world.screen([0, 1, 5, 6], is!(Member(Invite) | Transfer(Fill(_))));
+    assert!(ring.put(OWNER + 1, &key)?.is_ok());
+    let rivals = ring.version(OWNER + 1, &key)?;
+    ring.world.cuts.pop();
+    let answer = ring.wait_for(&[put])?.remove(0);
+    ring.world.crash(OWNER);
+    (OWNER + 1..OWNER + 3).for_each(|m| ring.world.destroy(m));
+    ring.stop_faults();
+    ring.allow_loss();
+    assert!(ring.recover(ENTRY, Span::point(Id::of_key(key.as_bytes())))?);
+    assert!(ring.version(ENTRY, &key)?.is_some_and(|version| Some(version) != rivals));
+    assert_eq!(answer, Err(Failure::OutcomeUnknown));
+    Ok(())
 }
 
 /// The entry node expects trails before the range has them, and hears nothing until it has, and its owner is dead.

@@ -14,6 +14,7 @@ pub mod proof;
 mod quorum;
 mod recall;
 pub mod recovery;
+mod resolve;
 pub mod succession;
 mod ticks;
 
@@ -22,4 +23,5 @@ pub use self::promises::{Electorate, Promises, Withdrawal};
 pub use self::quorum::Votes;
 use self::quorum::is_own_word;
 pub use self::recall::{Fetched, Recall};
+pub use self::resolve::Resolve;
 pub use self::ticks::Ticks;

@@ -212,6 +212,13 @@ pub struct Written {
     pub edited: Option<Edited>,
 }
 
+impl Written {
+    /// Whether the client is told that its write was turned down, as by a failed condition.
+    pub fn is_rejection(&self) -> bool {
+        !self.applied && self.edited.is_none_or(|edited| matches!(edited, Edited::Refused(_)))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Page {
     /// May be empty although more follow. With `keys_only`, the values are empty.

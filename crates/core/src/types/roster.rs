@@ -43,6 +43,8 @@ pub type Roster = Shared<RosterInfo>;
 const SEATS_MAX: usize = 32;
 /// A node of 0.3.0 passes rosters on without their ticks. This bit of the nonce survives that.
 const HAS_TICKS: u64 = 1 << 63;
+/// Its drawer may withdraw it. That is in the nonce, so that no answer to such a seal counts for a firm one.
+const IS_TENTATIVE: u64 = 1 << 62;
 
 impl RosterInfo {
     /// One that follows no other.
@@ -61,6 +63,15 @@ impl RosterInfo {
 
     pub fn is_well_formed(&self) -> bool {
         usize::from(self.lead) < self.seats.len() && self.seats.len() <= SEATS_MAX && self.epoch < 1 << 63
+    }
+
+    pub fn tentative_if(self, is_tentative: bool) -> RosterInfo {
+        RosterInfo { nonce: self.nonce & !IS_TENTATIVE | if is_tentative { IS_TENTATIVE } else { 0 }, ..self }
+    }
+
+    /// It means nothing to any but the run that drew it up.
+    pub fn is_tentative(&self) -> bool {
+        self.nonce & IS_TENTATIVE != 0
     }
 
     /// The last step in drawing one up.

@@ -12,3 +12,4 @@ mod recovery;
 mod restarts;
 mod routes;
 mod settling;
+mod withdrawn;

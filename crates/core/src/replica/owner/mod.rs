@@ -215,6 +215,7 @@ impl Owner {
         if let Reply::Alive { vote, .. } = reply
             && !claim.beat.is_latest(tag)
         {
+            self.stirred.extend(claim.handle_confirmation(tag, vote).then_some(at));
             self.polls.handle_alive(claim, tag, vote);
             return self.checks.handle_alive(claim, tag, vote);
         }

@@ -47,7 +47,8 @@ impl Claim {
             seats,
             ..*self.roster
         };
-        self.pass_ticks_to(env, next)
+        let is_tentative = self.may_regret(env, &next);
+        self.pass_ticks_to(env, next.tentative_if(is_tentative))
     }
 
     pub fn seal_into(&mut self, env: &Env, next: Roster) {
@@ -61,7 +62,7 @@ impl Claim {
             debug_assert!(false, "{next:?} may not follow {:?}: {verdict:?}", self.roster);
             return;
         }
-        self.enter(Phase::Sealing(Seal { next, drawn_at: Some(env.cx.now), chosen_at: None }));
+        self.enter(Phase::Sealing(Seal::drawn(next, env.cx.now)));
         self.bearings.is_at_rest = false;
         self.followers.iter_mut().for_each(|follower| follower.sweeps = Sweeps::of(self.span));
     }
@@ -82,8 +83,10 @@ impl Claim {
         let staying =
             || self.followers.iter().filter(|follower| seal.next.seat_of(follower.peer.id()).is_some());
         let enough = majority(seal.next.seats.len()).min(staying().count());
-        staying().filter(|follower| has_sealed(follower)).count() >= enough
-            || env.cx.is_due(*seal.chosen_at.get_or_insert(env.cx.now) + patience) && !must_wait
+        let chosen_at = *seal.chosen_at.get_or_insert(env.cx.now);
+        let is_ready = staying().filter(|follower| has_sealed(follower)).count() >= enough
+            || env.cx.is_due(chosen_at + patience) && !must_wait;
+        is_ready && self.confirm_seal(env)
     }
 
     /// Tells old and new members of the next roster, and returns this node's claim under it, if any.

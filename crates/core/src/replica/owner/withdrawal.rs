@@ -1,7 +1,7 @@
 //! Taking back a seal that would hold requests up for long, or lead to a roster with no quorum.
 //!
-//! Nobody acts on a seal until some owner has installed it, so this is safe at any moment before that
-//! ([`Withdrawal`]). The rest of this file only says when it is wise.
+//! Nobody acts on a seal until some owner has installed it, so this is safe until its drawer commits to that
+//! ([`Withdrawal`], `rules/resolve.rs`). The rest of this file only says when it is wise.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::claim::{Claim, Follower};
 use super::state::phase::{Phase, Seal};
 use crate::replica::env::Env;
 use crate::rules::Withdrawal;
-use crate::types::{Id, Span, kept, majority, ms};
+use crate::types::{Id, RosterInfo, Span, Vote, is_excused, kept, majority, ms};
 use crate::wire::{Route, SealState};
 
 /// How long a seal stands at least. It doubles with each one that is withdrawn in an epoch, so that members which
@@ -67,10 +67,41 @@ impl Withdrawals {
 }
 
 impl Claim {
+    /// Whether a seal could come to wait for a repair, or lead to a roster with no quorum though this one has one.
+    /// Only such a seal is tentative, since that holds requests for a second round trip.
+    pub fn may_regret(&self, env: &Env, next: &RosterInfo) -> bool {
+        let voters = |roster: &RosterInfo| roster.seats.iter().filter(|seat| !is_excused(seat)).count();
+        let (size, ready) =
+            (self.followers.len(), self.followers.iter().filter(|it| it.is_ready(env)).count());
+        voters(next) < voters(&self.roster)
+            || ready < size && ready <= majority(size)
+            || self.followers.iter().any(|it| !it.is_ready(env) && !it.is_silent(env))
+    }
+
+    /// Commits to the seal, and says whether it may be installed. The heartbeats' tag is its nonce, which no other
+    /// round has had in any history.
+    pub fn confirm_seal(&mut self, env: &mut Env) -> bool {
+        let timeout = self.timeout(env);
+        let Phase::Sealing(seal) = &mut self.phase else { return false };
+        seal.resolve.commit();
+        let (may_install, tag) = (seal.resolve.may_install(self.roster.size()), seal.next.nonce);
+        if !may_install && env.cx.is_due(seal.confirm_at) {
+            seal.confirm_at = env.cx.wake_after(timeout);
+            self.send_extra_beats(env, tag, &Vec::from_iter(&self.followers));
+        }
+        may_install
+    }
+
+    /// Returns whether the answer was to such a heartbeat.
+    pub fn handle_confirmation(&mut self, tag: u64, vote: Vote) -> bool {
+        let Phase::Sealing(seal) = &mut self.phase else { return false };
+        (seal.next.nonce == tag).then(|| seal.resolve.confirm(vote)).is_some()
+    }
+
     /// One that was found may have been installed by its drawer.
     fn withdrawable_seal(&self) -> Option<&Seal> {
         let Phase::Sealing(seal) = &self.phase else { return None };
-        (seal.drawn_at.is_some() && kept("a-stuck-seal-is-withdrawn")).then_some(seal)
+        (seal.resolve.may_withdraw() && kept("a-stuck-seal-is-withdrawn")).then_some(seal)
     }
 
     /// Whether newcomers and such members are most of the next roster.

@@ -18,6 +18,8 @@ pub(super) struct Attempt {
     pub resend: Option<Resend>,
     /// The members that have told this node directly that they have synced the write.
     pub receipts: Votes,
+    /// Whether one of them has shown that its owner turned the write down.
+    pub is_rejected: bool,
     /// Only a write has one.
     pub expiry: Option<Expiry>,
     pub sent_at: Time,
@@ -35,7 +37,17 @@ impl Attempt {
         resend: Option<Resend>,
     ) -> Attempt {
         let (sent_at, resent_at, receipts) = (env.cx.now, env.cx.now, Votes::default());
-        Attempt { serial, owner, resend, receipts, expiry, sent_at, resent_at, is_overtaken: false }
+        Attempt {
+            serial,
+            owner,
+            resend,
+            receipts,
+            expiry,
+            sent_at,
+            resent_at,
+            is_overtaken: false,
+            is_rejected: false,
+        }
     }
 
     /// Takes in a member's word on who owns the key.

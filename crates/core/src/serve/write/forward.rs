@@ -55,8 +55,8 @@ pub(super) enum State {
     },
     /// The owner may have applied it, so giving up means "outcome unknown".
     Sent(Attempt),
-    /// It fails so, or else starts afresh, once the attempts that are still open have been refused.
-    Settling(Option<Failure>),
+    /// It ends so, unapplied, or else starts afresh, once the attempts that are still open have been refused.
+    Settling(Option<Answer>),
 }
 
 #[derive(Debug, PartialEq)]
@@ -203,27 +203,30 @@ impl Forward {
 
     /// "Not applied" must hold for ever, so it is said only once every attempt has been refused.
     fn give_up(&mut self, env: &Env, failure: Failure) -> Step {
-        self.await_refusals(env, Some(failure))
+        self.await_refusals(env, Some(Err(failure)))
     }
 
-    fn await_refusals(&mut self, env: &Env, failure: Option<Failure>) -> Step {
+    fn await_refusals(&mut self, env: &Env, answer: Option<Answer>) -> Step {
+        if answer.is_some() {
+            self.resends.others.retain(|attempt| !attempt.is_rejected);
+        }
         let may_be_refused = self.resends.others.iter().any(|attempt| !attempt.is_past_hope(env));
         let is_in_doubt = self.resends.is_in_doubt() && kept("a-refusal-speaks-for-every-attempt");
-        match failure {
+        match answer {
             _ if is_in_doubt && !may_be_refused => Step::Done(Err(Failure::OutcomeUnknown)),
-            Some(failure) if !is_in_doubt => Step::Done(Err(failure)),
+            Some(answer) if !is_in_doubt => Step::Done(answer),
             _ => {
-                self.enter(State::Settling(failure));
+                self.enter(State::Settling(answer));
                 self.wake_at = env.cx.now + env.cx.links.stranger_timeout().clamp(HOLD_STEP, RETRY_MAX);
                 Step::Waiting
             }
         }
     }
 
-    fn settle(&mut self, env: &mut Env, failure: Option<Failure>) -> Step {
-        match failure {
+    fn settle(&mut self, env: &mut Env, answer: Option<Answer>) -> Step {
+        match answer {
             None if !self.resends.is_in_doubt() => self.start_over(env, None, None),
-            _ => self.await_refusals(env, failure),
+            _ => self.await_refusals(env, answer),
         }
     }
 
@@ -466,14 +469,28 @@ impl Forward {
     }
 
     /// A quorum of receipts is as good as the owner's word, and comes half a round trip sooner.
-    pub fn handle_receipt(&mut self, serial: u64, size: u8, vote: Vote, written: Written) -> Step {
+    pub fn handle_receipt(&mut self, env: &Env, serial: u64, size: u8, vote: Vote, written: Written) -> Step {
         let Some(attempt) = self.open_attempt(serial) else { return Step::Waiting };
         attempt.receipts.add(vote);
+        attempt.is_rejected = written.is_rejection();
         if attempt.receipts.is_quorum(size) || !kept("receipts-need-a-quorum") {
-            Step::Done(Ok(Response::Written(written)))
+            self.conclude(env, serial, written)
         } else {
             Step::Waiting
         }
+    }
+
+    /// Takes an attempt's result, which a quorum backs. A rejection says "not applied" too, and an owner that has said
+    /// nothing may have applied the write to its own disk, for a recovery to find.
+    fn conclude(&mut self, env: &Env, serial: u64, written: Written) -> Step {
+        if !written.is_rejection() || !kept("a-rejection-speaks-for-every-attempt") {
+            return Step::Done(Ok(Response::Written(written)));
+        }
+        if let State::Sent(latest) = std::mem::replace(&mut self.state, State::Settling(None)) {
+            self.resends.others.push(latest);
+        }
+        self.resends.others.retain(|attempt| attempt.serial != serial);
+        self.await_refusals(env, Some(Ok(Response::Written(written))))
     }
 
     fn open_attempt(&mut self, serial: u64) -> Option<&mut Attempt> {
@@ -489,7 +506,7 @@ impl Forward {
         // Another run of that node can't know what the one that was asked has done with a write.
         let outcome = if is_write && !attempt.owner.is(from) { Outcome::Lost } else { outcome };
         match &outcome {
-            Outcome::Written(written) => return Step::Done(Ok(Response::Written(written.clone()))),
+            Outcome::Written(written) => return self.conclude(env, serial, written.clone()),
             Outcome::Page(_) | Outcome::PageComing { .. } if is_write => return Step::Waiting,
             Outcome::Lost if attempt.resend.is_some() => self.resends.is_lost = true,
             Outcome::Refused(Some(route)) => env.hints.learn(route, env.cx.now),
@@ -499,8 +516,8 @@ impl Forward {
             return self.end_attempt(env, from, outcome);
         }
         self.resends.others.retain(|attempt| attempt.serial != serial);
-        match self.state {
-            State::Settling(failure) => self.settle(env, failure),
+        match &self.state {
+            State::Settling(answer) => self.settle(env, answer.clone()),
             _ => self.follow_owner(env, from),
         }
     }
@@ -665,11 +682,12 @@ impl Forward {
                 self.seek(env)
             }
             State::Sent(_) => self.resend(env),
-            &mut State::Settling(failure) => {
+            State::Settling(answer) => {
+                let answer = answer.take();
                 for attempt in &self.resends.others {
                     env.cx.send(&attempt.owner.contact, self.compose(attempt));
                 }
-                self.settle(env, failure)
+                self.settle(env, answer)
             }
         }
     }

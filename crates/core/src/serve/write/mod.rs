@@ -88,7 +88,7 @@ impl<Caller> Forwards<Caller> {
     }
 
     pub fn handle_receipt(&mut self, env: &mut Env, serial: u64, size: u8, vote: Vote, written: Written) {
-        self.step(env, serial, |forward, _| forward.handle_receipt(serial, size, vote, written));
+        self.step(env, serial, |forward, env| forward.handle_receipt(env, serial, size, vote, written));
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, from: &Sender, serial: u64, outcome: Outcome) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::rules::Promises;
+use crate::rules::{Promises, Resolve};
 use crate::types::{Contact, Roster, Time};
 
 #[derive(Clone, Debug)]
@@ -44,9 +44,22 @@ pub struct Seal {
     /// When this claim drew the roster up, unless it just found it.
     pub drawn_at: Option<Time>,
     pub chosen_at: Option<Time>,
+    pub resolve: Resolve,
+    /// When the members are next asked to confirm it, if they must.
+    pub confirm_at: Time,
 }
 
 impl Seal {
+    pub fn drawn(next: Roster, now: Time) -> Seal {
+        Seal {
+            resolve: Resolve::of_drawn(&next),
+            next,
+            drawn_at: Some(now),
+            chosen_at: None,
+            confirm_at: now,
+        }
+    }
+
     /// One that an earlier owner began.
     pub fn found(next: Roster) -> Seal {
         // A member that went back to 0.3.0 may have sealed the first roster with trails again. Its bounds were zero.
@@ -54,7 +67,7 @@ impl Seal {
             true => Roster::new((*next).clone().with_ticks(Some(Default::default()))),
             false => next,
         };
-        Seal { next, drawn_at: None, chosen_at: None }
+        Seal { next, drawn_at: None, chosen_at: None, resolve: Resolve::Firm, confirm_at: Time::NEVER }
     }
 }
 
