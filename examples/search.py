@@ -81,7 +81,9 @@ def ask(nodes: list[str], body: dict[str, object]) -> Any:
 def follow(db: sqlite3.Connection, prefix: str, nodes: list[str]) -> None:
     while True:
         saved = db.execute("SELECT cursor FROM cursors WHERE prefix = ?", (prefix,)).fetchone()
-        reply = ask(nodes, {"cursor": saved[0] if saved else "all", "prefix": prefix, "wait": WAIT_SECONDS})
+        cursor = saved[0] if saved else "all"
+        # Each cursor is saved together with its changes, so it is always that of the last reply applied.
+        reply = ask(nodes, {"cursor": cursor, "continues": True, "prefix": prefix, "wait": WAIT_SECONDS})
         apply(db, prefix, reply)
 
 

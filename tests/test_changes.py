@@ -16,7 +16,6 @@ from typing import Any
 
 import pytest
 from harness import FAKETIME, MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
-from known_issue import known_issue, the_bug
 
 TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
 
@@ -127,11 +126,12 @@ def test_an_archive_and_an_index_equal_an_export_after_kills_under_load(tmp_path
 
 
 @pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
-def test_once_prints_a_whole_backlog_by_a_slow_clock_and_ends_under_load(
-    node: Node, key: str, tmp_path: Path
+@pytest.mark.parametrize("error", ["-1h", "+1h"])
+def test_once_prints_a_whole_backlog_by_a_wrong_clock_and_ends_under_load(
+    node: Node, key: str, tmp_path: Path, error: str
 ) -> None:
     follow = [str(RINGKEEP), "follow", f"--node={node.url}", f"--prefix={key}", f"--out={tmp_path}", "--once"]
-    clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME=-1h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    clock = ["env", f"LD_PRELOAD={FAKETIME}", f"FAKETIME={error}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     backlog, stop = {f"{key}/{number}" for number in range(60)}, Event()
 
     def write() -> None:
@@ -235,28 +235,34 @@ def test_revert_undoes_a_vandal_and_no_other_edit(named: Node, key: str, tmp_pat
     assert (json.loads(command(*revert, "--json").stdout)["reverted"], records()) == (0, after)
 
 
-@known_issue
+def signed(writer: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {TOKENS[writer]}"}
+
+
+def as_admin(url: str, *words: str) -> subprocess.CompletedProcess[str]:
+    environment = os.environ | {"RINGKEEP_NODE": url, "RINGKEEP_TOKEN": TOKENS["admin"]}
+    return subprocess.run(
+        [RINGKEEP, *words], env=environment, capture_output=True, text=True, check=False, timeout=120
+    )
+
+
 def test_revert_keeps_a_member_that_another_writer_added(named: Node, key: str, tmp_path: Path) -> None:
-    tokens = {name: {"Authorization": f"Bearer {token}"} for name, token in TOKENS.items()}
-    (tmp_path / "admin").write_text(TOKENS["admin"])
-    access = [f"--node={named.url}", f"--token-file={tmp_path / 'admin'}"]
+    def edit(writer: str, name: str, member: str, step: int) -> None:
+        for kind, patch in (("set", {"add": [member]}), ("count", {"increment": step})):
+            assert named.http("PATCH", f"/v1/keys/{key}/{name}-{kind}", patch, signed(writer)).status == 200
 
-    def add(writer: str, member: str) -> None:
-        assert named.http("PATCH", f"/v1/keys/{key}", {"add": [member]}, tokens[writer]).status == 200
+    def held(name: str) -> tuple[list[str], int]:
+        members = named.http("GET", f"/v1/sets/{key}/{name}-set", None, signed("admin")).json["members"]
+        return members, named.http("GET", f"/v1/keys/{key}/{name}-count", None, signed("admin")).json
 
-    add("editor", "first")
-    run(RINGKEEP, "follow", *access, f"--prefix={key}", f"--out={tmp_path / 'a'}", "--all", "--once")
-    add("editor", "second")
-    add("vandal", "spam")
-    revert = [
-        str(RINGKEEP),
-        "revert",
-        *access,
-        f"--archive={tmp_path / 'a'}",
-        "--writer=vandal",
-        "--since=1h",
-    ]
-    assert subprocess.run(revert, check=False, timeout=120).returncode in (0, 4)
-    members = named.http("GET", f"/v1/sets/{key}", None, tokens["admin"]).json["members"]
-    with the_bug():
-        assert "second" in members
+    edit("editor", "shared", "first", 1)
+    edit("editor", "calm", "first", 1)
+    assert as_admin(named.url, "follow", f"--out={tmp_path / 'a'}", "--all", "--once").returncode == 0
+    edit("editor", "shared", "second", 10)
+    edit("vandal", "shared", "spam", 100)
+    edit("vandal", "calm", "spam", 100)
+    options = [f"--archive={tmp_path / 'a'}", f"--prefix={key}", "--writer=vandal", "--since=1h"]
+    reverted = as_admin(named.url, "revert", *options)
+    assert (held("shared"), held("calm")) == ((["first", "second", "spam"], 111), (["first"], 1))
+    left = sorted(line.split('"')[1] for line in reverted.stderr.splitlines() if "left as it is" in line)
+    assert (reverted.returncode, left) == (4, [f"{key}/shared-count", f"{key}/shared-set"])

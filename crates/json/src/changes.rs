@@ -34,6 +34,9 @@ pub struct ChangesQuery {
     /// How many seconds to wait for a change, if there is none yet. Defaults to 0.
     #[param(minimum = 0, maximum = 300)]
     pub wait: Option<f64>,
+    /// Says that no reply has been applied since the one that gave this cursor. The node then sends what it has read
+    /// ahead without polling it again. Defaults to false.
+    pub continues: Option<bool>,
 }
 
 /// The parameters of `GET /v1/changes`.
@@ -45,6 +48,7 @@ pub struct ChangesRequest {
     pub values: Option<bool>,
     pub limit: Option<u32>,
     pub wait: Option<f64>,
+    pub continues: Option<bool>,
 }
 
 /// If all three lists are empty, the follower has every change that was acknowledged before it asked.
@@ -59,6 +63,9 @@ pub struct Changes {
     /// Spans whose changes can't be told, as after a recovery. `changes` has all of their records, so drop the keys
     /// whose IDs lie in these before applying it.
     pub reread: Vec<IdSpan>,
+    /// But for what lags, the follower now has every change that was acknowledged before its last request without
+    /// `continues`. A busy ring may never give an empty reply, but it comes to say this.
+    pub caught_up: bool,
 }
 
 impl Changes {

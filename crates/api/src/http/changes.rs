@@ -40,11 +40,12 @@ pub(super) async fn by_query(
     headers: HeaderMap,
     query: Result<Query<ChangesQuery>, QueryRejection>,
 ) -> Result<Response, Refusal> {
-    let Query(ChangesQuery { cursor, prefix, values, limit, wait }) = query?;
+    let Query(ChangesQuery { cursor, prefix, values, limit, wait, continues }) = query?;
     if prefix.as_ref().is_some_and(|prefix| prefix.contains(char::REPLACEMENT_CHARACTER)) {
         return Err(Refusal::bad_request("`prefix` is not UTF-8; send it to POST /v1/changes"));
     }
-    let request = ChangesRequest { cursor, prefix: prefix.map(|it| Blob(it.into())), values, limit, wait };
+    let request =
+        ChangesRequest { cursor, prefix: prefix.map(|it| Blob(it.into())), values, limit, wait, continues };
     Ok(packing::json(&headers, &follow(&service, &permit, request, deadline).await?))
 }
 
@@ -71,7 +72,7 @@ async fn follow(
     request: ChangesRequest,
     mut deadline: Deadline,
 ) -> Result<Changes, Refusal> {
-    let ChangesRequest { cursor, prefix, values, limit, wait } = request;
+    let ChangesRequest { cursor, prefix, values, limit, wait, continues } = request;
     let (Blob(prefix), values) = (prefix.unwrap_or_default(), values.unwrap_or(true));
     let (limit, wait) = (limit.unwrap_or(LIMIT_DEFAULT), wait.unwrap_or(0.0));
     permit.check(&prefix)?;
@@ -84,12 +85,13 @@ async fn follow(
     }
     let (mut start, interest) = (parse_cursor(cursor.as_deref())?, Interest { prefix, keys_only: !values });
     let until = Moment::now() + Duration::from_secs_f64(if start == FeedStart::Now { 0.0 } else { wait });
+    let mut continues = continues.unwrap_or(false);
     let tokens = service.credentials.get().clone();
     loop {
         let (request, asked_at) =
-            (Request::Follow(Follow { start, interest: interest.clone(), limit }), Moment::now());
+            (Request::Follow(Follow { start, interest: interest.clone(), limit, continues }), Moment::now());
         let found: Result<ringkeep_core::Changes, _> = expect(service.node.call_by(request, deadline).await)?;
-        let ringkeep_core::Changes { records, reread, lagging, cursor } = found?;
+        let ringkeep_core::Changes { records, reread, lagging, is_caught_up, cursor } = found?;
         // Its token may have been withdrawn, which the next request will show.
         let must_return = !std::sync::Arc::ptr_eq(&tokens, &service.credentials.get());
         if !records.is_empty() || !reread.is_empty() || must_return || Moment::now() >= until {
@@ -98,9 +100,11 @@ async fn follow(
                 cursor: cursor_text(&cursor),
                 lagging: lagging.into_iter().map(IdSpan::from).collect(),
                 reread: reread.into_iter().map(IdSpan::from).collect(),
+                caught_up: is_caught_up,
             });
         }
         tokio::time::sleep((asked_at + ASKING_GAP_MIN).left()).await;
+        continues = true;
         (start, deadline) = (FeedStart::At(cursor), service.http_limit.counted_from(Moment::now()));
     }
 }

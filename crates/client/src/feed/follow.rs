@@ -8,7 +8,7 @@ use anyhow::ensure;
 use ringkeep_json::{Blob, CURSOR_ALL, Changes, ChangesRequest};
 
 use super::archive::{Place, Writer};
-use super::{Backlog, Line, TROUBLE_INTERVAL, describe_lag, next_changes};
+use super::{Line, TROUBLE_INTERVAL, describe_lag, next_changes};
 use crate::backup::prefix_parser;
 use crate::http::Client;
 use crate::retry::Interrupts;
@@ -62,7 +62,6 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         (prefix, cursor) = (kept.clone(), Some(saved.clone()));
     }
     let (mut has_begun, mut complain_at, mut is_lagging) = (false, Instant::now(), false);
-    let mut backlog = Backlog::until_now(prefix.clone());
     loop {
         let wait = (has_begun && !args.once).then_some(WAIT_SECONDS);
         let request = ChangesRequest {
@@ -71,12 +70,13 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
             values: Some(!args.keys_only),
             limit: None,
             wait,
+            continues: Some(has_begun),
         };
         // A wrong address should show at once.
         let patience = if has_begun && !args.once { Duration::MAX } else { client.timeout() };
         let reply = next_changes(&client, request, patience).await?;
-        let is_last = args.once && backlog.ends_with(&client, &reply).await?;
-        let (Changes { changes, cursor: next, lagging, reread }, mut lines) = (reply, Vec::new());
+        let is_last = args.once && reply.caught_up;
+        let (Changes { changes, cursor: next, lagging, reread, .. }, mut lines) = (reply, Vec::new());
         Line::all_of(changes, reread).for_each(|line| line.write(&mut lines));
         tokio::task::block_in_place(|| {
             if !args.quiet {

@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
-use ringkeep_core::Id;
+use ringkeep_core::{Id, parse_integer};
 use ringkeep_json::{Blob, Change, ChangesRequest};
 
 use super::archive::{Reader, Spot};
 use super::history::State;
-use super::{Backlog, Line, describe_lag, next_changes};
+use super::{Line, describe_lag, next_changes};
 use crate::backup::{self, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -43,6 +43,13 @@ pub struct Args {
 }
 
 fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    // A year, or an age without its unit, would reach back to the archive's beginning.
+    let is_date = text.parse::<jiff::civil::Date>().is_ok();
+    if !is_date && text.parse().is_ok_and(|seconds: f64| seconds > 0.0 && seconds < 1e9) {
+        return Err(
+            "as seconds since 1970, that is decades ago; give a date such as 2027-01-08, or an age such as 2h",
+        );
+    }
     let in_utc = || format!("{}Z", text.parse::<jiff::civil::DateTime>().ok()?).parse().ok();
     let date = text.parse().ok().or_else(in_utc).map(|time: jiff::Timestamp| time.as_millisecond().max(0));
     let since_1970 = || UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
@@ -64,6 +71,11 @@ impl Args {
     }
 }
 
+/// Whether it shows a set or a counter. Unlike a put, an edit of those keeps what others have done.
+fn takes_edits(line: &Line) -> bool {
+    matches!(line, Line::Change(Change { value: Some(it), .. }) if it.is_set || parse_integer(&it.bytes).is_some())
+}
+
 /// What a key held before the writer's latest run of changes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Before {
@@ -81,6 +93,7 @@ struct Case {
     /// Whether a state may have come between `before` and the latest that the archive lacks.
     has_gap: bool,
     was_reread: bool,
+    takes_edits: bool,
 }
 
 impl Case {
@@ -92,6 +105,7 @@ impl Case {
             before: Before::Unknown,
             has_gap: false,
             was_reread: false,
+            takes_edits: false,
         }
     }
 
@@ -122,11 +136,13 @@ impl Cases {
         self.0.entry(Id::of_key(&change.key.0)).or_insert_with(|| Case::new(change.key.clone()));
     }
 
-    fn note(&mut self, args: &Args, line: &Line, spot: Option<Spot>) {
+    fn note(&mut self, args: &Args, line: &Line, takes_edits: bool, spot: Option<Spot>) {
         match line {
             Line::Change(change) => {
-                let case = self.0.get_mut(&Id::of_key(&change.key.0));
-                case.into_iter().for_each(|case| case.note(change, args.blames(change), spot));
+                if let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) {
+                    case.note(change, args.blames(change), spot);
+                    case.takes_edits = takes_edits;
+                }
             }
             Line::Reread(span) => {
                 let cases = self.0.range_mut(span.first.0..).take_while(|(id, _)| **id <= span.last.0);
@@ -143,28 +159,28 @@ async fn catch_up(
     args: &Args,
     archive: &Reader,
     cases: &mut Cases,
-) -> anyhow::Result<(Vec<Line>, bool)> {
+) -> anyhow::Result<(Vec<(Line, bool)>, bool)> {
     let prefixes = archive.place.prefix.iter().chain(&args.prefix);
     let prefix = prefixes.clone().max_by_key(|prefix| prefix.0.len()).cloned();
     if prefixes.clone().any(|one| prefix.as_ref().is_some_and(|longest| !longest.0.starts_with(&one.0))) {
         bail!("the archive follows no key with that prefix");
     }
-    let (mut lines, mut cursor, mut backlog) =
-        (Vec::new(), archive.place.cursor.clone(), Backlog::until_now(prefix.clone()));
+    let (mut lines, mut cursor, mut has_begun) = (Vec::new(), archive.place.cursor.clone(), false);
     loop {
-        let (prefix, values) = (prefix.clone(), Some(false));
-        let request = ChangesRequest { cursor: Some(cursor), prefix, values, ..ChangesRequest::default() };
+        let (prefix, continues) = (prefix.clone(), Some(std::mem::replace(&mut has_begun, true)));
+        let request = ChangesRequest { cursor: Some(cursor), prefix, continues, ..ChangesRequest::default() };
         let reply = next_changes(client, request, args.patience.limit()).await?;
-        let is_done = backlog.ends_with(client, &reply).await?;
-        for line in Line::all_of(reply.changes, reply.reread) {
-            if let Line::Change(change) = &line {
+        for mut line in Line::all_of(reply.changes, reply.reread) {
+            let takes_edits = takes_edits(&line);
+            if let Line::Change(change) = &mut line {
                 args.blames(change).then(|| cases.open(change));
+                change.value = None;
             }
             if !matches!(&line, Line::Change(change) if !cases.0.contains_key(&Id::of_key(&change.key.0))) {
-                lines.push(line);
+                lines.push((line, takes_edits));
             }
         }
-        if is_done {
+        if reply.caught_up {
             reply.lagging.first().inspect(|_| words::note(&describe_lag(&reply.lagging)));
             return Ok((lines, !reply.lagging.is_empty()));
         }
@@ -181,10 +197,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let (newer, is_lagging) = catch_up(&client, &args, &archive, &mut cases).await?;
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
     archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
-        cases.note(&args, &line, Some(spot));
+        cases.note(&args, &line, takes_edits(&line), Some(spot));
         Ok(())
     })?;
-    newer.iter().for_each(|line| cases.note(&args, line, None));
+    newer.iter().for_each(|(line, takes_edits)| cases.note(&args, line, *takes_edits, None));
 
     let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
     let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
@@ -201,6 +217,12 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         let value = match case.before {
             Before::Unknown => {
                 words::note(&format!("{key} is left as it is: the archive has missed its earlier value"));
+                continue;
+            }
+            _ if case.has_gap && case.takes_edits => {
+                words::note(&format!(
+                    "{key} is left as it is: it may hold another writer's edit, which the archive has missed"
+                ));
                 continue;
             }
             Before::Value(spot)
@@ -260,5 +282,7 @@ fn a_time_may_be_written_in_the_usual_ways() {
         assert_eq!(parse_time(text), Ok(time), "{text}");
     }
     assert_eq!(parse_time("2h").unwrap().elapsed().unwrap().as_secs() / 60, 120);
-    assert!(["", "yesterday", "-1", "1e99"].iter().all(|text| parse_time(text).is_err()));
+    assert!(
+        ["", "yesterday", "-1", "1e99", "2027", "30", "202701"].iter().all(|text| parse_time(text).is_err())
+    );
 }

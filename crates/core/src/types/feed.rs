@@ -63,6 +63,8 @@ pub struct Follow {
     pub start: FeedStart,
     pub interest: Interest,
     pub limit: u32,
+    /// The follower has applied no reply since the one that gave this cursor, so what was read ahead for it is good.
+    pub continues: bool,
 }
 
 /// With no records and no rereads, the follower has all that was acknowledged before it asked, but for what lags.
@@ -73,6 +75,8 @@ pub struct Changes {
     /// `records` has every record of these spans.
     pub reread: Vec<Span>,
     pub lagging: Vec<Span>,
+    /// But for what lags, the follower now has all that was acknowledged before its last request that did not continue.
+    pub is_caught_up: bool,
     pub cursor: Cursor,
 }
 

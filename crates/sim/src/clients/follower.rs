@@ -26,6 +26,8 @@ pub struct Habits {
     /// How often it turns to another node, and how often it fails to save a cursor.
     pub roam_percent: u8,
     pub forget_percent: u8,
+    /// Whether it tells the node when it brings its last reply's cursor.
+    pub says_it_continues: bool,
 }
 
 impl Habits {
@@ -36,11 +38,14 @@ impl Habits {
         pause_max: 50 * MS,
         roam_percent: 0,
         forget_percent: 0,
+        says_it_continues: false,
     };
 
     pub(crate) fn draw(rng: &mut fastrand::Rng) -> Habits {
+        let kind = rng.u8(..);
         Habits {
-            wants_all: rng.bool(),
+            wants_all: kind & 1 == 0,
+            says_it_continues: kind & 2 == 2,
             prefix: pick(rng, &["", "", "k", "k1"]),
             limit: pick(rng, &[1, 3, 1000]),
             pause_max: pick(rng, &[50 * MS, 50 * MS, SECOND, 15 * SECOND]),
@@ -54,8 +59,10 @@ pub struct Follower {
     pub habits: Habits,
     pub entry: Option<usize>,
     start: FeedStart,
-    /// The node that gave the cursor.
-    giver: Option<usize>,
+    /// Whether the cursor is that of the last reply.
+    continues: bool,
+    /// The place of its last request that did not continue, until it is told that it has caught up with that.
+    owed_from: Option<i64>,
     pub(super) open: Option<u64>,
     ask_at: Micros,
     /// By key. One that is missing has not changed since `began`, or else is absent.
@@ -70,6 +77,12 @@ pub struct Follower {
     pub shown: u64,
     pub rereads: Vec<Span>,
     pub lagging: Vec<Span>,
+}
+
+impl Follower {
+    fn known(&self, key: usize) -> Option<Option<Value>> {
+        self.copy.get(&key).map(|(value, _)| *value).or(self.habits.wants_all.then_some(None))
+    }
 }
 
 impl Clients {
@@ -90,7 +103,9 @@ impl Clients {
             follower.ask_at = world.now + 500 * MS;
             let Some(entry) = follower.entry else { continue };
             let interest = Interest { prefix: follower.habits.prefix.into(), keys_only: false };
-            let follow = Follow { start: follower.start.clone(), interest, limit: follower.habits.limit };
+            let continues = follower.continues && follower.habits.says_it_continues;
+            let follow =
+                Follow { start: follower.start.clone(), interest, limit: follower.habits.limit, continues };
             self.followers[n].open = Some(self.ask(world, entry, Request::Follow(follow)));
         }
     }
@@ -128,8 +143,8 @@ impl Clients {
         tag: u64,
         changes: &Changes,
     ) -> Checked {
-        let Changes { records, reread, lagging, cursor } = changes;
-        let (called, entry) = (self.calls[tag as usize].order, self.calls[tag as usize].entry);
+        let Changes { records, reread, lagging, is_caught_up, cursor } = changes;
+        let called = self.calls[tag as usize].order;
         follower.first_called.get_or_insert(called);
         follower.began.get_or_insert(self.order);
         demand!(
@@ -155,21 +170,31 @@ impl Clients {
             );
             key.into_iter().try_for_each(|key| self.show(follower, tag, key, record))?;
         }
+        let flowing =
+            Vec::from_iter(followed.into_iter().filter(|key| !is_within(lagging, self.keys[*key].id)));
+        if follower.habits.says_it_continues && !follower.continues {
+            follower.owed_from = Some(called);
+        }
+        let owed_from = follower.owed_from.take_if(|_| *is_caught_up);
         if records.is_empty() && reread.is_empty() {
-            for key in
-                Vec::from_iter(followed.into_iter().filter(|key| !is_within(lagging, self.keys[*key].id)))
-            {
-                self.vouch(follower, tag, key)?;
-            }
+            flowing.into_iter().try_for_each(|key| self.vouch(follower, tag, key))?;
             follower.caught_up_at = if lagging.is_empty() { called } else { follower.caught_up_at };
+        } else if let Some(called) = owed_from {
+            for key in flowing {
+                if let Some(value) = follower.known(key).filter(|_| called > self.keys[key].judged_after) {
+                    let step = Step { saw: vec![Test::exactly(value)], ..Step::default() };
+                    self.keys[key].history.push(Entry { tag, called, answered: self.order, step });
+                }
+            }
         }
         follower.shown += records.len() as u64;
         follower.rereads.extend(reread);
         follower.lagging.clone_from(lagging);
         follower.ask_at = world.now + world.rng.u64(..=follower.habits.pause_max);
-        // A node that gave a cursor may still hold older pages for it, unless it has seen that cursor used.
-        if follower.giver != Some(entry) || world.rng.u8(..100) >= follower.habits.forget_percent {
-            (follower.start, follower.giver) = (FeedStart::At(cursor.clone()), Some(entry));
+        follower.continues =
+            follower.start == FeedStart::Now || world.rng.u8(..100) >= follower.habits.forget_percent;
+        if follower.continues {
+            follower.start = FeedStart::At(cursor.clone());
         }
         Ok(())
     }
@@ -211,9 +236,7 @@ impl Clients {
     fn vouch(&mut self, follower: &mut Follower, tag: u64, key: usize) -> Checked {
         let called = self.calls[tag as usize].order;
         follower.current_at.insert(key, called);
-        let known =
-            follower.copy.get(&key).map(|(value, _)| *value).or(follower.habits.wants_all.then_some(None));
-        let Some(value) = known else {
+        let Some(value) = follower.known(key) else {
             let is_missed = |it: &&Entry| {
                 let has_changed = it.step.writes.flatten().is_some() || it.step.saw.contains(&Test::Present);
                 it.step.applied == Some(true)
@@ -243,7 +266,7 @@ impl Ring {
         let start = if habits.wants_all { FeedStart::Beginning } else { FeedStart::Now };
         let (
             entry,
-            giver,
+            continues,
             open,
             copy,
             first_called,
@@ -258,8 +281,9 @@ impl Ring {
             habits,
             entry,
             start,
-            giver,
+            continues,
             open,
+            owed_from: None,
             ask_at: self.world.now,
             copy,
             first_called,

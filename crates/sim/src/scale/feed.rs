@@ -37,7 +37,12 @@ impl Follower {
 
     pub fn request(&mut self, now: Micros) -> Request {
         self.asked_at = now;
-        Request::Follow(Follow { start: self.start.clone(), interest: Interest::default(), limit: 10_000 })
+        Request::Follow(Follow {
+            start: self.start.clone(),
+            interest: Interest::default(),
+            limit: 10_000,
+            continues: true,
+        })
     }
 
     pub fn take_changes(&mut self, dataset: Dataset, now: Micros, changes: Changes) {

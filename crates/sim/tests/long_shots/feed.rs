@@ -21,7 +21,10 @@ fn on_some_seeds(nodes: usize, settings: Settings, story: impl Fn(&mut Ring) -> 
 }
 
 fn try_to_follow(ring: &mut Ring, entry: usize, start: FeedStart) -> Checked<Result<Changes, FeedRefusal>> {
-    match ring.ask(entry, Request::Follow(Follow { start, interest: Interest::default(), limit: 1000 }))? {
+    match ring.ask(
+        entry,
+        Request::Follow(Follow { start, interest: Interest::default(), limit: 1000, continues: false }),
+    )? {
         Ok(Response::Changes(reply)) => Ok(reply),
         other => panic!("{other:?}"),
     }
@@ -210,7 +213,8 @@ fn a_ring_with_no_trails_and_a_cursor_that_is_not_its_own_are_refused() -> Check
 fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() -> Checked {
     // Going round the ring takes longer than that.
     on_some_seeds(20, Settings { deadline: Duration::from_secs(1), ..settings() }, |ring| {
-        let start = Follow { start: FeedStart::Now, interest: Interest::default(), limit: 1 };
+        let start =
+            Follow { start: FeedStart::Now, interest: Interest::default(), limit: 1, continues: false };
         assert_eq!(ring.ask(0, Request::Follow(start))?, Err(Failure::Unavailable));
         assert_eq!(follow(ring, 0, None)?.lagging, []);
         Ok(())
@@ -221,10 +225,95 @@ fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() ->
 fn a_cursor_skips_nothing_when_its_follower_comes_back_for_more_keys() -> Checked {
     let mut ring = Ring::formed(0, settings(), 0..3)?;
     let interest = Interest { prefix: "other".into(), keys_only: false };
-    let start = ring.ask(0, Request::Follow(Follow { start: FeedStart::Now, interest, limit: 1 }))?;
+    let start =
+        ring.ask(0, Request::Follow(Follow { start: FeedStart::Now, interest, limit: 1, continues: false }))?;
     let Ok(Response::Changes(Ok(Changes { cursor, .. }))) = start else { panic!("{start:?}") };
     ring.fill(1)?;
     ring.run_for(20 * SECOND)?;
     assert_eq!(follow(&mut ring, 0, Some(&cursor))?.records.len(), 1);
     Ok(())
+}
+
+fn follow_from(
+    ring: &mut Ring,
+    entry: usize,
+    cursor: &Cursor,
+    limit: u32,
+    continues: bool,
+) -> Checked<Changes> {
+    let (start, interest) = (FeedStart::At(cursor.clone()), Interest::default());
+    match ring.ask(entry, Request::Follow(Follow { start, interest, limit, continues }))? {
+        Ok(Response::Changes(Ok(changes))) => Ok(changes),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_cursor_that_is_used_twice_brings_no_earlier_state() -> Checked {
+    on_some_seeds(3, Settings::default(), |ring| {
+        let cursor = follow(ring, 0, None)?.cursor;
+        ring.fill(1)?;
+        ring.run_for(SECOND)?;
+        ring.fill(1)?;
+        let elsewhere = follow_from(ring, 1, &cursor, 1, false)?.records;
+        let again = follow_from(ring, 0, &cursor, 1, false)?.records;
+        assert!(again[0].changed_at() >= elsewhere[0].changed_at());
+        Ok(())
+    })
+}
+
+#[test]
+fn a_node_that_can_poll_no_more_gives_nothing_that_it_read_before_the_request() -> Checked {
+    on_some_seeds(5, settings(), |ring| {
+        let (key, cursor) = (ring.keys_of(2).next().unwrap(), follow(ring, 0, None)?.cursor);
+        assert!(ring.put(1, &key)?.is_ok());
+        ring.run_for(SECOND)?;
+        ring.world.snare([0], is!(Entry(Polled { .. })));
+        assert!(ring.put(1, &key)?.is_ok());
+        let elsewhere = follow(ring, 1, Some(&cursor))?.records;
+        let again = follow(ring, 0, Some(&cursor))?;
+        assert!(again.records.is_empty() && holds(&again.lagging, &key), "{again:?}");
+        ring.world.lift_snares();
+        ring.run_for(5 * SECOND)?;
+        assert_eq!(follow(ring, 0, Some(&again.cursor))?.records, elsewhere);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_follower_of_a_busy_ring_is_told_when_it_has_its_backlog_though_cursors_are_rounded() -> Checked {
+    // The longer pause has the node set the follower aside.
+    for (nodes, pause) in [(140, SECOND), (4, 12 * SECOND)] {
+        let mut ring = Ring::formed(0, settings(), 0..nodes)?;
+        let mut cursor = follow(&mut ring, 0, None)?.cursor;
+        ring.fill(60)?;
+        let mut backlog = Vec::from_iter((0..60).map(|n| format!("k{n}")));
+        for turn in 0.. {
+            let reply = follow_from(&mut ring, 0, &cursor, 10, turn > 0)?;
+            assert!(turn < 30 && !reply.records.is_empty() && reply.lagging.is_empty(), "{turn}: {reply:?}");
+            backlog.retain(|key| reply.records.iter().all(|record| record.key != *key));
+            if reply.is_caught_up {
+                break;
+            }
+            for n in 0..4 {
+                assert!(ring.put(1, &format!("k{}", 60 + 4 * turn + n))?.is_ok());
+            }
+            ring.run_for(pause)?;
+            cursor = reply.cursor;
+        }
+        assert_eq!(backlog, [""; 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cursor_passes_no_change_that_its_reply_had_no_room_for() -> Checked {
+    on_some_seeds(3, settings(), |ring| {
+        let cursor = follow(ring, 0, None)?.cursor;
+        ring.fill(2)?;
+        ring.run_for(SECOND)?;
+        let first = follow_from(ring, 0, &cursor, 1, true)?;
+        assert_eq!((first.records.len(), follow(ring, 1, Some(&first.cursor))?.records.len()), (1, 1));
+        Ok(())
+    })
 }

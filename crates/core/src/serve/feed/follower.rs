@@ -1,18 +1,17 @@
 //! One follower: how far each span has been read for it, what waits for it, and how much of that it has been given.
+//!
+//! Between two requests it may have used its cursor through another node, and seen later states there. So a page whose
+//! poll was sent before the request came is *stale*. It is given only once its span has been polled again.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
+use super::queue::{Queue, REPLY_LEN_MAX, Spans, in_turn, parts};
 use super::rounding::{STEPS_SHORT, lowest, round_down, ticks};
 use crate::types::{Id, Interest, Record, Since, Span, Time, kept, ms, secs};
 use crate::wire::ChangePage;
 
-/// What holding a piece, or a record, costs besides keys and values.
-const OVERHEAD: usize = 200;
-/// A reply ends with the record that takes it to this length.
-const REPLY_LEN_MAX: usize = 2 << 20;
 /// Followers, and parts of a range, that are no further apart share a poll.
 const CLOSE: Duration = secs(30);
 /// While a range is sent whole, what has been sent is polled so often. On a full disk the horizon would otherwise pass
@@ -30,22 +29,22 @@ struct Reach {
     read_at: Option<Time>,
 }
 
-/// A page, or the part of one, that waits to be given.
-struct Piece {
-    span: Span,
-    /// Where it leaves the follower.
-    since: Since,
-    is_whole: bool,
-    records: VecDeque<(Id, Record)>,
-}
-
 pub(super) struct Follower {
     pub interest: Interest,
     read: RangeInclusiveMap<Id, Reach>,
     given: Frontier,
-    queue: VecDeque<Piece>,
-    queued_records: usize,
-    pub queued_len: usize,
+    /// A poll that was sent from then on shows nothing earlier than the follower has seen.
+    fresh_from: Time,
+    fresh: Queue,
+    stale: Queue,
+    /// Stale spans that are to be polled ahead of their lap.
+    doubted: Spans,
+    /// Those of them that the last reply did not wait for. The next does, or a far range might never be given.
+    overdue: Spans,
+    /// Where it has yet to be given all that was acknowledged before `fresh_from`.
+    owed: Spans,
+    /// Replies go round the ring, and the next begins here.
+    turn: Id,
     /// What the long pages that it has asked for may come to.
     pub awaited_len: usize,
     steps: Option<(Time, Vec<(Id, Since)>)>,
@@ -59,30 +58,76 @@ pub(super) fn are_close(one: Since, other: Since) -> bool {
 }
 
 impl Follower {
-    pub fn new(interest: Interest, given: Frontier) -> Follower {
+    pub fn new(interest: Interest, given: Frontier, owed: Spans) -> Follower {
         let reach =
             |(span, since): (&_, &Since)| (Clone::clone(span), Reach { since: *since, read_at: None });
         Follower {
             interest,
             read: given.iter().map(reach).collect(),
             given,
-            queue: VecDeque::new(),
-            queued_records: 0,
-            queued_len: 0,
+            fresh_from: Time(0),
+            fresh: Queue::default(),
+            stale: Queue::default(),
+            doubted: Spans::new(),
+            overdue: Spans::new(),
+            owed,
+            turn: Id::MIN,
             awaited_len: 0,
             steps: None,
         }
     }
 
     /// What was read for it and not given is dropped. By the time that it is back, it may have seen later states.
-    pub fn into_frontier(self) -> Frontier {
-        self.given
+    pub fn into_frontier(self) -> (Frontier, Spans) {
+        (self.given, self.owed)
     }
 
     /// For a start, which wants nothing that was read before it.
     pub fn skip_queue(self) -> Follower {
         let given = self.read.iter().map(|(span, reach)| (span.clone(), reach.since)).collect();
-        Follower { read: self.read, ..Follower::new(self.interest, given) }
+        Follower { read: self.read, ..Follower::new(self.interest, given, self.owed) }
+    }
+
+    /// It may have been elsewhere until then.
+    pub fn come_back(&mut self, at: Time) {
+        self.stale.merge(std::mem::take(&mut self.fresh));
+        (self.fresh_from, self.owed) = (at, Spans::from_iter([Span::ALL.range()]));
+    }
+
+    /// Picks the stale spans that the next reply has room for, and returns them.
+    pub fn doubt(&mut self, limit: usize) -> Vec<Span> {
+        let front = self.stale.front(self.turn, limit);
+        self.doubted.extend(front.iter().map(|span| span.range()));
+        front
+    }
+
+    pub fn doubts(&self, span: Span) -> bool {
+        self.doubted.overlaps(&span.range())
+    }
+
+    /// For spans that can't be polled again just now. They will be read anew.
+    pub fn drop_doubted(&mut self, span: Span) {
+        for span in Vec::from_iter(parts(&self.doubted, span)) {
+            self.take_stale(span);
+            for (part, &since) in self.given.overlapping(span.range()) {
+                let part = span.overlap(part.into());
+                self.read.extend(part.map(|part| (part.range(), Reach { since, read_at: None })));
+            }
+        }
+    }
+
+    fn take_stale(&mut self, span: Span) -> Queue {
+        self.doubted.remove(span.range());
+        self.overdue.remove(span.range());
+        self.stale.take(span)
+    }
+
+    pub fn queued_len(&self) -> usize {
+        self.fresh.len + self.stale.len
+    }
+
+    pub fn is_owed_only(&self, lagging: &[Span]) -> bool {
+        self.owed.iter().all(|owed| lagging.iter().any(|span| span.covers(owed.into())))
     }
 
     fn within(&self, span: Span) -> impl Iterator<Item = (Span, Reach)> {
@@ -117,11 +162,13 @@ impl Follower {
         self.within(Span::ALL).min_by_key(|(_, reach)| reach.since).map_or(Id::MIN, |(part, _)| part.first)
     }
 
-    /// What to poll of a place: from the part that has waited longest, as far as one poll will do.
+    /// What to poll of a place: from a doubted part, or the one that has waited longest, as far as one poll will do.
     pub fn wanted(&self, place: Span, now: Time) -> Option<(Span, Since)> {
         let can_wait = |reach: &Reach| reach.read_at.is_none_or(|at| now - at < REFRESH_GAP);
-        let (mut span, Reach { mut since, .. }) =
-            self.within(place).min_by_key(|(_, reach)| (can_wait(reach), reach.read_at, reach.since))?;
+        let doubted = parts(&self.doubted, place).flat_map(|span| self.within(span)).next();
+        let (mut span, Reach { mut since, .. }) = doubted.or_else(|| {
+            self.within(place).min_by_key(|(_, reach)| (can_wait(reach), reach.read_at, reach.since))
+        })?;
         for (part, reach) in self.within(Span::new(span.first, place.last)) {
             if !are_close(since, reach.since) {
                 break;
@@ -157,16 +204,21 @@ impl Follower {
                     && record.key.starts_with(&self.interest.prefix)
             };
             let records = ids.iter().zip(&page.records).filter(is_news).map(|(id, it)| (*id, it.clone()));
-            let piece = Piece { span, since, is_whole: above == Some(None), records: records.collect() };
-            let is_only_progress = piece.records.is_empty() && !piece.is_whole;
-            if above.is_none()
-                || is_only_progress && (self.queue.is_empty() || !kept("a-cursor-waits-for-its-pages"))
-            {
+            let news = Queue::of_page(span, above == Some(None), records.collect());
+            let is_fresh = sent_at >= self.fresh_from;
+            if is_fresh {
+                let earlier = self.take_stale(span);
+                self.fresh.merge(earlier);
+            }
+            let is_only_progress = news.spans.is_empty();
+            let queue = if is_fresh { &mut self.fresh } else { &mut self.stale };
+            queue.merge(news);
+            if is_only_progress && !kept("a-cursor-waits-for-its-pages") {
                 self.given.insert(span.range(), since);
-            } else {
-                self.queued_records += piece.records.len();
-                self.queued_len += OVERHEAD + piece.records.iter().map(|(_, it)| cost(it)).sum::<usize>();
-                self.queue.push_back(piece);
+            }
+            for calm in queue.spans.gaps(&span.range()) {
+                self.given.insert(calm.clone(), since);
+                is_fresh.then(|| self.owed.remove(calm));
             }
         }
     }
@@ -185,43 +237,40 @@ impl Follower {
     }
 
     pub fn has_news(&self) -> bool {
-        !self.queue.is_empty()
+        !self.fresh.spans.is_empty() && self.overdue.is_empty()
     }
 
+    /// Whether a whole reply waits, fresh or not.
+    pub fn is_behind(&self, limit: usize, len_max: usize) -> bool {
+        self.fresh.records.len() + self.stale.records.len() >= limit
+            || self.queued_len() >= REPLY_LEN_MAX.min(len_max)
+    }
+
+    /// Whether waiting would bring the reply no more.
     pub fn can_fill(&self, limit: usize, len_max: usize) -> bool {
-        self.queued_records >= limit || self.queued_len >= REPLY_LEN_MAX.min(len_max)
+        self.fresh.records.len() >= limit
+            || self.fresh.len >= REPLY_LEN_MAX
+            || self.doubted.is_empty() && self.is_behind(limit, len_max)
     }
 
     /// The next records, and the spans that they are the whole of.
     pub fn give(&mut self, limit: usize) -> (Vec<Record>, Vec<Span>) {
-        let (mut records, mut reread, mut len) = (Vec::<(Id, Record)>::new(), Vec::new(), 0);
-        while let Some(piece) = self.queue.front_mut() {
-            // An earlier change in the same reply would pass for a record that the span still has.
-            if piece.is_whole && records.iter().any(|(id, _)| piece.span.contains(*id)) {
-                break;
-            }
-            let mut last = None;
-            while let Some((id, record)) =
-                piece.records.pop_front_if(|_| records.len() < limit && len < REPLY_LEN_MAX)
-            {
-                (len, last) = (len + cost(&record), Some(id));
-                records.push((id, record));
-            }
-            let Some(last) = piece.records.is_empty().then_some(piece.span.last).or(last) else { break };
-            let part = Span::new(piece.span.first, last);
-            self.given.insert(part.range(), piece.since);
-            if piece.is_whole {
-                push_joined(&mut reread, part);
-            }
-            if piece.records.is_empty() {
-                self.queued_len -= OVERHEAD;
-                self.queue.pop_front();
-            } else {
-                piece.span.first = last.next();
-            }
+        let (mut records, mut reread, from) = (Vec::new(), Vec::new(), self.turn);
+        for span in self.fresh.front(from, limit) {
+            let taken = self.fresh.take(span);
+            records.extend(taken.records.into_values());
+            taken.whole.iter().for_each(|whole| push_joined(&mut reread, whole.into()));
+            let reached = Vec::from_iter(self.within(span).map(|(part, reach)| (part.range(), reach.since)));
+            self.given.extend(reached);
+            self.owed.remove(span.range());
+            self.turn = span.last.next();
         }
-        (self.queued_records, self.queued_len) = (self.queued_records - records.len(), self.queued_len - len);
-        (records.into_iter().map(|(_, record)| record).collect(), reread)
+        let passed_over = in_turn(&self.stale.spans, from).next().map(|span| span.first);
+        self.turn = passed_over
+            .filter(|id| from.distance_to(*id) <= from.distance_to(self.turn.previous()))
+            .unwrap_or(self.turn);
+        self.overdue.clone_from(&self.doubted);
+        (records, reread)
     }
 
     pub fn steps(&mut self, now: Time) -> Vec<(Id, Since)> {
@@ -229,10 +278,6 @@ impl Follower {
         let places = || Vec::from_iter(self.given.iter().map(|(span, since)| (span.into(), *since)));
         self.steps.get_or_insert_with(|| (now, round_down(&places()))).1.clone()
     }
-}
-
-fn cost(record: &Record) -> usize {
-    OVERHEAD + record.len()
 }
 
 pub(super) fn push_joined(spans: &mut Vec<Span>, span: Span) {

@@ -7,6 +7,7 @@
 mod follower;
 mod places;
 mod polling;
+mod queue;
 mod rounding;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use self::follower::{Follower, Frontier, push_joined};
 use self::places::Places;
+use self::queue::Spans;
 use super::Env;
 use crate::context::pace::RealTime;
 use crate::types::{
@@ -27,6 +29,8 @@ const LAP_MIN: Duration = ms(200);
 const LAP_MAX: Duration = secs(3);
 /// A reply that is not full waits one part in so many of a lap for more.
 const LINGER_PARTS: u32 = 20;
+/// Stale pages are polled again on so many beats a lap, and given half a beat later. Followers thus share those polls too.
+const BEATS: u32 = 4;
 /// For the last polls of a lap.
 const LAP_SLACK: Duration = ms(500);
 /// The longest that a request waits to learn that there is nothing new.
@@ -68,6 +72,8 @@ struct Asking {
     came_at: Time,
     /// Every ID before it has been, or is silent.
     unchecked: Option<Id>,
+    /// When stale pages are polled again. `None` once that has begun.
+    doubt_at: Option<Time>,
     linger_until: Time,
     answer_by: RealTime,
 }
@@ -76,7 +82,7 @@ struct Asking {
 pub(crate) struct Feed {
     sessions: BTreeMap<u64, Session>,
     /// The followers that have been away for long, the latest last.
-    absent: VecDeque<(Cursor, Interest, Frontier, Time)>,
+    absent: VecDeque<(Cursor, Interest, (Frontier, Spans), Time)>,
     places: Places,
     /// How many polls in flight followed hard on another.
     hurried: usize,
@@ -112,13 +118,14 @@ impl Feed {
             _ => {}
         }
         let (now, lap) = (env.cx.now, self.lap(env));
-        let asking = Asking {
+        let mut asking = Asking {
             ticket,
             lineage,
             limit: follow.limit.max(1) as usize,
             is_start: follow.start == FeedStart::Now,
             came_at: if follow.start == FeedStart::Now { Time(0) } else { now + Duration::from_micros(1) },
             unchecked: Some(Id::MIN),
+            doubt_at: Some(now),
             linger_until: now + lap / LINGER_PARTS,
             answer_by: env.cx.pace.real_now() + WAIT_MAX.min(time_left * 3 / 4),
         };
@@ -128,6 +135,11 @@ impl Feed {
             if asking.is_start {
                 // It may be another client's. Under a new name, the polls in flight are not for it either.
                 (id, follower) = (env.cx.next_serial(), follower.skip_queue());
+            } else if !follow.continues {
+                follower.come_back(asking.came_at);
+                let beat = lap / BEATS;
+                let doubt_at = Time(asking.came_at.0.next_multiple_of(beat.as_micros() as u64));
+                (asking.doubt_at, asking.linger_until) = (Some(doubt_at), doubt_at + beat / 2);
             }
             self.sessions.insert(id, Session { follower, state: State::Asking(asking) });
             return None;
@@ -135,7 +147,9 @@ impl Feed {
         if !self.make_room(env) {
             return Some(Err(Failure::Overloaded));
         }
-        let follower = Follower::new(follow.interest.clone(), self.frontier(follow.start, &follow.interest));
+        let (given, owed) = self.frontier(&follow);
+        let owed = owed.filter(|_| follow.continues).unwrap_or_else(|| Spans::from_iter([Span::ALL.range()]));
+        let follower = Follower::new(follow.interest, given, owed);
         self.places.open(follower.furthest_behind(), now, lap);
         // It may never come back to this node, so one reply should bring it a whole lap.
         let asking = Asking { came_at: Time(0), linger_until: now + lap + LAP_SLACK, ..asking };
@@ -143,19 +157,21 @@ impl Feed {
         None
     }
 
-    fn frontier(&mut self, start: FeedStart, interest: &Interest) -> Frontier {
-        let cursor = match start {
-            FeedStart::Now => return Frontier::from_iter([(Span::ALL.range(), Since::Now)]),
-            FeedStart::Beginning => return Frontier::from_iter([(Span::ALL.range(), Since::Ever)]),
+    /// Also what it was owed, if it has been here before.
+    fn frontier(&mut self, follow: &Follow) -> (Frontier, Option<Spans>) {
+        let cursor = match &follow.start {
+            FeedStart::Now => return (Frontier::from_iter([(Span::ALL.range(), Since::Now)]), None),
+            FeedStart::Beginning => return (Frontier::from_iter([(Span::ALL.range(), Since::Ever)]), None),
             FeedStart::At(cursor) => cursor,
         };
         // Its exact place may have moved on over changes that it had no interest in.
-        let known = self.absent.iter().position(|(last, same, ..)| *last == cursor && same == interest);
-        if let Some((.., exact, _)) = known.and_then(|at| self.absent.remove(at)) {
-            return exact;
+        let known =
+            self.absent.iter().position(|(last, same, ..)| last == cursor && *same == follow.interest);
+        if let Some((.., (exact, owed), _)) = known.and_then(|at| self.absent.remove(at)) {
+            return (exact, Some(owed));
         }
         let lasts = cursor.steps.iter().skip(1).map(|(next, _)| next.previous()).chain([Id::MAX]);
-        cursor.steps.iter().zip(lasts).map(|((first, since), last)| (*first..=last, *since)).collect()
+        (cursor.steps.iter().zip(lasts).map(|((first, since), last)| (*first..=last, *since)).collect(), None)
     }
 
     fn followers_max(&self, env: &Env) -> usize {
@@ -190,8 +206,10 @@ impl Feed {
         self.review_at = now + ABSENCE_MAX / 10;
         for Session { follower, state } in self.sessions.values_mut() {
             let State::Asking(asking) = state else { continue };
+            asking.refresh(now, follower, &mut self.places, room);
             if !asking.is_ready(env, follower, &self.places, room) {
-                let lingers = Some(asking.linger_until).filter(|until| *until > now).unwrap_or(Time::NEVER);
+                let next_step = asking.doubt_at.unwrap_or(asking.linger_until);
+                let lingers = Some(next_step).filter(|until| *until > now).unwrap_or(Time::NEVER);
                 let overdue_at = env.cx.pace.paced(asking.answer_by);
                 self.review_at = self.review_at.min(now + REVIEW_GAP).min(lingers).min(overdue_at);
                 continue;
@@ -240,6 +258,21 @@ impl Session {
 }
 
 impl Asking {
+    /// Has the stale pages that the reply needs polled again.
+    fn refresh(&mut self, now: Time, follower: &mut Follower, places: &mut Places, room: usize) {
+        if follower.doubts(Span::ALL) {
+            places.silent(now).for_each(|span| follower.drop_doubted(span));
+        }
+        let is_due = match self.doubt_at {
+            Some(at) => now >= at || follower.is_behind(self.limit, room),
+            None => !follower.doubts(Span::ALL) && !follower.has_news(),
+        };
+        if is_due {
+            self.doubt_at = None;
+            follower.doubt(self.limit).into_iter().for_each(|span| places.wake(span, now));
+        }
+    }
+
     fn is_ready(&mut self, env: &Env, follower: &Follower, places: &Places, room: usize) -> bool {
         let now = env.cx.now;
         // A range that is changing owners is waited for at the start, or it would be sent whole.
@@ -272,6 +305,13 @@ impl Asking {
             lagging[LAGGING_MAX - 1].last = last;
         }
         let (serial, steps) = (env.cx.next_serial(), follower.steps(env.cx.now));
-        Ok(Changes { records, reread, lagging, cursor: Cursor { lineage: self.lineage, serial, steps } })
+        let is_caught_up = records.is_empty() && reread.is_empty() || follower.is_owed_only(&lagging);
+        Ok(Changes {
+            records,
+            reread,
+            lagging,
+            is_caught_up,
+            cursor: Cursor { lineage: self.lineage, serial, steps },
+        })
     }
 }

@@ -117,6 +117,16 @@ impl Places {
         self.timers.insert((at, first));
     }
 
+    /// Makes the places of a span due, but for those with a poll in flight.
+    pub fn wake(&mut self, span: Span, now: Time) {
+        let places =
+            self.by_first.range(..=span.last).rev().take_while(|(_, place)| place.last >= span.first);
+        for first in Vec::from_iter(places.filter(|(_, place)| place.trip.is_none()).map(|(first, _)| *first))
+        {
+            self.wake_at(first, now);
+        }
+    }
+
     pub fn first_due(&self, now: Time) -> Option<Id> {
         self.timers.first().filter(|(at, _)| *at <= now).map(|(_, first)| *first)
     }

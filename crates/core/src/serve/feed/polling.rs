@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Feed;
 use super::places::{SHORT_PAGE_LEN, TOOK_MAX, Trip};
 use super::rounding::share;
+use super::{Feed, Session};
 use crate::serve::Env;
 use crate::serve::search::Search;
 use crate::types::{Id, Interest, Neighbourhood, PAGE_LEN_MAX, Sender, Span, Time, ms, secs};
@@ -46,16 +46,18 @@ impl Feed {
         let (now, lap, place, room) = (env.cx.now, self.lap(env), self.places.span(first), self.room());
         let last_leader = self.places.get(first).leader;
         let in_turn = self.sessions.range(last_leader + 1..).chain(self.sessions.range(..=last_leader));
-        let able = in_turn.map(|(id, it)| (*id, &it.follower)).filter(|(_, it)| it.queued_len < room);
+        let able = in_turn
+            .map(|(id, it)| (*id, &it.follower))
+            .filter(|(_, it)| it.queued_len() < room || it.doubts(place));
         let is_due = |read_at: Option<Time>| read_at.is_none_or(|at| at + lap <= now);
-        let leader = able.clone().find(|(_, follower)| is_due(follower.read_at(place)));
+        let leader = able.clone().find(|(_, it)| is_due(it.read_at(place)) || it.doubts(place));
         let Some((leader, (span, mut since), follower)) =
             leader.and_then(|(id, it)| Some((id, it.wanted(place, now)?, it)))
         else {
             let due_at = able.filter_map(|(_, it)| it.read_at(place)).min().map(|at| at + lap);
             return self.places.wake_at(first, due_at.unwrap_or_else(|| now + env.cx.jitter(lap)));
         };
-        let spare = room.saturating_sub(follower.queued_len + follower.awaited_len);
+        let spare = room.saturating_sub(follower.queued_len() + follower.awaited_len);
         let (mut riders, mut interest) = (SmallVec::from_slice(&[leader]), follower.interest.clone());
         for (id, follower) in able.filter(|(id, _)| *id != leader) {
             if let Some(shared) = follower.share(span, since) {
@@ -108,12 +110,14 @@ impl Feed {
             return;
         }
         let (Some(trip), room) = (self.end_trip(first), self.room()) else { return };
+        let (covered, mut was_doubted) = (Span::new(asked.first, last), false);
         for rider in &trip.riders {
+            let Some(Session { follower, .. }) = self.sessions.get_mut(rider) else { continue };
+            was_doubted |= follower.doubts(covered);
             // A page with no room is as good as lost.
-            if let Some(session) = self.sessions.get_mut(rider).filter(|it| it.follower.queued_len < 2 * room)
-            {
-                let covered = (Span::new(asked.first, last), trip.poll.since);
-                session.follower.take_page(covered, trip.sent_at, page, &ids);
+            match follower.queued_len() < 2 * room || ids.is_empty() {
+                true => follower.take_page((covered, trip.poll.since), trip.sent_at, page, &ids),
+                false => follower.drop_doubted(covered),
             }
         }
         self.has_news = true;
@@ -122,15 +126,18 @@ impl Feed {
         let len: usize = page.records.iter().map(|record| record.len()).sum();
         let is_cut_short = last < asked.last.min(ordered.last);
         let len_max = if is_cut_short { GROWTH * trip.poll.len_max as usize } else { 2 * len };
-        self.places.get(first).len_max = len_max.clamp(SHORT_PAGE_LEN, PAGE_LEN_MAX);
+        // A second look at what has been read says nothing of how much is left.
+        let len_min = if was_doubted { self.places.get(first).len_max } else { SHORT_PAGE_LEN };
+        self.places.get(first).len_max = len_max.clamp(len_min, PAGE_LEN_MAX);
         self.go_on(env, first, &trip.riders);
     }
 
     /// After a page. A follower that is behind goes on at once, as far as that holds no other up.
     fn go_on(&mut self, env: &mut Env, first: Id, served: &[u64]) {
         let (now, lap, place, room) = (env.cx.now, self.lap(env), self.places.span(first), self.room());
-        let (mut wake_at, mut is_hurried) = (now + lap, false);
-        for (id, session) in self.sessions.iter().filter(|(_, it)| it.follower.queued_len < room) {
+        let mut is_hurried = self.sessions.values().any(|session| session.follower.doubts(place));
+        let mut wake_at = if is_hurried { now } else { now + lap };
+        for (id, session) in self.sessions.iter().filter(|(_, it)| it.follower.queued_len() < room) {
             match session.follower.read_at(place).map(|at| at + lap).filter(|due_at| *due_at > now) {
                 Some(due_at) => wake_at = wake_at.min(due_at),
                 None => is_hurried |= self.hurried < HURRIED_MAX || !served.contains(id),
