@@ -12,6 +12,7 @@ mod clients;
 mod member;
 mod owner;
 pub mod recovery;
+pub mod serials;
 mod trails;
 mod world;
 

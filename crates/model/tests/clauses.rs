@@ -132,3 +132,10 @@ fn a_cache_revives_a_delete_without_any_one_clause() {
         assert!(finding.fault.is_some(), "a cache is safe without {clause}");
     }
 }
+
+#[test]
+fn a_reverted_node_uses_a_number_twice_unless_they_leap() {
+    let finding =
+        ringkeep_model::serials::explore(|| remove_clause(Some("a-request-makes-the-serials-leap")));
+    assert!(finding.fault.is_some());
+}

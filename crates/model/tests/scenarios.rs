@@ -9,3 +9,10 @@ fn no_order_of_events_breaks_a_promise() {
         assert!(finding.is_complete, "{}", scenario.name);
     }
 }
+
+#[test]
+fn a_node_that_is_put_back_gives_no_request_the_number_of_another() {
+    let finding = ringkeep_model::serials::explore(|| ());
+    println!("serials: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}

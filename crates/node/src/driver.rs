@@ -47,6 +47,13 @@ const HEADERS_LEN: u64 = 28;
 const MISSED_UNREMARKED_MAX: Duration = Duration::from_secs(2);
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 
+/// Linux reseeds its generator when a hypervisor tells of a restored snapshot.
+fn noise() -> u64 {
+    let mut bytes = [0; 8];
+    _ = rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::NONBLOCK);
+    u64::from_ne_bytes(bytes)
+}
+
 /// What outlives a boot.
 pub struct Surroundings<'a> {
     pub folder: &'a mut Folder,
@@ -145,6 +152,7 @@ impl<'a> Driver<'a> {
         loop {
             let is_called = self.sleeper.sleep();
             self.check_for_lost_time()?;
+            self.core.set_noise(noise());
             let began = self.now();
             if is_called {
                 if self.stop_by == Time::NEVER && stopped.as_mut().poll(cx).is_ready() {

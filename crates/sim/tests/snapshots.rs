@@ -1,7 +1,8 @@
 //! A node goes back to a snapshot of its disk and memory. It is still the run that its seats name, so its votes
 //! would count in full.
 
-use ringkeep_sim::{Checked, Clocks, Cut, Plight, Ring, SECOND, Settings, Snapshot, is};
+use ringkeep_core::Response;
+use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings, Snapshot, is};
 
 const REVERTED: usize = 2;
 
@@ -155,4 +156,77 @@ fn a_run_that_ends_on_waking_leaves_none_of_its_inputs_to_the_next() -> Checked 
     ring.run_for(25 * SECOND)?;
     ring.world.resume(REVERTED);
     finish_with_a_new_run(ring)
+}
+
+/// No pulse reaches it, so it stays the run that it was.
+fn put_back_unnoticed(ring: &mut Ring, snapshot: Snapshot) {
+    ring.world.screen([REVERTED], is!(Pulse(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+}
+
+#[test]
+fn a_write_through_a_reverted_node_is_not_taken_for_one_that_it_forgot() -> Checked {
+    for (has_trails, is_same_key) in [(true, true), (true, false), (false, true), (false, false)] {
+        let story = || {
+            let settings = Settings { trails_from: has_trails.then_some(0), ..Settings::default() };
+            let mut ring = Ring::formed(1, settings, 0..3)?;
+            ring.run_for(40 * SECOND)?;
+            Checked::Ok(ring)
+        };
+        let (mut ring, snapshot) = (story()?, story()?.world.into_snapshot(REVERTED));
+        let [first, second] = [0, usize::from(!is_same_key)].map(|n| ring.keys_of(0).nth(n).unwrap());
+        assert!(ring.put(REVERTED, &first)?.is_ok());
+        let forgotten = ring.version(0, &first)?;
+        put_back_unnoticed(&mut ring, snapshot);
+        // One whose number is below the forgotten put's is dropped, and ends as unknown.
+        let mut tries = 1;
+        while ring.put(REVERTED, &second)?.is_err() {
+            tries += 1;
+            assert!(tries < 10, "its numbers never pass the forgotten one");
+        }
+        let version = ring.version(0, &second)?;
+        assert!(version.is_some() && version != forgotten, "the put was not applied, or shares an ETag");
+    }
+    Ok(())
+}
+
+/// The second time, the snapshot holds a round that has its tag and has yet to begin.
+#[test]
+fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_it_forgot() -> Checked {
+    for gets_before in [0, 2] {
+        let story = || {
+            let mut settings = Settings::default();
+            settings.tuning.near = std::time::Duration::ZERO;
+            let mut ring = Ring::formed(1, settings, 0..3)?;
+            let key = ring.keys_of(0).next().unwrap();
+            assert!(ring.put(0, &key)?.is_ok());
+            ring.run_for(40 * SECOND)?;
+            ring.world.snare([REVERTED], is!(Entry(Report(_))));
+            for _ in 0..gets_before {
+                ring.begin_get(REVERTED, &key);
+                ring.run_for(MS / 10)?;
+            }
+            Checked::Ok((ring, key))
+        };
+        let ((mut ring, key), snapshot) = (story()?, story()?.0.world.into_snapshot(REVERTED));
+        ring.begin_get(REVERTED, &key);
+        ring.run_for(200 * MS)?;
+        let reports = ring.world.lift_snares();
+        ring.world.deliver(reports.clone());
+        assert!(ring.put(0, &key)?.is_ok());
+        let version = ring.version(0, &key)?;
+
+        put_back_unnoticed(&mut ring, snapshot);
+        ring.world.snare([0, 1], is!(Member(Read(_))));
+        let get = ring.begin_get(REVERTED, &key);
+        ring.run_for(200 * MS)?;
+        ring.watch(get);
+        ring.world.deliver(reports);
+        ring.world.lift_snares();
+        ring.world.screen([REVERTED], is!(Pulse(_)));
+        ring.run_for(3 * SECOND)?;
+        let Some(Ok(Response::Value(record))) = ring.take_watched(get) else { panic!("the get failed") };
+        assert_eq!(record.map(|record| record.version), version);
+    }
+    Ok(())
 }

@@ -13,6 +13,7 @@ pub(crate) mod routes;
 pub(crate) mod uplink;
 
 use std::collections::VecDeque;
+use std::hash::Hash;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -26,7 +27,7 @@ use self::ring_clock::RingClock;
 use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
-use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Time, codec};
+use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Serials, Time, codec};
 use crate::wire::{Class, Message};
 
 const RESEND_WAIT_MAX: Duration = Duration::from_millis(150);
@@ -67,7 +68,9 @@ pub(crate) struct Context {
     pub birth_skew: i64,
     /// A reading of the wall clock, and when it was taken.
     wall_clock: (Mark, RealTime),
-    serial: u64,
+    serials: Serials,
+    /// See [`crate::Node::set_noise`].
+    pub noise: u64,
 }
 
 impl Context {
@@ -81,8 +84,7 @@ impl Context {
             now,
             pace: Pace::new(now),
             me: Peer::new(config.me.clone()),
-            // A random start keeps a late reply to an earlier run from matching a request of this one.
-            serial: rng.u64(..1 << 62),
+            serials: Serials::new(rng.u64(..Serials::FIRST_MAX), now),
             rng,
             links: Links::new(&config.tuning),
             clocks: Clocks::default(),
@@ -102,14 +104,19 @@ impl Context {
             has_tenants: false,
             alarm: now,
             birth_skew: 0,
+            noise: 0,
             wall_clock: Default::default(),
         }
     }
 
     /// A number above all that this run has used, to match replies to requests.
     pub fn next_serial(&mut self) -> u64 {
-        self.serial += 1;
-        self.serial
+        self.serials.draw()
+    }
+
+    /// Keeps the serials that follow a request apart from those of any history that this run has forgotten.
+    pub fn part_serials(&mut self, request: impl Hash) {
+        self.serials.note_request((self.noise, request), Time(self.pace.real_now().as_micros()));
     }
 
     /// Measures a round trip that began at `since`. Its reply must belong to no other request.

@@ -9,7 +9,7 @@ use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, Feed, LocalReplica};
 use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Status, Time, secs};
 use crate::wire::ring::OverlayMessage;
-use crate::wire::{Class, Message, Packet, Route, ToEntry};
+use crate::wire::{Class, Message, Packet, Route, ToEntry, ToOwner};
 
 const COMPLAINT_INTERVAL: Duration = secs(2);
 
@@ -69,6 +69,12 @@ impl Node {
         self.replica.doubt_clock(&self.cx, leap);
     }
 
+    /// Takes bits that are unlikely to come again if the machine is put back. They tell apart two histories in which
+    /// the same request arrives in the same microsecond.
+    pub fn set_noise(&mut self, noise: u64) {
+        self.cx.noise = noise;
+    }
+
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {
         match (self.replica.lineage(), theirs) {
             (Some(ours), Some(theirs)) if ours != theirs => {
@@ -116,6 +122,9 @@ impl Node {
     }
 
     pub(super) fn handle_message(&mut self, from: &Sender, message: Message) {
+        if let Some(number) = number_of_request(&message) {
+            self.cx.part_serials(number);
+        }
         match message {
             Message::Overlay(OverlayMessage::Pong(echo, ..))
                 if self.cx.budget.handle_pong(from.id(), echo.0) => {}
@@ -187,6 +196,17 @@ impl Node {
     pub(super) fn follow<T>(&mut self, step: impl FnOnce(&mut Feed, &mut Env) -> T) -> T {
         let Node { cx, ring, hints, grants, replica, feed, .. } = self;
         step(feed, &mut Env { cx, ring, hints, grants, replica })
+    }
+}
+
+/// For a message that brings a client's request from another node.
+fn number_of_request(message: &Message) -> Option<u64> {
+    match message {
+        Message::Owner(ToOwner::Submit(submit)) => Some(submit.serial),
+        Message::Owner(ToOwner::GetMany { batch, .. }) => Some(*batch),
+        Message::Owner(ToOwner::Poll(poll)) => Some(poll.tag),
+        Message::Entry(ToEntry::Ask { tag, .. }) => Some(*tag),
+        _ => None,
     }
 }
 

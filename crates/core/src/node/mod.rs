@@ -27,7 +27,7 @@ use crate::ring::{Directory, Overlay};
 use crate::serve::{Entry, Feed, Grants};
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
-    Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
+    Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, ms, secs,
 };
 use crate::wire::RingTime;
 
@@ -210,6 +210,10 @@ impl Node {
         let now = self.set_time(now);
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
+        match &request {
+            Request::Write(write) => self.cx.part_serials(codec::encode(write)),
+            request => self.cx.part_serials(request.key()),
+        }
         self.cx.activity.note_request(ticket, &request);
         self.trace.begin(&self.cx, ticket, &request);
         let answer = match request {

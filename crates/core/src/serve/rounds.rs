@@ -41,6 +41,8 @@ pub(super) struct Round {
     pub readers: Vec<(Reader, RealTime)>,
     begin_at: Time,
     has_begun: bool,
+    /// Whether a reader came after its tag was drawn.
+    has_latecomers: bool,
 }
 
 impl Round {
@@ -116,12 +118,20 @@ impl Rounds {
     pub fn join(&mut self, env: &mut Env, id: Id, reader: Reader, deadline: RealTime) {
         let may_be_stale = !kept("a-hub-reads-after-the-question") && matches!(reader, Reader::Peer { .. });
         if let Some((tag, _)) = self.last(id).filter(|(_, round)| !round.has_begun || may_be_stale) {
-            self.rounds.update(tag, |round| round.readers.push((reader, deadline)));
+            self.rounds.update(tag, |round| {
+                round.readers.push((reader, deadline));
+                round.has_latecomers = true;
+            });
             return;
         }
         let (tag, begin_at) = (env.cx.next_serial(), self.next_turn(env, id));
-        self.of_key.entry(id).or_default().push(tag);
-        self.rounds.insert(tag, Round { id, readers: vec![(reader, deadline)], begin_at, has_begun: false });
+        let readers = vec![(reader, deadline)];
+        self.insert(tag, Round { id, readers, begin_at, has_begun: false, has_latecomers: false });
+    }
+
+    fn insert(&mut self, tag: u64, round: Round) {
+        self.of_key.entry(round.id).or_default().push(tag);
+        self.rounds.insert(tag, round);
     }
 
     /// When a key's next round may begin. The longer the oldest has been overdue, the fewer follow it.
@@ -140,7 +150,13 @@ impl Rounds {
 
     /// Closes a round whose time has come to new readers. The caller must now get its key.
     pub fn begin_next(&mut self, env: &mut Env) -> Option<(u64, &Round, Memory)> {
-        let tag = self.rounds.first_due(env.cx.now)?;
+        let mut tag = self.rounds.first_due(env.cx.now)?;
+        // Its tag may date from before a snapshot, and have been answered in a history that this run has forgotten.
+        if self.rounds.get(tag)?.has_latecomers && kept("a-rounds-tag-follows-its-readers") {
+            let round = self.remove(tag)?;
+            tag = env.cx.next_serial();
+            self.insert(tag, round);
+        }
         self.rounds.update(tag, |round| round.has_begun = true);
         let round = self.rounds.get(tag)?;
         env.grants.note_round(round.id, env.cx.now);

@@ -42,6 +42,7 @@ impl World {
         self.thaw(m);
         trace!(self, "{:?} REVERTED to {:.6}, clocks {clocks:?}", old.id(), crate::seconds(taken_at));
         let mut process = old.process.expect("a snapshot is of a running node");
+        process.node.set_noise(self.now);
         process.open.values_mut().for_each(|open| *open = (ABANDONED, Time(Micros::MAX / 2)));
         process.paused.get_or_insert_default().retain(|input| !matches!(input, Input::Request(..)));
         (process.reverted, process.flush_due, process.timer_at) = (Some(clocks), false, Micros::MAX);
