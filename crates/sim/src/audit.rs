@@ -1,7 +1,8 @@
 //! Compares what the nodes say, and what their disks hold, with what the ring calls for.
 
 use ringkeep_core::{
-    Id, Peer, RangePhase, RangeStatus, Row, Span, Status, Table, decode_set_aside, placement,
+    Id, Peer, RESERVED_KEYS, RangePhase, RangeStatus, Row, Span, Status, Table, decode_set_aside, placement,
+    reserved_key,
 };
 
 use crate::violation::demand;
@@ -230,8 +231,10 @@ impl Audit {
                 "promise 3: graves stay",
                 "{id:?}"
             );
+            let is_reserved =
+                |id: &Id| (0..RESERVED_KEYS).any(|index| Id::of_key(&reserved_key(index)) == *id);
             demand!(
-                counted == (held.len() - held.iter().filter(is_grave).count()) as u64,
+                counted == held.iter().filter(|id| !is_grave(id) && !is_reserved(id)).count() as u64,
                 "a node miscounts its records",
                 "{id:?} says {counted} and has {held:?}"
             );

@@ -171,6 +171,12 @@ impl Ring {
         }
         self.let_followers_catch_up()?;
         self.stop_followers();
+        if let Some(&entry) = self.world.select(Machine::is_ready).first() {
+            let reads = self.clients.read_edits(&mut self.world, entry);
+            for answer in self.wait_for(&reads)? {
+                demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "{answer:?}");
+            }
+        }
         self.clients.check_histories(&self.world)
     }
 

@@ -162,6 +162,9 @@ impl Story {
         if !plan.faults.contains(&FaultKind::Clock) {
             ring.give_writes_keys([0, 0, 30, 90][ring.world.rng.clone().usize(..4)]);
         }
+        if ring.world.rng.clone().fork().u8(..3) == 0 {
+            ring.begin_edits();
+        }
         if plan.rough_start {
             ring.world.noise = plan.noise;
             ring.workload = Some(plan.workload.clone());

@@ -26,6 +26,7 @@ impl Clients {
         if let Some(key) = key {
             self.keys[key].open -= 1;
         }
+        self.take_edit(tag, answer)?;
         match (&request, key, answer) {
             (Request::Follow(_), _, Ok(Response::Changes(reply))) => {
                 self.take_changes(world, tag, Some(reply))?

@@ -1,6 +1,7 @@
 //! Clients: the record of what they asked and were told, and the checks of it.
 
 mod answers;
+mod editors;
 mod follower;
 mod tries;
 mod workload;
@@ -66,6 +67,7 @@ pub(crate) struct Clients {
     order: i64,
     scans_open: usize,
     tries: tries::Tries,
+    editors: editors::Editors,
     followers: Vec<Follower>,
     /// But for those of the feed, which has one open nearly always.
     pub open: usize,
@@ -202,6 +204,7 @@ impl Clients {
 
     /// A recovery may lose any write in the span, so nothing there is judged until [`Clients::judge_again`].
     pub fn forfeit(&mut self, span: Span) {
+        self.editors.forfeit(span);
         for key in self.keys.iter_mut().filter(|key| span.contains(key.id)) {
             (key.forfeit, key.judged_after) = (true, i64::MAX);
         }
@@ -221,6 +224,7 @@ impl Clients {
 
     /// Call it when no request is open.
     pub fn check_histories(&mut self, world: &World) -> Checked {
+        self.editors.check()?;
         for key in &mut self.keys {
             for (place, version) in key.reported.drain(..) {
                 let seen = self.values.get(&version).map_or(Test::Present, |value| Test::Is(*value));

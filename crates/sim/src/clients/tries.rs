@@ -89,7 +89,8 @@ impl Clients {
         match (answer, &tried.told) {
             (Ok(Response::Written(again)), Some(Ok(told))) => {
                 world.totals.plights.note(Plight::TryAnsweredAgain);
-                let is_forfeit = self.calls[first as usize].key.is_some_and(|key| self.keys[key].forfeit);
+                let is_forfeit = self.calls[first as usize].key.is_some_and(|key| self.keys[key].forfeit)
+                    || self.editors.is_forfeit(first);
                 let kind = "promise 4: a write's tries got different answers";
                 demand!(again == told || is_forfeit, kind, "#{first}: {told:?}, and then {again:?}");
             }

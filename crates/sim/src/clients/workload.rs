@@ -28,7 +28,10 @@ impl Clients {
     pub fn burst(&mut self, world: &mut World, workload: &Workload) {
         let only_ready = self.must_succeed || world.rng.u8(..8) > 0;
         let entries = world.select(if only_ready { Machine::is_ready } else { Machine::is_running });
-        if entries.is_empty() || self.open >= workload.open_max {
+        if entries.is_empty()
+            || self.open >= workload.open_max
+            || self.may_edit(world, &entries, workload.burst_max)
+        {
             return;
         }
         if self.scans_open == 0 && world.rng.u8(..25) == 0 {
