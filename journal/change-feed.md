@@ -40,10 +40,8 @@ held for 30,000 runs, and `crates/model` checks that no write lands under a clos
 
 ## What stays
 
-- A node may still hold pages for a cursor that was since used through another node. A follower that applied that other reply, lost its cursor, and is back at the
-  first node within 10 s, gets an earlier state and then the later one again. Giving only pages that were polled after the request came would waste the polls in flight
-  at every reply. A lease would hold every change of node up for as long as a queue lives. Saving the cursor with the changes avoids it, as `follow --out` does.
-- An absence has no version, so `revert` can't make its put depend on which deletion it undoes.
+- Two things stayed at first, and were mended later: [pages that a node held for a cursor which was used elsewhere](pages-from-before-a-request.md), and
+  [a put that could not depend on which deletion it undoes](an-absence-has-a-date.md).
 - Each changed record costs its owner a read of its whole bucket, of up to 128 records. At 0.4 changes a second for each range that is nothing. Five nodes that share 8,000
   spend a fifth more CPU. A list of the latest changed IDs in each bucket would spare that, and is not tried.
 

@@ -10,8 +10,9 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Event
+from threading import Event, Thread
 from typing import Any
 
 import pytest
@@ -266,3 +267,43 @@ def test_revert_keeps_a_member_that_another_writer_added(named: Node, key: str, 
     assert (held("shared"), held("calm")) == ((["first", "second", "spam"], 111), (["first"], 1))
     left = sorted(line.split('"')[1] for line in reverted.stderr.splitlines() if "left as it is" in line)
     assert (reverted.returncode, left) == (4, [f"{key}/shared-count", f"{key}/shared-set"])
+
+
+def test_revert_leaves_a_key_that_is_written_and_deleted_while_it_runs(
+    named: Node, key: str, tmp_path: Path
+) -> None:
+    def write(writer: str, name: str, value: bytes | None) -> None:
+        method = "PUT" if value else "DELETE"
+        assert named.http(method, f"/v1/keys/{key}/{name}", value, signed(writer)).status < 300
+
+    class Proxy(BaseHTTPRequestHandler):
+        """Lets the editor in between the plan and its writes."""
+
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.path.startswith("/v1/batch/put"):
+                write("editor", "raced", b"new")
+                write("editor", "raced", None)
+            reply = named.http(self.command, self.path, body, dict(self.headers))
+            self.send_response_only(reply.status)
+            for name, value in reply.headers.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(reply.body)
+
+        def do_GET(self) -> None:
+            self.do_POST()
+
+    for writer, value in (("editor", b"good"), ("vandal", None)):
+        write(writer, "raced", value)
+        write(writer, "calm", value)
+        follow = ["follow", f"--prefix={key}", f"--out={tmp_path / 'a'}", "--all", "--once"]
+        assert as_admin(named.url, *follow).returncode == 0
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        options = [f"--archive={tmp_path / 'a'}", "--writer=vandal", "--since=1h"]
+        reverted = as_admin(f"http://127.0.0.1:{proxy.server_port}", "revert", *options)
+        proxy.shutdown()
+    found = [named.http("GET", f"/v1/keys/{key}/{name}", None, signed("admin")) for name in ("calm", "raced")]
+    assert ([reply.status for reply in found], reverted.returncode) == ([200, 404], 4), reverted.stderr
+    assert f'"{key}/raced" is left as it is' in reverted.stderr

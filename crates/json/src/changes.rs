@@ -91,6 +91,9 @@ pub struct Change {
     pub value: Option<crate::sets::Content>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
+    /// A deletion's place in its range's order, for a put's `if_absent_since`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tick: Option<u64>,
 }
 
 impl Change {
@@ -104,6 +107,7 @@ impl Change {
             writer: trail.and_then(|trail| trail.writer.as_deref()).map(String::from),
             revision: trail.map_or(0, |trail| trail.earlier_changes).saturating_add(1),
             value: (has_value && !deleted).then(|| crate::Value::of(&record)),
+            tick: deleted.then(|| record.changed_at().0),
             key: Blob(record.key),
             deleted,
         }

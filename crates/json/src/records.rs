@@ -131,6 +131,10 @@ pub struct Put {
     /// Write only if the key is missing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub if_absent: bool,
+    /// Write only if the key has been missing ever since the deletion that had this `tick` in the change feed. It also
+    /// fails once the ring has forgotten that deletion.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_absent_since: Option<u64>,
     /// As the `Idempotency-Key` header of a single write.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(min_length = 1, max_length = 255)]

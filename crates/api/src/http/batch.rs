@@ -159,12 +159,13 @@ fn version_is(text: String) -> Condition {
 }
 
 fn put_action(put: Put, tries: Tries) -> Result<Action, Refusal> {
-    let Put { key, value, if_version, if_absent, idempotency_key } = put;
+    let Put { key, value, if_version, if_absent, if_absent_since, idempotency_key } = put;
     if value.bytes.len() > VALUE_LEN_MAX {
         return Err(Failure::ValueLength.into());
     }
-    let conditions =
-        if_version.map(version_is).into_iter().chain(if_absent.then_some(Condition::Absent)).collect();
+    let absent_since = if_absent_since.map(|tick| Condition::AbsentSince(ringkeep_core::Tick(tick)));
+    let conditions = [if_version.map(version_is), if_absent.then_some(Condition::Absent), absent_since];
+    let conditions = conditions.into_iter().flatten().collect();
     let write = write(valid_key(key.0)?, value.into_put(), conditions);
     tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
 }

@@ -38,6 +38,9 @@ pub enum Seen {
     Version(String),
     #[serde(rename = "if_absent", serialize_with = "serialize_true")]
     Absent,
+    /// From `revert`, which knows the tick of the change feed since when.
+    #[serde(rename = "if_absent_since")]
+    AbsentSince(u64),
 }
 
 fn serialize_true<S: serde::Serializer>(serializer: S) -> Result<S::Ok, S::Error> {

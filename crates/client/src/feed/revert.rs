@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
-use ringkeep_core::{Id, parse_integer};
-use ringkeep_json::{Blob, Change, ChangesRequest};
+use ringkeep_core::{FeedStart, Id, Since, parse_integer};
+use ringkeep_json::{Blob, Change, ChangesRequest, parse_cursor};
 
 use super::archive::{Reader, Spot};
 use super::history::State;
@@ -94,6 +94,8 @@ struct Case {
     has_gap: bool,
     was_reread: bool,
     takes_edits: bool,
+    /// The tick of the latest state, if that is a deletion.
+    deleted_at: Option<u64>,
 }
 
 impl Case {
@@ -106,6 +108,7 @@ impl Case {
             has_gap: false,
             was_reread: false,
             takes_edits: false,
+            deleted_at: None,
         }
     }
 
@@ -141,7 +144,7 @@ impl Cases {
             Line::Change(change) => {
                 if let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) {
                     case.note(change, args.blames(change), spot);
-                    case.takes_edits = takes_edits;
+                    (case.takes_edits, case.deleted_at) = (takes_edits, change.tick);
                 }
             }
             Line::Reread(span) => {
@@ -152,14 +155,27 @@ impl Cases {
     }
 }
 
-/// The changes since the archive's cursor that may matter: the writer's, and those of keys that it has changed.
-/// Reading them also shows that the archive is of this ring. Returns whether some are held up.
-async fn catch_up(
-    client: &Client,
-    args: &Args,
-    archive: &Reader,
-    cases: &mut Cases,
-) -> anyhow::Result<(Vec<(Line, bool)>, bool)> {
+/// What the ring has seen since the archive's cursor.
+struct News {
+    /// The writer's changes, and those of keys that it has changed. Of a value, only [`takes_edits`] is kept.
+    lines: Vec<(Line, bool)>,
+    is_lagging: bool,
+    end: FeedStart,
+}
+
+impl News {
+    /// The tick up to which a key has had no other change. It dates an absence whose grave has gone.
+    fn known_until(&self, id: Id) -> Option<u64> {
+        let FeedStart::At(cursor) = &self.end else { return None };
+        match cursor.steps[cursor.steps.partition_point(|(first, _)| *first <= id) - 1].1 {
+            Since::Tick { tick, .. } => Some(tick.0),
+            _ => None,
+        }
+    }
+}
+
+/// This also shows that the archive is of this ring.
+async fn catch_up(client: &Client, args: &Args, archive: &Reader, cases: &mut Cases) -> anyhow::Result<News> {
     let prefixes = archive.place.prefix.iter().chain(&args.prefix);
     let prefix = prefixes.clone().max_by_key(|prefix| prefix.0.len()).cloned();
     if prefixes.clone().any(|one| prefix.as_ref().is_some_and(|longest| !longest.0.starts_with(&one.0))) {
@@ -182,7 +198,11 @@ async fn catch_up(
         }
         if reply.caught_up {
             reply.lagging.first().inspect(|_| words::note(&describe_lag(&reply.lagging)));
-            return Ok((lines, !reply.lagging.is_empty()));
+            return Ok(News {
+                lines,
+                is_lagging: !reply.lagging.is_empty(),
+                end: parse_cursor(Some(&reply.cursor))?,
+            });
         }
         cursor = reply.cursor;
     }
@@ -194,17 +214,17 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         Line::Change(change) if args.blames(&change) => cases.open(&change),
         _ => {}
     })?;
-    let (newer, is_lagging) = catch_up(&client, &args, &archive, &mut cases).await?;
+    let news = catch_up(&client, &args, &archive, &mut cases).await?;
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
     archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
         cases.note(&args, &line, takes_edits(&line), Some(spot));
         Ok(())
     })?;
-    newer.iter().for_each(|(line, takes_edits)| cases.note(&args, line, *takes_edits, None));
+    news.lines.iter().for_each(|(line, takes_edits)| cases.note(&args, line, *takes_edits, None));
 
     let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
     let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
-    for case in cases.0.into_values() {
+    for (id, case) in cases.0 {
         let key = words::quoted(&case.key.0);
         let Some(latest) =
             case.latest.filter(|it| case.is_blamed && !(case.was_reread && it.version.is_some()))
@@ -213,6 +233,13 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             words::note(&format!("{key} is left as it is: it has changed since"));
             continue;
         };
+        if case.was_reread && case.before != Before::Nothing {
+            doubtful += 1;
+            words::note(&format!(
+                "{key} is left as it is: the archive may have missed another writer's deletion"
+            ));
+            continue;
+        }
         doubtful += u64::from(case.before == Before::Unknown || case.has_gap);
         let value = match case.before {
             Before::Unknown => {
@@ -240,7 +267,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         }
         let (change, seen) = match (&value, latest.version) {
             (None, None) => continue,
-            (Some(_), None) => (backup::Change::Added, Seen::Absent),
+            (Some(_), None) => {
+                let since = case.deleted_at.max(news.known_until(id)).unwrap_or_default();
+                (backup::Change::Added, Seen::AbsentSince(since))
+            }
             (None, Some(version)) => (backup::Change::Deleted, Seen::Version(version)),
             (Some(_), Some(version)) => (backup::Change::Changed, Seen::Version(version)),
         };
@@ -272,7 +302,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         true => import::apply(client, import::Source::piped(plan), job, None, json).await?,
         false => Exit::Done,
     };
-    Ok(if exit == Exit::Done && (doubtful > 0 || is_lagging) { Exit::Problems } else { exit })
+    Ok(if exit == Exit::Done && (doubtful > 0 || news.is_lagging) { Exit::Problems } else { exit })
 }
 
 #[test]

@@ -256,12 +256,16 @@ impl Feed {
                 ));
                 return self.writes.push_back((key, Some(value)));
             }
-            Parsed::Change { seen: Some(Seen::Absent), .. } if self.mode == Mode::Delete => (
-                &self.tally.skipped_lines,
-                u64::MAX,
-                "is skipped",
-                "it applies only while its record is missing".into(),
-            ),
+            Parsed::Change { seen: Some(Seen::Absent | Seen::AbsentSince(_)), .. }
+                if self.mode == Mode::Delete =>
+            {
+                (
+                    &self.tally.skipped_lines,
+                    u64::MAX,
+                    "is skipped",
+                    "it applies only while its record is missing".into(),
+                )
+            }
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
             Parsed::Change { key, value, seen, is_addition } => {
                 self.is_replacement = !is_addition;

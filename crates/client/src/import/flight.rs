@@ -71,7 +71,7 @@ impl Sender {
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
         let if_version = |entry: &Entry| match &entry.seen {
             Some(Seen::Version(version)) => Some(version.clone()),
-            Some(Seen::Absent) if entry.value.is_none() => Some(NO_VERSION.into()),
+            Some(Seen::Absent | Seen::AbsentSince(_)) if entry.value.is_none() => Some(NO_VERSION.into()),
             _ => None,
         };
         let put = |entry: &Entry| {
@@ -80,6 +80,11 @@ impl Sender {
                 value: entry.value.clone()?,
                 if_version: if_version(entry),
                 if_absent: self.mode == Mode::IfAbsent || entry.seen == Some(Seen::Absent),
+                if_absent_since: if let Some(Seen::AbsentSince(tick)) = entry.seen {
+                    Some(tick)
+                } else {
+                    None
+                },
                 idempotency_key: name(entry),
             })
         };

@@ -223,7 +223,7 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
         line.clear();
         let change = match (&entry.value, &entry.seen) {
             (None, _) => Some(Change::Deleted),
-            (_, Some(Seen::Absent)) => Some(Change::Added),
+            (_, Some(Seen::Absent | Seen::AbsentSince(_))) => Some(Change::Added),
             (_, Some(Seen::Version(_))) => Some(Change::Changed),
             (_, None) => None,
         };

@@ -25,11 +25,13 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     let key = binary(key)?.map_or_else(|| key_text(key, "key"), Ok)?;
     let change = fields.get("change")?.map(|change| serde_json::from_str::<Change>(change.get())).transpose();
     let change = change.map_err(|_| would_be_lost("change"))?;
-    let seen = match (fields.get("if_version")?, fields.get("if_absent")?.map(RawValue::get)) {
+    let raw = |name| fields.get(name).map(|field| field.map(RawValue::get));
+    let seen = match (fields.get("if_version")?, raw("if_absent")?, raw("if_absent_since")?.map(str::parse)) {
         _ if change.is_none() => None,
-        (None, None) => None,
-        (None, Some("true")) if change != Some(Change::Deleted) => Some(Seen::Absent),
-        (Some(version), None) if let Some(version) = string(version)? => Some(Seen::Version(version)),
+        (None, None, None) => None,
+        (None, Some("true"), None) if change != Some(Change::Deleted) => Some(Seen::Absent),
+        (None, None, Some(Ok(tick))) if change != Some(Change::Deleted) => Some(Seen::AbsentSince(tick)),
+        (Some(version), None, None) if let Some(version) = string(version)? => Some(Seen::Version(version)),
         _ => return Err("its condition is not one that `diff --undo` writes".into()),
     };
     // Listings carry each record's version, which the ring assigns afresh.
@@ -39,7 +41,7 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         "key" | "change" => true,
         "value" => change != Some(Change::Deleted),
         "version" => has_version && change != Some(Change::Deleted),
-        "if_version" | "if_absent" => seen.is_some(),
+        "if_version" | "if_absent" | "if_absent_since" => seen.is_some(),
         _ => false,
     };
     let needs_value = change != Some(Change::Deleted) && (!wants_keys || fields.get("value")?.is_some());

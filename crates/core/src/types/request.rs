@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 
 use crate::types::{
     Changes, Contact, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
-    RecoveryOrder, Span, Status, Tag, TagRefusal, Version,
+    RecoveryOrder, Span, Status, Tag, TagRefusal, Tick, Version,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -37,12 +37,15 @@ pub enum Condition {
     VersionNotIn(#[n(0)] Vec<Version>),
     #[n(4)]
     ValueIs(#[cbor(n(0), with = "crate::types::codec::blob")] Bytes),
+    /// The key is absent, and has had no change above this tick. Only its orderer can judge the second part.
+    #[n(5)]
+    AbsentSince(#[n(0)] Tick),
 }
 
 impl Condition {
     pub fn holds(&self, current: Option<&Record>) -> bool {
         match self {
-            Condition::Absent => current.is_none(),
+            Condition::Absent | Condition::AbsentSince(_) => current.is_none(),
             Condition::Present => current.is_some(),
             Condition::VersionIn(versions) => {
                 current.is_some_and(|record| versions.contains(&record.version))
@@ -115,7 +118,15 @@ impl Write {
 
     /// Release 0.3.0 knows no tags, sets or edits, and holds no range that keeps trails.
     pub fn needs_trails(&self) -> bool {
-        self.tag.is_some() || matches!(self.change, Change::PutSet(_) | Change::Edit(_))
+        self.tag.is_some()
+            || matches!(self.change, Change::PutSet(_) | Change::Edit(_))
+            || self.absent_since().is_some()
+    }
+
+    /// The tick above which its key must have had no change.
+    pub fn absent_since(&self) -> Option<Tick> {
+        let tick = |it: &Condition| if let Condition::AbsentSince(tick) = it { Some(*tick) } else { None };
+        self.conditions.iter().filter_map(tick).min()
     }
 
     /// Whether it takes the old record for a plain value, which a set is not.

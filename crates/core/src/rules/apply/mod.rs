@@ -75,12 +75,19 @@ pub type Applied = (Option<Record>, Written);
 
 /// For a roster that keeps no trails.
 pub fn apply_without_trail(write: &Write, id: Version, tip: Option<Record>) -> Applied {
+    next_state(write, id, tip, Tick(u64::MAX))
+}
+
+fn next_state(write: &Write, id: Version, tip: Option<Record>, horizon: Tick) -> Applied {
+    // A key with no noted change may have had a grave, up to the horizon.
+    let changed_by = || tip.as_ref().map(Record::changed_at).filter(|at| *at > Tick(0)).unwrap_or(horizon);
     let live = tip.clone().and_then(Record::for_readers);
     let previous = write.previous(live.as_ref()).cloned();
     let refuse = |misfit| (Next::Same, Some(Edited::Refused(misfit)));
     let (next, edited) = match &write.change {
         _ if write.misreads(live.as_ref()) => refuse(Misfit::IsSet),
         _ if !write.applies_to(live.as_ref()) => (Next::Same, None),
+        _ if write.absent_since().is_some_and(|since| since < changed_by()) => (Next::Same, None),
         Change::Put(value) => (Next::Value(Record::new(write.key.clone(), value.clone(), id)), None),
         Change::PutSet(members) => {
             edits::set(&write.key, id, members.0.clone()).map_or_else(refuse, |set| (Next::Value(set), None))
@@ -131,7 +138,7 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
         return Err(Declined::Misborn(birth_floor));
     }
 
-    let (next, written) = apply_without_trail(write, id, tip);
+    let (next, written) = next_state(write, id, tip, turn.horizon);
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
     if *applied && (existed || version.is_some()) {
         trail.note_change(tick, turn.time, write.writer.clone(), existed);

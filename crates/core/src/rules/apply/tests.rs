@@ -85,6 +85,25 @@ fn a_write_that_changes_nothing_changes_the_name_alone() {
 }
 
 #[test]
+fn an_absence_is_dated_by_its_deletion_or_else_by_the_horizon() {
+    let delete = || write(Change::Delete, &[]);
+    let stories = [
+        (vec![], TODAY),
+        (vec![delete()], TODAY),
+        (vec![put(), delete(), delete()], TODAY + 2),
+        (vec![put(), delete(), put(), delete()], TODAY + 4),
+    ];
+    for (story, absent_since) in stories {
+        for since in [absent_since - 1, absent_since] {
+            let restore = write(Change::Put("w".into()), &[Condition::AbsentSince(Tick(since))]);
+            let (_, answers) = history(&[&story[..], &[restore.clone(), restore]].concat());
+            let applied = Vec::from_iter(answers[story.len()..].iter().map(|it| it.applied));
+            assert_eq!(applied, [since == absent_since, false], "{story:?}");
+        }
+    }
+}
+
+#[test]
 fn stale_notes_go_at_the_next_write() {
     let (tip, _) = history(&[put(), put(), put()]);
     let late = Turn { notes_from: Tick(TODAY + 3), ..turn(4) };
