@@ -9,6 +9,7 @@
 mod bounds;
 pub mod cache;
 mod clients;
+pub mod logbook;
 mod member;
 mod owner;
 pub mod recovery;

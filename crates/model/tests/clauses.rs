@@ -139,3 +139,17 @@ fn a_reverted_node_uses_a_number_twice_unless_they_leap() {
         ringkeep_model::serials::explore(|| remove_clause(Some("a-request-makes-the-serials-leap")));
     assert!(finding.fault.is_some());
 }
+
+#[test]
+fn an_owners_copy_is_stale_without_any_one_clause() {
+    for clause in [
+        "a-gap-keeps-both-ends",
+        "a-restarted-member-confirms-no-copy",
+        "a-waypoint-covers-all-before-it",
+        "an-audit-leaves-the-last-end",
+        "an-owner-remembers-what-it-sent",
+    ] {
+        let fault = ringkeep_model::logbook::explore(move || remove_clause(Some(clause))).fault;
+        assert!(fault.is_some_and(|it| it.starts_with("a read is stale")), "safe without {clause}");
+    }
+}

@@ -6,6 +6,7 @@ use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::dropped::DroppedNotes;
 use crate::replica::line::LineJudge;
+use crate::replica::logbooks::Logbooks;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
@@ -27,6 +28,7 @@ pub(crate) struct Holdings {
     old_runs: OldRuns,
     pacer: Pacer,
     line: LineJudge,
+    logbooks: Logbooks,
     /// Replies that show state which is not yet synced.
     withheld: Vec<(Barrier, Contact, Message)>,
 }
@@ -41,6 +43,7 @@ pub(crate) struct Env<'a> {
     pub old_runs: &'a mut OldRuns,
     pub pacer: &'a mut Pacer,
     pub line: &'a mut LineJudge,
+    pub logbooks: &'a mut Logbooks,
     withheld: &'a mut Vec<(Barrier, Contact, Message)>,
 }
 
@@ -48,6 +51,7 @@ impl Holdings {
     pub fn new(cx: &mut Context, mut disk: Disk) -> Holdings {
         let archive = Archive::open(cx, &mut disk);
         Holdings {
+            logbooks: Logbooks::open(&disk),
             disk,
             archive,
             dropped: DroppedNotes::default(),
@@ -60,8 +64,8 @@ impl Holdings {
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, withheld } = self;
-        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, withheld }
+        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, logbooks, withheld } = self;
+        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, logbooks, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

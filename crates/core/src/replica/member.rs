@@ -14,8 +14,8 @@ use crate::types::{
     kept,
 };
 use crate::wire::{
-    Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep, TickReport,
-    ToEntry, ToMember, ToOwner, Unproven,
+    Accept, Class, Content, Contents, Leg, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,
+    TickReport, ToEntry, ToMember, ToOwner, Unproven,
 };
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
@@ -136,7 +136,8 @@ fn report_ticks(env: &Env, span: Span) -> TickReport {
 }
 
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
-    let Accept { order, id, record, receipts, swapped, .. } = accept;
+    let Accept { order, id, record, receipts, swapped, leg, .. } = accept;
+    note_leg(env, id, order.ballot, leg);
     if let Some(record) = record.as_ref().filter(|_| !swapped.is_empty()) {
         env.dropped.take_in(env.cx, id, record, swapped);
     }
@@ -151,6 +152,14 @@ pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
         env.send_synced(barrier, &asked.entry, receipt);
     }
     env.send_synced(barrier, from, ToOwner::Accepted { seq: order.tag, vote, salt });
+}
+
+fn note_leg(env: &mut Env, id: Id, ballot: Ballot, leg: Option<Leg>) {
+    if let Some(leg) = leg
+        && let Some(seen) = env.logbooks.seen(env.disk, id, ballot)
+    {
+        seen.note(leg);
+    }
 }
 
 /// Tells the owner of a ballot that it has been put back with its memory.
@@ -199,11 +208,12 @@ pub(crate) fn store_cell(
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal, unproven, ticks, .. } = sweep;
+    let Sweep { order, contents, seal, unproven, ticks, leg, .. } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }
     let Some(vote) = admit(env, from, order.span, order.ballot) else { return };
+    note_leg(env, order.span.first, order.ballot, leg);
     let stamp = order.stamp();
     if env.disk.slots.held(order.span).any(|(_, held)| held.is_at_odds_with(stamp, seal.as_ref())) {
         return report_fork(env, from, order);

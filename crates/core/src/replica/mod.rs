@@ -13,6 +13,7 @@ mod env;
 pub(crate) mod founding;
 pub(crate) mod leave;
 mod line;
+mod logbooks;
 mod member;
 mod names;
 mod owner;
@@ -222,6 +223,7 @@ impl Replica {
         env.disk.tidy();
         self.cold.tidy(env.cx.now);
         env.dropped.tidy(env.cx, |id| Some(env.disk.slots.holding(id)?.1.ticks?.past.recent));
+        env.logbooks.tidy(env.disk);
         env.announced.tidy(env.cx.now);
         self.owner.tidy(env);
     }

@@ -1,5 +1,7 @@
 //! When a get's answer is proven: by members' reports alone, or by an owner's copy and a round of heartbeats.
 
+pub mod logbook;
+
 use crate::rules::Votes;
 use crate::types::kept;
 use crate::wire::{Content, KeyState};
@@ -56,9 +58,9 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
 /// Rule 12: whether what an owner read from its own copy may be shown. The owner has had a quorum in step with it,
 /// or drew the roster up, and took the sequence number `read_at`.
 ///
-/// `confirmed` is the number of the latest round of heartbeats that a quorum answered. One that began after the
-/// read shows that no other ballot had written anything. The owner's own writes are in its copy before they are
-/// chosen, so those that the read saw must be chosen too.
+/// `confirmed` is the number of the latest round of heartbeats that a quorum answered, each with nothing that the
+/// owner's [`logbook`] lacks. One that began after the read shows that no other ballot had written anything. The
+/// owner's own writes are in its copy before they are chosen, so those that the read saw must be chosen too.
 pub fn owners_copy_stands(read_at: u64, confirmed: u64, saw_unchosen: impl FnOnce() -> bool) -> bool {
     (confirmed > read_at || !kept("a-page-waits-for-its-ballot"))
         && (!saw_unchosen() || !kept("a-page-waits-for-its-writes"))

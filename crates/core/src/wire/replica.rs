@@ -56,6 +56,8 @@ pub enum ToElection {
         #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")] is_adrift: bool,
         /// The owner's wall clock. Release 0.3.0 would take it for a mark in its old place.
         #[n(5)] sent_at: Option<Mark>,
+        /// The count of a [`Seen`] from that boot, all of which the owner remembered.
+        #[n(6)] audited: Option<u64>,
     },
     /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
     #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
@@ -386,6 +388,32 @@ pub struct Accept {
     /// The short records that those writes were answered with, which the next orderer may have to give again. Each
     /// goes by the trail's salt after its write.
     #[cbor(n(5), default, skip_if = "Vec::is_empty")] pub swapped: Vec<(u64, Record)>,
+    #[n(6)] pub leg: Option<Leg>,
+}
+
+/// How many proposals an owner had made under its ballot, and a hash of them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Waypoint {
+    #[n(0)] pub count: u64,
+    #[n(1)] pub hash: u32,
+}
+
+/// Where an owner was when it sent a state, and the hash of a waypoint that it had passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Leg {
+    #[n(0)] pub from: u32,
+    #[n(1)] pub to: Waypoint,
+}
+
+/// The waypoints that cover all that a member has been sent under a ballot, if it knows them.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Seen {
+    #[n(0)] pub ballot: Ballot,
+    #[n(1)] pub count: u64,
+    #[n(2)] pub ends: Option<Vec<Waypoint>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -407,6 +435,7 @@ pub struct Sweep {
     #[n(4)] pub unproven: Option<Unproven>,
     /// Where this roster or the next keeps trails.
     #[n(5)] pub ticks: Option<TickBounds>,
+    #[n(6)] pub leg: Option<Leg>,
 }
 
 /// What a member adds to a promise, or to its answer to a sweep, where trails are kept.
@@ -446,7 +475,7 @@ pub enum Contents {
 #[rustfmt::skip]
 pub enum Reply {
     /// To a beat. `peer` is there if the owner's record of the member is out of date.
-    #[n(0)] Alive { #[n(0)] vote: Vote, #[n(1)] peer: Option<Peer> },
+    #[n(0)] Alive { #[n(0)] vote: Vote, #[n(1)] peer: Option<Peer>, #[n(2)] seen: Option<Seen> },
     #[n(1)] Promised {
         #[n(0)] vote: Vote,
         #[n(1)] seal_states: Vec<(Span, SealState)>,

@@ -79,6 +79,7 @@ fn a_put() {
         receipts: Vec::new(),
         mark: None,
         swapped: Vec::new(),
+        leg: None,
     };
     let written =
         Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None, edited: None };
@@ -171,6 +172,7 @@ fn a_seal() {
         contents: Contents::Digest(Summary::default()),
         seal: Some(Roster::new(next)),
         unproven: None,
+        leg: None,
     };
     let frozen = [
         "07820381820281838382500102030405060708090a0b0c0d0e0f1050ffffffffffffffffffffffffffffffff84030401",

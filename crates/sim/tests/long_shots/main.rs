@@ -12,4 +12,5 @@ mod recovery;
 mod restarts;
 mod routes;
 mod settling;
+mod stale_copies;
 mod withdrawn;

@@ -30,6 +30,7 @@ fn letter() -> Letter {
         receipts: Vec::new(),
         swapped: Vec::new(),
         mark: None,
+        leg: None,
     }))
 }
 

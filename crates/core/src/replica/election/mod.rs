@@ -131,7 +131,7 @@ impl Election {
             env.line.note_offer(env.cx, env.ring, from.id());
         }
         match message {
-            ToElection::Beat { order, settled, knows, is_adrift, sent_at } => {
+            ToElection::Beat { order, settled, knows, is_adrift, sent_at, audited } => {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
@@ -147,10 +147,12 @@ impl Election {
                 }
                 let me = &env.cx.me;
                 let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());
+                let audited = audited.filter(|_| knows.0 == me.boot);
+                let seen = env.logbooks.report(env.disk, order, audited);
                 env.send_synced(
                     env.disk.slots_barrier().max(env.disk.run_barrier()),
                     &from.contact,
-                    order.answer(Reply::Alive { vote, peer }),
+                    order.answer(Reply::Alive { vote, peer, seen: Some(seen) }),
                 );
             }
             ToElection::Probe { order, roster, canvass } => {

@@ -23,6 +23,9 @@ pub(crate) fn beat_interval(is_at_rest: bool) -> Duration {
 impl Claim {
     /// Sends the beats that are due. False once it is time to give up.
     pub fn keep_beating(&mut self, env: &mut Env) -> bool {
+        if self.beat.needs_new_ballot && self.takes_requests() {
+            return false;
+        }
         let now = env.cx.now;
         self.follow_overlay(env);
         let settled = self.bearings.is_at_rest && self.takes_requests();
@@ -46,10 +49,9 @@ impl Claim {
             self.beat.tries += 1;
             for seat in 0..self.roster.size() {
                 if !self.beat.votes.has(seat) {
-                    let follower = &mut self.followers[usize::from(seat)];
-                    follower.unanswered_since.get_or_insert(now);
-                    let peer = follower.peer.clone();
-                    self.beat_to(env, &peer.contact, &peer, self.beat.tag, self.is_adrift(env));
+                    self.followers[usize::from(seat)].unanswered_since.get_or_insert(now);
+                    let follower = &self.followers[usize::from(seat)];
+                    self.beat_to(env, &follower.peer.contact, follower, self.beat.tag, self.is_adrift(env));
                 }
             }
         }
@@ -87,21 +89,25 @@ impl Claim {
     /// For a member that has asked, and so is heard.
     pub fn send_beat(&self, env: &mut Env, to: &Contact) {
         if let Some(follower) = self.followers.iter().find(|follower| follower.peer.id() == to.id()) {
-            self.beat_to(env, to, &follower.peer, self.beat.tag, false);
+            self.beat_to(env, to, follower, self.beat.tag, false);
         }
     }
 
     /// A round whose votes the caller counts. It is sent once, and shows nothing about who is silent.
     pub fn send_extra_beats(&self, env: &mut Env, tag: u64, followers: &[&Follower]) {
         for follower in followers {
-            self.beat_to(env, &follower.peer.contact, &follower.peer, tag, self.is_adrift(env));
+            self.beat_to(env, &follower.peer.contact, follower, tag, self.is_adrift(env));
         }
     }
 
-    fn beat_to(&self, env: &mut Env, to: &Contact, known: &Peer, tag: u64, is_adrift: bool) {
+    fn beat_to(&self, env: &mut Env, to: &Contact, follower: &Follower, tag: u64, is_adrift: bool) {
+        let (known, audited) = (&follower.peer, follower.audited);
         let (order, knows) = (self.order(self.span, tag), (known.boot, known.incarnation));
         let sent_at = Some(env.cx.mark());
-        env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, is_adrift, sent_at });
+        env.cx.send(
+            to,
+            ToElection::Beat { order, settled: self.beat.settled, knows, is_adrift, sent_at, audited },
+        );
     }
 
     fn is_adrift(&self, env: &Env) -> bool {

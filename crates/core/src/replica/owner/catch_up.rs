@@ -254,7 +254,7 @@ impl Claim {
                 member::sweep(
                     env,
                     &me,
-                    Sweep { order, contents, seal: Some(next.clone()), unproven, ticks: None },
+                    Sweep { order, contents, seal: Some(next.clone()), unproven, ticks: None, leg: None },
                 );
             }
         }

@@ -10,10 +10,10 @@ use rustc_hash::FxHashMap;
 
 use super::claim::Claim;
 use super::claim_at;
+use super::confirmation::{Answer, Confirmation};
 use crate::replica::env::Env;
-use crate::rules::Votes;
 use crate::rules::proof::owners_copy_stands;
-use crate::types::{Ballot, Contact, Id, Record, Span, Time, Vote, kept, secs};
+use crate::types::{Ballot, Contact, Id, Record, Span, Time, kept, secs};
 use crate::wire::ToEntry;
 
 /// By then the entry nodes have turned to the members.
@@ -38,23 +38,11 @@ impl Held {
     }
 }
 
-enum Stage {
-    /// Gets may still join, as the beats have yet to be sent.
-    Gathering,
-    Asking {
-        tag: u64,
-        votes: Votes,
-    },
-    /// The gets that are left wait for their keys' writes.
-    Confirmed {
-        tag: u64,
-    },
-}
-
 struct Check {
     span: Span,
     ballot: Ballot,
-    stage: Stage,
+    /// Gets may join until its beats are sent.
+    round: Option<Confirmation>,
     gets: Vec<Held>,
     give_up_at: Time,
 }
@@ -93,13 +81,11 @@ impl Checks {
         let Some(claim) = claim.filter(|claim| has_room && claim.vouches_for_its_copy(env)) else {
             return env.cx.send(&entry, ToEntry::Declined { batch, index: None });
         };
-        let is_fit = |check: &Check| {
-            let is_open = matches!(check.stage, Stage::Gathering);
-            is_open && (check.span, check.ballot) == (claim.span, claim.ballot)
-        };
+        let is_fit =
+            |check: &Check| check.round.is_none() && (check.span, check.ballot) == (claim.span, claim.ballot);
         let at = self.open.iter().position(is_fit).unwrap_or_else(|| {
             let (span, ballot, give_up_at) = (claim.span, claim.ballot, env.cx.now + WAIT_MAX);
-            self.open.push(Check { span, ballot, stage: Stage::Gathering, gets: Vec::new(), give_up_at });
+            self.open.push(Check { span, ballot, round: None, gets: Vec::new(), give_up_at });
             self.open.len() - 1
         });
         let (gets, read_at) = (&mut self.open[at].gets, env.cx.next_serial());
@@ -123,16 +109,10 @@ impl Checks {
     }
 
     /// Takes a member's answer to a beat.
-    pub fn handle_alive(&mut self, claim: &Claim, answered: u64, vote: Vote) {
-        for check in self.open.iter_mut().filter(|check| check.ballot == claim.ballot) {
-            if let Stage::Asking { tag, votes } = &mut check.stage
-                && *tag == answered
-            {
-                votes.add(vote);
-                if claim.has_written(*votes) {
-                    (check.stage, self.has_news) = (Stage::Confirmed { tag: answered }, true);
-                }
-            }
+    pub fn handle_alive(&mut self, claim: &Claim, answer: Answer) {
+        let checks = self.open.iter_mut().filter(|check| check.ballot == claim.ballot);
+        for round in checks.flat_map(|check| &mut check.round) {
+            self.has_news |= round.hear(claim, answer);
         }
     }
 
@@ -156,24 +136,22 @@ impl Checks {
             let claim = claim_at(claims, check.span.first).filter(|claim| {
                 claim.ballot == check.ballot && claim.span.covers(check.span) && env.cx.now < check.give_up_at
             });
-            match (claim, &check.stage) {
-                (None, _) => {
-                    for held in check.gets.drain(..) {
-                        self.held_len -= held.len();
-                        env.cx.send(
-                            &held.entry,
-                            ToEntry::Declined { batch: held.batch, index: Some(held.index) },
-                        );
-                    }
+            let Some(claim) = claim else {
+                for held in check.gets.drain(..) {
+                    self.held_len -= held.len();
+                    env.cx
+                        .send(&held.entry, ToEntry::Declined { batch: held.batch, index: Some(held.index) });
                 }
-                (Some(claim), Stage::Gathering) => {
-                    let tag = env.cx.next_serial();
-                    check.stage = Stage::Asking { tag, votes: Votes::default() };
-                    claim.send_extra_beats(env, tag, &Vec::from_iter(&claim.followers));
-                }
-                _ => {}
-            }
-            let confirmed = if let Stage::Confirmed { tag } = check.stage { tag } else { 0 };
+                continue;
+            };
+            let round = check.round.get_or_insert_with(|| {
+                let batches = check.gets.chunk_by(|a, b| (a.batch, a.entry.key) == (b.batch, b.entry.key));
+                let batches = Vec::from_iter(batches.map(|gets| (gets[0].entry.key, gets[0].batch)));
+                let round = Confirmation::new(env, batches);
+                round.ask_once(env, claim);
+                round
+            });
+            let confirmed = round.confirmed(claim);
             let stands = |held: &mut Held| {
                 let saw_unchosen = || unchosen.get(&held.id).is_some_and(|seq| *seq < held.read_at);
                 owners_copy_stands(held.read_at, confirmed, saw_unchosen)

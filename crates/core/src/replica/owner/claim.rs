@@ -57,6 +57,8 @@ pub(super) struct Follower {
     pub fenced: Option<u64>,
     /// When it may next be asked to take over.
     pub offer_at: Time,
+    /// For the next beat to this run of it.
+    pub audited: Option<u64>,
 }
 
 impl Follower {
@@ -71,7 +73,7 @@ impl Follower {
     /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
     pub fn update(&mut self, peer: Peer, span: Span, now: Time) {
         if peer.boot != self.peer.boot {
-            self.restarted_at = Some(now);
+            (self.restarted_at, self.audited) = (Some(now), None);
             self.fall_out_of_step(span);
         }
         self.peer = peer;
@@ -94,6 +96,7 @@ impl Claim {
             is_blank: false,
             fenced: None,
             offer_at: Time(0),
+            audited: None,
         };
         Claim {
             followers: roster.seats.iter().map(follower).collect(),

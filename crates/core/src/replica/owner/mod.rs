@@ -10,6 +10,7 @@ mod catch_up;
 mod checks;
 mod claim;
 mod client;
+mod confirmation;
 mod expiry;
 mod fills;
 mod graves;
@@ -212,16 +213,18 @@ impl Owner {
         if matches!(reply, Reply::Alive { .. } | Reply::Swept(..)) {
             claim.note_answer(env, from);
         }
-        if let Reply::Alive { vote, .. } = reply
-            && !claim.beat.is_latest(tag)
-        {
-            self.stirred.extend(claim.handle_confirmation(tag, vote).then_some(at));
-            self.polls.handle_alive(claim, tag, vote);
-            return self.checks.handle_alive(claim, tag, vote);
+        if let Reply::Alive { vote, seen, .. } = &reply {
+            let answer = claim.audit(env, from, tag, *vote, seen.as_ref());
+            if !claim.beat.is_latest(tag) {
+                self.stirred.extend(self.requests.pages.handle_alive(claim, answer).then_some(at));
+                self.stirred.extend(claim.handle_confirmation(tag, *vote).then_some(at));
+                self.polls.handle_alive(claim, answer);
+                return self.checks.handle_alive(claim, answer);
+            }
         }
         self.stirred.push(at);
         match reply {
-            Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
+            Reply::Alive { vote, peer, .. } => claim.handle_alive(env, from, tag, vote, peer),
             Reply::Promised { vote, seal_states, time, .. } => {
                 let (now, clock) = (env.cx.pace.real_now(), &mut env.cx.ring_clock);
                 match time {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::claim::Claim;
 use super::client::{Client, refusal};
+use super::confirmation::{Answer, Confirmation};
 use super::proposals::Proposals;
 use super::requests;
 use crate::replica::env::Env;
@@ -34,6 +35,7 @@ struct Snapshot {
     span: Span,
     ballot: Ballot,
     seq: u64,
+    check: Confirmation,
     give_up_at: Time,
 }
 
@@ -87,6 +89,8 @@ impl Pages {
             pacer.charge(env, codec::encoded_len(&page), keys_only);
         }
         let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + requests::WAIT_MAX);
+        let mut check = Confirmation::new(env, (client.sender.boot, client.serial));
+        check.ask_all(env, claim);
         self.snapshots.push(Snapshot {
             client,
             page,
@@ -94,18 +98,23 @@ impl Pages {
             span: covered,
             ballot: claim.ballot,
             seq,
+            check,
             give_up_at,
         });
-        claim.beat.hurry();
         Some(())
+    }
+
+    /// Takes a member's answer to a beat. Returns whether that confirms a page.
+    pub fn handle_alive(&mut self, claim: &Claim, answer: Answer) -> bool {
+        self.snapshots.iter_mut().any(|it| it.belongs_to(claim) && it.check.hear(claim, answer))
     }
 
     pub fn release(&mut self, env: &mut Env, claim: &mut Claim, proposals: &Proposals) {
         let mut index = 0;
-        while let Some(snapshot) = self.snapshots.get(index) {
+        while let Some(snapshot) = self.snapshots.get_mut(index) {
             let is_mine = snapshot.belongs_to(claim);
             let saw_unchosen = || proposals.has_unchosen(snapshot.span, snapshot.seq);
-            if is_mine && owners_copy_stands(snapshot.seq, claim.beat.confirmed, saw_unchosen) {
+            if is_mine && owners_copy_stands(snapshot.seq, snapshot.check.confirmed(claim), saw_unchosen) {
                 let Snapshot { client, page, is_announced, .. } = self.snapshots.swap_remove(index);
                 let len = codec::encoded_len(&page);
                 if is_announced && len >= ANNOUNCED_PAGE_LEN_MIN {
@@ -113,8 +122,8 @@ impl Pages {
                 }
                 client.answer(env, Outcome::Page(page));
             } else {
-                if is_mine && claim.beat.confirmed <= snapshot.seq {
-                    claim.beat.hurry();
+                if is_mine {
+                    snapshot.check.pursue(env, claim);
                 }
                 index += 1;
             }

@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::claim::{Claim, Follower};
+use super::claim::Claim;
 use super::claim_at;
+use super::confirmation::{Answer, Confirmation};
 use super::pages::PagePacer;
 use super::proposals::Proposals;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
+use crate::rules::Ticks;
 use crate::rules::proof::owners_copy_stands;
-use crate::rules::{Ticks, Votes};
 use crate::types::{
-    Ballot, Contact, Id, Interest, PAGE_LEN_MAX, Record, Since, Span, Summary, Tick, Time, Vote, codec,
-    is_reserved, kept, majority, ms, secs,
+    Ballot, Contact, Id, Interest, PAGE_LEN_MAX, Record, Since, Span, Summary, Tick, Time, codec,
+    is_reserved, kept, ms, secs,
 };
 use crate::wire::{ChangePage, Class, Poll, Polled, ToEntry};
 
@@ -55,16 +56,8 @@ struct Draft {
     room: usize,
     read_room: usize,
     is_paced: bool,
-    /// Once it has been read.
-    check: Option<Check>,
-}
-
-/// A round of beats of the page's own. If polls hurried the claim's rounds, a far member would never answer the latest.
-struct Check {
-    read_at: u64,
-    tag: u64,
-    votes: Votes,
-    resend_at: Option<Time>,
+    /// Once it has been read, with the serial taken then.
+    check: Option<(u64, Confirmation)>,
 }
 
 #[derive(Default)]
@@ -89,12 +82,11 @@ impl Polls {
     }
 
     /// Takes a member's answer to a beat.
-    pub fn handle_alive(&mut self, claim: &Claim, tag: u64, vote: Vote) {
+    pub fn handle_alive(&mut self, claim: &Claim, answer: Answer) {
         let drafts =
             self.jobs.iter_mut().flat_map(|job| &mut job.draft).filter(|it| it.ballot == claim.ballot);
-        for check in drafts.flat_map(|draft| &mut draft.check).filter(|check| check.tag == tag) {
-            check.votes.add(vote);
-            self.has_news |= claim.has_written(check.votes);
+        for (_, check) in drafts.flat_map(|draft| &mut draft.check) {
+            self.has_news |= check.hear(claim, answer);
         }
     }
 
@@ -187,13 +179,13 @@ impl Job {
             if draft.is_paced {
                 pacer.charge(env, codec::encoded_len(&draft.page), false);
             }
-            let (read_at, tag) = (env.cx.next_serial(), env.cx.next_serial());
-            draft.check = Some(Check { read_at, tag, votes: Votes::default(), resend_at: None });
+            let read_at = env.cx.next_serial();
+            draft.check = Some((read_at, Confirmation::new(env, (self.from.id(), self.poll.tag))));
         }
-        let check = draft.check.as_mut()?;
-        let confirmed = if check.pursue(env, claim) { check.tag } else { 0 };
-        let saw_unchosen = || proposals.has_unchosen(draft.span, check.read_at);
-        owners_copy_stands(check.read_at, confirmed, saw_unchosen).then_some(())?;
+        let (read_at, check) = draft.check.as_mut()?;
+        check.pursue(env, claim);
+        let saw_unchosen = || proposals.has_unchosen(draft.span, *read_at);
+        owners_copy_stands(*read_at, check.confirmed(claim), saw_unchosen).then_some(())?;
         let Draft { span, page, .. } = self.draft.take()?;
         let cut_at = Some(span.last).filter(|last| *last != self.poll.span.last);
         let ordered = Some(claim.span).filter(|ordered| *ordered != self.poll.span);
@@ -245,27 +237,6 @@ impl Job {
             is_paced,
             check: None,
         })
-    }
-}
-
-impl Check {
-    /// Asks the nearest quorum, and after that all the rest. Returns whether a quorum has answered.
-    fn pursue(&mut self, env: &mut Env, claim: &Claim) -> bool {
-        let is_confirmed = claim.has_written(self.votes);
-        if !is_confirmed && self.resend_at.is_none_or(|at| env.cx.is_due(at)) {
-            let unheard = (0..).zip(&claim.followers).filter(|(seat, _)| !self.votes.has(*seat));
-            let mut asked = Vec::from_iter(unheard.map(|(_, follower)| follower));
-            if self.resend_at.is_none() {
-                let rank = |it: &&Follower| {
-                    (!env.cx.is_me(&it.peer), !it.is_ready(env), env.cx.links.timeout(it.peer.id()))
-                };
-                asked.sort_by_cached_key(rank);
-                asked.truncate(majority(asked.len()));
-            }
-            claim.send_extra_beats(env, self.tag, &asked);
-            self.resend_at = Some(env.cx.wake_after(claim.timeout(env)));
-        }
-        is_confirmed
     }
 }
 

@@ -92,6 +92,8 @@ fn swapped_len(accept: &Accept) -> usize {
 
 impl Proposal {
     fn send(&mut self, env: &mut Env) {
+        let ballot = self.accept.order.ballot;
+        self.accept.leg.get_or_insert_with(|| env.logbooks.own(&self.roster, ballot).next_leg());
         let (mut whole_copies, mut covered, mut timeouts) =
             (0, Vec::<Peer>::new(), SmallVec::<[_; 8]>::new());
         for (_, seat) in (0..).zip(&self.roster.seats).filter(|(seat, _)| !self.votes.has(*seat)) {
@@ -157,6 +159,7 @@ impl Proposals {
         }
         accept.record = accept.record.map(|record| key.unchosen.extend(seq, since, record));
         let previous = key.latest.replace(seq);
+        claim.enter_in_logbook(env, &accept);
         let me = env.cx.me.contact;
         match kept("a-write-is-the-tip-at-once") {
             true => member::accept(env, &me, accept.clone()),

@@ -99,7 +99,7 @@ impl Claim {
         member::sweep(
             env,
             &me,
-            Sweep { order, contents, seal: None, unproven: None, ticks: self.ticks_for_sweep() },
+            Sweep { order, contents, seal: None, unproven: None, ticks: self.ticks_for_sweep(), leg: None },
         );
     }
 
@@ -138,6 +138,7 @@ impl Claim {
         let records = writes.iter().flat_map(|(_, record)| record).chain(full);
         env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
         let (seal, unproven) = (self.sealed_into().cloned(), self.unproven());
+        let leg = Some(env.logbooks.own(&self.roster, self.ballot).standstill());
         let accept = |(id, record)| {
             ToMember::Accept(
                 Accept {
@@ -147,11 +148,13 @@ impl Claim {
                     receipts: Vec::new(),
                     mark: None,
                     swapped: Vec::new(),
+                    leg,
                 }
                 .into(),
             )
         };
-        let sweep = ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks: self.ticks_for_sweep() });
+        let sweep =
+            ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks: self.ticks_for_sweep(), leg });
         writes.into_iter().map(accept).chain([sweep]).collect()
     }
 

@@ -64,7 +64,7 @@ impl Case {
                 Some(Message::Owner(message)) => self.owner.handle(env, &me, message),
                 Some(Message::Election(ToElection::Beat { order, .. })) => {
                     let vote = Vote::fresh(0);
-                    self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None }));
+                    self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None, seen: None }));
                 }
                 Some(_) => {}
                 None if self.owner.advance_stirred(env) => {}
@@ -113,7 +113,7 @@ impl Case {
                 }
                 Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote, None)),
                 Message::Election(ToElection::Beat { order, .. }) => {
-                    (order, Reply::Alive { vote, peer: None })
+                    (order, Reply::Alive { vote, peer: None, seen: None })
                 }
                 _ => continue,
             };

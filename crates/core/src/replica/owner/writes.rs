@@ -60,8 +60,15 @@ impl Requests {
             Client { sender: Sender::new(env.cx.me.contact, env.cx.me.boot), serial: env.cx.next_serial() };
         let order = claim.order(claim.span, client.serial);
         claim.owe_pass(env.cx.now);
-        let accept =
-            Accept { order, id, record: None, receipts: Vec::new(), mark: None, swapped: Vec::new() };
+        let accept = Accept {
+            order,
+            id,
+            record: None,
+            receipts: Vec::new(),
+            mark: None,
+            swapped: Vec::new(),
+            leg: None,
+        };
         self.proposals.add(env, claim, (None, accept), (client, as_read(None)));
     }
 
@@ -113,7 +120,15 @@ impl Requests {
             claim,
             (
                 since,
-                Accept { order, id, record, receipts: receipt.into_iter().collect(), mark: None, swapped },
+                Accept {
+                    order,
+                    id,
+                    record,
+                    receipts: receipt.into_iter().collect(),
+                    mark: None,
+                    swapped,
+                    leg: None,
+                },
             ),
             (client, written),
         );

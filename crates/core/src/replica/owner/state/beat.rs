@@ -23,6 +23,8 @@ pub struct Beat {
     pub settled: bool,
     /// Whether this round began after a pause of this process, in which it may have been deposed.
     pub follows_pause: bool,
+    /// Whether a read has long waited for members that can't say what they were sent under this one.
+    pub needs_new_ballot: bool,
 }
 
 impl Beat {
