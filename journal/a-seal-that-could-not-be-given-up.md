@@ -28,3 +28,20 @@ finishes whatever it finds. Members of 0.2.0 see only an ordinary bid.
 **Cost.** A withdrawal holds requests for about a second, and a new ballot follows. No format changes.
 
 **Tests.** `a_roster_does_not_shrink_to_*` and `a_seal_that_needs_a_hollow_member_*` in `crates/sim/tests/bare_quorums.rs`, and the model's five `withdrawn-seal*` scenarios (6.7 million states).
+
+## An owner that forgets its withdrawal
+
+"The drawer's claim has ended" fails if the drawer is [put back with its memory](a-state-replaces-only-its-ancestors.md). It then gets the seal's answers, and installs a first state that lacks the
+writes of its next ballot.
+
+| option | verdict |
+| --- | --- |
+| `Installed` names the ballot, and a member with a later write objects | The owner and a newcomer are a quorum of three without that member. Rosters also spread by five other messages. |
+| Withdraw only a seal that can't have had a quorum | A dead member may have taken it, so neither of the two cases above could be withdrawn. |
+| Confirm every seal by a second round, and withdraw none after that | Safe, but gets and writes would wait two round trips at each change of members. |
+| **The same, for seals that could be regretted. The rest are never withdrawn.** | Chosen. A seal is tentative if it takes a vote away, an answering member lags, or one is missing and none is to spare. That is a bit of the nonce, so answers to one kind don't count for the other. |
+
+**Wrong guess:** that the second round need leave no trace. The model found the mirror image at once: the owner confirms and installs, is put back, withdraws, and saves a put under the ended roster.
+So members mark the seal on their disks, and a withdrawal passes over no marked seal. Release 0.3.0 answers that heartbeat and marks nothing.
+
+**Tests.** `long_shots/withdrawn.rs` has both stories, and the model has `heard-fork*withdrawn-seal*`. The core gained about 110 lines.

@@ -39,12 +39,21 @@ was chosen or not, so a recovery must keep it, and shows a write whose client go
 Either every such write ends unknown, or a lossy recovery may do that. I chose the 412. It is an answer of the history that the recovery loses, as the rival's 200 is,
 and a retry with an idempotency key would get it anyway. A 503 has no place in any history, so it is still given only once every attempt has been refused.
 
-**An independent review refuted this as a limit, by reading alone. It is a [bug](../docs/known-issues.md).** The two worlds do look alike, but that forces only a choice, and one side of it breaks no promise: a write may end unknown when its owner dies.
+**An independent review refuted this as a limit, by reading alone. It was a bug.** The two worlds do look alike, but that forces only a choice, and one side of it breaks no promise: a write may end unknown when its owner dies.
 A recovery is outside promises 1 to 3, and "not applied is never applied later" is promise 4. The rival's 200 is a write that is lost, which a recovery may do; this is a refused write that appears. Release 0.3.0 mended just this, for 412 as for 503.
 A retry with an idempotency key differs, since its first try ended unknown, and such a write may land.
 
 - **Fix.** The entry node passes on a failed condition only once every other attempt has been refused, or has failed its condition too. Otherwise it answers 504. The price is the conditional writes that were in flight at a death and lost their race.
-- **Test.** Cut the owner off with a conditional put on its disk alone, and let a rival win at the heir. Destroy every other member, and recover. If the put's value is there, its client must have had 504.
+- **Test.** Cut the owner off with a conditional put on its disk alone, and let a rival win at the heir. Destroy every other member, and recover. If the put's value is there, its client must have had 504. Without the fix it had 412.
+
+One receipt is enough to clear an attempt, since it shows what that owner made of the write. Cheaper answers were looked for, on paper:
+
+| exception | why not |
+| --- | --- |
+| A write with an idempotency key | A refused write would appear all the same. Its client only has to ask again, and then has had "unknown" first. |
+| `If-Match` of a version that the dead owner had already replaced | It is sound, as versions never return. But the heir would have to say under which ballot the version went, and writers that race after a death have all read the last one. |
+| `If-None-Match: *` of a key that was there all along | The dead owner may have taken a delete first, on its own disk. |
+| The owner stores a write only after a member has | Its own vote would come a round trip late, and those two disks are still a minority. |
 
 ## Sixteen notes are not enough
 

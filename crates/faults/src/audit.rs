@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ringkeep_load::clock::{Micros, SECOND};
-use ringkeep_load::{Failure, Record};
+use ringkeep_load::{Action, Failure, Record};
 
 /// The nodes' deadlines of 10 s and 4 s, and a second for the answer to be read on a busy machine.
 const HTTP_DEADLINE: Micros = 11 * SECOND;
@@ -38,7 +38,7 @@ pub struct Timeline {
     /// In time order. Each holds until the next.
     pub services: Vec<(Micros, Service)>,
     pub faults: Vec<Micros>,
-    /// A fault excuses no unknown outcome.
+    /// A fault excuses no unknown outcome, but of a condition, which may have held at the silent owner alone.
     pub is_strict: bool,
     /// Entry nodes, by HTTP port, that were paused or not running, and so owed no answer.
     pub silences: Vec<(u16, Range<Micros>)>,
@@ -69,7 +69,8 @@ impl Timeline {
 
     /// A request is held to the weakest service in force while it was in flight.
     fn may_fail(&self, record: &Record) -> bool {
-        let met_takeover = !self.is_strict
+        let is_conditional = matches!(record.action, Action::PutIfAbsent(_) | Action::PutIfValue { .. });
+        let met_takeover = (!self.is_strict || is_conditional)
             && !record.is_get()
             && record.failure() == Some(Failure::Unknown)
             && self.faults.iter().any(|&fault| overlaps(record, &(fault..fault + TAKEOVER)));
@@ -91,7 +92,7 @@ fn overlaps(record: &Record, time: &Range<Micros>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use ringkeep_load::{Action, Outcome};
+    use ringkeep_load::Outcome;
 
     use super::*;
 
