@@ -17,7 +17,7 @@ Salvage must void the floor, which is what makes an absence count: under an inta
 
 ## What was built
 
-- `disk/as_of.rs` keeps, for each stretch, a stamp that its keys are as new as. It follows the floor while the copy is full, and stays when the copy turns hollow or loose. A purge or an older chunk voids it for that bucket.
+- `disk/as_of/` keeps, for each stretch, a stamp that its keys are as new as. It follows the floor while the copy is full, and stays when the copy turns hollow or loose. A purge or an older chunk voids it for that bucket.
 - A bucket's row names its own end. Otherwise the loss of the next bucket's row, and of that bucket's records, would stretch this one's proof over them.
 - The row is written again when a tombstone is swept, and when a copy becomes full, at 256 rows a batch. A folder of an earlier release is dated so at its first start.
 - Salvage keeps digests and tombstones, swept ones too, in tables of their own. The first start checks them, and removes them. None of it is a vote.
@@ -44,21 +44,45 @@ On real processes, a ring of three with no trails took 10,000 keys, and 2,000 we
 
 **Wrong guess.** That the old test of the limit had left no trace. It removed the key's own rows, and the key now stayed deleted, by its bucket's digest. It now loses the digests too.
 
+## What was overclaimed, and is now told
+
+That version called every broken bucket a limit. An independent test showed two common cases in which the disks do tell: one flipped byte in a live record brought back 72 of 1,000 deleted keys.
+
+**The damage is confined to tables.** They are sorted, so the rows on either side of a bad page bound the keys that it held, and a sound header names the one key of a bad value (`store/doubts.rs`).
+It had seemed that salvage would have to prove that no journal lacks anything. It need not: a floor is true of *any* state that the disk once had. So salvage takes the last batch of an unbroken line, and doubts each key
+that a later row, an unlisted file or a gap in a table may have changed. A sound newer row lifts the doubt. Everything else goes by the floors of that batch, 0.3.0's too, which also dates its undated rows.
+
+**Another copy has the lost rows.** An unmatched digest is now kept, and sent as what it lacks. The merge first lists every copy's keys in that bucket, and looks for the changes that add up to it (`rules/recovery/shortfall.rs`).
+
+| search | verdict |
+| --- | --- |
+| A look-up for one row | A page holds about 20. |
+| **Meet in the middle, smallest subsets first, from none and from all** | Chosen. With 2^18 sums a half, it covers any page of up to 36 keys. The first proof keeps the candidates to that page. |
+| Lattice reduction | It should reach further. It is far more code, for a case that also needs the graves gone and every other copy lost. Not built. |
+
+Listings had 64 bits of each record's hash. Against 2^37 tries that is too few, so they now have all 128.
+
+The model of the disk now fills digests too, and has a second run of three steps in which salvage knows what is unharmed as of any batch: 491,000 more disks. It fails without each of three new clauses.
+The store's own test harms files at random, stale manifests too, and checks that all unharmed keys agree with one batch. Reading for it showed that salvage ordered two runs of one age by their random names. It now follows the manifest.
+
+On real processes, as above, 2,000 of 10,000 keys were deleted under 0.3.0, and the largest table was damaged in three places. One run each, and no live key was lost:
+
+| deleted keys that came back | before | now |
+| --- | --- | --- |
+| Three pages, after one start of this release | 58 | 0 |
+| Three bytes, likewise | 43 | 0 |
+| Three pages, of a folder as 0.3.0 left it | 2,000 | 0 |
+| Three bytes, likewise | not run | 2 |
+
+The last two have no digest to fill, so a deleted key between a bad row's neighbours comes back. The core gained about 480 lines, and lost 40.
+
 ## What can't be known
 
-*A deletion is kept* if its grave, its tombstone, or its bucket's digest with all of that bucket's records can be read. A bucket has at most 128 records. Otherwise:
+A deletion is lost only if its grave and tombstone are, and the damage could have held a row of that key. Then:
 
 - **The digest is lost.** In one world the key was deleted. In another it was live, and its row was on a lost page too. The disks are the same.
-- **The digest is whole, and a record of its bucket is lost.** In one world the key was deleted, and the lost row was a new key's. In another it was written again, and the lost row was its own. Each disk has a digest with one record too many, of a version that nobody has.
-  So nothing can be promised for that bucket. Where the stale member happens to have every lost row unchanged, as in the runs above, a search for the subset of its keys that fills the digest would tell. That is subset sum, and was not built.
-- **0.3.0 wrote the digest last,** so it has no stamp. A put whose batch was lost, and a put and a delete, leave the same digest beside the same floor. Its tombstones still count, until a flush drops them.
-
-**Part of this was overclaimed,** as an independent test found. Each pair of worlds needs a lost row that could be the key's own, and that nobody else has. Two common cases have none, so they are [bugs](../docs/known-issues.md), and no limits:
-
-| the damage | what would tell | why it is not built |
-| --- | --- | --- |
-| It took rows that another copy has unchanged. One flipped byte in a live record brought back 72 of 1,000 deleted keys, on real processes. With only the manifest damaged, none came back. | The merge could fill the digest from the other copies. For one lost row that is a look-up. | A digest that misses rows would have to be kept and sent. Many lost rows make it subset sum. |
-| It is confined to tables, as most is. They are sorted, so the rows on either side of a bad page bound the keys that it held, be they records or digests. | Every other key's state is whole, and as new as the floor, under 0.3.0's digests too. That would date the undated rows as well. | Salvage would have to prove that no journal or file lacks anything. A mistake there destroys live records. |
+- **The digest is whole, and a record of its bucket is lost that nobody has.** In one world the key was deleted, and the lost row was a new key's. In another it was written again, and the lost row was its own.
+- **0.3.0 wrote the digest last,** so it has no stamp. A put whose batch was lost, and a put and a delete, leave the same digest beside the same floor.
 
 Where the two worlds do stand, dropping the key would destroy a live record in the other world, so it is kept. Any other scheme has the same limit, for whichever row holds its evidence.
 

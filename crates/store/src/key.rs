@@ -24,6 +24,11 @@ impl Key {
         u128::from(self.1) << 64 | u128::from(self.2)
     }
 
+    pub(crate) fn next(self) -> Key {
+        let (id, is_past_kind) = self.id().overflowing_add(1);
+        Key::new(self.0.saturating_add(is_past_kind.into()), id)
+    }
+
     /// The first eight bytes, which nearly always tell two hashes apart.
     pub(crate) fn prefix(self) -> u64 {
         u64::from(self.0) << 56 | self.1 >> 8

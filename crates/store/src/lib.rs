@@ -7,6 +7,7 @@
 //! The engine starts no thread, and reaches the disk only through [`Folder`], so tests can cut the power at any call.
 
 mod cursor;
+mod doubts;
 mod fetched;
 mod files;
 mod filter;
@@ -34,7 +35,7 @@ pub use key::Key;
 pub use opening::{Store, create, open, open_past_torn_pages};
 pub use policy::{CRAMPED_GARBAGE_SHARE, Limits};
 pub use reserve::{Reserve, is_full};
-pub use salvage::salvage;
+pub use salvage::{Salvaged, salvage};
 pub use scrub::Scrub;
 pub use view::{Reader, Usage};
 pub use writer::Writer;

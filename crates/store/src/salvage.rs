@@ -1,52 +1,81 @@
 //! Reads every row that a damaged store still has. It needs no manifest and no index.
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 
+use crate::doubts::{Doubts, Expected, listed_files};
 use crate::files::{File, Folder, Name, Patience, reading};
 use crate::journal::PAGE;
 use crate::key::Key;
 use crate::manifest::{self, Manifest};
-use crate::row::{HEADER_LEN, Header};
+use crate::row::{HEADER_LEN, Header, Row};
 use crate::voids::Void;
 use crate::{Error, Result};
 
 const READ_LEN: usize = 256 * PAGE;
 
+pub struct Salvaged {
+    /// Each of a page or of a whole file. They may work another time.
+    pub failed_reads: u64,
+    unharmed: Vec<Range<Key>>,
+}
+
+impl Salvaged {
+    /// The IDs of a kind that came out as they were after one batch, the same for all. The absent ones were absent.
+    pub fn unharmed(&self, kind: u8) -> impl Iterator<Item = RangeInclusive<u128>> {
+        let (first, end) = (Key::new(kind, 0), Key::new(kind + 1, 0));
+        let of_kind = self.unharmed.iter().map(move |keys| keys.start.max(first)..keys.end.min(end));
+        of_kind.filter(|keys| !keys.is_empty()).map(|keys| keys.start.id()..=keys.end.id().wrapping_sub(1))
+    }
+}
+
 /// Visits the rows and removals, a key's older ones first. Where its newest is lost, an older one is the last.
 /// Rows of a batch that was never synced may be among them.
-///
-/// Returns how many reads failed, each of a page or of a whole file. Those may work another time.
-pub fn salvage(folder: &dyn Folder, mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<()>) -> Result<u64> {
-    let mut salvage = Salvage { folder, failed_reads: 0 };
+pub fn salvage(
+    folder: &dyn Folder,
+    mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<()>,
+) -> Result<Salvaged> {
+    let mut salvage = Salvage { folder, failed_reads: 0, doubts: Doubts(None) };
     let names = salvage.unless_lost(folder.list().map_err(reading("the damaged store")))?.unwrap_or_default();
     let voids: Vec<_> = names.iter().filter_map(|name| Void::parse(name)).collect();
     let floor_at = |age| voids.iter().filter(|void| age < void.age).map(|void| void.below).max();
     let files = names.iter().filter_map(|name| Name::parse(name));
     let mut floors: BTreeMap<_, _> =
         files.map(|name| (name, floor_at(name.age).unwrap_or(Key::MIN))).collect();
-    if let Some(manifest) = salvage.manifest()? {
-        leave_out_void_rows(&mut floors, manifest);
+    let listed = salvage.manifest()?.and_then(|manifest| take_listed(&mut floors, folder, &manifest));
+    salvage.doubts = Doubts(listed.is_some().then(Default::default));
+    let unlisted = floors.into_iter().map(|(name, floor)| (name, Expected { floor, ..Expected::default() }));
+    let mut files = Vec::from_iter(listed.into_iter().flatten().chain(unlisted));
+    // Only the manifest knows the order of two runs of one age.
+    files.sort_by_key(|(name, _)| (name.age, name.role));
+    for (name, expected) in files {
+        salvage.file(name, expected, &mut visit)?;
     }
-    for (name, floor) in floors {
-        salvage.file(name, &mut |key, value| if key < floor { Ok(()) } else { visit(key, value) })?;
-    }
-    Ok(salvage.failed_reads)
+    Ok(Salvaged { failed_reads: salvage.failed_reads, unharmed: salvage.doubts.unharmed() })
 }
 
+/// Leaves in `floors` only the files that came after the manifest. `None` if it may be of another time than the files.
+///
 /// A merge drops removals, and the rows that they hid live on under a floor, or in a file that is no longer listed.
-fn leave_out_void_rows(floors: &mut BTreeMap<Name, Key>, Manifest { runs, journals, .. }: Manifest) {
-    let tables = runs.iter().flat_map(|(floor, tables)| tables.iter().map(|table| (table.name, *floor)));
-    let listed: BTreeMap<_, _> = tables.chain(journals.iter().map(|name| (*name, Key::MIN))).collect();
-    // A manifest that lists a missing file may be of another time than the files.
-    if listed.keys().all(|name| floors.contains_key(name)) {
-        floors.retain(|name, _| journals.first().is_none_or(|oldest| name.age >= oldest.age));
-        floors.extend(listed);
-    }
+fn take_listed(
+    floors: &mut BTreeMap<Name, Key>,
+    folder: &dyn Folder,
+    manifest: &Manifest,
+) -> Option<Vec<(Name, Expected)>> {
+    let files = listed_files(folder, manifest);
+    let listed = BTreeMap::from_iter(files.iter().map(|(name, expected)| (*name, expected.floor)));
+    let knows_all = floors.iter().all(|(name, floor)| listed.get(name) >= Some(floor));
+    (knows_all || listed.keys().all(|name| floors.contains_key(name))).then(|| {
+        let oldest = manifest.journals.first().map_or(0, |name| name.age);
+        floors.retain(|name, _| name.age >= oldest && !listed.contains_key(name));
+        files
+    })
 }
 
 struct Salvage<'a> {
     folder: &'a dyn Folder,
     failed_reads: u64,
+    doubts: Doubts,
 }
 
 impl Salvage<'_> {
@@ -71,7 +100,42 @@ impl Salvage<'_> {
         Ok(Manifest::either_copy(&bytes))
     }
 
-    fn file(&mut self, name: Name, visit: &mut impl FnMut(Key, Option<&[u8]>) -> Result<()>) -> Result<()> {
+    fn file(
+        &mut self,
+        name: Name,
+        Expected { floor, sound_len, keys }: Expected,
+        visit: &mut impl FnMut(Key, Option<&[u8]>) -> Result<()>,
+    ) -> Result<()> {
+        // The keys that a table may still have, and where the last row ended.
+        let (is_table, mut ahead, mut end) = (keys.is_some(), keys.unwrap_or_default(), 0);
+        self.rows(name, |doubts, offset, header, row| {
+            let key = header.key;
+            // Among noise a header can turn up by chance, so one with a bad value counts only where one was due.
+            if key.kind() == Key::OWN_KIND || (row.is_none() && offset != end) {
+                return Ok(());
+            }
+            if is_table && offset != end {
+                doubts.raise(ahead.start..key);
+            }
+            (ahead.start, end) = (ahead.start.max(key.next()), offset + header.row_len() as u64);
+            if key < floor {
+                return Ok(());
+            }
+            doubts.note_row(key, row.is_some() && offset < sound_len);
+            row.map_or(Ok(()), |row| visit(key, row.value()))
+        })?;
+        if is_table && end != sound_len {
+            self.doubts.raise(ahead);
+        }
+        Ok(())
+    }
+
+    /// Visits each header of a file, with its offset, and its row if that is whole.
+    fn rows(
+        &mut self,
+        name: Name,
+        mut visit: impl FnMut(&mut Doubts, u64, Header, Option<Row>) -> Result<()>,
+    ) -> Result<()> {
         let Some((file, size)) = self.open(&name.to_string())? else { return Ok(()) };
         // `bytes` are from `start`, and `offset` is where a row may begin.
         let (mut bytes, mut start, mut offset) = (Vec::new(), 0, 0);
@@ -83,13 +147,10 @@ impl Salvage<'_> {
                 bytes.drain(..(offset - start) as usize);
                 start = offset;
                 self.read_what_is_left(&*file, end, READ_LEN.min((size - end) as usize), &mut bytes)?;
-            } else if let Some(row) = header.and_then(|header| header.row(rest)) {
-                if row.header.key.kind() != Key::OWN_KIND {
-                    visit(row.header.key, row.value())?;
-                }
-                offset += row.header.row_len() as u64;
             } else {
-                offset += 1;
+                let row = header.and_then(|header| header.row(rest));
+                header.map_or(Ok(()), |header| visit(&mut self.doubts, offset, header, row))?;
+                offset += row.map_or(1, |row| row.header.row_len() as u64);
             }
         }
         Ok(())

@@ -96,10 +96,11 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
 
 /// The runs of a span in which salvage has shown which keys were absent, joined into a few, each with its latest epoch.
 fn absences(env: &Env, span: Span) -> Vec<(Span, u64)> {
-    let parts = Vec::from_iter(env.disk.as_of(span).map(|(part, stamp)| (part, stamp.ballot.epoch)));
+    let parts =
+        Vec::from_iter(env.disk.provable(span).into_iter().map(|(part, stamp)| (part, stamp.ballot.epoch)));
     let join = |run: &[(Span, u64)]| {
         let epoch = run.iter().map(|(_, epoch)| *epoch).max().unwrap_or(0);
-        (Span::new(run[0].0.first, run[run.len() - 1].0.last), epoch)
+        (Span::new(run[0].0.first, run.iter().map(|(part, _)| part.last).fold(Id::MIN, Id::max)), epoch)
     };
     let runs = Vec::from_iter(parts.chunk_by(|(one, _), (next, _)| one.abuts(*next)).map(join));
     runs.chunks(runs.len() / ABSENCES_MAX + 1).map(join).collect()

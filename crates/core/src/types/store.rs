@@ -1,11 +1,12 @@
 //! What the core needs of a disk: an ordered map that takes atomic batches.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Span};
+use crate::types::{Id, Span, codec};
 
 /// The kinds of row. The numbers are part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,18 +30,26 @@ pub enum Table {
     SalvagedTombstones = 8,
     /// Records of ranges that have moved away. They count for nothing, in a salvage or a recovery either.
     Cache = 9,
+    /// A damaged store's slots, and [what the damage has spared](Row::of_unharmed), until the first start.
+    SalvagedSlots = 10,
+    Unharmed = 11,
+    /// Salvaged digests that the records don't match. A recovery may find the rest in other copies.
+    UnmatchedBuckets = 12,
 }
 
 impl Table {
     /// Where salvage puts each table's rows. It keeps no vote or promise: a missing record under an intact floor would
     /// pass for a delete.
-    pub const SALVAGED: [(Table, Table); 7] = [
+    pub const SALVAGED: [(Table, Table); 9] = [
         (Table::Meta, Table::Meta),
         (Table::Records, Table::Records),
         (Table::SetAside, Table::SetAside),
         (Table::Buckets, Table::SalvagedBuckets),
         (Table::Tombstones, Table::SalvagedTombstones),
-        (Table::SalvagedBuckets, Table::SalvagedBuckets),
+        (Table::Slots, Table::SalvagedSlots),
+        // What a second damage has spared says nothing of the first.
+        (Table::SalvagedBuckets, Table::UnmatchedBuckets),
+        (Table::UnmatchedBuckets, Table::UnmatchedBuckets),
         (Table::SalvagedTombstones, Table::SalvagedTombstones),
     ];
 }
@@ -49,6 +58,29 @@ impl Table {
 pub struct Row {
     pub table: Table,
     pub id: Id,
+}
+
+/// The IDs whose rows a salvage has found as they were after one batch, the same for all. The absent ones were absent.
+#[derive(Default, Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct Unharmed {
+    #[n(0)] pub meta: Vec<Span>,
+    #[n(1)] pub slots: Vec<Span>,
+    #[n(2)] pub buckets: Vec<Span>,
+    #[n(3)] pub records: Vec<Span>,
+}
+
+impl Row {
+    /// The row in which a salvage says which IDs of each table are as they were after one batch, the same for all.
+    pub fn of_unharmed<I: IntoIterator<Item = RangeInclusive<u128>>>(
+        ids: impl Fn(Table) -> I,
+    ) -> (Row, Bytes) {
+        let span = |ids: RangeInclusive<u128>| Span::new(Id(*ids.start()), Id(*ids.end()));
+        let [meta, slots, buckets, records] = [Table::Meta, Table::Slots, Table::Buckets, Table::Records]
+            .map(|table| ids(table).into_iter().map(span).collect());
+        let value = codec::encode(&Unharmed { meta, slots, buckets, records });
+        (Row { table: Table::Unharmed, id: Id::MIN }, value.into())
+    }
 }
 
 /// Rows to write or (`None`) remove, all or none, and synced before [`crate::Node::handle_synced`].

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ringkeep_core::Table;
+use ringkeep_core::{Row, Table};
 use ringkeep_store::{DiskFolder, Error, Key};
 
 use super::Result;
@@ -60,7 +60,7 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
         return OldStore::salvage(&damaged, new).map(|()| false);
     }
     let (folder, mut rows) = (DiskFolder::lock(&damaged)?, 0);
-    let failed_reads = ringkeep_store::salvage(&folder, |key, value| {
+    let salvaged = ringkeep_store::salvage(&folder, |key, value| {
         rows += 1;
         match Table::SALVAGED.into_iter().find(|(from, _)| *from as u8 == key.kind()) {
             // A tombstone that was swept still tells when its key was absent.
@@ -69,12 +69,16 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
             None => Ok(()),
         }
     })?;
+    let failed_reads = salvaged.failed_reads;
     if failed_reads > 0 && rows == 0 {
         let cure = format!("to start empty instead, move {DAMAGED} out of the data folder");
         return Err(Error::Failed(format!("nothing in the damaged store can be read yet ({cure})")));
-    } else if failed_reads > 0 && ringkeep_store::salvage(&folder, |_, _| Ok(()))? < failed_reads {
+    } else if failed_reads > 0 && ringkeep_store::salvage(&folder, |_, _| Ok(()))?.failed_reads < failed_reads
+    {
         return Err(Error::Failed("more of the damaged store can be read than a moment ago".into()));
     }
+    let (row, value) = Row::of_unharmed(|table| salvaged.unharmed(table as u8));
+    new.add(Key::new(row.table as u8, row.id.0), Some(&value))?;
     Ok(failed_reads == 0)
 }
 

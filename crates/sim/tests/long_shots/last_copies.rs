@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Id, Intake, Span, Table, TrailTuning, Version};
+use ringkeep_core::{Id, Intake, Row, Span, Table, TrailTuning, Version};
 use ringkeep_sim::{Checked, Cut, Fate, Micros, Ring, Rows, SECOND, Settings};
 
 /// Six machines, and twenty keys of the range that machines 1 to 3 hold.
@@ -370,14 +370,30 @@ fn a_digest_that_misses_a_row_denies_no_key_of_its_bucket_and_leaves_the_others_
 
 /// The stale member has that row unchanged. With it, the digest is whole again.
 #[test]
-#[should_panic(expected = "a deleted key is back")]
-fn known_issue_a_deleted_key_comes_back_beside_a_lost_row_that_another_copy_has() {
+fn no_deleted_key_comes_back_beside_a_lost_row_that_another_copy_has() {
     for lost in 10..20 {
         let harm = |rows: &mut Rows, keys: &[Id]| rows.retain(|row, _| row.id != keys[lost]);
         let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm).unwrap();
         assert!(found[10..].iter().all(|it| *it), "a live key is lost");
         assert!(!found[..10].contains(&true), "a deleted key is back");
     }
+}
+
+/// The digests are lost too, or are those of 0.3.0.
+#[test]
+fn a_deleted_key_stays_deleted_if_the_bad_pages_could_not_have_held_it() -> Checked {
+    let harm = |rows: &mut Rows, keys: &[Id]| {
+        let [low, high] = [keys[0].min(keys[19]).0, keys[0].max(keys[19]).0];
+        rows.retain(|row, _| row.id != keys[19] && row.table != Table::SalvagedBuckets);
+        rows.extend([Row::of_unharmed(|table| match table {
+            Table::Records => vec![0..=low - 1, low + 1..=high - 1, high + 1..=u128::MAX],
+            Table::Buckets => Vec::new(),
+            _ => vec![0..=u128::MAX],
+        })]);
+    };
+    let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm)?;
+    assert!(found[0] && found[1..] == all_but_the_first(10)[1..], "{found:?}");
+    Ok(())
 }
 
 /// The stale member's records are no ancestors of the salvaged copy, so they are not known to be older.

@@ -119,13 +119,96 @@ fn an_unreadable_page_is_damage_in_a_synced_batch_and_a_torn_write_after_the_las
 }
 
 pub(super) fn salvaged(disk: &Disk) -> Rows {
+    salvaged_with_report(disk).0
+}
+
+fn salvaged_with_report(disk: &Disk) -> (Rows, Salvaged) {
     let mut changes = Changes::new();
     let keep = |key, value: Option<&[u8]>| {
         changes.insert(key, value.map(<[u8]>::to_vec));
         Ok(())
     };
-    salvage(disk, keep).unwrap();
-    changed(Rows::new(), &changes)
+    let report = salvage(disk, keep).unwrap();
+    (changed(Rows::new(), &changes), report)
+}
+
+fn is_unharmed(report: &Salvaged, key: Key) -> bool {
+    report.unharmed(key.kind()).any(|ids| ids.contains(&key.id()))
+}
+
+fn harm_at_random(disk: &Disk, random: &mut Rng) {
+    let name = random.choice(Vec::from_iter(files_with_bytes(disk))).unwrap();
+    if random.u8(..6) == 0 {
+        return disk.remove(&name).unwrap();
+    }
+    let mut state = disk.state();
+    let file = state.file(&name);
+    let Some(last) = file.cached.iter().rposition(|byte| *byte != 0) else { return };
+    let at = random.usize(..=last);
+    match random.u8(..4) {
+        0 => file.cached[at] ^= 1,
+        1 => file.cached[at..=last.min(at + 900)].fill(0),
+        2 => file.cached.truncate(at / PAGE * PAGE),
+        _ => file.unreadable_page = Some(at / PAGE),
+    }
+}
+
+#[test]
+fn the_keys_that_salvage_calls_unharmed_are_all_as_one_batch_left_them() {
+    let (mut vouched, mut wrong) = (0, 0);
+    for seed in 0..3 {
+        let (mut random, disk, mut states) = (Rng::with_seed(seed), new_disk(), vec![Rows::new()]);
+        disk.state().is_cramped = seed % 3 == 0;
+        let (mut store, mut manifests) = (reopen(&disk).unwrap(), Vec::new());
+        for batch in 0..60 {
+            let changes = draw_changes(&mut random, 150);
+            commit(&mut store, &changes).unwrap();
+            states.push(changed(states[batch].clone(), &changes));
+            store.keeper.flush_if_due().unwrap();
+            store.keeper.merge_if_due(random.bool()).unwrap();
+            if random.u8(..10) == 0 {
+                store = reopen(&disk).unwrap();
+            }
+            manifests.push(disk.state().file("manifest").cached.clone());
+            // The zeros at a journal's end take long to search.
+            let stopped = disk.after_kill();
+            for name in files_with_bytes(&disk).filter(|name| name.ends_with(".jnl")) {
+                let pages = disk.state().file(&name).cached.chunks(PAGE).rposition(|it| it != [0; PAGE]);
+                stopped.state().file(&name).cached.truncate((pages.unwrap() + 2) * PAGE);
+            }
+            for harms in [1, 1, 3] {
+                let damaged = stopped.after_kill();
+                if random.u8(..5) == 0 {
+                    damaged.state().file("manifest").cached =
+                        manifests[batch.saturating_sub(random.usize(1..4))].clone();
+                }
+                (0..harms).for_each(|_| harm_at_random(&damaged, &mut random));
+                let (found, report) = salvaged_with_report(&damaged);
+                let keys = Vec::from_iter((0..150).map(key).filter(|key| is_unharmed(&report, *key)));
+                let agrees = |state: &Rows| keys.iter().all(|key| state.get(key) == found.get(key));
+                assert!(states.iter().rev().any(agrees), "seed {seed}, batch {batch}");
+                if found != states[batch + 1] {
+                    (vouched, wrong) = (vouched + keys.len(), wrong + 1);
+                }
+            }
+        }
+    }
+    assert!(wrong > 150 && vouched > wrong * 100, "{vouched} keys of {wrong} stores that lost rows");
+}
+
+#[test]
+fn damage_to_a_table_puts_only_the_keys_between_its_neighbours_in_doubt() {
+    let disk = new_disk();
+    let mut store = open(Box::new(disk.clone()), None, Limits::default()).unwrap();
+    commit(&mut store, &(0..100).map(|n| (Key::new(1, 10 * n), Some(vec![1; 995]))).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    let name = disk.list().unwrap().into_iter().find(|name| name.ends_with(".table")).unwrap();
+    // Rows are 1,024 bytes long.
+    disk.state().file(&name).cached[5000] ^= 1;
+    disk.state().file(&name).unreadable_page = Some(10);
+    let report = salvaged_with_report(&disk).1;
+    assert_eq!(Vec::from_iter(report.unharmed(1)), [0..=39, 41..=390, 440..=u128::MAX]);
+    assert_eq!(Vec::from_iter(report.unharmed(2)), [0..=u128::MAX]);
 }
 
 #[test]
@@ -168,7 +251,7 @@ fn a_passing_fault_of_several_pages_erases_no_batch() {
         disk.state().file("witness").unreadable_page = is_witness_unreadable.then_some(0);
         disk.state().file(&newest).outage_from = Some(1);
         assert!(matches!(reopen(&disk), Err(Error::Unreadable(_))));
-        assert!(salvage(&disk, |_, _| Ok(())).unwrap() > 1);
+        assert!(salvage(&disk, |_, _| Ok(())).unwrap().failed_reads > 1);
         disk.state().file(&newest).outage_from = None;
         assert!(scan(&reopen(&disk).unwrap().reader, ALL).unwrap() == rows);
     }

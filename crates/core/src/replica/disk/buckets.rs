@@ -81,7 +81,7 @@ impl Buckets {
             stamps.extend(row.stamps(first));
             ControlFlow::Continue(())
         });
-        let as_of = if buckets.is_empty() { AsOf::salvage(rows) } else { AsOf::new(stamps) };
+        let as_of = if buckets.is_empty() { AsOf::salvage(rows) } else { AsOf::new(rows, stamps) };
         let reserved = (0..RESERVED_KEYS).map(|index| Id::of_key(&reserved_key(index)));
         let reserved = reserved
             .filter_map(|id| Some((id, Summary::of(id, &rows.get::<Stored>(Table::Records, id)?.record))))
@@ -340,6 +340,7 @@ impl Buckets {
     }
 
     pub fn write_changes(&mut self, rows: &mut Rows) {
+        self.as_of.spent.drain(..).for_each(|first| rows.remove(Table::UnmatchedBuckets, first));
         for _ in 0..RESTAMPED_MAX {
             let Some(&id) = self.as_of.unsaved.first().map(|span| span.start()) else { break };
             self.touch(id);

@@ -2,10 +2,12 @@
 //! recovery from that beside a full member that stopped at any moment.
 
 use bytes::Bytes;
+use rangemap::RangeInclusiveSet;
 
 use super::tests::Shared;
 use super::*;
 use crate::rules::Slot;
+use crate::rules::recovery::shortfall::{Guesses, Shortfall};
 use crate::rules::recovery::{Survivors, Trace};
 use crate::types::{Boot, Roster, RosterInfo, Row, Version, test_peer};
 
@@ -56,23 +58,34 @@ struct History {
     truth: Vec<[Option<Record>; 2]>,
     /// Each row's versions, the last one last.
     rows: BTreeMap<Row, Vec<Option<Bytes>>>,
+    /// After each batch, how many versions each row has had.
+    batches: Vec<BTreeMap<Row, usize>>,
     /// Whether the member has written each key's last state, and still has it.
     has_seen: [bool; 2],
+    is_full: bool,
 }
 
 impl History {
-    fn of(config: &Config, steps: &[Step]) -> History {
+    fn of(config: &Config, steps: &[Step], tables: &[Table]) -> History {
         let store = Shared::default();
         let mut disk = Disk::open(Box::new(store.clone()), config);
-        let mut it = History { truth: vec![[None, None]], rows: BTreeMap::new(), has_seen: [true; 2] };
+        let mut it = History {
+            truth: vec![[None, None]],
+            rows: BTreeMap::new(),
+            batches: Vec::new(),
+            has_seen: [true; 2],
+            is_full: false,
+        };
         for &step in [Step::Write(0, true, true), Step::Sweep].iter().chain(steps) {
             it.take(&mut disk, step);
-            for (row, value) in store.sync(&mut disk).iter() {
-                if let Some((_, table)) = Table::SALVAGED[1..].iter().find(|(from, _)| *from == row.table) {
+            for (row, value) in store.sync(&mut disk).iter().filter(|(row, _)| tables.contains(&row.table)) {
+                if let Some((_, table)) = Table::SALVAGED.iter().find(|(from, _)| *from == row.table) {
                     it.rows.entry(Row { table: *table, ..*row }).or_insert(vec![None]).push(value.clone());
                 }
             }
+            it.batches.push(it.rows.iter().map(|(row, all)| (*row, all.len())).collect());
         }
+        it.is_full = disk.slots.held(Span::ALL).any(|(_, held)| !held.hollow);
         it
     }
 
@@ -116,28 +129,70 @@ impl History {
         }
     }
 
-    /// Recovers from each row's version at that place.
-    fn check(&self, config: &Config, places: &[usize]) -> Result<(), &'static str> {
-        let found =
-            self.rows.iter().zip(places).filter_map(|((row, all), at)| Some((*row, all[*at].clone()?)));
+    /// The row that says which of the rows at those places are as some batch left them.
+    fn unharmed(&self, places: &[usize], batch: usize) -> (Row, Bytes) {
+        Row::of_unharmed(|table| {
+            let is_harmed = |(row, at): &(&Row, &usize)| {
+                Table::SALVAGED.contains(&(table, row.table))
+                    && **at + 1 != *self.batches[batch].get(row).unwrap_or(&1)
+            };
+            let harmed = self.rows.keys().zip(places).filter(is_harmed).map(|(row, _)| row.id.0..=row.id.0);
+            Vec::from_iter(RangeInclusiveSet::from_iter(harmed).gaps(&(0..=u128::MAX)))
+        })
+    }
+
+    /// Recovers from each row's version at that place. Salvage may know which are as some `batch` left them.
+    fn check(&self, config: &Config, places: &[usize], batch: Option<usize>) -> Result<(), &'static str> {
+        let versions = || self.rows.iter().zip(places);
+        let found = versions().filter_map(|((row, all), at)| Some((*row, all[*at].clone()?)));
+        let found = found.chain(batch.map(|batch| self.unharmed(places, batch)));
         let mut disk = Disk::open(Box::new(Shared::holding(found.collect())), config);
-        let is_unharmed = self.rows.values().zip(places).all(|(all, at)| at + 1 == all.len());
+        let harmed =
+            Vec::from_iter(versions().filter(|((_, all), at)| *at + 1 < all.len()).map(|((row, _), _)| *row));
         let (cells, other) = (disk.dated_cells(Span::ALL).unwrap(), test_peer(2, "b"));
-        for (key, id) in KEYS.into_iter().enumerate() {
+        let shortfalls = disk.shortfalls(Span::ALL, usize::MAX).unwrap();
+        let own = KEYS.map(|id| {
             let (cell, date) = cells.get(&id).cloned().unwrap_or_default();
-            let as_of = disk.as_of(Span::point(id)).next().map(|(_, stamp)| stamp);
-            let salvaged = Trace { as_of, ..Trace::of(id, &cell, date) };
-            for stopped in 1..self.truth.len() {
-                let stale = Cell { record: self.truth[stopped][key].clone(), ..Cell::default() };
-                let slot = holding(stopped, false);
+            Trace {
+                as_of: disk.as_of(Span::point(id)).next().map(|(_, stamp)| stamp),
+                ..Trace::of(id, &cell, date)
+            }
+        });
+        let trace = |key: usize, record| Trace::of(KEYS[key], &Cell { record, ..Cell::default() }, None);
+        let truth =
+            Vec::from_iter(self.truth.iter().map(|states| [0, 1].map(|key| trace(key, states[key].clone()))));
+        let last = truth[truth.len() - 1];
+        for (stopped, stale) in truth.iter().enumerate().skip(1) {
+            let fill = |shortfall: &Shortfall| {
+                let mut guesses = Guesses::default();
+                for key in (0..2).filter(|key| shortfall.bucket.contains(KEYS[*key])) {
+                    guesses.add(KEYS[key], &own[key], &[stale[key]]);
+                }
+                shortfall.fill(&guesses)
+            };
+            let (filled, slot) =
+                (Vec::from_iter(shortfalls.iter().filter_map(fill)), holding(stopped, false));
+            for (key, id) in KEYS.into_iter().enumerate() {
+                let proven = Vec::from_iter(filled.iter().filter_map(|it| it.trace(id, &own[key])));
                 let survivors = Survivors(vec![(&config.me, None), (&other, Some(&slot))]);
-                let newest = survivors.newest(&[salvaged, Trace::of(id, &stale, None)], false);
-                let taken = &[&cell, &stale][newest.unwrap()].record;
-                if self.truth[stopped..].iter().all(|states| states[key] != *taken) {
+                let taken = survivors.newest_record(&[own[key], stale[key]], &proven, false);
+                // The neighbour's row may be lost if the damage is known to end there, or the full member has it.
+                let is_made_up_for = match batch {
+                    Some(batch) => batch + 1 == self.batches.len(),
+                    None => self.has_seen[1 - key] && stale[1 - key] == last[1 - key],
+                };
+                let is_harmless =
+                    |row: &Row| is_made_up_for && *row == Row { table: Table::Records, id: KEYS[1 - key] };
+                let has_evidence = self.rows.keys().any(|row| row.table == Table::SalvagedBuckets)
+                    || (is_made_up_for && self.is_full);
+                if truth[stopped..].iter().all(|states| states[key].record != taken) {
                     return Err("a recovery undoes what the full member has");
-                } else if is_unharmed && self.has_seen[key] && self.truth[self.truth.len() - 1][key] != *taken
+                } else if has_evidence
+                    && harmed.iter().all(is_harmless)
+                    && self.has_seen[key]
+                    && last[key].record != taken
                 {
-                    return Err("a recovery lacks a write whose rows were all salvaged");
+                    return Err("a recovery lacks a write that could be told");
                 }
             }
         }
@@ -150,18 +205,38 @@ fn digits(mut number: usize, bases: impl Iterator<Item = usize>) -> impl Iterato
     bases.map(move |base| (number % base, number /= base).0)
 }
 
-#[test]
-fn whatever_salvage_finds_undoes_nothing_and_rows_that_are_whole_keep_every_deletion() {
+/// Salvage finds rows of those tables, and may know what is unharmed.
+fn explore(step_count: u32, tables: &[Table], knows_harm: bool) {
     let (config, mut disks) = (Config::new((*test_peer(1, "a")).clone(), 3, 0), 0);
-    for number in 0..CHOICES.len().pow(STEPS) {
-        let steps = Vec::from_iter(digits(number, (0..STEPS).map(|_| CHOICES.len())).map(|it| CHOICES[it]));
-        let history = History::of(&config, &steps);
+    for number in 0..CHOICES.len().pow(step_count) {
+        let steps =
+            Vec::from_iter(digits(number, (0..step_count).map(|_| CHOICES.len())).map(|it| CHOICES[it]));
+        let history = History::of(&config, &steps, tables);
         let bases = || history.rows.values().map(Vec::len);
+        let batches = if knows_harm { (0..history.batches.len()).map(Some).collect() } else { vec![None] };
         for mix in 0..bases().product() {
             let places = Vec::from_iter(digits(mix, bases()));
-            assert_eq!(history.check(&config, &places), Ok(()), "after {steps:?}, from {places:?}");
-            disks += 1;
+            for &batch in &batches {
+                assert_eq!(
+                    history.check(&config, &places, batch),
+                    Ok(()),
+                    "after {steps:?}, from {places:?} and batch {batch:?}"
+                );
+                disks += 1;
+            }
         }
     }
     println!("{disks} salvaged disks");
+}
+
+#[test]
+fn whatever_salvage_finds_undoes_nothing_and_rows_that_are_whole_keep_every_deletion() {
+    explore(STEPS, &[Table::Records, Table::Tombstones, Table::Buckets], false);
+}
+
+/// With no digests, it is a disk of 0.3.0, whose digests have no stamps.
+#[test]
+fn unharmed_keys_are_as_new_as_an_unharmed_floor() {
+    explore(STEPS - 1, &[Table::Records, Table::Tombstones, Table::Slots], true);
+    explore(STEPS - 1, &[Table::Records, Table::Tombstones, Table::Slots, Table::Buckets], true);
 }

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::roll::Roll;
+use super::surveys::{SurveyId, Surveys};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
+use crate::rules::recovery::shortfall::Shortfall;
 use crate::types::{BUCKET_LEN_MAX, Id, Record, RecoveryOrder, Roster, Span, Stamp, Summary, Time, ms, secs};
 use crate::wire::{Done, Errand, ToRecovery};
 
@@ -25,8 +27,10 @@ const UNANSWERED_MAX: usize = 30;
 pub(super) struct Merge {
     roster: Roster,
     intact_only: bool,
-    /// The next is last.
-    unread: Vec<Span>,
+    span: Span,
+    /// The next is last. Some are read only for a survey.
+    unread: Vec<(Span, Option<SurveyId>)>,
+    surveys: Surveys,
     pages: Vec<Page>,
     /// How often pages have been sent since the last answer.
     unanswered: usize,
@@ -44,11 +48,41 @@ struct Page {
     send_at: Time,
 }
 
-type Listings = BTreeMap<Id, (Summary, Option<BTreeMap<Id, Trace>>, Vec<(Span, Stamp)>)>;
+#[derive(Debug)]
+struct Listing {
+    summary: Summary,
+    keys: Option<BTreeMap<Id, Trace>>,
+    as_of: Vec<(Span, Stamp)>,
+    shortfalls: Vec<Shortfall>,
+}
+
+type Listings = BTreeMap<Id, Listing>;
+/// What each party has of each key, in the order of the roll.
+type Traces = BTreeMap<Id, Vec<Trace>>;
+
+/// `None` if the span is too long for some party to list.
+fn traces(nodes: &[Id], listings: &Listings) -> Option<Traces> {
+    let listed: Vec<_> = nodes.iter().map(|node| listings[node].keys.as_ref()).collect::<Option<_>>()?;
+    let keys: BTreeSet<Id> = listed.iter().flat_map(|keys| keys.keys().copied()).collect();
+    let of_key = |id| {
+        let trace = |(node, keys): (&Id, &&BTreeMap<Id, Trace>)| Trace {
+            as_of: listings[node].as_of.iter().find(|(part, _)| part.contains(id)).map(|(_, stamp)| *stamp),
+            ..keys.get(&id).copied().unwrap_or_default()
+        };
+        (id, nodes.iter().zip(&listed).map(trace).collect())
+    };
+    Some(keys.into_iter().map(of_key).collect())
+}
+
+fn shortfalls(listings: &Listings) -> impl Iterator<Item = (SurveyId, &Shortfall)> {
+    listings
+        .iter()
+        .flat_map(|(node, listing)| listing.shortfalls.iter().map(|it| ((*node, it.bucket.first), it)))
+}
 
 #[derive(Debug)]
 enum Step {
-    Listing(Listings),
+    Listing(Listings, Option<SurveyId>),
     /// With the keys in which each seat differs from the draft.
     Borrowing {
         differences: BTreeMap<Id, Vec<Id>>,
@@ -66,7 +100,16 @@ impl Page {
 impl Merge {
     pub fn new(order: &RecoveryOrder, roster: Roster) -> Merge {
         let intact_only = order.is_intact || !order.plan.merges;
-        Merge { roster, intact_only, unread: vec![order.span], pages: Vec::new(), unanswered: 0 }
+        let (span, surveys) = (order.span, Surveys::default());
+        Merge {
+            roster,
+            intact_only,
+            span,
+            unread: vec![(span, None)],
+            surveys,
+            pages: Vec::new(),
+            unanswered: 0,
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -79,10 +122,10 @@ impl Merge {
 
     pub fn pursue(&mut self, env: &mut Env, parties: &Roll, nonce: u64) {
         while self.pages.len() < PAGES_AT_ONCE
-            && let Some(span) = self.unread.pop()
+            && let Some((span, survey)) = self.unread.pop()
         {
             let errands = parties.peers().map(|party| (party.id(), Errand::List));
-            self.pages.push(Page::new(span, Step::Listing(Listings::new()), errands, 0));
+            self.pages.push(Page::new(span, Step::Listing(Listings::new(), survey), errands, 0));
         }
         for page in &mut self.pages {
             if !env.cx.is_due(page.send_at) || !env.pacer.permits(env.cx, Lead::Copy) {
@@ -113,8 +156,8 @@ impl Merge {
         let Some(place) = self.pages.iter().position(is_asked) else { return };
         let page = &mut self.pages[place];
         match (&mut page.step, done) {
-            (Step::Listing(listings), Done::Listed(summary, keys, as_of)) => {
-                _ = listings.insert(from, (summary, keys, as_of))
+            (Step::Listing(listings, _), Done::Listed(summary, keys, as_of, shortfalls)) => {
+                _ = listings.insert(from, Listing { summary, keys, as_of, shortfalls })
             }
             (Step::Borrowing { records, .. }, Done::Lent(lent)) => {
                 records.extend(lent.into_iter().map(|record| (Id::of_key(&record.key), record)))
@@ -134,18 +177,36 @@ impl Merge {
     /// A page's next step, if it needs one.
     fn follow(&mut self, env: &Env, parties: &Roll, Page { span, step, len, .. }: Page) -> Option<Page> {
         match step {
-            Step::Listing(listings) => {
-                let summaries = || listings.values().map(|(summary, ..)| *summary);
-                if summaries().all(|summary| Some(summary) == summaries().next()) {
+            Step::Listing(listings, survey) => {
+                let nodes = Vec::from_iter(parties.peers().map(|party| party.id()));
+                let summaries = || listings.values().map(|listing| listing.summary);
+                let all_agree = summaries().all(|summary| Some(summary) == summaries().next());
+                if all_agree && survey.is_none() && shortfalls(&listings).next().is_none() {
                     return None;
                 }
-                let page = self.compare(parties, span, &listings);
-                if page.is_none() {
-                    let buckets =
-                        summaries().map(|it| it.buckets(env.cx.config.tuning.bucket_records_max)).max()?;
-                    self.unread.extend(span.divide(buckets.min(FAN_OUT)).into_iter().rev());
+                let buckets =
+                    summaries().map(|it| it.buckets(env.cx.config.tuning.bucket_records_max)).max()?;
+                let mut parts = span.divide(buckets.min(FAN_OUT));
+                match (traces(&nodes, &listings), survey) {
+                    (None, _) => {}
+                    (Some(traces), Some(survey)) => {
+                        let holder = nodes.iter().position(|node| *node == survey.0)?;
+                        traces
+                            .iter()
+                            .for_each(|(key, all)| self.surveys.note_key(survey, *key, &all[holder], all));
+                        parts.clear();
+                    }
+                    (Some(_), None) if self.awaits_survey(span, &listings) => return None,
+                    (Some(traces), None) => {
+                        if let Some(page) = self.compare(parties, &nodes, span, &listings, &traces) {
+                            return Some(page);
+                        }
+                    }
                 }
-                page
+                let freed = survey.map(|survey| self.surveys.note_read(survey, parts.len()));
+                self.unread.extend(freed.into_iter().flatten().map(|span| (span, None)));
+                self.unread.extend(parts.into_iter().rev().map(|part| (part, survey)));
+                None
             }
             Step::Borrowing { differences, records } => {
                 let draft =
@@ -157,29 +218,41 @@ impl Merge {
         }
     }
 
+    /// Begins the surveys that a span needs. If one has yet to end, the span is read again after it.
+    fn awaits_survey(&mut self, span: Span, listings: &Listings) -> bool {
+        for (id, shortfall) in shortfalls(listings) {
+            let unread = shortfall.bucket.overlap(self.span).filter(|_| self.surveys.open(id, shortfall));
+            self.unread.extend(unread.map(|bucket| (bucket, Some(id))));
+        }
+        shortfalls(listings).any(|(id, _)| self.surveys.holds_up(id, span))
+    }
+
     /// Finds each key's newest state, who lacks it and who can lend it. `None` if the span is too long for a page.
-    fn compare(&self, parties: &Roll, span: Span, listings: &Listings) -> Option<Page> {
-        let nodes = Vec::from_iter(parties.peers().map(|party| party.id()));
-        let listed: Vec<_> = nodes.iter().map(|node| listings[node].1.as_ref()).collect::<Option<_>>()?;
-        let keys: BTreeSet<Id> = listed.iter().flat_map(|keys| keys.keys().copied()).collect();
+    fn compare(
+        &self,
+        parties: &Roll,
+        nodes: &[Id],
+        span: Span,
+        listings: &Listings,
+        keys: &Traces,
+    ) -> Option<Page> {
+        let filled =
+            |(id, _): (SurveyId, _)| nodes.iter().position(|node| *node == id.0).zip(self.surveys.filled(id));
+        let filled = Vec::from_iter(shortfalls(listings).filter_map(filled));
         let [mut differences, mut loans]: [BTreeMap<Id, Vec<Id>>; 2] = Default::default();
-        for &id in &keys {
-            let trace = |(node, keys): (&Id, &&BTreeMap<Id, Trace>)| Trace {
-                as_of: listings[node].2.iter().find(|(part, _)| part.contains(id)).map(|(_, stamp)| *stamp),
-                ..keys.get(&id).copied().unwrap_or_default()
-            };
-            let traces = Vec::from_iter(nodes.iter().zip(&listed).map(trace));
-            let newest =
-                parties.survivors_at(id).newest(&traces, self.intact_only).and_then(|at| traces[at].record);
+        for (&id, traces) in keys {
+            let proven =
+                Vec::from_iter(filled.iter().filter_map(|(holder, it)| it.trace(id, &traces[*holder])));
+            let newest = parties.survivors_at(id).newest_record(traces, &proven, self.intact_only);
             let (have, mut lack): (Vec<_>, Vec<_>) =
-                nodes.iter().zip(&traces).partition(|(_, it)| it.record == newest);
+                nodes.iter().zip(traces).partition(|(_, it)| it.record == newest);
             lack.retain(|(node, _)| self.roster.seat_of(**node).is_some());
             lack.iter().for_each(|(node, _)| differences.entry(**node).or_default().push(id));
             if newest.is_some() && !lack.is_empty() {
                 loans.entry(*have[0].0).or_default().push(id);
             }
         }
-        let len = loans.keys().map(|lender| listings[lender].0.bytes).fold(0, u64::saturating_add);
+        let len = loans.keys().map(|lender| listings[lender].summary.bytes).fold(0, u64::saturating_add);
         let errands = loans.into_iter().map(|(lender, keys)| (lender, Errand::Lend(keys)));
         let step = Step::Borrowing { differences, records: BTreeMap::new() };
         (len <= PAGE_LEN_MAX || keys.len() <= 1).then(|| Page::new(span, step, errands, len))

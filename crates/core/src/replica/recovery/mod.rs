@@ -8,13 +8,14 @@
 //! | `party` | Runs the agent's errands. Nothing that counts is changed. |
 //! | `decision` | Counts the seals, and adopts the draft or drops it. |
 //!
-//! The rules are in `rules/recovery.rs`. No owner takes part: to one, a node that stands still is only silent.
+//! The rules are in `rules/recovery/`. No owner takes part: to one, a node that stands still is only silent.
 
 mod agent;
 mod decision;
 mod merge;
 mod party;
 mod roll;
+mod surveys;
 
 use self::agent::Agent;
 pub(super) use self::decision::{note_return, parts_open_to};

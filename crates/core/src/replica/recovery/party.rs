@@ -9,6 +9,7 @@ use crate::replica::env::Env;
 use crate::replica::owner::Owner;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
+use crate::rules::recovery::shortfall::Shortfall;
 use crate::rules::{Cell, Holding, Slot};
 use crate::types::{Contact, Id, Intake, Span, Stamp, Summary, codec, kept, secs};
 use crate::wire::{Done, Errand, Hold, Presence, ToRecovery};
@@ -17,6 +18,7 @@ use crate::wire::{Done, Errand, Hold, Presence, ToRecovery};
 pub(super) const LEASE: Duration = secs(10);
 /// A span with more has only its summary sent.
 const LISTED_BUCKETS_MAX: u64 = 2;
+const SHORTFALLS_MAX: usize = 4;
 
 pub(super) fn run(
     env: &mut Env,
@@ -64,7 +66,7 @@ pub(super) fn run(
         }
     };
     match done {
-        Some(done @ (Done::Listed(_, Some(_), _) | Done::Lent(_))) => {
+        Some(done @ (Done::Listed(_, Some(_), ..) | Done::Lent(_))) => {
             send_long(env, agent, ToRecovery::Done { span, nonce, done })
         }
         Some(done) => env.send_synced(env.disk.full_barrier(), agent, ToRecovery::Done { span, nonce, done }),
@@ -104,7 +106,7 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
     };
     let slots = env.disk.slots.parts(span).into_iter().filter_map(shown).collect();
     let summary = env.disk.rough_summary(span);
-    let epoch_as_of = env.disk.as_of(span).map(|(_, stamp)| stamp.ballot.epoch).max().unwrap_or(0);
+    let epoch_as_of = env.disk.provable(span).iter().map(|(_, stamp)| stamp.ballot.epoch).max().unwrap_or(0);
     Presence {
         peer: env.cx.me.clone(),
         clock: env.cx.pace.real_now().as_micros(),
@@ -154,13 +156,14 @@ fn stand_still(env: &mut Env, owner: &mut Owner, span: Span, hold: Hold) -> bool
 
 type Cells = BTreeMap<Id, (Cell, Option<Stamp>)>;
 
-/// A span's summary, and its cells if they are few. `None` while they are fetched.
-fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>)> {
-    let summary = disk.summary(span)?;
+/// A span's summary, its cells if they are few, and its first unmatched digests. `None` while they are fetched.
+fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>, Vec<Shortfall>)> {
+    let (summary, shortfalls) = (disk.summary(span)?, disk.shortfalls(span, SHORTFALLS_MAX + 1)?);
     let lines = disk.tombstones(span).count() + disk.as_of(span).skip(1).count();
     let with_tombstones = Summary { count: summary.count + lines as u64, ..summary };
-    let is_short = with_tombstones.buckets(disk.bucket_records_max()) <= LISTED_BUCKETS_MAX;
-    Some((summary, if is_short { Some(disk.dated_cells(span)?) } else { None }))
+    let is_short = with_tombstones.buckets(disk.bucket_records_max()) <= LISTED_BUCKETS_MAX
+        && (shortfalls.len() <= SHORTFALLS_MAX || span.first == span.last);
+    Some((summary, if is_short { Some(disk.dated_cells(span)?) } else { None }, shortfalls))
 }
 
 /// Reads what an errand will need.
@@ -169,10 +172,10 @@ pub(crate) fn warm_up(disk: &mut Disk, span: Span, errand: &Errand) -> Option<()
 }
 
 fn list(env: &mut Env, span: Span) -> Option<Done> {
-    let (summary, cells) = read(env.disk, span)?;
+    let (summary, cells, shortfalls) = read(env.disk, span)?;
     let trace = |(id, (cell, date))| (id, Trace::of(id, &cell, date));
     let as_of = cells.iter().flat_map(|_| env.disk.as_of(span)).collect();
-    Some(Done::Listed(summary, cells.map(|cells| cells.into_iter().map(trace).collect()), as_of))
+    Some(Done::Listed(summary, cells.map(|cells| cells.into_iter().map(trace).collect()), as_of, shortfalls))
 }
 
 /// All of the records, or none.

@@ -3,6 +3,8 @@
 //! Each copy stands still from before it is read until the recovery is decided: it takes no write, and gives no vote.
 //! The rules are numbered as in docs/internals/recovery.md.
 
+pub(crate) mod shortfall;
+
 use minicbor::{Decode, Encode};
 
 use super::{Cell, Holding, Slot, Votes};
@@ -21,6 +23,8 @@ pub struct Trace {
     /// The digest of its record, if it has one.
     #[n(2)] pub record: Option<u64>,
     #[cbor(n(3), default)] pub has_trail: bool,
+    /// The upper half of that digest.
+    #[cbor(n(4), default)] pub record_high: u64,
     /// A stamp that it is known to be as new as, present or not. It is sent for a whole stretch.
     #[cbor(skip)] pub as_of: Option<Stamp>,
 }
@@ -28,8 +32,14 @@ pub struct Trace {
 impl Trace {
     pub(crate) fn of(id: Id, Cell { stamp, record }: &Cell, date: Option<Stamp>) -> Trace {
         let has_trail = record.as_ref().is_some_and(|record| record.trail.is_some());
-        let record = record.as_ref().map(|record| Summary::of(id, record).digest as u64);
-        Trace { stamp: *stamp, date, record, has_trail, as_of: None }
+        let digest = record.as_ref().map(|record| Summary::of(id, record).digest);
+        let (record, record_high) = (digest.map(|it| it as u64), (digest.unwrap_or(0) >> 64) as u64);
+        Trace { stamp: *stamp, date, record, record_high, has_trail, as_of: None }
+    }
+
+    /// What it adds to its bucket's digest.
+    pub(super) fn digest(&self) -> u128 {
+        u128::from(self.record_high) << 64 | u128::from(self.record.unwrap_or(0))
     }
 }
 
@@ -109,6 +119,17 @@ impl<'a> Survivors<'a> {
             Some((date.filter(|_| is_heeded)?, trace.record.is_some(), place))
         };
         copies().enumerate().filter_map(date).max().map(|(.., place)| place)
+    }
+
+    /// The digest of the newest record, if the key has one. Each state that a filled digest has `proven` is one more copy.
+    pub fn newest_record(mut self, traces: &[Trace], proven: &[Trace], intact_only: bool) -> Option<u64> {
+        let dated = |it: &Trace| {
+            let same = proven.iter().filter(|proof| it.record.is_some() && proof.record == it.record);
+            Trace { as_of: same.map(|proof| proof.as_of).fold(it.as_of, Option::max), ..*it }
+        };
+        let all = Vec::from_iter(traces.iter().chain(proven).map(dated));
+        self.0.resize(all.len(), (self.0.first()?.0, None));
+        all[self.newest(&all, intact_only)?].record
     }
 
     /// A stamp at which the key had that state. Only a full copy denies a key that it merely lacks.

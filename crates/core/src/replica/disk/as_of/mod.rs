@@ -3,12 +3,16 @@
 //! A floor says that of a full copy, and is void once a row may have been lost. So each bucket's row has these stamps
 //! beside its digest. Wherever the records still match the digest, the stamps still hold. Only a recovery reads them.
 
+mod salvage;
+
+use std::collections::BTreeMap;
+
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
-use super::buckets::read_summary;
 use super::rows::Rows;
-use super::{Drafts, Slots, Stored};
+use super::{Drafts, Slots};
+use crate::rules::Holding;
 use crate::types::{Id, Span, Stamp, Summary, Table, kept};
 
 #[derive(Default)]
@@ -18,6 +22,9 @@ pub(super) struct AsOf {
     full: RangeInclusiveSet<Id>,
     /// Where the buckets' rows have yet to show that the copy is full.
     pub unsaved: RangeInclusiveSet<Id>,
+    /// The rows of [`Table::UnmatchedBuckets`], and those that the next batch removes.
+    unmatched: BTreeMap<Id, BucketRow>,
+    pub spent: Vec<Id>,
 }
 
 /// A row of [`Table::Buckets`]. Release 0.3.0 reads and writes only the summary.
@@ -44,6 +51,11 @@ impl<'b, C> Decode<'b, C> for BucketRow {
 }
 
 impl BucketRow {
+    /// `None` if it has no stamp.
+    fn span(&self, first: Id) -> Option<Span> {
+        self.parts.last().filter(|(last, _)| first <= *last).map(|(last, _)| Span::new(first, *last))
+    }
+
     pub fn stamps(&self, first: Id) -> impl Iterator<Item = (Span, Stamp)> {
         let firsts = [first].into_iter().chain(self.parts.iter().map(|(last, _)| last.next()));
         let parts = firsts.zip(&self.parts).filter(|(first, (last, _))| first <= last);
@@ -51,43 +63,22 @@ impl BucketRow {
     }
 }
 
-/// Visits each row of a table, and removes it.
-fn drain<T: for<'a> Decode<'a, ()>>(rows: &mut Rows, table: Table, mut visit: impl FnMut(&mut Rows, Id, T)) {
-    for (id, row) in rows.load(table) {
-        rows.remove(table, id);
-        visit(rows, id, row);
-    }
+/// A seal of 0.3.0's recovery has a floor that is no quorum's work. A draft changes records under an old floor.
+fn full_floor(span: Span, held: &Holding, drafts: &Drafts) -> Option<Stamp> {
+    let is_sound = !held.seal_state.is_under_recovery() && !held.roster.is_founders_first();
+    (!held.hollow && is_sound && drafts.within(span).next().is_none()).then_some(held.floor)
 }
 
 impl AsOf {
-    pub fn new(stamps: impl IntoIterator<Item = (Span, Stamp)>) -> AsOf {
+    pub fn new(rows: &mut Rows, stamps: impl IntoIterator<Item = (Span, Stamp)>) -> AsOf {
         let stamps = RangeInclusiveMap::from_iter(stamps.into_iter().map(|(span, it)| (span.range(), it)));
-        AsOf { full: stamps.iter().map(|(span, _)| span.clone()).collect(), stamps, ..AsOf::default() }
-    }
-
-    /// What a damaged store's tombstones and digests still prove. Each row may be of another time than the next.
-    pub fn salvage(rows: &mut Rows) -> AsOf {
-        let mut proven = Vec::new();
-        drain(rows, Table::SalvagedTombstones, |rows, id, deleted: Stamp| {
-            let date = rows.get(Table::Records, id).map(|stored: Stored| stored.date());
-            // Such a record is back only because the row that removed it is lost.
-            if date.is_some_and(|date| Stamp::salvaged() < date && date < deleted) {
-                rows.remove(Table::Records, id);
-            } else if date.is_some() {
-                return;
-            }
-            proven.push((Span::point(id), deleted));
-        });
-        drain(rows, Table::SalvagedBuckets, |rows, first, row: BucketRow| {
-            let Some((last, _)) = row.parts.last().filter(|(last, _)| first <= *last) else { return };
-            if read_summary(rows, Span::new(first, *last)) == row.summary
-                || !kept("only-a-whole-bucket-denies-keys")
-            {
-                proven.extend(row.stamps(first));
-            }
-        });
-        proven.sort_by_key(|(_, stamp)| *stamp);
-        AsOf::new(proven)
+        let unmatched = rows.load(Table::UnmatchedBuckets);
+        AsOf {
+            full: stamps.iter().map(|(span, _)| span.clone()).collect(),
+            stamps,
+            unmatched,
+            ..AsOf::default()
+        }
     }
 
     pub fn within(&self, span: Span) -> impl Iterator<Item = (Span, Stamp)> {
@@ -101,6 +92,12 @@ impl AsOf {
 
     /// Call it when a key takes its state of some stamp. The rest of its bucket goes too, so that the stretches stay few.
     pub fn note_change(&mut self, id: Id, at: Stamp, bucket: impl FnOnce() -> Span) {
+        if let Some((&first, row)) = self.unmatched.range(..=id).next_back()
+            && row.stamps(first).any(|(part, as_of)| part.contains(id) && at < as_of)
+        {
+            self.unmatched.remove(&first);
+            self.spent.push(first);
+        }
         if let Some((span, _)) = self.stamps.get_key_value(&id).filter(|(_, as_of)| at < **as_of)
             && let Some(void) = bucket().overlap(span.into())
             && kept("an-older-state-voids-its-buckets-stamp")
@@ -109,17 +106,18 @@ impl AsOf {
         }
     }
 
-    /// A seal of 0.3.0's recovery has a floor that is no quorum's work. A draft changes records under an old floor.
     pub fn follow_floors(&mut self, slots: &Slots, drafts: &Drafts) {
         let was_full = std::mem::take(&mut self.full);
         for (span, held) in slots.held(Span::ALL) {
-            let is_sound = !held.seal_state.is_under_recovery() && !held.roster.is_founders_first();
-            if !held.hollow && is_sound && drafts.within(span).next().is_none() {
-                self.stamps.insert(span.range(), held.floor);
+            if let Some(floor) = full_floor(span, held, drafts) {
+                self.stamps.insert(span.range(), floor);
                 self.full.insert(span.range());
                 self.unsaved.extend(was_full.gaps(&span.range()));
             }
         }
+        let is_full = |bucket: Span| self.full.gaps(&bucket.range()).next().is_none();
+        let outdone = self.unmatched.extract_if(.., |first, row| row.span(*first).is_none_or(is_full));
+        self.spent.extend(outdone.map(|(first, _)| first));
     }
 
     pub fn row(&self, bucket: Span, summary: Summary) -> BucketRow {

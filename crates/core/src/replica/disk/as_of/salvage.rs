@@ -1,0 +1,106 @@
+//! What a damaged store still proves. Each row may be of another time than the next, unless both are unharmed.
+
+use std::collections::BTreeMap;
+
+use minicbor::Decode;
+use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
+
+use super::{AsOf, BucketRow, full_floor};
+use crate::replica::disk::buckets::read_summary;
+use crate::replica::disk::rows::Rows;
+use crate::replica::disk::{Disk, Drafts, Meta, Stored};
+use crate::rules::Slot;
+use crate::rules::recovery::shortfall::Shortfall;
+use crate::types::{Id, Span, Stamp, Table, Unharmed, kept};
+
+/// Removes a table's rows, and returns them.
+fn drain<T: for<'a> Decode<'a, ()>>(rows: &mut Rows, table: Table) -> BTreeMap<Id, T> {
+    let all = rows.load(table);
+    all.keys().for_each(|id| rows.remove(table, *id));
+    all
+}
+
+/// The floors and the buckets' stamps that are unharmed, wherever the records are too. The latest come last.
+fn spared_stamps(rows: &mut Rows, buckets: &BTreeMap<Id, BucketRow>) -> Vec<(Span, Stamp)> {
+    let Unharmed { meta, slots, buckets: digests, records } =
+        drain(rows, Table::Unharmed).into_values().next().unwrap_or_default();
+    let [meta, slots, digests, mut records] = [meta, slots, digests, records]
+        .map(|spans| RangeInclusiveSet::from_iter(spans.iter().map(|it| it.range())));
+    if !kept("only-unharmed-keys-go-by-the-floor") {
+        records.insert(Span::ALL.range());
+    }
+    let is_spared =
+        |ids: &RangeInclusiveSet<Id>, id| ids.contains(&id) || !kept("only-an-unharmed-floor-dates-keys");
+    let drafts = meta.contains(&Meta::Pledges.row()).then(|| Drafts::load(rows, false));
+    let floor = |(first, (last, slot)): (Id, (Id, Slot))| {
+        let span = (first <= last && is_spared(&slots, first)).then(|| Span::new(first, last))?;
+        Some((span, full_floor(span, slot.holding()?, drafts.as_ref()?)?))
+    };
+    let mut stamps = Vec::from_iter(drain(rows, Table::SalvagedSlots).into_iter().filter_map(floor));
+    let buckets = buckets.iter().filter(|(first, _)| is_spared(&digests, **first));
+    stamps.extend(buckets.flat_map(|(first, row)| row.stamps(*first)));
+    stamps.sort_by_key(|(_, stamp)| *stamp);
+    let spared = |(span, stamp): (Span, Stamp)| {
+        records.overlapping(span.range()).filter_map(move |part| Some((span.overlap(part.into())?, stamp)))
+    };
+    stamps.into_iter().flat_map(spared).collect()
+}
+
+impl AsOf {
+    pub fn salvage(rows: &mut Rows) -> AsOf {
+        let buckets = drain(rows, Table::SalvagedBuckets);
+        let mut proven = spared_stamps(rows, &buckets);
+        let spared = RangeInclusiveMap::from_iter(proven.iter().map(|(span, stamp)| (span.range(), *stamp)));
+        for (id, deleted) in drain::<Stamp>(rows, Table::SalvagedTombstones) {
+            let date = rows.get(Table::Records, id).map(|stored: Stored| stored.date());
+            // Such a record is back only because the row that removed it is lost.
+            let is_back =
+                |date| Stamp::salvaged() < date && date < deleted && spared.get(&id) < Some(&deleted);
+            if date.is_none_or(is_back) {
+                date.inspect(|_| rows.remove(Table::Records, id));
+                proven.push((Span::point(id), deleted));
+            }
+        }
+        for (first, row) in drain(rows, Table::UnmatchedBuckets).into_iter().chain(buckets) {
+            let Some(bucket) = row.span(first) else { continue };
+            if read_summary(rows, bucket) == row.summary || !kept("only-a-whole-bucket-denies-keys") {
+                proven.extend(row.stamps(first));
+            } else {
+                rows.put(Table::UnmatchedBuckets, first, &row);
+            }
+        }
+        proven.sort_by_key(|(_, stamp)| *stamp);
+        AsOf::new(rows, proven)
+    }
+
+    fn unmatched(&self, span: Span) -> impl Iterator<Item = (Span, &BucketRow)> {
+        let rows =
+            self.unmatched.range(..=span.last).filter_map(|(first, row)| Some((row.span(*first)?, row)));
+        rows.filter(move |(bucket, _)| span.first <= bucket.last)
+    }
+}
+
+impl Disk {
+    /// The stamps that a recovery could prove in a span, alone or with other copies' records, in order.
+    pub fn provable(&self, span: Span) -> Vec<(Span, Stamp)> {
+        let unmatched = self.buckets.as_of.unmatched(span).flat_map(|(bucket, row)| row.stamps(bucket.first));
+        let unmatched = unmatched.filter_map(|(part, stamp)| Some((span.overlap(part)?, stamp)));
+        let mut all = Vec::from_iter(self.as_of(span).chain(unmatched));
+        all.sort_by_key(|(part, _)| part.first);
+        all
+    }
+
+    /// What the first few unmatched digests that reach into a span lack now. `None` while records are fetched.
+    pub fn shortfalls(&mut self, span: Span, limit: usize) -> Option<Vec<Shortfall>> {
+        let whole = |(bucket, row): (Span, &BucketRow)| Shortfall {
+            bucket,
+            missing: row.summary.digest,
+            stamps: row.stamps(bucket.first).collect(),
+        };
+        let mut all = Vec::from_iter(self.buckets.as_of.unmatched(span).take(limit).map(whole));
+        for it in &mut all {
+            it.missing = it.missing.wrapping_sub(self.summary(it.bucket)?.digest);
+        }
+        Some(all)
+    }
+}
