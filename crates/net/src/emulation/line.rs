@@ -1,7 +1,7 @@
 //! Holds the delayed datagrams of all a machine's nodes, so that no node has to wake up to send one.
 //!
-//! Nodes write into a named pipe, which wakes nobody. One thread empties it at every tick and sends what is
-//! due from its own socket, behind a label that names the sender. If lines on several machines share a port
+//! Nodes write into a named pipe, which wakes nobody. One thread empties it at every tick, and what is due
+//! leaves from the line's own sockets, behind a label that names the sender. If lines on several machines share a port
 //! number, they pass datagrams to each other in bundles, and the receiver's line holds them for the rest of
 //! their delay.
 
@@ -34,6 +34,11 @@ const HELD_BYTES_MAX: usize = 256 << 20;
 /// A bundle leaves once it is this long.
 const BUNDLE_LEN: usize = 8 << 10;
 const BUNDLES_A_TICK: usize = 4096;
+/// Fewer letters than this in a tick are not worth waking other threads for.
+const SHARED_LETTERS_MIN: usize = 32;
+const CORES_A_CARRIER: usize = 2;
+const CARRIERS_MAX: usize = 8;
+const TICKS_QUEUED_MAX: usize = 1000;
 /// Begins a label. No wire version begins a datagram with it.
 const LABEL: u8 = 0;
 const LABEL_LEN: usize = 1 + size_of::<AddrBytes>();
@@ -90,7 +95,7 @@ impl Inlet {
     /// False if the line has no room for it.
     pub fn post(&self, from: SocketAddr, to: SocketAddr, delay: Duration, datagram: &[u8]) -> bool {
         let labelled = [&[LABEL][..], &addr_bytes(from), datagram].concat();
-        let mut bytes = Vec::with_capacity(rustix::pipe::PIPE_BUF);
+        let mut bytes = Vec::with_capacity(size_of::<Letter>() + labelled.len());
         Letter { due: now() + delay.as_micros() as u64, to, labelled }.write(0, &mut bytes);
         // A longer write could be split, and mix with another node's.
         bytes.len() <= rustix::pipe::PIPE_BUF && (&self.0).write(&bytes).is_ok()
@@ -107,16 +112,15 @@ impl DelayLine {
     /// Makes a pipe at `path`, for the nodes whose peer ports are on `ip`. With a `bundle_port`, every other
     /// machine must have a line on that port too.
     pub fn start(path: &Path, ip: IpAddr, bundle_port: Option<u16>) -> io::Result<DelayLine> {
-        let socket = UdpSocket::bind((ip, bundle_port.unwrap_or(0)))?;
-        socket.set_nonblocking(true)?;
-        socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
-        socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_LEN)?;
+        let socket = bind(ip, bundle_port.unwrap_or(0))?;
         rustix::fs::mkfifoat(rustix::fs::CWD, path, Mode::RUSR | Mode::WUSR)?;
         let pipe = rustix::fs::open(path, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
         // With a shorter pipe, nodes only hold more datagrams themselves.
         let _ = rustix::pipe::fcntl_setpipe_size(&pipe, PIPE_LEN);
         let (held, bundles, lateness) = Default::default();
-        let mut line = Line { socket, ip, bundle_port, held, bundles, lateness: Arc::clone(&lateness) };
+        let count = std::thread::available_parallelism()?.get().div_ceil(CORES_A_CARRIER).min(CARRIERS_MAX);
+        let carriers = (0..count).map(|_| start_carrier(ip, Arc::clone(&lateness))).collect::<io::Result<_>>()?;
+        let mut line = Line { socket, ip, bundle_port, held, bundles, carriers, lateness: Arc::clone(&lateness) };
         let (stop, stopped) = mpsc::channel();
         std::thread::Builder::new().name("delay line".into()).spawn(move || {
             let (pipe, mut unread, mut buffer) = (File::from(pipe), Vec::new(), vec![0; 1 << 16]);
@@ -134,6 +138,31 @@ impl DelayLine {
     /// Since the last call.
     pub fn take_lateness(&self) -> Lateness {
         std::mem::take(&mut self.lateness.lock())
+    }
+}
+
+fn bind(ip: IpAddr, port: u16) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind((ip, port))?;
+    socket.set_nonblocking(true)?;
+    socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
+    socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_LEN)?;
+    Ok(socket)
+}
+
+/// A thread that sends some receivers' letters. One alone falls behind at about 100,000 a second.
+fn start_carrier(ip: IpAddr, lateness: Arc<Mutex<Lateness>>) -> io::Result<mpsc::SyncSender<Vec<Letter>>> {
+    let (socket, (carrier, ticks)) = (bind(ip, 0)?, mpsc::sync_channel::<Vec<Letter>>(TICKS_QUEUED_MAX));
+    let carry = move || ticks.iter().for_each(|letters| deliver(&socket, &letters, &lateness));
+    std::thread::Builder::new().name("line carrier".into()).spawn(carry)?;
+    Ok(carrier)
+}
+
+fn deliver(socket: &UdpSocket, letters: &[Letter], lateness: &Mutex<Lateness>) {
+    let send_now = |letter: &Letter| (now(), send(socket, letter.to, &letter.labelled)).0;
+    let times: Vec<Micros> = letters.iter().map(send_now).collect();
+    let mut lateness = lateness.lock();
+    for (letter, sent) in letters.iter().zip(times) {
+        lateness.record(Duration::from_micros(sent), Duration::from_micros(letter.due));
     }
 }
 
@@ -171,6 +200,7 @@ struct Line {
     bundle_port: Option<u16>,
     held: Held,
     bundles: FxHashMap<SocketAddr, Bundle>,
+    carriers: Vec<mpsc::SyncSender<Vec<Letter>>>,
     lateness: Arc<Mutex<Lateness>>,
 }
 
@@ -217,10 +247,18 @@ impl Line {
         for (line, bundle) in self.bundles.extract_if(|_, bundle| bundle.first_due <= horizon + TICK) {
             send_bundle(&self.socket, line, &bundle);
         }
-        let mut lateness = self.lateness.lock();
-        while let Some(letter) = self.held.pop_due(horizon) {
-            lateness.record(Duration::from_micros(now()), Duration::from_micros(letter.due));
-            send(&self.socket, letter.to, &letter.labelled);
+        let due: Vec<Letter> = std::iter::from_fn(|| self.held.pop_due(horizon)).collect();
+        if due.len() < SHARED_LETTERS_MIN {
+            return deliver(&self.socket, &due, &self.lateness);
+        }
+        let mut shares: Vec<Vec<Letter>> = self.carriers.iter().map(|_| Vec::new()).collect();
+        for letter in due {
+            // One receiver's letters keep their order.
+            let receiver = xxhash_rust::xxh3::xxh3_64(&addr_bytes(letter.to));
+            shares[receiver as usize % self.carriers.len()].push(letter);
+        }
+        for (carrier, share) in self.carriers.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            carrier.send(share).expect("a carrier outlives its line");
         }
     }
 }
@@ -242,6 +280,21 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
+
+    #[test]
+    fn a_burst_reaches_its_receiver_whole() {
+        let (folder, ip) = (tempfile::tempdir().unwrap(), IpAddr::from([127, 0, 0, 1]));
+        let receiver = UdpSocket::bind((ip, 0)).unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        let _line = DelayLine::start(&folder.path().join("line"), ip, None).unwrap();
+        let (to, count, mut bytes) = (receiver.local_addr().unwrap(), 2 * SHARED_LETTERS_MIN as u8, Vec::new());
+        (0..count).for_each(|number| Letter { due: 0, to, labelled: vec![number] }.write(0, &mut bytes));
+        Inlet::open(&folder.path().join("line")).unwrap().0.write_all(&bytes).unwrap();
+        for number in 0..count {
+            let mut byte = [0];
+            assert_eq!((receiver.recv(&mut byte).unwrap(), byte), (1, [number]));
+        }
+    }
 
     #[test]
     fn bundled_datagrams_keep_their_senders_and_their_own_delays() {

@@ -144,7 +144,9 @@ impl Emulator {
         if state.is_lost(from) || state.delayed.len() >= DELAYED_MAX {
             return false;
         }
+        drop(state);
         if due > now && !self.line.as_ref().is_some_and(|line| line.post(from, to, due - now, datagram)) {
+            let mut state = self.state.lock();
             if state.delayed.first_key_value().is_none_or(|((first, _), _)| due < *first) {
                 self.sooner.notify_one();
             }
