@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::trial::{Network, Setup, Shape, WARM_UP};
 use crate::churn::{Churn, Style};
 use crate::cli::values::{self, NetworkFile, WorkloadName};
-use crate::clock::{self, SECOND};
+use crate::clock::{self, Micros, SECOND};
 use crate::ring::{self, Cost, Reading, Ring};
 use crate::summary::Figures;
 use crate::{LoadOptions, Workload};
@@ -24,6 +24,9 @@ pub struct Wan {
     churn: Style,
     #[arg(long, value_enum, default_value = "catalog")]
     workload: WorkloadName,
+    /// Then kill the first gateway under load, and measure the others for as long again
+    #[arg(long, requires = "gateways")]
+    kill_gateway: bool,
     #[command(flatten)]
     network: NetworkFile,
     #[command(flatten)]
@@ -37,6 +40,8 @@ impl Wan {
         self.setup.run(
             Shape { network: Network::Emulated(emulation), seconds: 150, ..Shape::default() },
             |trial| {
+                let is_spared = trial.ring.gateways.len() > 1;
+                ensure!(!self.kill_gateway || is_spared, "--kill-gateway needs two gateways or more");
                 let load =
                     trial.start(LoadOptions { workload: self.workload.into(), ..trial.options.clone() });
                 trial.watch(WARM_UP, None)?;
@@ -56,6 +61,18 @@ impl Wan {
                 let (cost, cores) =
                     (Cost::spreads(&costs), costs.iter().map(|it| it.cpu_percent / 100.0).sum::<f64>());
                 let share = costs.len() as f64 / trial.ring.members().len() as f64;
+                let (mut killed, mut survivors) = (Micros::MAX, Vec::new());
+                if self.kill_gateway {
+                    killed = trial.note("kill a gateway");
+                    let victim = trial.ring.gateways.remove(0);
+                    trial.ring.kill(victim);
+                    let before = read_gateways(&trial.ring);
+                    trial.watch(trial.seconds, Some(&mut churn))?;
+                    survivors = Cost::between(&before, &read_gateways(&trial.ring));
+                }
+                let records = trial.stop(load).records;
+                let after_kill =
+                    || json!({ "waits": Figures::of(&records, killed..), "each_gateway": survivors });
                 Ok(json!({
                     "addresses_met_in_30s": cost["addresses_met_in_30s"],
                     "each_node": cost,
@@ -64,7 +81,9 @@ impl Wan {
                     "churn": self.churn,
                     "departures": churn.departures,
                     "workload": self.workload,
-                    "waits": trial.figures(load, from),
+                    "waits": Figures::of(&records, from..killed),
+                    "warm_up": Figures::of(&records, ..from),
+                    "after_gateway_kill": self.kill_gateway.then(after_kill),
                 }))
             },
         )

@@ -119,8 +119,10 @@ impl DelayLine {
         let _ = rustix::pipe::fcntl_setpipe_size(&pipe, PIPE_LEN);
         let (held, bundles, lateness) = Default::default();
         let count = std::thread::available_parallelism()?.get().div_ceil(CORES_A_CARRIER).min(CARRIERS_MAX);
-        let carriers = (0..count).map(|_| start_carrier(ip, Arc::clone(&lateness))).collect::<io::Result<_>>()?;
-        let mut line = Line { socket, ip, bundle_port, held, bundles, carriers, lateness: Arc::clone(&lateness) };
+        let carriers =
+            (0..count).map(|_| start_carrier(ip, Arc::clone(&lateness))).collect::<io::Result<_>>()?;
+        let mut line =
+            Line { socket, ip, bundle_port, held, bundles, carriers, lateness: Arc::clone(&lateness) };
         let (stop, stopped) = mpsc::channel();
         std::thread::Builder::new().name("delay line".into()).spawn(move || {
             let (pipe, mut unread, mut buffer) = (File::from(pipe), Vec::new(), vec![0; 1 << 16]);
@@ -287,7 +289,8 @@ mod tests {
         let receiver = UdpSocket::bind((ip, 0)).unwrap();
         receiver.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
         let _line = DelayLine::start(&folder.path().join("line"), ip, None).unwrap();
-        let (to, count, mut bytes) = (receiver.local_addr().unwrap(), 2 * SHARED_LETTERS_MIN as u8, Vec::new());
+        let (to, count, mut bytes) =
+            (receiver.local_addr().unwrap(), 2 * SHARED_LETTERS_MIN as u8, Vec::new());
         (0..count).for_each(|number| Letter { due: 0, to, labelled: vec![number] }.write(0, &mut bytes));
         Inlet::open(&folder.path().join("line")).unwrap().0.write_all(&bytes).unwrap();
         for number in 0..count {
