@@ -179,6 +179,33 @@ fn a_thawed_node_lands_no_late_write_at_an_owner_of_0_3_0() -> Checked {
     Ok(())
 }
 
+/// Only the key's members run on, and none of them follows the gateway. On odd seeds they restart too, so no clock is left
+/// that could show the pause.
+#[test]
+fn a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, _) = ring_with(seed, 0..12, Settings { trails_from: None, ..Settings::default() })?;
+        let (members, key) = (7..10, ring.keys_of(7).next().unwrap());
+        go_back_to_0_3_0(&mut ring, 0..if seed % 4 < 2 { 12 } else { 10 })?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(30 * SECOND)?;
+        let frozen: Vec<usize> = (0..=gateway).filter(|m| !members.contains(m)).collect();
+        frozen.iter().for_each(|&m| ring.world.freeze(m));
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(12 * SECOND)?;
+        if seed % 2 == 1 {
+            go_back_to_0_3_0(&mut ring, members.clone())?;
+        }
+        assert_eq!(ring.put(members.start, &key)?.err(), None, "seed {seed}");
+        let newer = ring.version(members.start, &key)?;
+        frozen.iter().for_each(|&m| ring.world.resume(m));
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(members.start, &key)?, newer, "seed {seed}");
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
 fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
     for m in machines {
         ring.world.crash(m);

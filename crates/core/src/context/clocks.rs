@@ -2,16 +2,21 @@
 //!
 //! An owner can't tell how long a write was on its way, so it begins one only by a time on its own clock. It read that
 //! clock before the reading came here, so a deadline that is reckoned from it is never later than the true one.
+//!
+//! An owner of 0.3.0 checks nothing else, and a reading from after a pause would give a write its whole time again. So
+//! most of the range's members must *vouch* that this node has missed no time. One of them has any newer write.
 
 use std::time::Duration;
 
 use super::pace::RealTime;
-
-use crate::types::{Boot, Id, Recent, least_elsewhere, secs};
+use super::ring_clock::Due;
+use crate::types::{Boot, Id, Peer, Recent, least_elsewhere, majority, secs};
 
 /// After this, the allowance for drift would take too much of a write's time.
 const READING_LIFE: Duration = secs(6);
 const RUNS_MAX: usize = 4096;
+/// Enough for several rosters of one owner.
+const VOUCHERS_MAX: usize = 32;
 
 /// One run of one node. Each has a clock of its own.
 pub(crate) type Run = (Id, Boot);
@@ -21,6 +26,8 @@ struct Clock {
     /// What it showed, and when that came here.
     reading: Option<(RealTime, RealTime)>,
     ask_at: RealTime,
+    /// Its fellow members, each with the earliest write that it vouched for after the reading.
+    vouchers: Vec<(Peer, Option<Due>)>,
 }
 
 #[derive(Default)]
@@ -32,7 +39,38 @@ impl Clocks {
     }
 
     pub fn note(&mut self, run: Run, shown: RealTime, now: RealTime) {
-        *self.of(run) = Clock { reading: Some((shown, now)), ask_at: now + READING_LIFE / 2 };
+        let clock = self.of(run);
+        (clock.reading, clock.ask_at) = (Some((shown, now)), now + READING_LIFE / 2);
+    }
+
+    pub fn vouchers(&self, run: Run) -> impl Iterator<Item = &Peer> {
+        self.0.peek(&run).into_iter().flat_map(|clock| &clock.vouchers).map(|(peer, _)| peer)
+    }
+
+    pub fn vouch(&mut self, run: Run, earliest: impl Fn(Id) -> Option<Due>) {
+        self.of(run).vouchers.iter_mut().for_each(|(peer, due)| *due = earliest(peer.id()));
+    }
+
+    /// Whether most of `members` vouch for a write. If not, they are asked with a new reading, by `retry_at`.
+    pub fn is_vouched_for(&mut self, run: Run, write: Due, members: &[Peer], retry_at: RealTime) -> bool {
+        let clock = self.of(run);
+        let is_member = |peer: &Peer| members.iter().any(|it| it.id() == peer.id());
+        let vouches =
+            |(peer, due): &&(Peer, Option<Due>)| is_member(peer) && due.is_some_and(|it| it <= write);
+        if clock.vouchers.iter().filter(vouches).count() >= majority(members.len()) {
+            return true;
+        }
+        if clock.vouchers.len() > VOUCHERS_MAX {
+            clock.vouchers.clear();
+        }
+        for member in members {
+            match clock.vouchers.iter_mut().find(|(peer, _)| peer.id() == member.id()) {
+                Some((peer, _)) => *peer = member.clone(),
+                None => clock.vouchers.push((member.clone(), None)),
+            }
+        }
+        clock.ask_at = clock.ask_at.min(retry_at);
+        false
     }
 
     /// A time that the run's clock will have reached by `deadline`.

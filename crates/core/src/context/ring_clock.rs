@@ -21,7 +21,7 @@ pub(crate) const LEAD_UNHEEDED_MICROS: i64 = 500_000;
 const SETTING_LEAP: Duration = secs(3600);
 
 /// When a write must have begun, on the driver's clock with the time that it missed added.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub(crate) struct Due(RealTime);
 
 #[derive(Default)]

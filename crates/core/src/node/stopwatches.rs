@@ -1,19 +1,27 @@
 //! How a node finds out that it was paused, among nodes of 0.3.0, which neither keep the ring's clock nor check a date.
 //!
-//! Each tells its own clock when asked, so a few serve as *stopwatches*: their readings are carried on from a time when
-//! they agreed with this node. A write goes to such an owner by a reading of its clock, which would give it its whole
-//! time again after a pause. So every reading is held until a poll that began later has counted the time missed.
+//! Each tells its own clock when asked, so each serves as a *stopwatch*: its readings are carried on from a time when
+//! it agreed with this node. A write goes to such an owner by a reading of its clock, which would give it its whole
+//! time again after a pause. So every reading is held until a later poll, of the owner's fellows too, has counted the
+//! time missed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
+use crate::context::ring_clock::{Due, LEAD_UNHEEDED_MICROS};
 use crate::ring::Overlay;
 use crate::types::{Features, Id, Peer, Sender, kept, secs};
 use crate::wire::{Outcome, RingTime, Submit, ToEntry, ToOwner};
 
-/// With the node itself, two of them outvote one wild clock.
-const STOPWATCHES: usize = 3;
+/// So many successors are read in each poll. With the node itself, two of them outvote one wild clock.
+const REGULARS: usize = 3;
+/// So many more are read in turn, before they have drifted far.
+const IN_TURN: usize = 3;
+/// How much of the table each poll searches for nodes of 0.3.0, if it knows of some and if not.
+const SEARCHED: usize = 256;
+const SEARCHED_IDLY: usize = 8;
 /// By then, a new run knows which nodes there are.
 const TABLE_TIME: Duration = secs(10);
 const HELD_MAX: usize = 4096;
@@ -21,15 +29,20 @@ const HELD_MAX: usize = 4096;
 #[derive(Clone, Debug)]
 pub struct Stopwatch {
     peer: Peer,
-    /// That of the last question.
-    serial: u64,
     /// The ring's time less its reading. It wraps.
-    offset: Option<u64>,
+    offset: u64,
+    /// It has kept time with this node for the whole life of any write that is due from then on.
+    vouches_from: Due,
 }
 
 #[derive(Default)]
 pub(super) struct Stopwatches {
+    /// In ID order.
     pub all: Vec<Stopwatch>,
+    /// The last poll's questions, by their serials.
+    asked: BTreeMap<u64, Peer>,
+    search_from: Id,
+    turn_from: Id,
     unknown_go_at: RealTime,
     held: Vec<(RealTime, Sender, ToEntry)>,
 }
@@ -40,39 +53,87 @@ impl Stopwatches {
         (self.all, self.unknown_go_at) = (all, now + TABLE_TIME);
     }
 
-    /// Returns those that it has asked. A ring with no node of 0.3.0 has none.
-    pub fn ask(&mut self, cx: &mut Context, ring: &Overlay, successors: &[Peer]) -> Vec<Peer> {
-        self.all.retain(|it| {
-            ring.latest(cx, &it.peer).boot == it.peer.boot
-                && (ring.record(it.peer.id()).is_some() || cx.pace.real_now() < self.unknown_go_at)
-                && ring.dead_since(it.peer.id()).is_none()
-        });
-        for peer in successors.iter().filter(|peer| !peer.supports(Features::RING_CLOCK)) {
-            let is_new = !self.all.iter().any(|it| it.peer.id() == peer.id() || it.peer.shares_host(peer));
-            if is_new && self.all.len() < STOPWATCHES {
-                self.all.push(Stopwatch { peer: peer.clone(), serial: 0, offset: None });
+    fn place(&self, id: Id) -> Result<usize, usize> {
+        self.all.binary_search_by_key(&id, |it| it.peer.id())
+    }
+
+    fn of(&self, peer: &Peer) -> Option<&Stopwatch> {
+        Some(&self.all[self.place(peer.id()).ok()?]).filter(|it| it.peer.boot == peer.boot)
+    }
+
+    /// Some nodes of 0.3.0 that have none yet.
+    pub fn unstarted(&mut self, cx: &Context, ring: &Overlay) -> Vec<Peer> {
+        let is_set = cx.ring_clock.is_set();
+        if !is_set && self.all.len() >= SEARCHED {
+            return Vec::new();
+        }
+        let count = if self.all.is_empty() && is_set { SEARCHED_IDLY } else { SEARCHED };
+        let successors = ring.successors();
+        let listed: Vec<&Peer> = ring.clockwise(self.search_from).take(count).collect();
+        self.search_from = listed.last().map_or(cx.me.id(), |peer| peer.id()).next();
+        let needs_one =
+            |it: &&Peer| !it.supports(Features::RING_CLOCK) && !cx.is_me(it) && self.of(it).is_none();
+        listed.into_iter().chain(&successors).filter(needs_one).cloned().collect()
+    }
+
+    /// Those to read in any poll. Until the clock is set that is all of them, since its steps put every one out.
+    pub fn due(&mut self, cx: &Context, ring: &Overlay) -> Vec<Peer> {
+        let mut due: Vec<Peer> = Vec::new();
+        for peer in ring.successors().into_iter().filter(|peer| self.of(peer).is_some()) {
+            if due.len() < REGULARS && !due.iter().any(|it| it.shares_host(&peer)) {
+                due.push(peer);
             }
         }
-        for Stopwatch { peer, serial, .. } in &mut self.all {
-            *serial = cx.next_serial();
-            let question = Submit::clock_question(*serial, (peer.boot, peer.incarnation), peer.id());
-            cx.send(&ring.latest_contact(cx, peer), ToOwner::Submit(question));
+        let count = if cx.ring_clock.is_set() { REGULARS + IN_TURN - due.len() } else { usize::MAX };
+        let (last, next) = self.all.split_at(self.place(self.turn_from).unwrap_or_else(|at| at));
+        for peer in next.iter().chain(last).take(count).map(|it| it.peer.clone()).collect::<Vec<_>>() {
+            self.turn_from = peer.id().next();
+            let is_there = ring.latest(cx, &peer).boot == peer.boot
+                && (ring.record(peer.id()).is_some() || cx.pace.real_now() < self.unknown_go_at);
+            if !is_there {
+                self.all.retain(|it| it.peer.id() != peer.id());
+            } else if ring.dead_since(peer.id()).is_none() {
+                due.push(peer);
+            }
         }
-        self.all.iter().map(|it| it.peer.clone()).collect()
+        due
     }
 
-    /// The time that a stopwatch shows, if this is its answer.
-    pub fn read(&mut self, cx: &Context, from: &Sender, message: &ToEntry) -> Option<RingTime> {
+    pub fn begin_poll(&mut self) {
+        self.asked.clear();
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, peer: &Peer) {
+        let serial = cx.next_serial();
+        self.asked.insert(serial, peer.clone());
+        let question = Submit::clock_question(serial, (peer.boot, peer.incarnation), peer.id());
+        cx.send(&peer.contact, ToOwner::Submit(question));
+    }
+
+    /// The time that a stopwatch shows, if this is its answer, and whether it was running already.
+    pub fn read(&mut self, cx: &Context, from: &Sender, message: &ToEntry) -> Option<(RingTime, bool)> {
         let ToEntry::Outcome { serial, outcome: Outcome::Expired { clock } } = *message else { return None };
-        let watch = self.all.iter_mut().find(|it| it.serial == serial && it.peer.boot == from.boot)?;
-        let offset = watch.offset.get_or_insert(cx.ring_clock.at(cx.pace.real_now()).0.wrapping_sub(clock));
-        Some(RingTime(clock.wrapping_add(*offset)))
+        let peer = self.asked.remove(&serial).filter(|peer| peer.boot == from.boot)?;
+        if let Some(watch) = self.of(&peer) {
+            return Some((RingTime(clock.wrapping_add(watch.offset)), true));
+        }
+        let time = cx.ring_clock.at(cx.pace.real_now());
+        let watch = Stopwatch { peer, offset: time.0.wrapping_sub(clock), vouches_from: first_unborn(cx) };
+        match self.place(from.id()) {
+            Ok(at) => self.all[at] = watch,
+            Err(at) => self.all.insert(at, watch),
+        }
+        Some((time, false))
     }
 
-    /// For one that a poll has found so many microseconds ahead.
-    pub fn reset(&mut self, id: Id, lead: i64) {
-        let offsets = self.all.iter_mut().filter(|it| it.peer.id() == id).filter_map(|it| it.offset.as_mut());
-        offsets.for_each(|offset| *offset = offset.wrapping_add_signed(-lead));
+    /// For one that a poll has found so many microseconds ahead. Returns the earliest write that it vouches for.
+    pub fn reset(&mut self, cx: &Context, id: Id, lead: i64) -> Option<Due> {
+        let watch = self.place(id).ok().map(|at| &mut self.all[at])?;
+        watch.offset = watch.offset.wrapping_add_signed(-lead);
+        if lead.abs() > LEAD_UNHEEDED_MICROS {
+            watch.vouches_from = first_unborn(cx);
+        }
+        Some(watch.vouches_from)
     }
 
     /// Gives a message back, unless it is a reading from a node that may check no date.
@@ -84,7 +145,7 @@ impl Stopwatches {
                     .is_some_and(|it| it.boot == from.boot && it.supports(Features::RING_CLOCK))
         };
         if !matches!(message, ToEntry::Outcome { outcome: Outcome::Expired { .. }, .. })
-            || checks_dates()
+            || checks_dates() && cx.clocks.vouchers((from.id(), from.boot)).next().is_none()
             || !kept("a-reading-waits-for-a-poll")
         {
             return Some(message);
@@ -99,8 +160,21 @@ impl Stopwatches {
         !self.held.is_empty()
     }
 
+    /// Those who are to vouch for the readings that are held.
+    pub fn vouchers(&self, cx: &Context, ring: &Overlay) -> Vec<Peer> {
+        let peers = self.held.iter().flat_map(|(_, from, _)| cx.clocks.vouchers((from.id(), from.boot)));
+        let peers: BTreeMap<Id, &Peer> = peers.filter(|it| !cx.is_me(it)).map(|it| (it.id(), it)).collect();
+        peers.into_values().map(|peer| ring.latest(cx, peer)).collect()
+    }
+
     /// The readings that had come when a poll began.
     pub fn release(&mut self, began: RealTime) -> Vec<(Sender, ToEntry)> {
         self.held.extract_if(.., |(at, ..)| *at <= began).map(|(_, from, message)| (from, message)).collect()
     }
+}
+
+/// No write that is due from then on has yet reached this node, or been given its fence.
+fn first_unborn(cx: &Context) -> Due {
+    let life = cx.config.drain_time + cx.config.deadline;
+    if cx.ring_clock.is_set() { cx.ring_clock.due(cx.pace.real_now() + life) } else { Due::default() }
 }

@@ -6,12 +6,13 @@
 //!
 //! But two hosts that agree on a later time outweigh any number. Many clocks can stop together, and none leap together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::stopwatches::Stopwatches;
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
+use crate::context::ring_clock::{Due, LEAD_UNHEEDED_MICROS};
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
 use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
@@ -87,6 +88,8 @@ struct Witness {
     peer: Peer,
     asked_at: RealTime,
     answer: Option<Answer>,
+    /// The nodes of one host lose time together, so only one of them has a voice.
+    has_voice: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -111,6 +114,8 @@ pub(super) struct Timekeeper {
     witnesses: Vec<Witness>,
     reach: Reach,
     pub stopwatches: Stopwatches,
+    /// This poll has started one. The clock is set after a poll that finds no more, so that they vouch for any write.
+    has_started_any: bool,
     nonce: u32,
     began: Option<RealTime>,
     /// The size of the table then.
@@ -128,6 +133,7 @@ impl Timekeeper {
             witnesses: Vec::new(),
             reach: Reach::One,
             stopwatches: Stopwatches::default(),
+            has_started_any: false,
             nonce: 0,
             began: None,
             ring_len: 0,
@@ -169,11 +175,20 @@ impl Timekeeper {
     }
 
     fn note_answer(&mut self, cx: &Context, from: &Sender, time: RingTime, is_set: bool) {
-        let is_awaited = |it: &&mut Witness| it.peer.id() == from.id() && it.answer.is_none();
-        if let Some(witness) = self.witnesses.iter_mut().find(is_awaited) {
-            let [least, most] =
-                [cx.pace.real_now(), witness.asked_at].map(|then| time.lead_over(cx.ring_clock.at(then)));
-            witness.answer = Some(Answer { time, lead: Lead { least, most: most.max(least) }, is_set });
+        let is_awaited = |it: &Witness| it.peer.id() == from.id() && it.answer.is_none();
+        let Some(at) = self.witnesses.iter().position(is_awaited) else { return };
+        let [least, most] = [cx.pace.real_now(), self.witnesses[at].asked_at]
+            .map(|then| time.lead_over(cx.ring_clock.at(then)));
+        self.witnesses[at].answer =
+            Some(Answer { time, lead: Lead { least, most: most.max(least) }, is_set });
+        let rank =
+            |it: &Witness| (it.answer.is_some_and(|it| it.is_set), it.peer.supports(Features::RING_CLOCK));
+        let witness = &self.witnesses[at];
+        let housemate =
+            self.witnesses.iter().position(|it| it.has_voice && it.peer.shares_host(&witness.peer));
+        if housemate.is_none_or(|other| rank(&self.witnesses[other]) < rank(witness)) {
+            housemate.into_iter().for_each(|other| self.witnesses[other].has_voice = false);
+            self.witnesses[at].has_voice = true;
         }
     }
 
@@ -185,8 +200,9 @@ impl Timekeeper {
         from: &Sender,
         message: ToEntry,
     ) -> Option<ToEntry> {
-        if let Some(time) = self.stopwatches.read(cx, from, &message) {
-            self.note_answer(cx, from, time, cx.ring_clock.is_set());
+        if let Some((time, was_running)) = self.stopwatches.read(cx, from, &message) {
+            self.has_started_any |= !was_running;
+            self.note_answer(cx, from, time, was_running && cx.ring_clock.is_set());
             return None;
         }
         match cx.me.supports(Features::RING_CLOCK) {
@@ -226,8 +242,12 @@ impl Timekeeper {
             (self.reach, self.began) = (Reach::Fellows, Some(now));
             self.ask_fellows(cx, ring, slots);
         } else if answers > 0 {
-            self.conclude(cx);
-            return self.stopwatches.release(first_asked_at);
+            let vouched = self.conclude(cx);
+            let readings = self.stopwatches.release(first_asked_at);
+            for (from, _) in &readings {
+                cx.clocks.vouch((from.id(), from.boot), |id| vouched.get(&id).copied());
+            }
+            return readings;
         } else if age >= CHECK_INTERVAL || self.is_urgent(cx) && age >= PATIENCE {
             cx.ring_clock.is_disputed = true;
             self.witnesses.clear();
@@ -275,20 +295,27 @@ impl Timekeeper {
         }
         (self.began, self.nonce, self.ring_len) = (Some(now), self.rng.u32(..), ring.listed_peer_count());
         (self.reach, cx.ring_clock.wants_check) = (if is_sure { Reach::One } else { Reach::Several }, false);
+        self.has_started_any = false;
+        self.stopwatches.begin_poll();
         match neighbour {
             Some(peer) => self.ask(cx, peer),
             None => self.ask_at_random(cx, ring),
         }
+        let (vouchers, unstarted) =
+            (self.stopwatches.vouchers(cx, ring), self.stopwatches.unstarted(cx, ring));
+        vouchers.into_iter().chain(unstarted).for_each(|peer| self.ask(cx, peer));
     }
 
     fn answers(&self) -> impl Iterator<Item = Answer> {
         self.witnesses.iter().filter_map(|witness| witness.answer)
     }
 
-    /// The nodes of one host lose time together, so a host has one voice.
+    fn voices(&self) -> impl Iterator<Item = &Witness> {
+        self.witnesses.iter().filter(|witness| witness.has_voice)
+    }
+
     fn is_unasked(&self, cx: &Context, peer: &Peer) -> bool {
-        peer.supports(Features::RING_CLOCK)
-            && !cx.is_me(peer)
+        !cx.is_me(peer)
             && !self.witnesses.iter().any(|it| it.peer.id() == peer.id() || it.peer.shares_host(peer))
     }
 
@@ -296,19 +323,16 @@ impl Timekeeper {
     fn ask_at_random(&mut self, cx: &mut Context, ring: &Overlay) {
         self.random_due = cx.pace.real_now() + RANDOM_INTERVAL;
         let successors = ring.successors();
-        for _ in self.witnesses.len()..if self.reach == Reach::One { 1 } else { HOSTS_ASKED } {
+        let asked = self.witnesses.iter().filter(|it| it.peer.supports(Features::RING_CLOCK)).count();
+        for _ in asked..if self.reach == Reach::One { 1 } else { HOSTS_ASKED } {
             let peers = ring.clockwise(Id(self.rng.u128(..))).chain(&successors);
-            let is_fit = |peer: &&Peer| self.is_unasked(cx, peer);
+            let is_fit = |peer: &&Peer| peer.supports(Features::RING_CLOCK) && self.is_unasked(cx, peer);
             let housemate = || successors.iter().find(is_fit).filter(|_| self.witnesses.is_empty());
             let stranger = peers.filter(is_fit).find(|peer| !peer.shares_host(&cx.me));
             let Some(peer) = stranger.or_else(housemate).cloned() else { break };
             self.ask(cx, peer);
         }
-        if !self.witnesses.iter().any(|it| !it.peer.supports(Features::RING_CLOCK)) {
-            let asked_at = cx.pace.real_now();
-            let asked = self.stopwatches.ask(cx, ring, &successors).into_iter();
-            self.witnesses.extend(asked.map(|peer| Witness { peer, asked_at, answer: None }));
-        }
+        self.stopwatches.due(cx, ring).into_iter().for_each(|peer| self.ask(cx, peer));
     }
 
     fn ask_fellows(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
@@ -322,22 +346,28 @@ impl Timekeeper {
     }
 
     fn ask(&mut self, cx: &mut Context, peer: Peer) {
+        if self.witnesses.iter().any(|it| it.peer.id() == peer.id()) {
+            return;
+        }
         let asked_at = cx.pace.real_now();
         let standing = cx.ring_clock.standing(asked_at).filter(|_| self.reach > Reach::One);
-        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing });
-        self.witnesses.push(Witness { peer, asked_at, answer: None });
+        match peer.supports(Features::RING_CLOCK) {
+            true => cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing }),
+            false => self.stopwatches.ask(cx, &peer),
+        }
+        self.witnesses.push(Witness { peer, asked_at, answer: None, has_voice: false });
     }
 
     /// A stopwatch only repeats this node's own time, so it votes only for want of others.
     fn voters(&self) -> impl Iterator<Item = Answer> {
         let keeps_time = |it: &&Witness| it.peer.supports(Features::RING_CLOCK);
-        let has_others = self.witnesses.iter().filter(keeps_time).any(|it| it.answer.is_some());
-        self.witnesses.iter().filter(move |it| keeps_time(it) || !has_others).filter_map(|it| it.answer)
+        let has_others = self.voices().any(|it| keeps_time(&it));
+        self.voices().filter(move |it| keeps_time(it) || !has_others).filter_map(|it| it.answer)
     }
 
     /// The answers of other hosts whose clocks are set.
     fn seconders<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Answer> + 'a {
-        let strangers = self.witnesses.iter().filter(|it| !it.peer.shares_host(&cx.me));
+        let strangers = self.voices().filter(|it| !it.peer.shares_host(&cx.me));
         strangers.filter_map(|it| it.answer).filter(|it| it.is_set)
     }
 
@@ -361,7 +391,8 @@ impl Timekeeper {
         seconded.map(|lead| lead.correction()).chain(stands.then_some(0)).max().unwrap_or(median.correction())
     }
 
-    fn conclude(&mut self, cx: &mut Context) {
+    /// Returns the earliest write that each witness vouches for.
+    fn conclude(&mut self, cx: &mut Context) -> BTreeMap<Id, Due> {
         let correction = if self.reach > Reach::One { self.correction(cx) } else { 0 };
         let agreeing = self.seconders(cx).filter(|it| it.lead.error_after(correction).is_some());
         let seconded = agreeing.min_by_key(|it| it.lead.most - it.lead.least).map(|it| it.time);
@@ -371,9 +402,12 @@ impl Timekeeper {
             correction.abs() <= TOLERANCE_MICROS && self.voters().any(|it| it.lead.error_after(0).is_some());
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
         let was_set = clock.is_set();
-        if self.voters().any(|it| it.is_set)
-            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME)
-        {
+        let is_settled = self.voters().any(|it| it.is_set)
+            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME);
+        let has_stopwatches = self.witnesses.iter().any(|it| !it.peer.supports(Features::RING_CLOCK));
+        let upsets_stopwatches =
+            self.has_started_any || has_stopwatches && correction.abs() > TOLERANCE_MICROS;
+        if is_settled && !upsets_stopwatches {
             clock.set(now + cx.config.drain_time);
         }
         clock.note_poll(self.witnesses[0].asked_at, self.reach == Reach::Fellows);
@@ -392,13 +426,20 @@ impl Timekeeper {
             Some(error) if dissenters.len() <= 1 => clock.confirm(error, now),
             _ => clock.is_disputed = true,
         }
+        // This node is in no quorum that saved a write while it was paused, so another voucher would be.
+        let mut vouched = BTreeMap::from([(cx.me.id(), Due::default())]);
         for Witness { peer, answer, .. } in self.witnesses.drain(..) {
-            answer
-                .into_iter()
-                .for_each(|it| self.stopwatches.reset(peer.id(), it.lead.after(correction).correction()));
+            let Some(Answer { lead, is_set, .. }) = answer else { continue };
+            let lead = lead.after(correction).correction();
+            let earliest = match peer.supports(Features::RING_CLOCK) {
+                true => (is_set && lead <= LEAD_UNHEEDED_MICROS).then(Due::default),
+                false => self.stopwatches.reset(cx, peer.id(), lead),
+            };
+            vouched.extend(earliest.map(|due| (peer.id(), due)));
         }
         if !was_set && cx.ring_clock.is_set() {
             cx.wake_after(cx.config.drain_time);
         }
+        vouched
     }
 }

@@ -6,7 +6,7 @@ use crate::context::ring_clock::Due;
 use crate::placement;
 use crate::serve::search::likely_members;
 use crate::serve::{Env, paths};
-use crate::types::{Ballot, Boot, Contact, Features, Id, Peer, Sender, ms, secs};
+use crate::types::{Ballot, Boot, Contact, Features, Id, Peer, Sender, kept, ms, secs};
 use crate::wire::{Expiry, Route, Submit, ToOwner};
 
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
@@ -54,10 +54,7 @@ impl Target {
 
     /// The owner, and then the key's other likely members that seem to be there.
     pub fn with_fellows(&self, env: &Env, key: Id) -> Vec<Peer> {
-        let mut members = match env.likely_route(key) {
-            Some(route) => route.roster.seats.iter().map(|seat| env.latest(seat)).collect(),
-            None => env.ring.guess(env.cx, key).map_or(Vec::new(), |around| likely_members(env, &around)),
-        };
+        let mut members = members_of(env, key);
         let is_gone = |id| env.cx.links.is_unresponsive(id, env.cx.now) || env.ring.dead_since(id).is_some();
         members.retain(|member| member.id() != self.id() && !is_gone(member.id()));
         members.insert(0, self.peer.clone());
@@ -94,10 +91,25 @@ impl Target {
             false => env.cx.clocks.translate((self.id(), self.boot), deadline, now),
         };
         if date.is_none_or(|date| date.error_ms.is_none()) || !self.peer.supports(Features::RING_CLOCK) {
+            let is_vouched_for = self.is_vouched_for(env, key, begin_by);
             self.keep_clock_known(env, key);
-            by_reading?;
+            by_reading.filter(|_| is_vouched_for)?;
         }
         Some(Expiry::At { owners_clock: by_reading.unwrap_or_default().as_micros(), date })
+    }
+
+    /// Whether this run checks dates, or else the key's members rule out that the write waited through a pause.
+    fn is_vouched_for(&self, env: &mut Env, key: Id, begin_by: Due) -> bool {
+        if self.peer.supports(Features::RING_CLOCK)
+            || self.boot == env.cx.me.boot
+            || !env.cx.me.supports(Features::RING_CLOCK)
+        {
+            return true;
+        }
+        let retry_at = env.cx.pace.real_now() + paths::timeout(env, self.id()) / 2;
+        let members = members_of(env, key);
+        env.cx.clocks.is_vouched_for((self.id(), self.boot), begin_by, &members, retry_at)
+            || !(kept("members-vouch-for-a-reading") && kept("a-reading-waits-for-a-poll"))
     }
 
     /// Asks for a reading if there is none, or the last is growing old.
@@ -157,5 +169,12 @@ impl Target {
                 && links.detour(id, now).is_none();
             heard_within(FAR_TRUST).or(listed.filter(|_| is_watched)) == Some(true)
         }
+    }
+}
+
+fn members_of(env: &Env, key: Id) -> Vec<Peer> {
+    match env.likely_route(key) {
+        Some(route) => route.roster.seats.iter().map(|seat| env.latest(seat)).collect(),
+        None => env.ring.guess(env.cx, key).map_or(Vec::new(), |around| likely_members(env, &around)),
     }
 }
