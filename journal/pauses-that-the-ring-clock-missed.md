@@ -60,7 +60,7 @@ That owner checks no date, so only a reading of its clock from before the pause 
 
 ## An attempt to refute the last case
 
-An independent review, by reading alone. **It falls, and is a [bug](../docs/known-issues.md).**
+An independent review, by reading alone. **It fell, and is mended.**
 
 The argument shows that a node needs an earlier reading from hosts that ran. It does not show that three successors are all that it can hold. In a ring of twelve hosts, pause the entry node with those three:
 eight ran, they can save a newer value, and the late write undoes it. Eleven readings would have shown the pause, at a few packets a second.
@@ -68,7 +68,18 @@ eight ran, they can save a newer value, and the late write undoes it. Eleven rea
 Nor does a large ring force it. A write can be dated by a reading that was taken before the write arrived, and any other can be refused, as before the clock is set.
 That would fail first writes to strangers, so it is a price and no proof.
 
-**Fix.** While the ring has nodes of 0.3.0, keep a stopwatch on each such host, up to a few hundred, and read them in turn. Before a held reading is released, ask the stopwatches among that range's members too: a write that was saved meanwhile reached a quorum of them.
-In a larger ring, refuse a write for which the node has none, and start them.
+## The fix
 
-**Test.** `a_thawed_node_lands_no_late_write_at_an_owner_of_0_3_0`, with the entry node's stopwatches and every upgraded host frozen beside it, and a newer put through a host that ran. The newer value stays.
+A node keeps a stopwatch on every node of 0.3.0 in its table, and finds up to 256 more in each poll. The poll that releases a reading also asks the key's members.
+A write goes to an owner of 0.3.0 only if most of them *vouch* for it. Any majority has a member of the quorum that saved a newer value, and that member ran.
+
+| choice | why |
+| --- | --- |
+| A stopwatch vouches only for writes whose whole life it has seen | To ask the members is not enough. If they restarted during the pause, their new stopwatches show nothing, and the story lands its late write. |
+| One that is found over 0.5 s off begins again | One host ahead does not move the ring's clock. Its stopwatch was then put right, and the next poll would have cleared the write. |
+| No limit of a few hundred, which the review proposed | A gateway of a larger mixed ring would refuse most writes for as long as the upgrade lasts. |
+| The clock is set only after a poll that starts no stopwatch | Otherwise a node that has just been upgraded refuses Redis writes for 7 s. That still holds beyond the first 256 old nodes. |
+
+**Cost.** After most of a key's members of 0.3.0 restart, writes are refused for 1.3 s over HTTP and 7.3 s over Redis, by calculation. They wait out their time first. The core gains about 130 lines.
+
+**Test.** `a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0` fails on the earlier code, and without the clause `members-vouch-for-a-reading`. The model checker has no clocks, so it was not used.
