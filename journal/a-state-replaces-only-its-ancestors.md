@@ -54,7 +54,7 @@ Waiting for A would break promise 9, and a counter that no snapshot takes back n
 **Ranges without trails**, which a ring has until it requires this release, keep rule 21 and its waits. I took it that nothing in our nodes can protect them: any of their seats may be of 0.3.0, and
 an owner and a quorum of that release lose the put among themselves. On ranges with trails both waits are gone, and so is the round of heartbeats before each purge.
 
-This protects what is stored. Until it is found out, such an owner can still answer a listing or a batch of gets from its own copy.
+This protects what is stored. Listings and batches of gets, which come from the owner's own copy, needed [a rule of their own](an-owner-remembers-what-it-sent.md).
 
 The argument assumes three things:
 
