@@ -9,6 +9,7 @@
 mod bounds;
 pub mod cache;
 mod clients;
+pub mod horizon;
 pub mod logbook;
 mod member;
 mod owner;

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use ringkeep_core::rules::descent::Verdict;
-use ringkeep_core::rules::{self, Cell, Holding, Slot, Withdrawal};
+use ringkeep_core::rules::{self, Cell, Fetched, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState};
 use ringkeep_core::{
     Ballot, Boot, Contact, Features, NodeKey, Peer, PeerInfo, Profile, Record, Roster, Stamp, TickBounds,
@@ -116,7 +116,16 @@ impl Member {
         self.under(ballot, |_| ()).map(|(vote, ())| vote)
     }
 
-    pub fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {
+    pub fn fetched(&mut self, ballot: Ballot, roster: &Roster, trails: &Trails) -> Option<Fetched> {
+        let (vote, (stamp, content)) = self.fetch(ballot, roster.nonce)?;
+        let value = self.disk.value.filter(|_| content != Content::Unknown && roster.keeps_trails());
+        let record = value.and_then(|value| trails.record(value));
+        let is_sealed = vote.is_some() && self.holding()?.seal_state.seal.is_some();
+        let horizon = if content == Content::Absent { self.holding()?.horizon() } else { Default::default() };
+        Some(Fetched { vote, stamp, content, record, is_sealed, horizon })
+    }
+
+    fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {
         let cell = self.cell();
         if self.holding()?.is_witness(nonce) {
             return Some((None, (Stamp::first(ballot.epoch), cell.content())));

@@ -5,8 +5,7 @@
 use std::time::Duration;
 
 use ringkeep_core::rules::descent::Unchosen;
-use ringkeep_core::rules::{self, Electorate, Fetched, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
-use ringkeep_core::wire::Content;
+use ringkeep_core::rules::{self, Electorate, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
 use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
@@ -147,12 +146,7 @@ impl Owner {
                 let is_source =
                     |seat| electorate.reads_from_seat(seat) && electorate.reads_from_run(member.me.boot);
                 self.roster.seat_of(member.me.id()).is_none_or(is_source).then_some(())?;
-                let (vote, (stamp, content)) = member.fetch(self.ballot, self.roster.nonce)?;
-                let value =
-                    member.disk.value.filter(|_| content != Content::Unknown && self.roster.keeps_trails());
-                let record = value.and_then(|value| clients.trails.record(value));
-                let is_sealed = vote.is_some() && member.holding()?.seal_state.seal.is_some();
-                recall.add(Fetched { vote, stamp, content, record, is_sealed });
+                recall.add(member.fetched(self.ballot, &self.roster, &clients.trails)?);
             }
             Phase::Leading(_) | Phase::Sealing { .. } => return None,
         }

@@ -126,6 +126,24 @@ fn a_recovery_goes_wrong_without_any_one_clause() {
 }
 
 #[test]
+fn a_forgotten_put_is_undone_without_any_one_clause() {
+    use ringkeep_model::horizon::{STORIES, explore};
+    for (name, clause) in [
+        ("absent", "a-horizon-waits-for-a-match"),
+        ("new-put", "a-horizon-waits-for-a-match"),
+        ("absent", "a-member-that-is-ahead-is-no-match"),
+        ("absent", "an-absence-brings-its-horizon"),
+        ("grave", "an-absence-brings-its-horizon"),
+        ("late-answers", "an-answer-names-its-sweep"),
+        ("late-answers-to-a-seal", "an-answer-names-its-sweep"),
+    ] {
+        let story = STORIES.iter().find(|story| story.name == name).expect("a story");
+        let finding = explore(*story, 1, move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "{name} is safe without {clause}");
+    }
+}
+
+#[test]
 fn a_cache_revives_a_delete_without_any_one_clause() {
     for clause in ["a-cache-gives-only-what-a-member-has", "a-chunk-redeems-only-its-own-offer"] {
         let finding = ringkeep_model::cache::explore(move || remove_clause(Some(clause)));

@@ -16,3 +16,12 @@ fn a_node_that_is_put_back_gives_no_request_the_number_of_another() {
     println!("serials: {} states", finding.states);
     assert_eq!((finding.fault, finding.is_complete), (None, true));
 }
+
+#[test]
+fn no_horizon_or_late_answer_undoes_a_forgotten_put() {
+    for story in ringkeep_model::horizon::STORIES {
+        let finding = ringkeep_model::horizon::explore(*story, 2, || ());
+        println!("{}: {} states", story.name, finding.states);
+        assert_eq!((finding.fault, finding.is_complete), (None, true), "{}", story.name);
+    }
+}

@@ -15,7 +15,7 @@ use crate::types::{
 };
 use crate::wire::{
     Accept, Class, Content, Contents, Leg, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,
-    TickReport, ToEntry, ToMember, ToOwner, Unproven,
+    SweepEcho, TickReport, ToEntry, ToMember, ToOwner, Unproven,
 };
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
@@ -208,7 +208,7 @@ pub(crate) fn store_cell(
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal, unproven, ticks, leg, .. } = sweep;
+    let Sweep { order, contents, seal, unproven, ticks, leg, print } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }
@@ -221,7 +221,9 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     let matched = match contents {
         Contents::Digest(theirs) => match env.disk.summary(order.span) {
             None => return,
-            Some(own) if own == theirs || !kept("digests-must-match") && own.count == theirs.count => Ok(()),
+            Some(own) if own == theirs || !kept("digests-must-match") && own.count == theirs.count => {
+                Ok(false)
+            }
             Some(own) => Err(Reply::Differs(own)),
         },
         Contents::Records { named, full } => {
@@ -230,13 +232,14 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
             match match_records(env, (order, unproven), (horizon, seal.is_some()), records, named, full) {
                 Err(Mismatch::Forked) => return report_fork(env, from, order),
                 Err(Mismatch::Lacks(ids)) => Err(Reply::Lacks(ids)),
-                Ok(()) => Ok(()),
+                Ok(is_ahead) => Ok(is_ahead),
             }
         }
     };
-    if let Err(reply) = matched {
-        return env.cx.send(from, order.answer(reply));
-    }
+    let echo = match matched {
+        Ok(is_ahead) => print.map(|print| SweepEcho { print, is_ahead }),
+        Err(reply) => return env.cx.send(from, order.answer(reply)),
+    };
     let is_spent = |own| own < stamp || !kept("a-sweep-keeps-newer-tombstones");
     env.disk.remove_tombstones(order.span, |own| is_spent(own) && kept("a-sweep-removes-tombstones"));
     env.disk.slots.update(order.span, |holding| {
@@ -244,7 +247,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         holding.sweep(stamp, seal.clone())
     });
     let report = ticks.map(|_| report_ticks(env, order.span));
-    env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote, report)));
+    env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote, report, echo)));
 }
 
 enum Mismatch {
@@ -252,7 +255,7 @@ enum Mismatch {
     Forked,
 }
 
-/// Makes the keys whose state is older than a sweep match it, or changes nothing.
+/// Makes the keys whose state is older than a sweep match it, or changes nothing. Returns whether another differs.
 fn match_records(
     env: &mut Env,
     (order, unproven): (Order, Option<Unproven>),
@@ -260,7 +263,7 @@ fn match_records(
     records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
-) -> Result<(), Mismatch> {
+) -> Result<bool, Mismatch> {
     let stamp = order.stamp();
     env.cx.counters.copied_bytes_received += full.iter().map(Record::len).sum::<usize>() as u64;
     let mut own: BTreeMap<Id, (Stamp, Option<Record>)> =
@@ -289,6 +292,8 @@ fn match_records(
     if is_seal && own.keys().any(outlives_seal) {
         return Err(Mismatch::Forked);
     }
+    let differs = |id: &Id| own_record(*id).map(Record::name) != wanted.get(id).map(|(name, _)| *name);
+    let is_ahead = own.keys().chain(wanted.keys()).any(|id| !is_older(*id) && differs(id));
     let mut changes: Vec<(Id, Option<Record>)> =
         own.keys().filter(|id| !wanted.contains_key(id) && is_older(**id)).map(|id| (*id, None)).collect();
     let mut lacking = Vec::new();
@@ -317,7 +322,7 @@ fn match_records(
         aside::keep_if_unproven(env, unproven, (id, own_stamp), own_record(id), record.as_ref());
         env.disk.copy_record(id, own_record(id), record, stamp);
     }
-    Ok(())
+    Ok(is_ahead)
 }
 
 /// The parts of a span where this node is a witness of the roster with that nonce.
@@ -345,7 +350,9 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<V
     let record = record_unless_had(cell, content, have);
     let is_sealed =
         vote.is_some() && env.disk.slots.holding(id).is_some_and(|(_, it)| it.seal_state.seal.is_some());
-    let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery, is_sealed };
+    let holding = env.disk.slots.holding(id).filter(|_| content == Content::Absent);
+    let horizon = holding.map(|(_, it)| it.horizon());
+    let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery, is_sealed, horizon };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
 }
 

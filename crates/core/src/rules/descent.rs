@@ -31,6 +31,13 @@ pub fn includes(later: Option<&Record>, earlier: Option<&Record>, horizon: Tick)
         }
 }
 
+/// The horizon that counts when an absence meets `record`. A `known` one may have risen in a history that the owner
+/// forgot, so a live record gives way only to the one that came `with_absence`.
+pub fn horizon_over(record: Option<&Record>, known: Tick, with_absence: Tick) -> Tick {
+    let is_live = record.is_some_and(|record| !record.is_grave());
+    if is_live && kept("an-absence-brings-its-horizon") { with_absence } else { known.max(with_absence) }
+}
+
 /// What a vote names the state by, since both histories may have used its sequence number.
 pub fn salt_of(record: Option<&Record>) -> Option<u32> {
     Some(record?.trail.as_ref()?.salt as u32)
@@ -82,6 +89,10 @@ pub enum Verdict {
 }
 
 impl Holding {
+    pub fn horizon(&self) -> Tick {
+        self.ticks.into_iter().chain(self.roster.ticks).map(|bounds| bounds.horizon).max().unwrap_or_default()
+    }
+
     /// For a write, or for one key of a sweep, which comes with a `horizon`.
     pub fn judge(&self, own: &Cell, stamp: Stamp, next: Option<&Record>, horizon: Option<Tick>) -> Verdict {
         let ((own_stamp, content), own) = (self.state_of(own), own.record.as_ref());
@@ -92,18 +103,16 @@ impl Holding {
         {
             return Verdict::Sound;
         }
-        let known = self.ticks.into_iter().chain(self.roster.ticks).map(|bounds| bounds.horizon);
+        let horizon_over_own = horizon_over(own, self.horizon(), horizon.unwrap_or_default());
         if stamp <= own_stamp {
             // The vote for a later state counts for this one too, if the owner made both.
             if kept("a-vote-is-for-the-state-held") { Verdict::Doubtful } else { Verdict::Sound }
         } else if self.seal_under(stamp.ballot).is_some() && kept("sealed-contents-are-final") {
             Verdict::Forked
-        } else if includes(next, own, known.chain(horizon).max().unwrap_or_default())
-            || !kept("a-state-replaces-only-its-ancestors")
-        {
+        } else if includes(next, own, horizon_over_own) || !kept("a-state-replaces-only-its-ancestors") {
             Verdict::Sound
         } else if next.is_none() && horizon.is_none() {
-            // This member may have missed the horizon that a purge went by.
+            // This member may have missed a delete, or the horizon that its purge went by.
             Verdict::Doubtful
         } else {
             Verdict::Forked

@@ -9,6 +9,7 @@ mod acceptor;
 pub mod apply;
 pub mod cache;
 pub mod descent;
+pub mod echo;
 mod promises;
 pub mod proof;
 mod quorum;

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::descent::{backers_max, includes};
+use super::descent::{backers_max, horizon_over, includes};
 use super::{Electorate, Votes, is_own_word};
 use crate::types::{Record, RosterInfo, Stamp, Tick, Vote, kept, majority};
 use crate::wire::Content;
@@ -19,11 +19,14 @@ pub struct Fetched {
     pub content: Content,
     pub record: Option<Record>,
     pub is_sealed: bool,
+    /// Beside an absence, the horizon that the member knows.
+    pub horizon: Tick,
 }
 
 impl Fetched {
     /// For two states of one ballot. Nothing follows a seal.
     fn stands_for(&self, other: &Fetched, horizon: Tick) -> bool {
+        let horizon = horizon_over(other.record.as_ref(), horizon, self.horizon);
         match other.is_sealed && kept("no-state-follows-a-seal") {
             true => self.content == other.content,
             false => includes(self.record.as_ref(), other.record.as_ref(), horizon),

@@ -11,12 +11,14 @@ pub struct Ticks {
     offered: TickBounds,
     /// What every later orderer will hear of.
     synced: TickBounds,
+    /// Up to here, this orderer has forgotten no write that a quorum has.
+    matched: Tick,
 }
 
 impl Ticks {
     /// `bounds` are the roster's, which every orderer of the epoch has.
     pub fn of_epoch(bounds: TickBounds) -> Ticks {
-        let mut ticks = Ticks { synced: bounds, ..Ticks::default() };
+        let mut ticks = Ticks { synced: bounds, matched: bounds.ceiling, ..Ticks::default() };
         ticks.inherit(bounds);
         ticks
     }
@@ -62,6 +64,19 @@ impl Ticks {
         self.synced = self.synced.highest(bounds);
     }
 
+    /// A quorum has held just this orderer's records, in sweeps of the whole span that began at `tick` or later.
+    pub fn note_matched(&mut self, tick: Tick) {
+        self.matched = self.matched.max(tick);
+    }
+
+    /// Rule 22: an absence replaces whatever is under the horizon, so that must not pass a forgotten write.
+    pub fn horizon_max(&self) -> Tick {
+        match kept("a-horizon-waits-for-a-match") {
+            true => self.matched.max(self.offered.horizon),
+            false => Tick(u64::MAX),
+        }
+    }
+
     pub fn is_synced(&self) -> bool {
         self.synced == self.offered
     }
@@ -87,12 +102,18 @@ impl Ticks {
         if kept("seals-carry-tick-bounds") { bounds } else { TickBounds::default() }
     }
 
+    /// Whether each span may take the other's horizon.
+    pub fn may_join(self, other: Ticks) -> bool {
+        self.joined(other).offered.horizon <= self.horizon_max().min(other.horizon_max())
+    }
+
     /// For two spans that become one.
     pub fn joined(self, other: Ticks) -> Ticks {
         Ticks {
             now: self.now.max(other.now),
             offered: self.offered.across(other.offered),
             synced: self.synced.lowest(other.synced),
+            matched: self.matched.min(other.matched),
         }
     }
 }

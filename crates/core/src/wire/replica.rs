@@ -436,6 +436,17 @@ pub struct Sweep {
     /// Where this roster or the next keeps trails.
     #[n(5)] pub ticks: Option<TickBounds>,
     #[n(6)] pub leg: Option<Leg>,
+    /// For the answer to repeat.
+    #[n(7)] pub print: Option<u64>,
+}
+
+/// What a member adds to its answer to a sweep that has a print. Release 0.3.0 has neither.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct SweepEcho {
+    #[n(0)] pub print: u64,
+    /// It has kept another state of some key, for its later stamp.
+    #[n(1)] pub is_ahead: bool,
 }
 
 /// What a member adds to a promise, or to its answer to a sweep, where trails are kept.
@@ -492,9 +503,11 @@ pub enum Reply {
         /// The sender has a recovery's seal there, so its stamp may outrank writes that it never saw.
         #[n(4)] #[cbor(default)] is_under_recovery: bool,
         #[cbor(n(5), default, skip_if = "codec::is_false")] is_sealed: bool,
+        /// Beside an absence, the horizon that the sender knows.
+        #[n(6)] horizon: Option<Tick>,
     },
     #[n(3)] Surveyed(#[n(0)] Surveyed),
-    #[n(4)] Swept(#[n(0)] Vote, #[n(1)] Option<TickReport>),
+    #[n(4)] Swept(#[n(0)] Vote, #[n(1)] Option<TickReport>, #[n(2)] Option<SweepEcho>),
     /// To a sweep by digest.
     #[n(5)] Differs(#[n(0)] Summary),
     /// To a sweep that only named these records.
@@ -506,7 +519,7 @@ pub enum Reply {
 impl Reply {
     pub fn vote(&self) -> Option<Vote> {
         match self {
-            Reply::Alive { vote, .. } | Reply::Promised { vote, .. } | Reply::Swept(vote, _) => Some(*vote),
+            Reply::Alive { vote, .. } | Reply::Promised { vote, .. } | Reply::Swept(vote, ..) => Some(*vote),
             Reply::Fetched { vote, .. } | Reply::Surveyed(Surveyed { vote, .. }) => *vote,
             Reply::Differs(_) | Reply::Lacks(_) | Reply::Filling { .. } => None,
         }

@@ -3,6 +3,7 @@
 mod abandoned;
 mod caches;
 mod feed;
+mod forgotten_puts;
 mod idempotency;
 mod intact;
 mod last_copies;

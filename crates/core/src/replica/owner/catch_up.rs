@@ -254,7 +254,15 @@ impl Claim {
                 member::sweep(
                     env,
                     &me,
-                    Sweep { order, contents, seal: Some(next.clone()), unproven, ticks: None, leg: None },
+                    Sweep {
+                        order,
+                        contents,
+                        seal: Some(next.clone()),
+                        unproven,
+                        ticks: None,
+                        leg: None,
+                        print: None,
+                    },
                 );
             }
         }

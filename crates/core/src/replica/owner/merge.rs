@@ -20,6 +20,7 @@ impl Owner {
             return;
         }
         let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
+        let is_alike = is_alike && left.ticker.ticks.may_join(right.ticker.ticks);
         if is_spoken_for && !is_alike {
             return;
         }

@@ -209,6 +209,9 @@ impl Owner {
         {
             return;
         }
+        if matches!(reply, Reply::Swept(.., Some(echo)) if !claim.awaits(from, (at, tag), echo)) {
+            return claim.note_answer(env, from);
+        }
         claim.hear_ticks(env, from, (at, tag), &reply);
         if matches!(reply, Reply::Alive { .. } | Reply::Swept(..)) {
             claim.note_answer(env, from);
@@ -245,8 +248,13 @@ impl Owner {
             Reply::Fetched { is_under_recovery: true, .. }
             | Reply::Surveyed(Surveyed { is_under_recovery: true, .. })
                 if claim.sealed_into().is_none() => {}
-            Reply::Fetched { vote, stamp, content, record, is_sealed, .. } => {
-                claim.handle_fetched(env, (at, tag), Fetched { vote, stamp, content, record, is_sealed });
+            Reply::Fetched { vote, stamp, content, record, is_sealed, horizon, .. } => {
+                let horizon = horizon.unwrap_or_default();
+                claim.handle_fetched(
+                    env,
+                    (at, tag),
+                    Fetched { vote, stamp, content, record, is_sealed, horizon },
+                );
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),
             Reply::Filling { fence, .. } if is_a_recovery_ahead(fence, claim.roster.epoch) => {}

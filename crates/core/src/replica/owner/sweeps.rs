@@ -13,8 +13,9 @@ use super::state::sweeps::{Flight, Means, Pulling, Step, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::rules::echo::print_of;
 use crate::types::{Id, Intake, Record, Sender, Span, Time, codec, kept, ms, secs};
-use crate::wire::{Accept, Contents, Reply, SHORT_MESSAGE_LEN, Sweep, ToMember};
+use crate::wire::{Accept, Contents, Reply, SHORT_MESSAGE_LEN, Sweep, SweepEcho, ToMember};
 
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
@@ -99,7 +100,15 @@ impl Claim {
         member::sweep(
             env,
             &me,
-            Sweep { order, contents, seal: None, unproven: None, ticks: self.ticks_for_sweep(), leg: None },
+            Sweep {
+                order,
+                contents,
+                seal: None,
+                unproven: None,
+                ticks: self.ticks_for_sweep(),
+                leg: None,
+                print: None,
+            },
         );
     }
 
@@ -125,7 +134,14 @@ impl Claim {
         !matches!(&self.phase, Phase::Sealing(seal) if seal.drawn_at.is_none())
     }
 
-    fn messages_for(&self, env: &mut Env, span: Span, step: Step, tags: (u64, u64)) -> Vec<ToMember> {
+    fn messages_for(
+        &self,
+        env: &mut Env,
+        span: Span,
+        step: Step,
+        tags: (u64, u64),
+        print: u64,
+    ) -> Vec<ToMember> {
         let (write_order, order) = (self.order(self.span, tags.0), self.order(span, tags.1));
         let (writes, contents) = match step {
             Step::Sweep { writes, contents } => (writes, contents),
@@ -153,8 +169,8 @@ impl Claim {
                 .into(),
             )
         };
-        let sweep =
-            ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks: self.ticks_for_sweep(), leg });
+        let (ticks, print) = (self.ticks_for_sweep(), Some(print));
+        let sweep = ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks, leg, print });
         writes.into_iter().map(accept).chain([sweep]).collect()
     }
 
@@ -174,14 +190,23 @@ impl Claim {
             // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
             let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
             self.followers[index].sweeps.requeue_overdue(env);
-            while let Some((span, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
-                let messages = self.messages_for(env, span, step, (write_tag, tag));
+            while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
+                let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
+                let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
+                let messages = self.messages_for(env, span, step, (write_tag, tag), print);
                 let follower = &mut self.followers[index];
                 let timeout = follower.send(env, messages, &means, is_urgent);
                 let resend_at = env.cx.wake_after(timeout);
-                follower.sweeps.in_flight.push(Flight { span, means, tag, timeout, resend_at });
+                follower.sweeps.in_flight.push(Flight { span, means, tag, print, timeout, resend_at });
             }
         }
+    }
+
+    /// Whether an answer is to a sweep that is in flight, and not to a forgotten one with the same tag.
+    pub fn awaits(&self, from: &Sender, (at, tag): (Id, u64), echo: SweepEcho) -> bool {
+        let own = self.followers.iter().filter(|follower| follower.peer.id() == from.id());
+        let mut flights = own.flat_map(|follower| &follower.sweeps.in_flight);
+        flights.any(|flight| (flight.span.first, flight.tag) == (at, tag) && echo.answers(flight.print))
     }
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {

@@ -111,7 +111,7 @@ impl Case {
                         }),
                     )
                 }
-                Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote, None)),
+                Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote, None, None)),
                 Message::Election(ToElection::Beat { order, .. }) => {
                     (order, Reply::Alive { vote, peer: None, seen: None })
                 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::state::phase::Phase;
-use super::ticker::Raise;
+use super::ticker::Tally;
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
@@ -12,7 +12,7 @@ use crate::types::{
     Birth, Features, Id, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write, least_elsewhere,
     secs,
 };
-use crate::wire::Reply;
+use crate::wire::{Reply, SweepEcho};
 
 const REVIEW_GAP: Duration = secs(1);
 /// An entry node's clock may be so far ahead of the members' at no cost.
@@ -90,7 +90,8 @@ impl Claim {
 
     /// Call it before the reply is counted.
     pub fn hear_ticks(&mut self, env: &Env, from: &Sender, (at, tag): (Id, u64), reply: &Reply) {
-        let (Reply::Promised { vote, ticks: Some(report), .. } | Reply::Swept(vote, Some(report))) = *reply
+        let (Reply::Promised { vote, ticks: Some(report), .. } | Reply::Swept(vote, Some(report), _)) =
+            *reply
         else {
             return;
         };
@@ -98,11 +99,19 @@ impl Claim {
         if matches!(self.phase, Phase::Preparing(_)) {
             self.ticker.ticks.note_promise(report.bounds);
             self.ticker.dates.note_past(report.bounds.past, env.cx.pace.real_now());
-        } else if matches!(reply, Reply::Swept(..)) && at <= report.last {
-            self.ticker.note_swept((from.boot, vote), tag, Span::new(at, report.last));
-            let is_synced = |raise: &mut Raise| raise.votes_for(self.span).is_quorum(self.roster.size());
-            if let Some(raise) = self.ticker.raise.take_if(is_synced) {
-                self.ticker.ticks.note_synced(raise.bounds);
+        } else if let Reply::Swept(.., echo) = *reply
+            && at <= report.last
+        {
+            let (voter, swept) = ((from.boot, vote), (tag, Span::new(at, report.last)));
+            let (ticker, claim) = (&mut self.ticker, (&self.roster, self.span));
+            if let Some(bounds) = Tally::count(&mut ticker.raise, voter, swept, claim) {
+                ticker.ticks.note_synced(bounds);
+            }
+            if echo.map_or(from.id() == env.cx.me.id(), SweepEcho::is_match)
+                && let Some(tick) = Tally::count(&mut ticker.matching, voter, swept, claim)
+            {
+                ticker.ticks.note_matched(tick);
+                ticker.review_at = env.cx.now;
             }
         }
     }
@@ -122,7 +131,12 @@ impl Claim {
             let (ticks, lead) = (self.ticker.ticks, env.cx.config.trails.ceiling_lead);
             // Otherwise each change of owner would put the ticks a whole lead further ahead.
             let lead = lead.saturating_sub(self.ticker.ahead_by()).max(lead.min(LEAD_MIN));
-            let horizon = self.horizon_due(env);
+            let mut horizon = self.horizon_due(env);
+            if horizon.take_if(|due| *due > ticks.horizon_max()).is_some() {
+                self.ticker
+                    .matching
+                    .get_or_insert_with(|| Tally::new(ticks.now(), env.cx.next_serial(), now));
+            }
             // An idle range's own passes come often enough to carry the ceiling.
             let is_low =
                 ticks.offered().ceiling - ticks.now() < if is_pass_due { lead * 3 / 4 } else { lead / 4 };
@@ -136,12 +150,13 @@ impl Claim {
                 let bounds = TickBounds { ceiling: ticks.now() + lead, horizon, past };
                 self.ticker.raised_at = real_now;
                 self.ticker.ticks.offer(bounds);
-                let (bounds, tag) = (self.ticker.ticks.offered(), env.cx.next_serial());
-                self.ticker.raise = Some(Raise { bounds, tag, swept: Default::default(), retry_at: now });
+                self.ticker.raise = Some(Tally::new(self.ticker.ticks.offered(), env.cx.next_serial(), now));
             }
         }
-        if let Some(raise) = self.ticker.raise.as_mut().filter(|raise| raise.retry_at <= now) {
-            (raise.retry_at, self.pass_at) = (now + RAISE_TIME_MAX, now);
+        let retries = self.ticker.raise.iter_mut().map(|tally| &mut tally.retry_at);
+        let retries = retries.chain(self.ticker.matching.iter_mut().map(|tally| &mut tally.retry_at));
+        for retry_at in retries.filter(|at| **at <= now) {
+            (*retry_at, self.pass_at) = (now + RAISE_TIME_MAX, now);
         }
     }
 }

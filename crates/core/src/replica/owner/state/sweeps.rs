@@ -58,6 +58,7 @@ pub struct Flight {
     pub span: Span,
     pub means: Means,
     pub tag: u64,
+    pub print: u64,
     pub timeout: Duration,
     pub resend_at: Time,
 }
@@ -135,7 +136,7 @@ impl Sweeps {
     }
 
     /// The next step that the window, the line and the disk allow.
-    pub fn next(&mut self, env: &mut Env, is_urgent: bool) -> Option<(Span, Means, Step)> {
+    pub fn next(&mut self, env: &mut Env, is_urgent: bool) -> Option<(Span, Summary, Means, Step)> {
         let window = if self.timeouts > 0 { 1 } else { env.cx.config.tuning.sweeps_in_flight_max };
         while self.in_flight.len() < window && (is_urgent || may_add_request(env, self.in_flight.len())) {
             let (span, means) = self.owed.front()?.clone();
@@ -173,7 +174,7 @@ impl Sweeps {
                 }
             };
             self.owed.pop_front();
-            return Some((span, means, step));
+            return Some((span, summary, means, step));
         }
         None
     }

@@ -26,18 +26,21 @@ pub struct Ticker {
     /// Up to this tick, some key has lost notes that were too young to go.
     pub crowded_to: Tick,
     pub raised_at: RealTime,
-    pub raise: Option<Raise>,
+    /// Higher bounds on their way to a quorum.
+    pub raise: Option<Tally<TickBounds>>,
+    /// A tick that the horizon may reach once a quorum has matched.
+    pub matching: Option<Tally<Tick>>,
     pub review_at: Time,
     pub purging: Purging,
 }
 
-/// Higher bounds on their way to a quorum.
+/// Something that holds once a quorum has answered sweeps of the whole span.
 #[derive(Clone, Debug)]
-pub struct Raise {
-    pub bounds: TickBounds,
-    /// Sweeps with higher tags carry them.
-    pub tag: u64,
-    pub swept: BTreeMap<Boot, (Vote, RangeInclusiveSet<Id>)>,
+pub struct Tally<T> {
+    subject: T,
+    /// Sweeps with higher tags count.
+    tag: u64,
+    swept: BTreeMap<Boot, (Vote, RangeInclusiveSet<Id>)>,
     pub retry_at: Time,
 }
 
@@ -76,7 +79,8 @@ impl Ticker {
     pub fn join(&mut self, other: &Ticker, now: RealTime) {
         self.dates.join(&other.dates, now);
         self.crowded_to = self.crowded_to.max(other.crowded_to);
-        (self.ticks, self.raise, self.purging) = (self.ticks.joined(other.ticks), None, Purging::default());
+        self.ticks = self.ticks.joined(other.ticks);
+        (self.raise, self.matching, self.purging) = Default::default();
     }
 
     /// Ticks never go back, so one clock that is years ahead must not set them.
@@ -106,20 +110,27 @@ impl Ticker {
         self.ticks.advance_to(self.median_clock().max(self.ticks.now() + elapsed / 2));
         self.dates.note_closed(self.ticks.closed(), now);
     }
-
-    pub fn note_swept(&mut self, (run, vote): (Boot, Vote), tag: u64, part: Span) {
-        if let Some(raise) = self.raise.as_mut().filter(|raise| raise.tag < tag) {
-            let (weakest, parts) = raise.swept.entry(run).or_insert((vote, RangeInclusiveSet::new()));
-            weakest.blank |= vote.blank;
-            parts.insert(part.range());
-        }
-    }
 }
 
-impl Raise {
-    pub fn votes_for(&self, span: Span) -> Votes {
-        let whole = self.swept.values().filter(|(_, parts)| parts.gaps(&span.range()).next().is_none());
-        whole.map(|(vote, _)| *vote).collect()
+impl<T> Tally<T> {
+    pub fn new(subject: T, tag: u64, now: Time) -> Tally<T> {
+        Tally { subject, tag, swept: BTreeMap::new(), retry_at: now }
+    }
+
+    /// Counts an answer for `part`. With the last that `span` needs, it ends the tally and returns its subject.
+    pub fn count(
+        tally: &mut Option<Tally<T>>,
+        (run, vote): (Boot, Vote),
+        (tag, part): (u64, Span),
+        (roster, span): (&Roster, Span),
+    ) -> Option<T> {
+        let swept = &mut tally.as_mut().filter(|tally| tally.tag < tag)?.swept;
+        let (weakest, parts) = swept.entry(run).or_insert((vote, RangeInclusiveSet::new()));
+        weakest.blank |= vote.blank;
+        parts.insert(part.range());
+        let whole = swept.values().filter(|(_, parts)| parts.gaps(&span.range()).next().is_none());
+        let votes: Votes = whole.map(|(vote, _)| *vote).collect();
+        tally.take_if(|_| votes.is_quorum(roster.size())).map(|tally| tally.subject)
     }
 }
 
