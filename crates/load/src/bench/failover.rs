@@ -64,8 +64,12 @@ impl Failover {
 
 /// Some of the owner's keys are only read, and others only written.
 fn kill_an_owner(trial: &mut Trial, rate: f64) -> Result<Value> {
-    let victim = trial.ring.any_member()?;
-    let keys = trial.fill(&trial.range_of(victim)?, 2 * PROBE_KEYS)?;
+    let range = trial.range_of(trial.ring.any_member()?)?;
+    let keys = trial.fill(&range, 2 * PROBE_KEYS)?;
+    let orders_it = |node: &usize| {
+        trial.ring.status(*node).is_ok_and(|it| it.ranges.iter().any(|it| it.owning && it.end == range.end))
+    };
+    let victim = (0..trial.ring.nodes.len()).find(orders_it).context("a range has no orderer")?;
     let probe = |keys: &[Key], write_share, generator| {
         let workload = Workload { write_share, ranking: Some(keys.into()), ..Workload::uniform() };
         trial.start(LoadOptions { workload, rate, threads: 1, generator, ..trial.options.clone() })

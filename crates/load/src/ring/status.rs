@@ -28,6 +28,8 @@ pub struct Range {
     pub bytes: u64,
     pub digest: String,
     pub settled: bool,
+    /// Whether this node orders its writes.
+    pub owning: bool,
     pub members: Vec<Peer>,
 }
 

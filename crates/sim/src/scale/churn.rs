@@ -47,7 +47,7 @@ pub struct Counts {
 
 pub(super) struct Kill {
     pub at: Micros,
-    /// For each of some dead owners, a key of its range that is only read, and one that is written.
+    /// For each of some ranges whose orderer died, a key that is only read, and one that is written.
     pub probes: Vec<(Key, Key)>,
 }
 
@@ -230,20 +230,21 @@ impl Churner {
 
     fn kill(&mut self, fleet: &mut Fleet, count: u32) {
         let audit = fleet.audit();
-        let mut dead = std::collections::BTreeMap::<Id, Vec<Key>>::new();
+        let mut orphans = Vec::new();
         for _ in 0..count {
             let place = if self.kills_open { fleet.random_open_node() } else { fleet.random_node() };
-            dead.insert(fleet.machine(place).id(), Vec::new());
+            let victim = audit.nodes.iter().filter(|(_, status)| status.me.id() == fleet.machine(place).id());
+            orphans.extend(victim.flat_map(|(_, status)| &status.ranges).filter(|range| range.owning));
             fleet.world(place).destroy(place.machine);
         }
         self.counts.vanished += count;
         // The coldest keys, which the workload seldom touches.
-        for key in (0..fleet.dataset.keys).rev().take(20 * audit.nodes.len()) {
-            let owner = audit.successor(Id::of_key(fleet.dataset.name(key).as_bytes()));
-            dead.entry(owner).and_modify(|keys| keys.push(key));
-        }
-        let probes =
-            dead.values().filter_map(|keys| keys.first_chunk().map(|&[read, written]| (read, written)));
+        let cold = (0..fleet.dataset.keys).rev().take(20 * audit.nodes.len());
+        let cold = Vec::from_iter(cold.map(|key| (key, Id::of_key(fleet.dataset.name(key).as_bytes()))));
+        let probes = orphans.into_iter().filter_map(|range| {
+            let mut keys = cold.iter().filter(|(_, id)| covers(range, *id)).map(|(key, _)| *key);
+            keys.next().zip(keys.next())
+        });
         self.kill = Some(Kill { at: fleet.now(), probes: probes.take(PROBED_RANGES_MAX).collect() });
         self.probe(fleet);
     }
