@@ -5,6 +5,7 @@
 
 mod fit;
 mod interim;
+mod orderers;
 mod set;
 #[cfg(test)]
 mod tests;
@@ -14,10 +15,12 @@ use smallvec::SmallVec;
 
 pub use self::fit::{Sample, better_position, fit_position};
 pub use self::interim::interim;
+pub use self::orderers::orderers;
+pub(crate) use self::orderers::{relief, seated_orderers};
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};
-use crate::types::{Ballot, Fitness, Peer, Position, Roster};
+use crate::types::{Fitness, Peer, Position};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
@@ -59,24 +62,6 @@ pub fn replicas<'a>(
         return candidates.into_iter().take(count).cloned().collect();
     }
     choose(&candidates, count).iter().map(|index| candidates[index].clone()).collect()
-}
-
-/// Which of a range's holders, in ring order, should order its writes: the first, unless its line is slow.
-pub fn orderer(holders: &[Peer]) -> Option<&Peer> {
-    let stand_in = || holders.iter().find(|peer| can_stand_in(peer));
-    holders
-        .first()
-        .map(|first| if first.fitness() == Fitness::Good { first } else { stand_in().unwrap_or(first) })
-}
-
-/// The member that a roster's owner is to make way for, if the `latest` records show it slow.
-pub(crate) fn stand_in(roster: &Roster, ballot: Ballot, latest: impl Fn(&Peer) -> Peer) -> Option<Peer> {
-    let is_slow = latest(roster.owner(ballot).0).fitness() != Fitness::Good;
-    roster.seats.iter().filter(|_| is_slow).map(latest).find(can_stand_in)
-}
-
-pub(crate) fn can_stand_in(peer: &Peer) -> bool {
-    peer.fitness() == Fitness::Good
 }
 
 /// Gives each seat in turn to the candidate that costs least, given those that are seated.

@@ -67,6 +67,10 @@ pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
     })
 }
 
+pub(super) fn likely_orderers(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
+    placement::orderers(&likely_members(env, around)).into_iter().cloned().collect()
+}
+
 impl Search {
     pub fn add(&mut self, env: &Env, members: &[Peer]) {
         self.assumed = fingerprint(members.iter().map(|member| member.id()));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::context::links::backoff;
+use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::Votes;
 use crate::types::{Fitness, Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
@@ -184,17 +185,18 @@ impl Doubt {
         }
     }
 
-    /// How many turns go to others first: the earlier seats that seem alive, and all if this node is ill suited.
+    /// How many turns go to others first: those ahead in line that seem alive, and all if this node is ill suited.
     fn rank(&self, env: &mut Env, present: Votes) -> u32 {
         let roster = &self.route.roster;
         let owner = roster.owner(self.route.ballot).0.id();
-        let earlier = (0..).zip(&roster.seats).take(roster.seat_of(env.cx.me.id()).map_or(0, usize::from));
+        let line = placement::seated_orderers(roster, |seat| env.latest(seat));
+        let ahead = line.iter().position(|peer| env.cx.is_me(peer)).unwrap_or(0);
+        let earlier = line[..ahead].iter().filter_map(|peer| Some((roster.seat_of(peer.id())?, peer)));
         let is_rival = |(seat, peer): &(u8, &Peer)| {
             // One that has ignored the canvass has likely died with the owner.
             let may_yet_answer =
                 peer.id() != owner && !env.cx.is_due(self.vacant_since + patience(env, peer));
-            let is_suited =
-                env.ring.dead_since(peer.id()).is_none() && env.latest(peer).fitness() == Fitness::Good;
+            let is_suited = env.ring.dead_since(peer.id()).is_none() && peer.fitness() == Fitness::Good;
             is_suited && (present.has(*seat) || may_yet_answer)
         };
         let rivals = earlier.filter(is_rival).count() as u32;

@@ -17,7 +17,7 @@ use super::claim::{Claim, Follower};
 use super::requests::Requests;
 use super::state::phase::{Handover, Phase};
 use super::state::sweeps::Pulling;
-use crate::placement::can_stand_in;
+use crate::placement;
 use crate::replica::env::Env;
 use crate::types::{Fitness, Id, Peer, kept, ms, secs};
 use crate::wire::ToElection;
@@ -111,13 +111,14 @@ impl Claim {
         let will_do = |it: &&Follower| {
             let is_whole = !it.is_blank && it.sweeps.pulling != Pulling::UnderWay;
             let is_there = !it.peer.intake.is_closed() && env.ring.dead_since(it.peer.id()).is_none();
-            can_stand_in(&it.peer)
+            it.peer.fitness() == Fitness::Good
                 && !env.cx.is_me(&it.peer)
                 && is_whole
                 && is_there
                 && env.cx.now >= it.offer_at
         };
-        if let Some(heir) = self.followers.iter().find(will_do) {
+        let line = placement::seated_orderers(&self.roster, |seat| env.latest(seat));
+        if let Some(heir) = line.iter().filter_map(|heir| self.follower_of(heir)).find(will_do) {
             let (heir, drain_until) = (heir.peer.contact, env.cx.wake_after(SLOW_DRAIN_TIME_MAX));
             let give_up_at = env.cx.wake_after(SLOW_DRAIN_TIME_MAX + DRAIN_TIME_MAX);
             self.enter(Phase::HandingOver(Handover {
@@ -130,23 +131,25 @@ impl Claim {
         }
     }
 
+    pub fn follower_of(&self, peer: &Peer) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.peer.id() == peer.id())
+    }
+
     pub fn is_making_way(&self, env: &Env) -> bool {
         env.cx.me.fitness() != Fitness::Good && matches!(self.phase, Phase::HandingOver(_))
     }
 
     fn resign(&mut self, env: &mut Env) {
-        let others = self.followers.iter().map(|follower| follower.peer.clone());
-        let heirs: Vec<Peer> =
-            others.filter(|peer| !env.cx.is_me(peer) && !peer.intake.is_closed()).collect();
+        let latest = |seat: &Peer| self.follower_of(seat).map_or(seat, |follower| &follower.peer).clone();
+        let mut heirs = placement::seated_orderers(&self.roster, latest);
+        heirs.retain(|peer| !env.cx.is_me(peer) && !peer.intake.is_closed());
         self.offer_to(env, &heirs);
     }
 
     /// Starts to hand over to the first of `heirs` that could take over at once, unless that is this node.
     pub fn offer_to(&mut self, env: &mut Env, heirs: &[Peer]) -> bool {
-        let follower_of =
-            |heir: &Peer| self.followers.iter().find(|follower| follower.peer.id() == heir.id());
         let is_fit = |follower: &&Follower| self.could_own(env, follower) && env.cx.now >= follower.offer_at;
-        let heir = heirs.iter().filter_map(follower_of).find(is_fit);
+        let heir = heirs.iter().filter_map(|heir| self.follower_of(heir)).find(is_fit);
         let Some(heir) = heir.filter(|heir| !env.cx.is_me(&heir.peer)) else { return false };
         if !env.cx.is_due(self.bearings.handover_at) {
             return false;

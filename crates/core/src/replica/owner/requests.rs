@@ -241,6 +241,6 @@ impl Requests {
 fn may_take_over(env: &Env, job: &Job) -> bool {
     let Some(Route { roster, ballot, .. }) = env.known_route(job.id) else { return false };
     let silent = job.resend.and_then(|resend| resend.silent);
-    placement::stand_in(&roster, ballot, |seat| env.latest(seat)).is_some_and(|heir| env.cx.is_me(&heir))
+    placement::relief(&roster, ballot, |seat| env.latest(seat)).is_some_and(|heir| env.cx.is_me(&heir))
         || silent == Some(roster.owner(ballot).1) && roster.seat_of(env.cx.me.id()).is_some()
 }

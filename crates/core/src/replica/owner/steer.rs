@@ -23,14 +23,10 @@ const VOTE_GRACE: Duration = secs(20);
 /// How long a round of heartbeats shows that a quorum is in reach, beyond the time that it takes.
 const QUORUM_WORD_LIFE: Duration = Duration::from_millis(200);
 
-/// Those that this node would rather see order the writes, the best first.
-fn heirs(me: &Peer, due: &[Peer]) -> Vec<Peer> {
-    let is_wanted = due.iter().any(|peer| peer.id() == me.id());
-    let will_do = |peer: &&Peer| !is_wanted || me.fitness() != Fitness::Good && placement::can_stand_in(peer);
-    let mut heirs: Vec<Peer> =
-        placement::orderer(due).into_iter().chain(due.iter().filter(will_do)).cloned().collect();
-    heirs.sort_by_key(|heir| heir.fitness() != Fitness::Good);
-    heirs
+/// Those that this node would rather see order the writes, the best first. One that is fit to go on waits for the first.
+fn heirs<'a>(me: &Peer, line: &'a [Peer]) -> &'a [Peer] {
+    let may_go_on = line.iter().any(|peer| peer.id() == me.id()) && me.fitness() == Fitness::Good;
+    if may_go_on { &line[..1] } else { line }
 }
 
 impl Follower {
@@ -181,7 +177,8 @@ impl Claim {
         let is_in_the_way = self.seats_a_host_twice() && !due.iter().any(|peer| env.cx.is_me(peer));
         let is_eager = env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good || is_in_the_way;
         let may_offer = is_eager || !members.iter().zip(&self.followers).any(is_pending);
-        if self.roster.serving && may_offer && self.offer_to(env, &heirs(&env.cx.me, &due)) {
+        let line = Vec::from_iter(placement::orderers(&due).into_iter().cloned());
+        if self.roster.serving && may_offer && self.offer_to(env, heirs(&env.cx.me, &line)) {
             return;
         }
         if !self.has_written(self.votes_of(|follower| follower.is_ready(env))) {
@@ -210,9 +207,8 @@ impl Claim {
             Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
-                self.bearings.is_at_rest = is_whole
-                    && self.roster.serving
-                    && placement::orderer(&due).is_some_and(|it| env.cx.is_me(it))
+                self.bearings.is_at_rest =
+                    is_whole && self.roster.serving && line.first().is_some_and(|it| env.cx.is_me(it))
             }
         }
     }

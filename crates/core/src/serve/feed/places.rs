@@ -8,8 +8,7 @@ use smallvec::SmallVec;
 
 use super::rounding::share;
 use crate::context::links::backoff;
-use crate::placement;
-use crate::serve::search::{Search, likely_members};
+use crate::serve::search::{Search, likely_orderers};
 use crate::serve::{Env, paths};
 use crate::types::{Contact, Id, Span, Time, ms, secs};
 use crate::wire::{Poll, Read, ToOwner};
@@ -262,5 +261,5 @@ fn named_orderer(env: &Env, id: Id) -> Option<Contact> {
 }
 
 fn guessed_orderer(env: &Env, id: Id) -> Option<Contact> {
-    placement::orderer(&likely_members(env, &env.ring.guess(env.cx, id)?)).map(|peer| peer.contact)
+    likely_orderers(env, &env.ring.guess(env.cx, id)?).first().map(|peer| peer.contact)
 }

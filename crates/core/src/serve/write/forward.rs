@@ -16,11 +16,11 @@ use crate::context::parcels::Parcel;
 use crate::context::ring_clock::Due;
 use crate::context::uplink::QUEUE_TIME_MAX;
 use crate::serve::agenda::Timed;
-use crate::serve::search::{Candidate, Search};
+use crate::serve::search::{Candidate, Search, likely_orderers};
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Boot, Contact, Failure, Features, Fitness, Id, Mode, Neighbourhood, Response, Sender, TagRefusal,
-    Time, Vote, Written, kept, ms,
+    Answer, Boot, Contact, Failure, Features, Id, Mode, Neighbourhood, Response, Sender, TagRefusal, Time,
+    Vote, Written, kept, ms,
 };
 use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Resend, Submit};
 
@@ -233,8 +233,8 @@ impl Forward {
     fn choose_owner(&mut self, env: &mut Env) -> Step {
         let State::Seeking { refuser, vouched } = &self.state else { return Step::Waiting };
         let is_untried = |target: &Target| Some(target.id()) != *refuser;
-        let stand_in = Target::stand_in(env, self.id).filter(|it| is_untried(it) && it.seems_alive(env));
-        let owner = stand_in.or_else(|| Target::likely_owner(env, self.id).filter(is_untried));
+        let relief = Target::relief(env, self.id).filter(|it| is_untried(it) && it.seems_alive(env));
+        let owner = relief.or_else(|| Target::likely_owner(env, self.id).filter(is_untried));
         match (owner, vouched) {
             (Some(mut owner), Some(run)) if owner.is(run) => {
                 owner.follow(run);
@@ -605,9 +605,8 @@ impl Forward {
         let likely = Target::likely_owner(env, self.id);
         let is_overtaken = |attempt: &Attempt| {
             let is_next = |it: &Target| it.ballot > attempt.owner.ballot && !it.is_same_run(&attempt.owner);
-            let stands_in =
-                || Target::stand_in(env, self.id).is_some_and(|it| it.is_same_run(&attempt.owner));
-            attempt.resend.is_some() && likely.as_ref().is_some_and(is_next) && !stands_in()
+            let is_relief = || Target::relief(env, self.id).is_some_and(|it| it.is_same_run(&attempt.owner));
+            attempt.resend.is_some() && likely.as_ref().is_some_and(is_next) && !is_relief()
         };
         match &mut self.state {
             State::Seeking { vouched, .. } => {
@@ -628,7 +627,7 @@ impl Forward {
         self.search.add_found(env, found);
         // The successor has just answered in person, and is most likely the owner.
         if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
-            && successor.fitness() == Fitness::Good
+            && found.iter().any(|around| likely_orderers(env, around).first() == Some(successor))
             && let State::Seeking { refuser: None, .. } = self.state
             && env.likely_route(self.id).is_none()
         {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::context::ring_clock::Due;
 use crate::placement;
-use crate::serve::search::likely_members;
+use crate::serve::search::likely_orderers;
 use crate::serve::{Env, paths};
 use crate::types::{Ballot, Boot, Contact, Features, Id, Peer, Sender, kept, ms, secs};
 use crate::wire::{Expiry, Route, Submit, ToOwner};
@@ -35,14 +35,14 @@ impl Target {
     pub fn likely_owner(env: &Env, key: Id) -> Option<Target> {
         match env.likely_route(key) {
             Some(route) => Some(Target::owner_of(env, &route)),
-            None => placement::orderer(&likely_members(env, &env.ring.guess(env.cx, key)?)).map(Target::of),
+            None => likely_orderers(env, &env.ring.guess(env.cx, key)?).first().map(Target::of),
         }
     }
 
     /// The member that is to take over, if the likely owner is slow.
-    pub fn stand_in(env: &Env, key: Id) -> Option<Target> {
+    pub fn relief(env: &Env, key: Id) -> Option<Target> {
         let route = env.likely_route(key)?;
-        placement::stand_in(&route.roster, route.ballot, |seat| env.latest(seat)).as_ref().map(Target::of)
+        placement::relief(&route.roster, route.ballot, |seat| env.latest(seat)).as_ref().map(Target::of)
     }
 
     fn owner_of(env: &Env, route: &Route) -> Target {
@@ -63,7 +63,7 @@ impl Target {
 
     /// The member that is likeliest to take over from this one.
     pub fn heir(&self, env: &Env, key: Id) -> Option<Target> {
-        self.with_fellows(env, key)[1..].iter().find(|it| placement::can_stand_in(it)).map(Target::of)
+        self.with_fellows(env, key).get(1).map(Target::of)
     }
 
     /// Whether this run heeds a write's birth, and its roster is likely to keep trails. Release 0.3.0 would apply the
@@ -172,9 +172,10 @@ impl Target {
     }
 }
 
+/// In the order in which they would take over.
 fn members_of(env: &Env, key: Id) -> Vec<Peer> {
     match env.likely_route(key) {
-        Some(route) => route.roster.seats.iter().map(|seat| env.latest(seat)).collect(),
-        None => env.ring.guess(env.cx, key).map_or(Vec::new(), |around| likely_members(env, &around)),
+        Some(route) => placement::seated_orderers(&route.roster, |seat| env.latest(seat)),
+        None => env.ring.guess(env.cx, key).map_or(Vec::new(), |around| likely_orderers(env, &around)),
     }
 }
