@@ -43,6 +43,8 @@ pub struct Range {
     pub bytes: u64,
     pub digest: String,
     pub settled: bool,
+    /// Whether this node orders its writes.
+    pub owning: bool,
     pub phase: String,
     pub members: Vec<Peer>,
 }
@@ -199,7 +201,7 @@ impl Survey {
         pieces
     }
 
-    /// Every range is settled on its rightful holders, and is nowhere else.
+    /// Every range is settled on its rightful holders, one of which orders it, and is nowhere else.
     pub fn check_placement(&self) -> Result<()> {
         let mut copies = self.copies();
         for (start, end) in self.nodes.iter().flat_map(|owner| self.pieces_of(owner)) {
@@ -207,9 +209,11 @@ impl Survey {
             let held = copies.remove(&(start, end)).unwrap_or_default();
             let holders: BTreeSet<_> = held.iter().map(|(node, _)| short(&node.id)).collect();
             self.check_holders(end, &holders, &format!("{name} is on"))?;
-            for (node, range) in held {
+            for (node, range) in &held {
                 ensure!(range.settled, "{name} is not settled on {}: {}", short(&node.id), range.phase);
             }
+            let orderers = held.iter().filter(|(_, range)| range.owning).count();
+            ensure!(orderers == 1, "{name} has {orderers} orderers");
         }
         for ((start, end), held) in copies {
             ensure!(
@@ -250,6 +254,10 @@ mod tests {
         Range { start: start.into(), end: end.into(), settled: true, ..Range::default() }
     }
 
+    fn ordered(start: &str, end: &str) -> Range {
+        Range { owning: true, ..range(start, end) }
+    }
+
     /// Nodes 2 and 4 share a host, so with R = 2 the range of 2 passes over 4.
     fn healthy() -> Survey {
         let node = |before: &str, id: &str, after: &str, host: &str, ranges| Status {
@@ -261,8 +269,8 @@ mod tests {
             ..Status::default()
         };
         let nodes = vec![
-            node("6", "2", "4", "a", vec![range("6", "2"), range("4", "6")]),
-            node("2", "4", "6", "a", vec![range("2", "4")]),
+            node("6", "2", "4", "a", vec![ordered("6", "2"), ordered("4", "6")]),
+            node("2", "4", "6", "a", vec![ordered("2", "4")]),
             node("4", "6", "2", "b", vec![range("6", "2"), range("2", "4"), range("4", "6")]),
         ];
         Survey::new(nodes, 2)
@@ -289,7 +297,7 @@ mod tests {
     fn only_across_an_internet_may_a_range_be_in_pieces_and_each_needs_all_its_copies() {
         let in_pieces = |pieces: &[Range]| {
             let mut survey = healthy();
-            survey.nodes[0].ranges.splice(..1, [range("6", "f"), range("f", "2")]);
+            survey.nodes[0].ranges.splice(..1, [ordered("6", "f"), ordered("f", "2")]);
             survey.nodes[2].ranges.splice(..1, pieces.to_vec());
             survey
         };
@@ -305,13 +313,15 @@ mod tests {
     fn each_flaw_is_named() {
         judge(&healthy()).unwrap();
         type Spoil = fn(&mut [Status]);
-        let flaws: [(&str, Spoil); 7] = [
+        let flaws: [(&str, Spoil); 9] = [
             ("successor", |nodes| nodes[0].successors[0].id = "6".into()),
             ("predecessor", |nodes| nodes[1].predecessor = None),
             ("is on", |nodes| nodes[1].ranges.clear()),
             ("is on", |nodes| nodes[1].ranges.push(range("6", "2"))),
             ("nobody's range", |nodes| nodes[1].ranges.push(range("6", "1"))),
             ("not settled", |nodes| nodes[2].ranges[0].settled = false),
+            ("0 orderers", |nodes| nodes[1].ranges[0].owning = false),
+            ("2 orderers", |nodes| nodes[2].ranges[0].owning = true),
             ("differ", |nodes| nodes[2].ranges[1].digest = "other".into()),
         ];
         for (complaint, spoil) in flaws {

@@ -81,7 +81,7 @@ impl Trial {
         Ok(ids.into_iter().map(|(_, node)| node).collect())
     }
 
-    /// The members in ring order, from the owner of the longest range.
+    /// The members in ring order, from the owner of the longest range of those that their owners order.
     pub fn ring_order_from_longest(&mut self) -> Result<Vec<usize>> {
         self.ring_order_from_longest_past(0)
     }
@@ -95,7 +95,9 @@ impl Trial {
         let (mut order, survey) = (self.ring_order()?, self.survey()?);
         let number = |id: &str| u128::from_str_radix(id, 16).unwrap_or_default();
         let length = |node: &Status| number(&node.id).wrapping_sub(number(survey.start_of(&node.id)));
-        let longest = (skipped..order.len()).max_by_key(|&position| length(&survey.nodes[position]));
+        let rank =
+            |node: &Status| (node.ranges.iter().any(|it| it.owning && it.end == node.id), length(node));
+        let longest = (skipped..order.len()).max_by_key(|&position| rank(&survey.nodes[position]));
         order.rotate_left(longest.unwrap_or(0));
         Ok(order)
     }
