@@ -79,7 +79,7 @@ So does an owner of 0.3.0 with a quorum of that release. The rest are [bugs](../
 | The horizon passes the forgotten put | It needs no deaf owner. A range has no graves, so its horizon rests. The owner forgets a key's first put, a member's disk fills, and 70 s later another key is deleted. The first sweep since the revert carries a horizon above the put, and `judge` lets the absence replace it at every member. | Offer a horizon only after a quorum has matched a pass that began after that tick, under the old horizon. A member with the put then reports the fork. | That story, with all members up. The put stays. |
 | A forgotten sweep's answer | Messages may be delayed for ever. `Swept` names only a number, so it can count toward another digest or seal. The member knows what it answered. | `Swept` repeats the digest and the seal's nonce, as a vote names its salt. | Hold a seal's answers, revert, draw another seal under that number and release them. Nothing is installed. |
 | A withdrawn seal | The owner withdraws a seal whose answers are on their way, and saves a put under its next ballot. Put back, it installs the seal, and members that have the put adopt that roster as hollow. They hold the proof: no write follows a chosen seal under a higher ballot. | `Installed` names the ballot that sealed. A member that has stored a write under a higher one keeps its copy and reports the fork. Newcomers must not make a quorum without such a member's word; if the model finds that they can, withdraw a seal only by rule 9. | Snapshot with the answers held, withdraw, put, revert and release them. The put stays. |
-| Ranges without trails | "Any seat may be of 0.3.0" says nothing of a roster in which none is. Every upgraded ring is such by default, until an operator requires 0.4.0. | Where every seat can, keep the salts of a key's ancestors in a table beside the records, which 0.3.0 ignores. | The tests `..._that_is_heard_before_it_is_found_out_...` and `..._to_a_key_that_it_took`, without trails. |
+| Ranges without trails | "Any seat may be of 0.3.0" says nothing of a roster in which none is. Every upgraded ring is such by default, until an operator requires 0.4.0. | [Pedigrees](pedigrees.md) have mended it. The first idea was a table of ancestors' salts beside the records. | The tests `..._that_is_heard_before_it_is_found_out_...` and `..._to_a_key_that_it_took`, without trails. |
 
 ### Can rule 22 do harm with no revert?
 

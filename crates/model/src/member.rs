@@ -3,11 +3,12 @@
 use std::hash::{Hash, Hasher};
 
 use ringkeep_core::rules::descent::Verdict;
+use ringkeep_core::rules::pedigrees::Account;
 use ringkeep_core::rules::{self, Cell, Fetched, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState};
 use ringkeep_core::{
-    Ballot, Boot, Contact, Features, NodeKey, Peer, PeerInfo, Profile, Record, Roster, Stamp, TickBounds,
-    Vote,
+    Absences, Ballot, Boot, Contact, Features, NodeKey, Pedigree, Peer, PeerInfo, Profile, Record, Roster,
+    Stamp, TickBounds, Vote,
 };
 
 use crate::clients::Value;
@@ -18,6 +19,8 @@ pub struct Disk {
     pub slot: Option<Slot>,
     pub stamp: Stamp,
     pub value: Option<Value>,
+    /// That of the record or the tombstone.
+    pub pedigree: Option<Pedigree>,
     pub boots: Vec<Boot>,
 }
 
@@ -27,6 +30,9 @@ pub struct Proposal {
     pub stamp: Stamp,
     pub value: Option<Value>,
     pub kind: Kind,
+    pub pedigree: Option<Pedigree>,
+    /// For a sweep.
+    pub absences: Option<Absences>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,10 +57,14 @@ impl Hash for Member {
 
 impl Member {
     /// On a host of its own, with an empty disk.
-    pub fn new(index: u8) -> Member {
+    pub fn new(index: u8, has_pedigrees: bool) -> Member {
         let contact = Contact { key: NodeKey([index; 32]), addr: ([127, 0, 0, 1], index.into()).into() };
         let boot = Boot(100 * u64::from(index + 1));
-        let profile = Some(Profile { features: Features::TRAILS, ..Profile::default() });
+        let features = Features::all_of(&[
+            Features::TRAILS,
+            if has_pedigrees { Features::PEDIGREES } else { Features(0) },
+        ]);
+        let profile = Some(Profile { features, ..Profile::default() });
         let me = PeerInfo { incarnation: 0, profile, ..PeerInfo::new(contact, boot, index.to_string()) };
         Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() }, withdrawn: None }
     }
@@ -94,7 +104,14 @@ impl Member {
     }
 
     fn cell(&self) -> Cell {
-        Cell { stamp: self.disk.stamp, record: self.disk.value.map(Value::record) }
+        Cell {
+            stamp: self.disk.stamp,
+            record: self.disk.value.map(|value| value.record().with_pedigree(self.disk.pedigree.clone())),
+        }
+    }
+
+    pub fn pedigree(&self) -> Option<Pedigree> {
+        self.holding()?.pedigree_of(&self.cell(), self.disk.pedigree.as_ref())
     }
 
     /// Changes the holding, if it lets the ballot in.
@@ -118,11 +135,19 @@ impl Member {
 
     pub fn fetched(&mut self, ballot: Ballot, roster: &Roster, trails: &Trails) -> Option<Fetched> {
         let (vote, (stamp, content)) = self.fetch(ballot, roster.nonce)?;
-        let value = self.disk.value.filter(|_| content != Content::Unknown && roster.keeps_trails());
+        let value = self.disk.value.filter(|_| content != Content::Unknown && roster.follows_descent());
         let record = value.and_then(|value| trails.record(value));
         let is_sealed = vote.is_some() && self.holding()?.seal_state.seal.is_some();
         let horizon = if content == Content::Absent { self.holding()?.horizon() } else { Default::default() };
-        Some(Fetched { vote, stamp, content, record, is_sealed, horizon })
+        Some(Fetched {
+            vote,
+            stamp,
+            content,
+            record,
+            is_sealed,
+            pedigree: vote.and(self.pedigree()),
+            horizon,
+        })
     }
 
     fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {
@@ -135,22 +160,27 @@ impl Member {
     }
 
     /// The real owner ends its run when it is told of a fork. This one runs on, which only allows it more.
-    pub fn objects_to(&self, Proposal { stamp, value, kind }: &Proposal, trails: &Trails) -> bool {
+    pub fn objects_to(&self, proposal: &Proposal, trails: &Trails) -> bool {
+        let Proposal { stamp, value, kind, pedigree, absences } = proposal;
         let Some(holding) = self.holding() else { return false };
         let [record, next] = [self.disk.value, *value].map(|value| trails.record(value?));
         let own = Cell { stamp: self.disk.stamp, record };
-        let judge = |horizon| holding.judge(&own, *stamp, next.as_ref(), horizon);
+        let next = next.map(|record| record.with_pedigree(pedigree.clone()));
+        let judge = |horizon, account| holding.judge(&own, *stamp, next.as_ref(), horizon, account);
         match kind {
-            Kind::Write => judge(None) != Verdict::Sound,
+            Kind::Write => judge(None, pedigree.as_ref().map(Account::Write)) != Verdict::Sound,
             Kind::Sweep { seal, ticks } => {
+                let verdict = judge(ticks.map(|bounds| bounds.horizon), absences.map(Account::Sweep));
                 holding.is_at_odds_with(*stamp, seal.as_ref())
                     || seal.is_some() && holding.outlives_seal(&own, *stamp, next.as_ref().map(Record::name))
-                    || judge(ticks.map(|bounds| bounds.horizon)) == Verdict::Forked
+                    || verdict == Verdict::Forked
+                    || verdict == Verdict::Doubtful && holding.takes(*stamp, own.stamp)
             }
         }
     }
 
-    pub fn take(&mut self, Proposal { stamp, value, kind }: &Proposal) -> Option<Vote> {
+    pub fn take(&mut self, Proposal { stamp, value, kind, pedigree, absences }: &Proposal) -> Option<Vote> {
+        let tombstone = self.disk.pedigree.clone().filter(|_| self.disk.value.is_none());
         let own = self.disk.stamp;
         let (vote, is_taken) = self.under(stamp.ballot, |holding| {
             let is_taken = holding.takes(*stamp, own);
@@ -158,12 +188,20 @@ impl Member {
                 Kind::Write => holding.note_write(stamp.ballot),
                 Kind::Sweep { seal, ticks } => {
                     holding.note_ticks(*stamp, *ticks);
+                    holding.note_pedigree(*stamp, absences.map(|it| it.beside(*stamp, tombstone.iter())));
                     holding.sweep(*stamp, seal.clone())
                 }
             }
             is_taken
         })?;
         if is_taken {
+            self.disk.pedigree = match kind {
+                Kind::Sweep { .. } if value.is_none() => {
+                    tombstone.filter(|it| self.holding().is_some_and(|held| held.needs_tombstone(Some(it))))
+                }
+                Kind::Sweep { .. } if *value == self.disk.value => self.disk.pedigree.take(),
+                _ => pedigree.clone(),
+            };
             // What a sweep brings has no stamp but the floor.
             (self.disk.stamp, self.disk.value) =
                 (if *kind == Kind::Write { *stamp } else { Stamp::default() }, *value);
@@ -183,7 +221,7 @@ impl Member {
 
     pub fn retire(&mut self, roster: &Roster) -> Option<()> {
         self.disk.slot = Some(rules::retire(self.holding()?, roster, &self.me)?);
-        (self.disk.stamp, self.disk.value) = (Stamp::default(), None);
+        (self.disk.stamp, self.disk.value, self.disk.pedigree) = Default::default();
         Some(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::descent::Unchosen;
 use ringkeep_core::rules::{self, Electorate, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
-use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
+use ringkeep_core::{Absences, Ballot, Pedigree, PedigreeInfo, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
 use crate::member::{Kind, Member, Proposal};
@@ -22,6 +22,10 @@ pub struct Owner {
     /// The sequence number of its latest proposal that has a quorum. An epoch's first state counts as zero.
     chosen: Option<u64>,
     unchosen: Unchosen,
+    /// That of its tip, where the roster keeps them.
+    pedigree: Option<Pedigree>,
+    /// There, the sequence number of its latest sweep that has a quorum.
+    settled: u64,
     phase: Phase,
     read: Option<OwnRead>,
     /// A seal that this run took back before it bid.
@@ -53,9 +57,19 @@ pub enum Chosen {
 
 impl Owner {
     /// For the run that drew the roster up.
-    pub fn inaugurate(roster: Roster, tip: Value) -> Owner {
+    pub fn inaugurate(roster: Roster, tip: Value, clients: &Clients) -> Owner {
         let ballot = Ballot::first(roster.epoch);
-        Owner { chosen: Some(0), phase: Phase::Leading(tip), ..Owner::bid(roster, ballot, None) }
+        let mut owner = Owner { chosen: Some(0), ..Owner::bid(roster, ballot, None) };
+        owner.lead(tip, clients);
+        owner
+    }
+
+    fn lead(&mut self, tip: Value, clients: &Clients) {
+        self.phase = Phase::Leading(tip);
+        self.pedigree = self
+            .roster
+            .keeps_pedigrees()
+            .then(|| PedigreeInfo::steady(self.ballot, 0, clients.version_of(tip)));
     }
 
     pub fn bid(roster: Roster, ballot: Ballot, withdrawn: Option<Withdrawal>) -> Owner {
@@ -69,6 +83,8 @@ impl Owner {
             votes: Votes::default(),
             chosen: None,
             unchosen: Unchosen::default(),
+            pedigree: None,
+            settled: 0,
             phase,
             read: None,
             withdrawn,
@@ -175,7 +191,7 @@ impl Owner {
                 let newest = recall.conclude(&self.roster, &electorate, self.ticks.offered().horizon)?;
                 let newest = clients.value_of(newest.content);
                 let tip = clients.trails.fetched(own, newest);
-                self.phase = Phase::Leading(tip);
+                self.lead(tip, clients);
                 Some(seal.map(|next| self.seal(clients, tip, next, false)))
             }
             _ => None,
@@ -184,7 +200,21 @@ impl Owner {
 
     pub fn propose(&mut self, clients: &Clients, tip: Value, kind: Kind) -> Proposal {
         (self.seq, self.votes, self.phase) = (self.seq + 1, Votes::default(), Phase::Leading(tip));
-        Proposal { stamp: Stamp { ballot: self.ballot, seq: self.seq }, value: clients.stored(tip), kind }
+        let stamp = Stamp { ballot: self.ballot, seq: self.seq };
+        if let (Some(pedigree), Kind::Write) = (&mut self.pedigree, &kind) {
+            *pedigree = pedigree.followed_by(
+                self.seq,
+                clients.version_of(tip),
+                self.unchosen.extend_without_trail(self.seq),
+            );
+        }
+        let (value, pedigree) = (clients.stored(tip), self.pedigree.clone());
+        let tombstone = pedigree.as_ref().filter(|_| value.is_none());
+        let absences = pedigree.is_some().then(|| Absences::of(stamp, self.settled, tombstone.into_iter()));
+        if kind != Kind::Write && tombstone.is_some_and(|it| it.changed_at() <= self.settled) {
+            self.pedigree = Some(PedigreeInfo::steady(self.ballot, self.settled, None));
+        }
+        Proposal { stamp, value, kind, pedigree, absences }
     }
 
     /// One that is sent once.
@@ -246,7 +276,8 @@ impl Owner {
             (Phase::Leading(tip), Kind::Write | Kind::Sweep { seal: None, .. }) => Some(tip),
             _ => None,
         };
-        is_own.filter(|tip| proposal.value.is_none_or(|value| value == **tip))?;
+        let may_be_absent = self.pedigree.as_ref().is_none_or(|it| it.allows(self.seq, None));
+        is_own.filter(|tip| proposal.value.map_or(may_be_absent, |value| value == **tip))?;
         if proposal.stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || self.votes.is_quorum(size) {
             return None;
         }
@@ -254,6 +285,9 @@ impl Owner {
         if self.votes.is_quorum(size) {
             self.chosen = Some(self.seq);
             self.unchosen.note_chosen(self.seq);
+            if proposal.kind != Kind::Write && self.pedigree.is_some() {
+                self.settled = self.seq;
+            }
             if let Kind::Sweep { ticks: Some(bounds), .. } = proposal.kind {
                 self.ticks.note_synced(bounds);
             }

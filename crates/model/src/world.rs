@@ -115,10 +115,12 @@ impl World {
     /// The key has a value, and node 0 owns it.
     pub fn new(bounds: Bounds) -> World {
         let size = bounds.first_seats.unwrap_or(bounds.replicas);
-        let mut members: Vec<Member> = (0..size + bounds.spares).map(Member::new).collect();
+        let mut members: Vec<Member> =
+            (0..size + bounds.spares).map(|index| Member::new(index, bounds.has_pedigrees)).collect();
         let size = size.into();
         let seats = members.iter().take(size).map(|member| member.me.clone()).collect();
-        let ticks = (!bounds.resent.is_empty() || bounds.forked_writes > 0).then(TickBounds::default);
+        let ticks = (!bounds.resent.is_empty() || bounds.forked_writes > 0 && !bounds.has_pedigrees)
+            .then(TickBounds::default);
         let first = RosterInfo::first(seats).with_ticks(ticks);
         let roster = Roster::new(first);
         for member in &mut members[..size] {
@@ -126,7 +128,7 @@ impl World {
             member.disk.value = Some(Value::default());
         }
         let mut owners = vec![None; members.len()];
-        owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default()));
+        owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default(), &Clients::default()));
         let (proposals, installed) = (Vec::new(), vec![roster]);
         World {
             left: bounds,
@@ -377,8 +379,13 @@ impl World {
         let next = owner.draw_up(next);
         member.disk = disk;
         owner.run_on();
+        if self.left.has_pedigrees {
+            // A real owner's disk takes each of its writes at once, so it lacks no tombstone.
+            member.take(&owner.propose(&self.clients, owner.tip()?, Kind::Write))?;
+        }
         for _ in 0..writes {
-            member.take(&owner.write(&mut self.clients, false)?)?;
+            let is_delete = self.left.has_pedigrees && spend(&mut self.left.deletes).is_some();
+            member.take(&owner.write(&mut self.clients, is_delete)?)?;
         }
         member.take(&owner.sweep(&self.clients, owner.tip()?, seals.then_some(next)))?;
         self.restart(node, node);
@@ -477,7 +484,7 @@ impl World {
             Chosen::Value(value) => self.clients.show(value),
             Chosen::Seal { tip, next, is_own } => {
                 self.clients.show(tip);
-                self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip));
+                self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip, &self.clients));
                 self.install(next);
             }
         }

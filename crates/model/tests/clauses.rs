@@ -97,7 +97,20 @@ const NEEDED: &[(&str, &[&str])] = &[
 
 #[test]
 fn a_promise_breaks_without_any_one_clause() {
-    for (name, clauses) in NEEDED {
+    assert_each_is_needed(NEEDED);
+}
+
+#[test]
+fn a_pedigree_protects_too_little_without_any_one_clause() {
+    assert_each_is_needed(&[
+        ("pedigree-fork", &["a-fetch-follows-descent", "an-unsettled-deletion-keeps-its-tombstone"]),
+        ("pedigree-heard-fork", &["a-pedigree-has-the-state-replaced", "a-pedigree-reaches-a-chosen-state"]),
+        ("pedigree-heard-sweep", &["a-sweep-drops-only-settled-records"]),
+    ]);
+}
+
+fn assert_each_is_needed(needed: &'static [(&str, &[&str])]) {
+    for (name, clauses) in needed {
         let scenario = SCENARIOS.iter().find(|scenario| scenario.name == *name).expect("a scenario");
         for clause in *clauses {
             let finding = explore(scenario.bounds, 1, || remove_clause(Some(clause)));

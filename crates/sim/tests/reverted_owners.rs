@@ -162,15 +162,13 @@ fn a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_no_write() -> Ch
 }
 
 #[test]
-#[should_panic(expected = "the put is undone")]
-fn known_issue_without_trails_a_reverted_owner_that_is_heard_undoes_a_write() {
-    hear_a_reverted_owner(false).unwrap();
+fn without_trails_a_reverted_owner_that_is_heard_undoes_no_write() -> Checked {
+    hear_a_reverted_owner(false)
 }
 
 #[test]
-#[should_panic(expected = "the put is undone")]
-fn known_issue_without_trails_a_reverted_owner_that_the_quorum_needs_undoes_a_write() {
-    return_beside_a_restarted_member(forked(&[], true).unwrap()).unwrap();
+fn without_trails_a_reverted_owner_that_the_quorum_needs_undoes_no_write() -> Checked {
+    return_beside_a_restarted_member(forked(&[], true)?)
 }
 
 fn hear_a_reverted_owner(has_trails: bool) -> Checked {

@@ -8,10 +8,11 @@ use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::{aside, recovery};
 use crate::rules::descent::{Verdict, salt_of};
+use crate::rules::pedigrees::Account;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
-    Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick, TickBounds, Version, Vote,
-    kept,
+    Absences, Ballot, Contact, Id, Pedigree, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick,
+    TickBounds, Version, Vote, kept,
 };
 use crate::wire::{
     Accept, Class, Content, Contents, Leg, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,
@@ -136,13 +137,13 @@ fn report_ticks(env: &Env, span: Span) -> TickReport {
 }
 
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
-    let Accept { order, id, record, receipts, swapped, leg, .. } = accept;
+    let salt = salt_of(&accept);
+    let Accept { order, id, record, receipts, swapped, leg, pedigree, .. } = accept;
     note_leg(env, id, order.ballot, leg);
     if let Some(record) = record.as_ref().filter(|_| !swapped.is_empty()) {
         env.dropped.take_in(env.cx, id, record, swapped);
     }
-    let salt = salt_of(record.as_ref());
-    let Some((vote, size)) = store_cell(env, from, order, (id, record), None) else { return };
+    let Some((vote, size)) = store_cell(env, from, order, (id, record, pedigree), None) else { return };
     let barrier = env.disk.key_barrier(id);
     // An entry node of an earlier version would count a blank member's receipt.
     // On a full uplink receipts would hold up the vote, and the owner would send all of it again.
@@ -170,12 +171,12 @@ fn report_fork(env: &mut Env, owner: &Contact, order: Order) {
     }
 }
 
-/// Returns the vote and the roster's size. Without trails, a write that a later one has overtaken gets a vote too.
+/// Returns the vote and the roster's size. Without rule 22, a write that a later one has overtaken gets a vote too.
 pub(crate) fn store_cell(
     env: &mut Env,
     from: &Contact,
     order: Order,
-    (id, record): (Id, Option<Record>),
+    (id, record, pedigree): (Id, Option<Record>, Option<Pedigree>),
     unproven: Option<Unproven>,
 ) -> Option<(Vote, u8)> {
     let (vote, shared, holding) = check_key(env, from, id, order)?;
@@ -190,8 +191,11 @@ pub(crate) fn store_cell(
     }
     let old = env.disk.cell(id)?;
     let is_own = from.id() == env.cx.me.id();
-    let verdict =
-        if is_own { Verdict::Sound } else { holding.judge(&old, order.stamp(), record.as_ref(), None) };
+    let verdict = if is_own {
+        Verdict::Sound
+    } else {
+        holding.judge(&old, order.stamp(), record.as_ref(), None, pedigree.as_ref().map(Account::Write))
+    };
     if verdict == Verdict::Forked {
         report_fork(env, from, Order { span: shared, ..order });
         return None;
@@ -200,7 +204,7 @@ pub(crate) fn store_cell(
     (verdict == Verdict::Sound).then_some(())?;
     if holding.takes(order.stamp(), old.stamp) {
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
-        env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
+        env.disk.put_cell_with(id, old.record.as_ref(), Cell { stamp: order.stamp(), record }, pedigree);
         env.line.note_write();
     }
     let is_overtaken = order.stamp() < old.stamp.max(holding.floor);
@@ -208,14 +212,18 @@ pub(crate) fn store_cell(
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal, unproven, ticks, leg, print } = sweep;
+    let Sweep { order, contents, seal, unproven, ticks, leg, print, absences } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }
     let Some(vote) = admit(env, from, order.span, order.ballot) else { return };
     note_leg(env, order.span.first, order.ballot, leg);
     let stamp = order.stamp();
-    if env.disk.slots.held(order.span).any(|(_, held)| held.is_at_odds_with(stamp, seal.as_ref())) {
+    // An owner that has gone back to 0.3.0 knows nothing of rule 22.
+    let is_judged = vote.keeps_trails || absences.is_some();
+    if is_judged
+        && env.disk.slots.held(order.span).any(|(_, held)| held.is_at_odds_with(stamp, seal.as_ref()))
+    {
         return report_fork(env, from, order);
     }
     let matched = match contents {
@@ -229,7 +237,14 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         Contents::Records { named, full } => {
             let Some(records) = env.disk.records(order.span) else { return };
             let horizon = ticks.map(|bounds| bounds.horizon).unwrap_or_default();
-            match match_records(env, (order, unproven), (horizon, seal.is_some()), records, named, full) {
+            match match_records(
+                env,
+                (order, unproven),
+                (horizon, absences, is_judged && seal.is_some()),
+                records,
+                named,
+                full,
+            ) {
                 Err(Mismatch::Forked) => return report_fork(env, from, order),
                 Err(Mismatch::Lacks(ids)) => Err(Reply::Lacks(ids)),
                 Ok(is_ahead) => Ok(is_ahead),
@@ -240,12 +255,14 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         Ok(is_ahead) => print.map(|print| SweepEcho { print, is_ahead }),
         Err(reply) => return env.cx.send(from, order.answer(reply)),
     };
-    let is_spent = |own| own < stamp || !kept("a-sweep-keeps-newer-tombstones");
-    env.disk.remove_tombstones(order.span, |own| is_spent(own) && kept("a-sweep-removes-tombstones"));
+    let pedigree = absences.map(|theirs| theirs.beside(stamp, env.disk.pedigrees_of_tombstones(order.span)));
     env.disk.slots.update(order.span, |holding| {
         holding.note_ticks(stamp, ticks);
+        holding.note_pedigree(stamp, pedigree);
         holding.sweep(stamp, seal.clone())
     });
+    let is_spent = |own| own < stamp || !kept("a-sweep-keeps-newer-tombstones");
+    env.disk.remove_tombstones(order.span, |own| is_spent(own) && kept("a-sweep-removes-tombstones"));
     let report = ticks.map(|_| report_ticks(env, order.span));
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote, report, echo)));
 }
@@ -259,7 +276,7 @@ enum Mismatch {
 fn match_records(
     env: &mut Env,
     (order, unproven): (Order, Option<Unproven>),
-    (horizon, is_seal): (Tick, bool),
+    (horizon, absences, is_seal): (Tick, Option<Absences>, bool),
     records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
@@ -294,8 +311,12 @@ fn match_records(
     }
     let differs = |id: &Id| own_record(*id).map(Record::name) != wanted.get(id).map(|(name, _)| *name);
     let is_ahead = own.keys().chain(wanted.keys()).any(|id| !is_older(*id) && differs(id));
+    // A tombstone with a pedigree may have to stay.
+    let is_dropped = |id: &&Id| {
+        !wanted.contains_key(id) && is_older(**id) && env.disk.pedigree_of_tombstone(**id).is_none()
+    };
     let mut changes: Vec<(Id, Option<Record>)> =
-        own.keys().filter(|id| !wanted.contains_key(id) && is_older(**id)).map(|id| (*id, None)).collect();
+        own.keys().filter(is_dropped).map(|id| (*id, None)).collect();
     let mut lacking = Vec::new();
     for (id, (version, record)) in wanted {
         if is_older(id) && own_record(id).is_none_or(|record| record.name() != version) {
@@ -305,17 +326,19 @@ fn match_records(
             }
         }
     }
+    for (id, next) in &changes {
+        let judge = |(_, held): (Span, &Holding)| {
+            held.judge(&cell(*id), stamp, next.as_ref(), Some(horizon), absences.map(Account::Sweep))
+        };
+        match env.disk.slots.holding(*id).map(judge) {
+            Some(Verdict::Forked) => return Err(Mismatch::Forked),
+            // The owner then sends the deletion, with its pedigree.
+            Some(Verdict::Doubtful) if absences.is_some() => lacking.push(*id),
+            _ => {}
+        }
+    }
     if !lacking.is_empty() {
         return Err(Mismatch::Lacks(lacking));
-    }
-    let is_fork = |(id, next): &(Id, Option<Record>)| {
-        let holding = env.disk.slots.holding(*id);
-        holding.is_some_and(|(_, it)| {
-            it.judge(&cell(*id), stamp, next.as_ref(), Some(horizon)) == Verdict::Forked
-        })
-    };
-    if changes.iter().any(is_fork) {
-        return Err(Mismatch::Forked);
     }
     for (id, record) in changes {
         let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
@@ -347,12 +370,14 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<V
         (Some(vote), holding.state_of(&cell))
     };
     let is_under_recovery = vote.is_some() && is_under_recovery(env, Span::point(id));
+    let holding = env.disk.slots.holding(id).filter(|_| vote.is_some());
+    let pedigree = holding.and_then(|(_, held)| held.pedigree_of(&cell, env.disk.pedigree_of_tombstone(id)));
     let record = record_unless_had(cell, content, have);
-    let is_sealed =
-        vote.is_some() && env.disk.slots.holding(id).is_some_and(|(_, it)| it.seal_state.seal.is_some());
+    let is_sealed = holding.is_some_and(|(_, it)| it.seal_state.seal.is_some());
     let holding = env.disk.slots.holding(id).filter(|_| content == Content::Absent);
     let horizon = holding.map(|(_, it)| it.horizon());
-    let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery, is_sealed, horizon };
+    let reply =
+        Reply::Fetched { vote, stamp, content, record, is_under_recovery, is_sealed, horizon, pedigree };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
 }
 
@@ -502,7 +527,7 @@ mod tests {
         let order = |round| Order { span: Span::ALL, ballot: Ballot { round, ..Ballot::first(2) }, tag: 1 };
         holding.sweep(order(1).stamp(), Some(Roster::new(RosterInfo { epoch: 9, recovered_at: 9, ..info })));
         env.disk.slots.set(Span::ALL, Slot::Held(holding));
-        store_cell(env, &Bench::contact(owner), order(2), (Id(1), None), None);
+        store_cell(env, &Bench::contact(owner), order(2), (Id(1), None, None), None);
         [Id(1), Id(2)].map(|id| is_under_recovery(env, Span::point(id)))
     }
 
@@ -514,7 +539,7 @@ mod tests {
         env.disk.slots.set(Span::ALL, Slot::Held(Holding::new(roster, false)));
         for tag in [2, 1] {
             let order = Order { span: Span::ALL, ballot: Ballot::first(1), tag };
-            assert!(store_cell(env, &Bench::contact(2), order, (Id(1), None), None).is_some());
+            assert!(store_cell(env, &Bench::contact(2), order, (Id(1), None, None), None).is_some());
         }
     }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::descent::{backers_max, horizon_over, includes};
 use super::{Electorate, Votes, is_own_word};
-use crate::types::{Record, RosterInfo, Stamp, Tick, Vote, kept, majority};
+use crate::types::{Pedigree, Record, RosterInfo, Stamp, Tick, Vote, kept, majority};
 use crate::wire::Content;
 
 /// The replies to one fetch, in order of stamps.
@@ -19,17 +19,24 @@ pub struct Fetched {
     pub content: Content,
     pub record: Option<Record>,
     pub is_sealed: bool,
+    pub pedigree: Option<Pedigree>,
     /// Beside an absence, the horizon that the member knows.
     pub horizon: Tick,
 }
 
 impl Fetched {
     /// For two states of one ballot. Nothing follows a seal.
-    fn stands_for(&self, other: &Fetched, horizon: Tick) -> bool {
+    fn stands_for(&self, other: &Fetched, roster: &RosterInfo, horizon: Tick) -> bool {
         let horizon = horizon_over(other.record.as_ref(), horizon, self.horizon);
         match other.is_sealed && kept("no-state-follows-a-seal") {
             true => self.content == other.content,
-            false => includes(self.record.as_ref(), other.record.as_ref(), horizon),
+            false if roster.keeps_trails() => includes(self.record.as_ref(), other.record.as_ref(), horizon),
+            false => {
+                let allows =
+                    |it: &Pedigree| it.allows(other.stamp.seq, other.record.as_ref().map(Record::name));
+                self.content == other.content
+                    || other.stamp < self.stamp && self.pedigree.as_ref().is_none_or(allows)
+            }
         }
     }
 
@@ -60,7 +67,8 @@ impl<'a> Replies<'a> {
     fn settle(&self, roster: &RosterInfo, horizon: Tick) -> Option<&'a Fetched> {
         let ballot = self.newest()?.stamp.ballot;
         let rivals = || self.0.iter().rev().copied().filter(|it| it.is_of_use() && it.stamp.ballot == ballot);
-        let dropped_by = |state: &'a Fetched| rivals().filter(move |other| !state.stands_for(other, horizon));
+        let dropped_by =
+            |state: &'a Fetched| rivals().filter(move |other| !state.stands_for(other, roster, horizon));
         if let Some(tip) = rivals().find(|state| dropped_by(state).next().is_none()) {
             return Some(tip);
         }
@@ -89,10 +97,16 @@ impl Recall {
         }
     }
 
-    /// All the replies, and those that are no former owner's word for its own ballot.
+    /// All the replies, and those that are no former owner's word for its own ballot. An absence that lacks its
+    /// pedigree may be no better.
     fn replies(&self, roster: &RosterInfo) -> [Replies<'_>; 2] {
-        let is_others =
-            |it: &&Fetched| !it.vote.is_some_and(|vote| is_own_word(roster, vote, it.stamp.ballot));
+        let is_others = |it: &&Fetched| {
+            let is_bare = it.content == Content::Absent
+                && it.pedigree.is_none()
+                && it.stamp.seq > 0
+                && roster.keeps_pedigrees();
+            !is_bare && !it.vote.is_some_and(|vote| is_own_word(roster, vote, it.stamp.ballot))
+        };
         [Replies(self.0.iter().collect()), Replies(self.0.iter().filter(is_others).collect())]
     }
 
@@ -113,7 +127,7 @@ impl Recall {
         let [all, others] = self.replies(roster);
         if !all.suffice(electorate, roster.size()) {
             None
-        } else if roster.keeps_trails() && kept("a-fetch-follows-descent") {
+        } else if roster.follows_descent() && kept("a-fetch-follows-descent") {
             // An absence has no trail, so descent can't show that a former owner forgot a purge.
             if others.suffice(electorate, roster.size()) { others } else { all }.settle(roster, horizon)
         } else if others.suffice(electorate, roster.size()) && kept("a-quorum-outranks-a-former-owner") {

@@ -27,11 +27,14 @@ impl Features {
     pub const TRAILS: Features = Features(1 << 28);
     /// It relays for nodes whose port is closed, and reaches them through their relays.
     pub const RELAYS: Features = Features(1 << 35);
+    /// It keeps the pedigrees of records that have no trail.
+    pub const PEDIGREES: Features = Features(1 << 48);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
         Features::DRAFTS,
         Features::GROWS_TO_THREE,
+        Features::PEDIGREES,
         Features::RELAYS,
         Features::RESENDS,
         Features::RING_CLOCK,

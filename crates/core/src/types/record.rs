@@ -9,7 +9,7 @@ use minicbor::encode::{Error, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
 use crate::types::codec::Shared;
-use crate::types::{Ancestors, Boot, Note, Tick, Trail, kept};
+use crate::types::{Ancestors, Boot, Note, Pedigree, Tick, Trail, kept};
 
 const SHORT_VALUE_LEN_MAX: usize = 3000;
 
@@ -73,6 +73,8 @@ pub struct Record {
     pub kind: RecordKind,
     /// `None` for readers, and until it is written under a roster that keeps trails.
     pub trail: Option<Shared<Trail>>,
+    /// Only where it has no trail, and never for readers.
+    pub pedigree: Option<Pedigree>,
 }
 
 /// A record on the disk and the wire. Only a plain one has a `value`, so release 0.3.0, which skips the later fields,
@@ -86,6 +88,7 @@ struct Encoded<'b> {
     #[n(3)] trail: Option<Shared<Trail>>,
     #[cbor(n(4), default, skip_if = "is_plain")] kind: RecordKind,
     #[b(5)] members: Option<&'b ByteSlice>,
+    #[n(6)] pedigree: Option<Pedigree>,
 }
 
 fn is_plain(kind: &RecordKind) -> bool {
@@ -103,6 +106,7 @@ impl<C> Encode<C> for Record {
                 trail: self.trail.clone(),
                 kind: self.kind,
                 members: self.is_set().then(|| self.value[..].into()),
+                pedigree: self.pedigree.clone(),
             })?
             .ok()
     }
@@ -111,19 +115,19 @@ impl<C> Encode<C> for Record {
 /// The key and the value share one buffer, so that a copy of a cached record touches less memory.
 impl<'b, C> Decode<'b, C> for Record {
     fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Record, minicbor::decode::Error> {
-        let Encoded { key, value, version, trail, kind, members } = decoder.decode()?;
+        let Encoded { key, value, version, trail, kind, members, pedigree } = decoder.decode()?;
         if value.is_some() != is_plain(&kind) || members.is_some() != (kind == RecordKind::Set) {
             return Err(minicbor::decode::Error::message("a record's value does not fit its kind"));
         }
         let value = value.or(members);
         let mut both = Bytes::from([&key[..], value.map_or(&[], |value| value)].concat());
-        Ok(Record { key: both.split_to(key.len()), value: both, version, kind, trail })
+        Ok(Record { key: both.split_to(key.len()), value: both, version, kind, trail, pedigree })
     }
 }
 
 impl Record {
     pub fn new(key: Bytes, value: Bytes, version: Version) -> Record {
-        Record { key, value, version, kind: RecordKind::Plain, trail: None }
+        Record { key, value, version, kind: RecordKind::Plain, trail: None, pedigree: None }
     }
 
     pub(crate) fn grave(key: Bytes, version: Version) -> Record {
@@ -140,7 +144,7 @@ impl Record {
 
     /// What gets, conditions and listings see of it.
     pub fn for_readers(self) -> Option<Record> {
-        (!self.is_grave()).then_some(Record { trail: None, ..self })
+        (!self.is_grave()).then_some(Record { trail: None, pedigree: None, ..self })
     }
 
     /// What members compare, in digests, listings and fetches. A failed condition changes the notes and not the
@@ -162,7 +166,7 @@ impl Record {
     }
 
     pub(crate) fn with_trail(self, trail: Trail, notes: Vec<Note>) -> Record {
-        Record { trail: Some(Shared::new(trail.with_notes(notes, self.version))), ..self }
+        Record { trail: Some(Shared::new(trail.with_notes(notes, self.version))), pedigree: None, ..self }
     }
 
     pub(crate) fn with_unchosen(mut self, unchosen: Option<Ancestors>) -> Record {

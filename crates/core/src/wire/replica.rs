@@ -4,8 +4,8 @@ use minicbor::{Decode, Encode};
 
 use super::RingTime;
 use crate::types::{
-    Ballot, Birth, Boot, Contact, Filter, Id, Mark, Page, Peer, Record, RecoveryOrder, Roster, Span, Stamp,
-    Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write, Written, codec,
+    Absences, Ballot, Birth, Boot, Contact, Filter, Id, Mark, Page, Pedigree, Peer, Record, RecoveryOrder,
+    Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write, Written, codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -76,7 +76,7 @@ pub enum ToElection {
 #[rustfmt::skip]
 pub enum ToOwner {
     #[n(0)] Submit(#[n(0)] Submit),
-    /// `salt` is that of the record's trail, if it has one.
+    /// `salt` names the state, if it came with a trail or a pedigree.
     #[n(1)] Accepted { #[n(0)] seq: u64, #[n(1)] vote: Vote, #[n(2)] salt: Option<u32> },
     /// A member's reply to the [`Order`] with that tag, whose span started `at`.
     #[n(2)] Reply { #[n(0)] at: Id, #[n(1)] tag: u64, #[n(2)] reply: Reply },
@@ -389,6 +389,16 @@ pub struct Accept {
     /// goes by the trail's salt after its write.
     #[cbor(n(5), default, skip_if = "Vec::is_empty")] pub swapped: Vec<(u64, Record)>,
     #[n(6)] pub leg: Option<Leg>,
+    /// Where the roster keeps them. It is stored with the record or the tombstone.
+    #[n(7)] pub pedigree: Option<Pedigree>,
+}
+
+impl Accept {
+    pub fn new(order: Order, id: Id, record: Option<Record>) -> Accept {
+        let (receipts, mark, swapped, leg, pedigree) = Default::default();
+        let record = record.map(|record| record.with_pedigree(None));
+        Accept { order, id, record, receipts, mark, swapped, leg, pedigree }
+    }
 }
 
 /// How many proposals an owner had made under its ballot, and a hash of them all.
@@ -438,6 +448,8 @@ pub struct Sweep {
     #[n(6)] pub leg: Option<Leg>,
     /// For the answer to repeat.
     #[n(7)] pub print: Option<u64>,
+    /// Where this roster keeps pedigrees.
+    #[n(8)] pub absences: Option<Absences>,
 }
 
 /// What a member adds to its answer to a sweep that has a print. Release 0.3.0 has neither.
@@ -505,6 +517,7 @@ pub enum Reply {
         #[cbor(n(5), default, skip_if = "codec::is_false")] is_sealed: bool,
         /// Beside an absence, the horizon that the sender knows.
         #[n(6)] horizon: Option<Tick>,
+        #[n(7)] pedigree: Option<Pedigree>,
     },
     #[n(3)] Surveyed(#[n(0)] Surveyed),
     #[n(4)] Swept(#[n(0)] Vote, #[n(1)] Option<TickReport>, #[n(2)] Option<SweepEcho>),
@@ -578,6 +591,6 @@ pub enum Refusal {
     #[n(3)] Fenced(#[n(0)] u64),
     /// To a handover: the node is leaving or stopping, or its disk is in trouble.
     #[n(4)] Unwilling,
-    /// That run has forgotten what it did under its ballot. Only where trails are kept.
+    /// That run has forgotten what it did under its ballot. Only where rule 22 holds.
     #[n(5)] Forked(#[n(0)] Boot),
 }

@@ -72,15 +72,7 @@ fn a_put() {
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
     let command = Command::Write(Write::new(key, Change::Put(value), conditions));
     let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, resend: None, expiry: None };
-    let accept = Accept {
-        order: order(),
-        id: ID,
-        record: Some(record()),
-        receipts: Vec::new(),
-        mark: None,
-        swapped: Vec::new(),
-        leg: None,
-    };
+    let accept = Accept::new(order(), ID, Some(record()));
     let written =
         Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None, edited: None };
     let messages = vec![
@@ -168,6 +160,7 @@ fn a_seal() {
     let next = RosterInfo { epoch: 4, nonce: 8, anchor: ID, recovered_at: 2, ..RosterInfo::first(seats) };
     let sweep = Sweep {
         print: None,
+        absences: None,
         ticks: None,
         order: order(),
         contents: Contents::Digest(Summary::default()),

@@ -9,6 +9,7 @@ mod intact;
 mod last_copies;
 mod leaving;
 mod orders;
+mod pedigrees;
 mod recovery;
 mod restarts;
 mod routes;

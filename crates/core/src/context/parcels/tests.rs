@@ -23,15 +23,7 @@ fn value() -> Bytes {
 fn letter() -> Letter {
     let record = Record::new("key".into(), value(), Version { boot: Boot(1), serial: 1 });
     let order = Order { span: Span::ALL, ballot: Ballot::first(1), tag: 1 };
-    Letter::Accept(Box::new(Accept {
-        order,
-        id: Id(1),
-        record: Some(record),
-        receipts: Vec::new(),
-        swapped: Vec::new(),
-        mark: None,
-        leg: None,
-    }))
+    Letter::Accept(Box::new(Accept::new(order, Id(1), Some(record))))
 }
 
 impl Net {

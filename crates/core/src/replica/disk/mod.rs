@@ -34,7 +34,8 @@ pub(crate) use self::slots::Slots;
 use crate::context::config::Config;
 use crate::rules::{Cell, Holding};
 use crate::types::{
-    Batch, Fetch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning, kept,
+    Ballot, Batch, Fetch, Id, Pedigree, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary,
+    Table, Tuning, kept,
 };
 
 const CACHE_ENTRY_COST: usize = 300;
@@ -66,6 +67,21 @@ impl Stored {
     /// A salvaged record has lost the promises that went with its stamp, so the stamp is void.
     fn open(self, generation: u32) -> (Stamp, Record) {
         (if self.generation == generation { self.stamp } else { Stamp::salvaged() }, self.record)
+    }
+}
+
+/// A row of [`Table::Tombstones`], which reads as a [`Stamp`] too.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct Tombstone {
+    #[n(0)] ballot: Ballot,
+    #[n(1)] seq: u64,
+    #[n(2)] pedigree: Option<Pedigree>,
+}
+
+impl Tombstone {
+    fn stamp(&self) -> Stamp {
+        Stamp { ballot: self.ballot, seq: self.seq }
     }
 }
 
@@ -111,7 +127,7 @@ pub(crate) struct Disk {
     /// The batch that took the latest change to the slots.
     slots_barrier: Barrier,
     buckets: Buckets,
-    tombstones: BTreeMap<Id, Stamp>,
+    tombstones: BTreeMap<Id, Tombstone>,
     generation: u32,
     cache: Recent<Id, Option<Stored>>,
     tuning: Tuning,
@@ -183,8 +199,8 @@ impl Disk {
 
     /// A cell that has just been read is never cold.
     pub fn cell(&mut self, id: Id) -> Option<Cell> {
-        if let Some(&stamp) = self.tombstones.get(&id) {
-            return Some(Cell { stamp, record: None });
+        if let Some(tombstone) = self.tombstones.get(&id) {
+            return Some(Cell { stamp: tombstone.stamp(), record: None });
         }
         let stored = match self.cache.peek(&id) {
             Some(cached) => cached.clone(),
@@ -209,11 +225,16 @@ impl Disk {
         self.room.may_grow_by(len)
     }
 
-    /// Stores a record or a tombstone. `old` is the record that the key has now.
+    #[cfg(test)]
     pub fn put_cell(&mut self, id: Id, old: Option<&Record>, cell: Cell) {
+        self.put_cell_with(id, old, cell, None);
+    }
+
+    /// Stores a record or a tombstone. `old` is the record that the key has now.
+    pub fn put_cell_with(&mut self, id: Id, old: Option<&Record>, cell: Cell, pedigree: Option<Pedigree>) {
         match cell.record {
             Some(record) => {
-                self.replace_record(id, old, Some((cell.stamp, record)));
+                self.replace_record(id, old, Some((cell.stamp, record.with_pedigree(pedigree))));
                 if old.is_some() {
                     // An updated key stays cached. Its row is read back, as `record` may pin a client's buffer.
                     self.cell(id);
@@ -222,8 +243,9 @@ impl Disk {
             None => {
                 self.buckets.note_change(id, cell.stamp);
                 self.replace_row(id, old, None);
-                self.tombstones.insert(id, cell.stamp);
-                self.rows.put(Table::Tombstones, id, &cell.stamp);
+                let tombstone = Tombstone { ballot: cell.stamp.ballot, seq: cell.stamp.seq, pedigree };
+                self.rows.put(Table::Tombstones, id, &tombstone);
+                self.tombstones.insert(id, tombstone);
             }
         }
     }
@@ -343,11 +365,27 @@ impl Disk {
     }
 
     pub fn tombstones(&self, span: Span) -> impl Iterator<Item = (Id, Stamp)> {
-        self.tombstones.range(span.range()).map(|(id, stamp)| (*id, *stamp))
+        self.tombstones.range(span.range()).map(|(id, tombstone)| (*id, tombstone.stamp()))
     }
 
+    pub fn pedigree_of_tombstone(&self, id: Id) -> Option<&Pedigree> {
+        self.tombstones.get(&id)?.pedigree.as_ref()
+    }
+
+    pub fn pedigrees_of_tombstones(&self, span: Span) -> impl Iterator<Item = &Pedigree> {
+        self.tombstones.range(span.range()).filter_map(|(_, tombstone)| tombstone.pedigree.as_ref())
+    }
+
+    /// Spares those that a floor's pedigree needs.
     pub fn remove_tombstones(&mut self, span: Span, is_spent: impl Fn(Stamp) -> bool) {
-        for (id, _) in self.tombstones.extract_if(span.range(), |_, stamp| is_spent(*stamp)) {
+        let may_go = |id: &Id, it: &mut Tombstone| {
+            is_spent(it.stamp())
+                && !self
+                    .slots
+                    .holding(*id)
+                    .is_some_and(|(_, held)| held.needs_tombstone(it.pedigree.as_ref()))
+        };
+        for (id, _) in self.tombstones.extract_if(span.range(), may_go) {
             self.rows.remove(Table::Tombstones, id);
             if kept("a-bucket-outlasts-its-tombstones") {
                 self.buckets.touch(id);
@@ -441,7 +479,13 @@ impl Disk {
             && self.is_synced(self.cell_barrier(id))
             && let Some(synced) = self.slots.synced_holding(id)
             && holding.is_some_and(|holding| {
-                *holding == Holding { floor: holding.floor, ticks: holding.ticks, ..synced.clone() }
+                *holding
+                    == Holding {
+                        floor: holding.floor,
+                        ticks: holding.ticks,
+                        pedigree: holding.pedigree,
+                        ..synced.clone()
+                    }
             })
         {
             return (Some(synced), Barrier::default());

@@ -16,7 +16,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::names::Names;
 use crate::rules::{Cell, Electorate, Fetched};
-use crate::types::{Id, Record, Span, Time, kept, ms, secs};
+use crate::types::{Id, PedigreeInfo, Record, Span, Time, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
@@ -245,8 +245,14 @@ impl Claim {
     fn store_tip(&self, env: &mut Env, id: Id, tip: Option<Record>) {
         let (me, tag) = (env.cx.me.contact, env.cx.next_serial());
         let unproven = self.unproven();
+        let pedigree = self
+            .roster
+            .keeps_pedigrees()
+            .then(|| PedigreeInfo::steady(self.ballot, 0, tip.as_ref().map(Record::name)));
         match self.sealed_into() {
-            None => _ = member::store_cell(env, &me, self.order(self.span, tag), (id, tip), unproven),
+            None => {
+                _ = member::store_cell(env, &me, self.order(self.span, tag), (id, tip, pedigree), unproven)
+            }
             // A plain write would declare the seal void.
             Some(next) => {
                 let contents = Contents::Records { named: Vec::new(), full: tip.into_iter().collect() };
@@ -261,6 +267,7 @@ impl Claim {
                         unproven,
                         ticks: None,
                         leg: None,
+                        absences: None,
                         print: None,
                     },
                 );

@@ -50,6 +50,8 @@ pub(super) struct Follower {
     pub unanswered_since: Option<Time>,
     /// Whether this run of it has acknowledged a sweep of every key.
     pub in_step: bool,
+    /// The lowest tag in the last pass that it finished.
+    pub matched_from: u64,
     pub sweeps: Sweeps,
     /// Whether it has voted blank, to the latest beat or since.
     pub is_blank: bool,
@@ -80,7 +82,7 @@ impl Follower {
     }
 
     pub fn fall_out_of_step(&mut self, span: Span) {
-        self.in_step = false;
+        (self.in_step, self.matched_from) = (false, 0);
         self.sweeps = Sweeps::of(span);
     }
 }
@@ -92,6 +94,7 @@ impl Claim {
             restarted_at: None,
             unanswered_since: None,
             in_step: false,
+            matched_from: 0,
             sweeps: Sweeps::of(span),
             is_blank: false,
             fenced: None,

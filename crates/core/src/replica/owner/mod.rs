@@ -16,6 +16,7 @@ mod fills;
 mod graves;
 mod merge;
 mod pages;
+mod pedigrees;
 mod phase;
 mod plan;
 mod polls;
@@ -248,12 +249,12 @@ impl Owner {
             Reply::Fetched { is_under_recovery: true, .. }
             | Reply::Surveyed(Surveyed { is_under_recovery: true, .. })
                 if claim.sealed_into().is_none() => {}
-            Reply::Fetched { vote, stamp, content, record, is_sealed, horizon, .. } => {
+            Reply::Fetched { vote, stamp, content, record, is_sealed, pedigree, horizon, .. } => {
                 let horizon = horizon.unwrap_or_default();
                 claim.handle_fetched(
                     env,
                     (at, tag),
-                    Fetched { vote, stamp, content, record, is_sealed, horizon },
+                    Fetched { vote, stamp, content, record, is_sealed, pedigree, horizon },
                 );
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),

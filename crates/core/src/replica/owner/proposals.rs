@@ -145,7 +145,7 @@ impl Proposals {
     /// Makes a state the key's tip, and sends it. Across the internet, a write that comes hard on the heels
     /// of another waits a moment, and any that follow take its place.
     ///
-    /// `since` is the last tick of the state that it follows.
+    /// `since` is the last tick of the state that it follows, and the accept comes with that state's pedigree.
     pub fn add(
         &mut self,
         env: &mut Env,
@@ -158,6 +158,9 @@ impl Proposals {
             *key = Key { ballot: claim.ballot, ..Key::default() };
         }
         accept.record = accept.record.map(|record| key.unchosen.extend(seq, since, record));
+        let name = accept.record.as_ref().map(Record::name);
+        accept.pedigree =
+            accept.pedigree.map(|tips| tips.followed_by(seq, name, key.unchosen.extend_without_trail(seq)));
         let previous = key.latest.replace(seq);
         claim.enter_in_logbook(env, &accept);
         let me = env.cx.me.contact;
@@ -244,7 +247,7 @@ impl Proposals {
     ) -> Option<Id> {
         let proposal =
             self.by_seq.get(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
-        if proposal.roster.keeps_trails() && salt != salt_of(proposal.accept.record.as_ref()) {
+        if (proposal.roster.keeps_trails() || salt.is_some()) && salt != salt_of(&proposal.accept) {
             return None;
         }
         // A loss would pass for a long round trip, and put off the next resend.

@@ -15,7 +15,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::echo::print_of;
 use crate::types::{Id, Intake, Record, Sender, Span, Time, codec, kept, ms, secs};
-use crate::wire::{Accept, Contents, Reply, SHORT_MESSAGE_LEN, Sweep, SweepEcho, ToMember};
+use crate::wire::{Contents, Reply, SHORT_MESSAGE_LEN, Sweep, SweepEcho, ToMember};
 
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
@@ -97,6 +97,7 @@ impl Claim {
         };
         let Some(summary) = env.disk.summary(span) else { return self.owe_pass(env.cx.now) };
         let (order, contents) = (self.order(span, tag), Contents::Digest(summary));
+        let absences = self.absences_for(env, order);
         member::sweep(
             env,
             &me,
@@ -106,6 +107,7 @@ impl Claim {
                 seal: None,
                 unproven: None,
                 ticks: self.ticks_for_sweep(),
+                absences,
                 leg: None,
                 print: None,
             },
@@ -142,7 +144,7 @@ impl Claim {
         tags: (u64, u64),
         print: u64,
     ) -> Vec<ToMember> {
-        let (write_order, order) = (self.order(self.span, tags.0), self.order(span, tags.1));
+        let order = self.order(span, tags.1);
         let (writes, contents) = match step {
             Step::Sweep { writes, contents } => (writes, contents),
             Step::Ask(names) => {
@@ -155,22 +157,10 @@ impl Claim {
         env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
         let (seal, unproven) = (self.sealed_into().cloned(), self.unproven());
         let leg = Some(env.logbooks.own(&self.roster, self.ballot).standstill());
-        let accept = |(id, record)| {
-            ToMember::Accept(
-                Accept {
-                    order: write_order,
-                    id,
-                    record,
-                    receipts: Vec::new(),
-                    mark: None,
-                    swapped: Vec::new(),
-                    leg,
-                }
-                .into(),
-            )
-        };
+        let absences = self.absences_for(env, order);
+        let accept = |write| ToMember::Accept(self.rewrite(env, tags.0, write).into());
         let (ticks, print) = (self.ticks_for_sweep(), Some(print));
-        let sweep = ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks, leg, print });
+        let sweep = ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks, leg, print, absences });
         writes.into_iter().map(accept).chain([sweep]).collect()
     }
 
@@ -211,6 +201,9 @@ impl Claim {
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let may_rewrite = self.may_rewrite();
+        if let (Reply::Lacks(ids), true) = (&reply, may_rewrite) {
+            self.send_deletions(env, &from.contact, ids);
+        }
         let is_put_off = self.is_copy_put_off(from.id());
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {
@@ -256,9 +249,13 @@ impl Claim {
             }
             Reply::Lacks(ids) => sweeps.owed.push_front((span, Means::Names(ids))),
             _ if sweeps.is_done() => {
-                follower.in_step = true;
+                (follower.in_step, follower.matched_from) = (true, follower.sweeps.first_tag);
                 if follower.sweeps.needed_repair {
                     self.pass_at = self.pass_at.min(env.cx.now + PASS_AFTER_REPAIR);
+                }
+                // One pass settles a deletion, and the next removes its tombstone.
+                if env.disk.pedigrees_of_tombstones(self.span).next().is_some() {
+                    self.owe_pass(env.cx.now);
                 }
             }
             _ => {}

@@ -60,15 +60,7 @@ impl Requests {
             Client { sender: Sender::new(env.cx.me.contact, env.cx.me.boot), serial: env.cx.next_serial() };
         let order = claim.order(claim.span, client.serial);
         claim.owe_pass(env.cx.now);
-        let accept = Accept {
-            order,
-            id,
-            record: None,
-            receipts: Vec::new(),
-            mark: None,
-            swapped: Vec::new(),
-            leg: None,
-        };
+        let accept = Accept::new(order, id, None);
         self.proposals.add(env, claim, (None, accept), (client, as_read(None)));
     }
 
@@ -81,6 +73,7 @@ impl Requests {
         // Only a write's attempt is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
         let since = tip.as_ref().and_then(|tip| Some(tip.trail.as_ref()?.last_tick()));
+        let pedigree = claim.pedigree_of_tip(env, id, tip.as_ref());
         let before = tip.as_ref().map(Record::name);
         let (record, written) = match next_tip(env, claim, &job, tip.clone()) {
             Ok(applied) => applied,
@@ -121,13 +114,10 @@ impl Requests {
             (
                 since,
                 Accept {
-                    order,
-                    id,
-                    record,
                     receipts: receipt.into_iter().collect(),
-                    mark: None,
                     swapped,
-                    leg: None,
+                    pedigree,
+                    ..Accept::new(order, id, record)
                 },
             ),
             (client, written),

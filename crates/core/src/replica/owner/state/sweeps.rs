@@ -27,6 +27,8 @@ pub struct Sweeps {
     pub pulling: Pulling,
     /// The tag of a pass that the owner's own disk takes once another member has answered.
     pub held_back: Option<u64>,
+    /// The lowest tag that has been answered.
+    pub first_tag: u64,
 }
 
 /// A member pulls records for itself at most once in a pass.
@@ -81,6 +83,7 @@ impl Sweeps {
             sent_len: 0,
             pulling: Pulling::NotYet,
             held_back: None,
+            first_tag: u64::MAX,
         }
     }
 
@@ -116,6 +119,7 @@ impl Sweeps {
     pub fn land(&mut self, (at, tag): (Id, u64), now: Time) -> Option<Flight> {
         let place = self.in_flight.iter().position(|flight| (flight.span.first, flight.tag) == (at, tag))?;
         self.in_flight[place..].iter_mut().for_each(|later| later.resend_at = now + later.timeout);
+        self.first_tag = self.first_tag.min(tag);
         Some(self.in_flight.remove(place))
     }
 

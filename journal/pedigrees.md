@@ -1,0 +1,47 @@
+# Pedigrees: rule 22 without trails
+
+## The problem
+
+[Rule 22](a-state-replaces-only-its-ancestors.md) stops an owner that was put back with its memory from undoing a write. It rests on trails, and an upgraded ring has none until an operator requires 0.4.0.
+Two staged stories lost a put in such a ring, though every node had this release. The ring must stay open to 0.3.0, so a mend can have no graves, which that release would misread, and can change no record's name, which is in its digests.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Begin trails once every seat can | That closes the way back unasked, and a gateway or a newcomer of 0.3.0 may still come. |
+| Keep trails and graves in a table that 0.3.0 ignores | Digests, listings and copies would each need a second form for that table. |
+| List the salts of a record's ancestors beside it, as first proposed | It does nothing for a forgotten delete or a forgotten creation. All absences look alike, and one can come back. |
+| Judge by the stamp of the owner's last chosen cell | Enough while the owner is heard, and needs no format. But a sweep restamps every key, so a new owner can't use it. |
+| **Say which state the key had at each sequence number** | Chosen. A member needs only its own stamp and contents to check that, and it has both for an absence too. |
+
+A *pedigree* is that account, under one ballot, from the last chosen state on: mostly two steps. It goes with each write, and is stored in a last field of the record or the tombstone.
+`Holding::judge` and `Recall::settle` ask it where they would ask a trail. The rest of rule 22 is shared: votes name their state, seals are final, and forks go by their backers.
+Owners attach pedigrees only where every seat has this release, since any other would pass records on without them.
+
+## Absent keys
+
+A sweep removes tombstones, and so their pedigrees. It must then say for all absent keys at once since when they have been absent.
+
+| since | verdict |
+| --- | --- |
+| The start of the ballot | Untrue of a key that was put and deleted. A member that missed the delete would end a sound run, and a new owner would wait for dead members. |
+| The owner's last delete | True, but the reverted owner then deletes any other key, and passes over the forgotten creation. |
+| A list of late deletions in the sweep | It has no bound, and a sweep must fit a datagram. |
+| **The last pass that a quorum matched** | Chosen. No member with a forgotten write matches. Tombstones of later deletions stay, so they go at the second pass, 5 s later than before. |
+
+The sweep also has a digest of those tombstones. A member whose own differ claims nothing of its absent keys, and a new owner treats its word as it does a former owner's.
+A repair drops a newer record only by a write, which brings that key's pedigree.
+
+## Checks
+
+The model runs the real rules in eleven scenarios, whose names begin with `pedigree`. It found the third case below.
+In the simulator, `long_shots/pedigrees.rs` forgets a creation, a replacement and a deletion, with the owner heard, unheard and followed by laggards.
+
+## What is left
+
+- Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.
+- Two histories that both delete a key can't be told apart afterwards. The key is absent in both.
+- A member may miss a forgotten creation, and also both the put and the delete of another key since the last pass. If it then takes the reverted owner's sweep, and the owner stops before any other member has heard it,
+  that member's bare absence wins unless those that have the record are a quorum within 3 s. Its disk is then the same as after a true delete that one old disk has lost, which must stand.
+- A record rests with the pedigree of its last write. That is about 35 bytes, and 7 more for each write that was then under way.
