@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use ringkeep_core::rules::echo::print_of;
 use ringkeep_core::wire::{Reply, ToMember, ToOwner};
-use ringkeep_core::{Id, Message, TrailTuning, Version};
+use ringkeep_core::{Id, Message, Summary, Tick, TrailTuning, Version};
 use ringkeep_sim::{Checked, Clocks, MS, Micros, Ring, SECOND, Settings, Snapshot, is};
 
 /// A ring of three, a snapshot of machine 0, and two keys of that machine. The first is absent.
@@ -92,40 +93,27 @@ fn the_horizon_passes_no_forgotten_put() -> Checked {
     Ok(())
 }
 
-/// Equal tags take luck, so the answers are given the second seal's.
+/// A reverted owner's tags meet the forgotten ones only by luck. So a member is sent another sweep with the seal's tag.
 #[test]
-fn answers_to_a_forgotten_seal_install_no_other() -> Checked {
+fn an_answer_to_a_forgotten_sweep_installs_no_seal() -> Checked {
     for seed in 1..=3 {
-        let (mut ring, snapshot, [key, _]) = with_snapshot(seed)?;
-        let (id, version) = (Id::of_key(key.as_bytes()), put(&mut ring, &key)?);
+        let (mut ring, _, [_, key]) = with_snapshot(seed)?;
+        let id = Id::of_key(key.as_bytes());
         let is_seal = is!(Member(Sweep(sweep)) if sweep.seal.is_some() && sweep.order.span.contains(id));
-        // Or both seals would draw one nonce.
-        use_serials(&mut ring, 20)?;
-        ring.world.lift_snares();
         ring.world.crash(2);
         ring.world.start(2);
-        ring.world.snare([1], is_seal);
-        let seal = ring.await_snared(1)?;
-        ring.world.snare([0], is!(Owner(Reply { reply: Swept(..), .. })));
-        ring.world.deliver(seal);
-        ring.run_for(50 * MS)?;
-        let mut answers = ring.world.lift_snares();
-        revert_unseen(&mut ring, snapshot);
         ring.world.snare([1, 2], is_seal);
-        let seal = ring.await_snared(1)?;
-        for answer in &mut answers {
-            if let (Message::Member(ToMember::Sweep(seal)), Message::Owner(ToOwner::Reply { tag, .. })) =
-                (seal[0].message(), answer.message_mut())
-            {
-                *tag = seal.order.tag;
-            }
+        let mut forgotten = ring.await_snared(1)?;
+        if let Message::Member(ToMember::Sweep(sweep)) = forgotten[0].message_mut() {
+            let print = print_of(sweep.order, Summary::default(), None, (Tick(0), sweep.ticks));
+            (sweep.seal, sweep.print) = (None, Some(print));
         }
-        hide_the_revert(&mut ring);
         ring.world.screen([1, 2], is_seal);
-        ring.world.deliver(answers);
-        ring.run_for(200 * MS)?;
-        run_unseen(&mut ring, SECOND)?;
-        demand_put(ring, &key, version)?;
+        ring.world.screen([1, 2], is!(Member(Installed { span, .. }) if span.contains(id)));
+        ring.world.deliver(forgotten);
+        ring.run_for(500 * MS)?;
+        assert!(ring.world.lift_snares().iter().all(|it| is_seal(it.message())), "the seal is installed");
+        ring.finish()?;
     }
     Ok(())
 }
