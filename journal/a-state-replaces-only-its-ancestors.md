@@ -56,7 +56,7 @@ an owner and a quorum of that release lose the put among themselves. On ranges w
 
 This protects what is stored. Listings and batches of gets, which come from the owner's own copy, needed [a rule of their own](an-owner-remembers-what-it-sent.md).
 
-The argument assumes three things:
+The argument assumed three things. The first two are [no longer needed](the-horizon-waits-for-a-match.md).
 
 - It is found out within a grave's life, which is a minute on a full disk. Its horizon would otherwise pass the forgotten put.
 - No answer to a forgotten *sweep* is still on its way when it sends another under the same number. Answers to writes name their state.
