@@ -186,7 +186,7 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("heard-fork-and-move", Bounds { moves: 1, bids: 0, forked_writes: 1, ..HEARD }),
     quick("heard-fork-seal-and-bid", Bounds { puts: 0, moves: 1, forked_writes: 1, ..HEARD }),
     quick("fork-and-seal", Bounds { puts: 0, moves: 1, forked_writes: 1, ..FORKED }),
-    quick("heard-fork-and-withdrawn-seal", UNWITHDRAWN),
+    long("heard-fork-and-withdrawn-seal", UNWITHDRAWN),
     long("heard-fork-withdrawn-seal-and-another", Bounds { moves: 2, ..UNWITHDRAWN }),
     long("heard-fork-withdrawn-seal-and-rival", Bounds { bids: 2, ..UNWITHDRAWN }),
     long("heard-fork-withdrawn-seal-and-newcomer", Bounds { spares: 1, ..UNWITHDRAWN }),

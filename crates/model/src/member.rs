@@ -219,6 +219,11 @@ impl Member {
         self.reopen();
     }
 
+    pub fn confirm_seal(&mut self, ballot: Ballot, nonce: u64) -> Option<Vote> {
+        self.holding()?.is_sealed_into(nonce).then_some(())?;
+        self.under(ballot, |holding| holding.confirm_seal(nonce)).map(|(vote, ())| vote)
+    }
+
     pub fn retire(&mut self, roster: &Roster) -> Option<()> {
         self.disk.slot = Some(rules::retire(self.holding()?, roster, &self.me)?);
         (self.disk.stamp, self.disk.value, self.disk.pedigree) = Default::default();

@@ -103,9 +103,9 @@ impl Owner {
     }
 
     pub fn confirm_seal(&mut self, member: &mut Member) -> Option<()> {
-        let Phase::Sealing { resolve, .. } = &mut self.phase else { return None };
+        let Phase::Sealing { resolve, next, .. } = &mut self.phase else { return None };
         resolve.commit();
-        member.heartbeat(self.ballot).map(|vote| resolve.confirm(vote))
+        member.confirm_seal(self.ballot, next.nonce).map(|vote| resolve.confirm(vote))
     }
 
     pub fn confirmed_seal(&self) -> Option<Chosen> {

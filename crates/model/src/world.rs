@@ -148,7 +148,7 @@ impl World {
         let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
         offer(self.copy.is_some(), Event::RestoreDisk);
         for either in [false, true].into_iter().filter(|_| self.copy.is_some() && left.old_disks_run_on) {
-            offer(left.is_fork_heard && left.withdrawals == 0, Event::RevertHeard { runs_on: either });
+            offer(left.is_fork_heard, Event::RevertHeard { runs_on: either });
             for writes in 0..=left.forked_writes {
                 offer(!left.is_fork_heard, Event::Revert { writes, seals: either });
             }
@@ -396,8 +396,14 @@ impl World {
         spend(&mut self.left.old_disks)?;
         let (node, disk, mut owner) = self.copy.take()?;
         let latest = self.proposals.last()?;
+        let lacks_mark = |it: &Holding| {
+            let is_installed = |next: &Roster| next.is_tentative() && self.installed.contains(next);
+            !it.seal_state.is_confirmed && it.seal_state.seal.as_ref().is_some_and(is_installed)
+        };
         let has_latest = |member: &&Member| {
-            member.holding().is_some_and(|holding| holding.floor.max(member.disk.stamp) >= latest.stamp)
+            member
+                .holding()
+                .is_some_and(|it| it.floor.max(member.disk.stamp) >= latest.stamp && !lacks_mark(it))
         };
         let roster = owner.as_ref()?.roster.clone();
         let others = (0..).zip(&self.members).filter(|(other, _)| *other != node).map(|(_, member)| member);

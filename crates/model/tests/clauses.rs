@@ -40,7 +40,11 @@ const NEEDED: &[(&str, &[&str])] = &[
     ("withdrawn-seal-and-rival", &["a-rivals-seal-is-not-withdrawn"]),
     (
         "heard-fork-and-withdrawn-seal",
-        &["a-seal-being-confirmed-is-not-withdrawn", "a-tentative-seal-is-confirmed"],
+        &[
+            "a-confirmed-seal-stands",
+            "a-seal-being-confirmed-is-not-withdrawn",
+            "a-tentative-seal-is-confirmed",
+        ],
     ),
     ("own-read", &["a-page-waits-for-its-ballot", "a-page-waits-for-its-writes"]),
     ("changed-labels", &["three-copies-stay-three"]),

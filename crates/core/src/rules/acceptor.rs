@@ -120,7 +120,7 @@ pub fn retire(held: &Holding, roster: &Roster, me: &PeerInfo) -> Option<Slot> {
 impl Holding {
     pub fn new(roster: Roster, hollow: bool) -> Holding {
         let floor = Stamp::first(roster.epoch);
-        let seal_state = SealState { ballot: floor.ballot, seal: None };
+        let seal_state = SealState::new(floor.ballot, None);
         let (promised, superseded) = (floor.ballot, None);
         Holding {
             roster,
@@ -151,7 +151,7 @@ impl Holding {
         self.assert_admits(ballot);
         if self.seal_state.ballot < ballot {
             self.promised = ballot;
-            self.seal_state = SealState { ballot, seal: None };
+            self.seal_state = SealState::new(ballot, None);
         }
     }
 
@@ -166,8 +166,15 @@ impl Holding {
         self.assert_admits(stamp.ballot);
         if self.floor < stamp {
             (self.promised, self.floor, self.hollow) = (stamp.ballot, stamp, false);
-            self.seal_state = SealState { ballot: stamp.ballot, seal };
+            if (self.seal_state.ballot, &self.seal_state.seal) != (stamp.ballot, &seal) {
+                self.seal_state = SealState::new(stamp.ballot, seal);
+            }
         }
+    }
+
+    /// Rule 16: takes a heartbeat whose tag is a seal's nonce.
+    pub fn confirm_seal(&mut self, nonce: u64) {
+        self.seal_state.is_confirmed |= self.is_sealed_into(nonce);
     }
 
     /// Call it ahead of [`Holding::sweep`]. A later sweep may carry less, but only than was never synced.

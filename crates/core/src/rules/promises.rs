@@ -55,7 +55,8 @@ pub struct Withdrawal {
 impl Withdrawal {
     pub fn void(self, state: &mut SealState) {
         let is_untouched = state.ballot == self.ballot || !kept("a-rivals-seal-is-not-withdrawn");
-        state.seal.take_if(|seal| seal.nonce == self.nonce && is_untouched);
+        let stands = state.is_confirmed && kept("a-confirmed-seal-stands");
+        state.seal.take_if(|seal| seal.nonce == self.nonce && is_untouched && !stands);
     }
 }
 
@@ -79,7 +80,9 @@ impl Promise {
 impl Promises {
     /// Rule 2: one run speaks for a seat. Otherwise one run could give the vote and the seal, and the next,
     /// with an old disk, the contents.
-    pub fn add(&mut self, run: Boot, vote: Vote, seal_states: Vec<(Span, SealState)>) {
+    pub fn add(&mut self, run: Boot, vote: Vote, mut seal_states: Vec<(Span, SealState)>) {
+        // Only a withdrawal goes by that. It is the same seal either way.
+        seal_states.iter_mut().for_each(|(_, state)| state.is_confirmed = false);
         if !self.votes().has(vote.seat) || !kept("one-run-speaks-for-a-seat") && !self.runs().contains(&run) {
             let place = self.0.partition_point(|other| other.vote.seat <= vote.seat);
             self.0.insert(place, Promise { run, vote, seal_states });

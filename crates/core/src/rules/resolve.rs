@@ -3,6 +3,7 @@
 //! A withdrawal is kept only in memory. An owner that is put back to before it may then get the seal's answers, and
 //! newcomers would make a quorum with it for a first state that lacks the writes since. So a seal that can be withdrawn
 //! is installed only on a quorum's word that no bid has followed, and that is asked for once none can follow.
+//! They mark the seal as they give it, so an owner that forgets having installed it can't withdraw it either.
 
 use super::Votes;
 use crate::types::{RosterInfo, Vote, kept};

@@ -545,9 +545,15 @@ impl Reply {
 pub struct SealState {
     #[n(0)] pub ballot: Ballot,
     #[n(1)] pub seal: Option<Roster>,
+    /// Its drawer has committed to installing it, and may have forgotten that.
+    #[cbor(n(2), default, skip_if = "codec::is_false")] pub is_confirmed: bool,
 }
 
 impl SealState {
+    pub fn new(ballot: Ballot, seal: Option<Roster>) -> SealState {
+        SealState { ballot, seal, is_confirmed: false }
+    }
+
     /// Whether the seal is that of a recovery by 0.3.0. The floor that came with it may outrank writes that it never read.
     pub fn is_under_recovery(&self) -> bool {
         self.seal.as_ref().is_some_and(|next| next.is_recovery())

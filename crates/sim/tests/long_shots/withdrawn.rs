@@ -50,3 +50,24 @@ fn a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn() -> Checked {
     assert!(ring.version(MEMBER, &key)? == version, "the put is undone");
     ring.finish()
 }
+
+#[test]
+fn a_reverted_owner_does_not_withdraw_a_seal_that_it_had_installed() -> Checked {
+    let ((mut ring, key, answer), snapshot) = (sealed()?, sealed()?.0.world.into_snapshot(OWNER));
+    let id = Id::of_key(key.as_bytes());
+    ring.world.snare([NEWCOMER, MEMBER], is!(Member(Installed { span, .. }) if span.contains(id)));
+    ring.world.deliver(answer);
+    let epoch = ring.range_at(MEMBER, &key).unwrap().epoch;
+    ring.wait(|ring| ring.range_at(OWNER, &key).unwrap().epoch > epoch)?;
+    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.screen([OWNER], |_| true);
+    ring.run_for(30 * MS)?;
+    let mut installed = ring.world.lift_snares();
+    installed.retain(|it| is!(Member(Installed { .. }))(it.message()));
+    bid_and_put(&mut ring, &key)?;
+    let version = ring.version(MEMBER, &key)?;
+    ring.world.deliver(installed);
+    ring.run_for(10 * SECOND)?;
+    assert!(ring.version(MEMBER, &key)? == version, "the put is undone");
+    ring.finish()
+}

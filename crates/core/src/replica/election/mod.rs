@@ -135,6 +135,9 @@ impl Election {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
+                if env.disk.slots.held(order.span).any(|(_, holding)| holding.is_sealed_into(order.tag)) {
+                    env.disk.slots.update(order.span, |holding| holding.confirm_seal(order.tag));
+                }
                 self.follow_disturbances(env, owner);
                 if !is_adrift || !kept("a-deaf-owner-is-replaced") {
                     self.note_heard(

@@ -85,7 +85,7 @@ impl Case {
         for message in std::mem::take(&mut self.sent) {
             let (order, reply): (Order, Reply) = match message {
                 Message::Member(ToMember::Prepare { order, .. }) => {
-                    let state = SealState { ballot: Ballot::first(order.ballot.epoch), seal: seal.clone() };
+                    let state = SealState::new(Ballot::first(order.ballot.epoch), seal.clone());
                     (
                         order,
                         Reply::Promised {

@@ -92,10 +92,11 @@ impl Claim {
         may_install
     }
 
-    /// Returns whether the answer was to such a heartbeat.
+    /// Returns whether the answer was to such a heartbeat. Only a member that has the seal can mark it.
     pub fn handle_confirmation(&mut self, tag: u64, vote: Vote) -> bool {
+        let has_sealed = self.followers.get(usize::from(vote.seat)).is_some_and(|it| it.sweeps.is_done());
         let Phase::Sealing(seal) = &mut self.phase else { return false };
-        (seal.next.nonce == tag).then(|| seal.resolve.confirm(vote)).is_some()
+        (seal.next.nonce == tag && has_sealed).then(|| seal.resolve.confirm(vote)).is_some()
     }
 
     /// One that was found may have been installed by its drawer.
