@@ -78,8 +78,13 @@ A write goes to an owner of 0.3.0 only if most of them *vouch* for it. Any major
 | A stopwatch vouches only for writes whose whole life it has seen | To ask the members is not enough. If they restarted during the pause, their new stopwatches show nothing, and the story lands its late write. |
 | One that is found over 0.5 s off begins again | One host ahead does not move the ring's clock. Its stopwatch was then put right, and the next poll would have cleared the write. |
 | No limit of a few hundred, which the review proposed | A gateway of a larger mixed ring would refuse most writes for as long as the upgrade lasts. |
-| The clock is set only after a poll that starts no stopwatch | Otherwise a node that has just been upgraded refuses Redis writes for 7 s. That still holds beyond the first 256 old nodes. |
+| The clock is set only after a poll that starts no stopwatch | Otherwise a node that has just been upgraded refuses its first writes. Beyond the first 256 old nodes it still can, until it has found them all, at about 1,000 a second. |
 
-**Cost.** After most of a key's members of 0.3.0 restart, writes are refused for 1.3 s over HTTP and 7.3 s over Redis, by calculation. They wait out their time first. The core gains about 130 lines.
+**A wrong guess.** The core did not know when a write had arrived, so I took it to be a whole `--deadline` before its date, and thought two new members within 8 s rare.
+An independent test had four nodes of 0.3.0 join, or restart in turn, and a gateway refused 192 to 258 of 1,000 Redis writes. The driver now passes on the ports' own date, and a newcomer's stopwatch starts within 0.25 s.
+
+**Cost.** A write that is in hand while most of its members of 0.3.0 restart is refused, once its time is up. The core gains about 150 lines.
+
+**Left open.** A proxy holds a fenced write through a pause of its entry node, and until after it. If every host that ran and that this node asks has restarted meanwhile, the pause is never counted against the fence.
 
 **Test.** `a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0` fails on the earlier code, and without the clause `members-vouch-for-a-reading`. The model checker has no clocks, so it was not used.

@@ -376,11 +376,14 @@ impl<'a> Driver<'a> {
                 if let Request::Inspect(Some(peer)) = &request {
                     self.around.transport.require_credential(peer);
                 }
+                let waited = self.origin + (now - Time(0)) - deadline.arrived;
                 let [begin_by, answer_by] =
                     [deadline.begin_by, deadline.answer_by].map(|moment| Time(0) + (moment - self.origin));
                 drop(
-                    self.replies
-                        .insert(self.core.handle_request_by(now, request, begin_by, answer_by), reply),
+                    self.replies.insert(
+                        self.core.handle_request_by(now, request, waited, begin_by, answer_by),
+                        reply,
+                    ),
                 )
             }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),

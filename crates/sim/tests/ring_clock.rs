@@ -206,6 +206,24 @@ fn a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0() 
     Ok(())
 }
 
+#[test]
+fn members_of_0_3_0_that_restart_in_turn_refuse_no_later_write() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring_for_0_3_0(seed)?;
+        go_back_to_0_3_0(&mut ring, 0..6)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(30 * SECOND)?;
+        for m in OWNER..OWNER + 3 {
+            ring.world.crash(m);
+            ring.world.start(m);
+            ring.run_for(SECOND)?;
+        }
+        ring.run_for(SECOND)?;
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
 fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
     for m in machines {
         ring.world.crash(m);

@@ -9,7 +9,6 @@
 use std::time::Duration;
 
 use super::pace::RealTime;
-use super::ring_clock::Due;
 use crate::types::{Boot, Id, Peer, Recent, least_elsewhere, majority, secs};
 
 /// After this, the allowance for drift would take too much of a write's time.
@@ -27,7 +26,7 @@ struct Clock {
     reading: Option<(RealTime, RealTime)>,
     ask_at: RealTime,
     /// Its fellow members, each with the earliest write that it vouched for after the reading.
-    vouchers: Vec<(Peer, Option<Due>)>,
+    vouchers: Vec<(Peer, Option<RealTime>)>,
 }
 
 #[derive(Default)]
@@ -47,16 +46,23 @@ impl Clocks {
         self.0.peek(&run).into_iter().flat_map(|clock| &clock.vouchers).map(|(peer, _)| peer)
     }
 
-    pub fn vouch(&mut self, run: Run, earliest: impl Fn(Id) -> Option<Due>) {
-        self.of(run).vouchers.iter_mut().for_each(|(peer, due)| *due = earliest(peer.id()));
+    pub fn vouch(&mut self, run: Run, earliest: impl Fn(Id) -> Option<RealTime>) {
+        self.of(run).vouchers.iter_mut().for_each(|(peer, since)| *since = earliest(peer.id()));
     }
 
     /// Whether most of `members` vouch for a write. If not, they are asked with a new reading, by `retry_at`.
-    pub fn is_vouched_for(&mut self, run: Run, write: Due, members: &[Peer], retry_at: RealTime) -> bool {
+    pub fn is_vouched_for(
+        &mut self,
+        run: Run,
+        arrived: RealTime,
+        members: &[Peer],
+        retry_at: RealTime,
+    ) -> bool {
         let clock = self.of(run);
         let is_member = |peer: &Peer| members.iter().any(|it| it.id() == peer.id());
-        let vouches =
-            |(peer, due): &&(Peer, Option<Due>)| is_member(peer) && due.is_some_and(|it| it <= write);
+        let vouches = |(peer, since): &&(Peer, Option<RealTime>)| {
+            is_member(peer) && since.is_some_and(|it| it <= arrived)
+        };
         if clock.vouchers.iter().filter(vouches).count() >= majority(members.len()) {
             return true;
         }

@@ -21,8 +21,12 @@ pub(crate) const LEAD_UNHEEDED_MICROS: i64 = 500_000;
 const SETTING_LEAP: Duration = secs(3600);
 
 /// When a write must have begun, on the driver's clock with the time that it missed added.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
-pub(crate) struct Due(RealTime);
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Due {
+    by: RealTime,
+    /// No later than it reached this machine.
+    pub arrived: RealTime,
+}
 
 #[derive(Default)]
 pub(crate) struct RingClock {
@@ -175,7 +179,13 @@ impl RingClock {
     }
 
     pub fn due(&self, time: RealTime) -> Due {
-        Due(time + self.missed)
+        Due { by: time + self.missed, arrived: RealTime::default() }
+    }
+
+    /// For a write that had `waited` for so long by `now`.
+    pub fn due_after(&self, waited: Duration, now: RealTime, time: RealTime) -> Due {
+        let arrived = (now + self.missed).as_micros().saturating_sub(waited.as_micros() as u64);
+        Due { arrived: RealTime::from_micros(arrived), ..self.due(time) }
     }
 
     /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.
@@ -184,7 +194,7 @@ impl RingClock {
     }
 
     pub fn left(&self, due: Due, now: RealTime) -> Duration {
-        due.0 - (now + self.missed)
+        due.by - (now + self.missed)
     }
 
     pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {

@@ -194,14 +194,16 @@ impl Node {
 
     /// Takes a request with the longest deadline, [`Config::deadline`].
     pub fn handle_request(&mut self, now: Time, request: Request) -> Ticket {
-        self.handle_request_by(now, request, Time::NEVER, Time::NEVER)
+        self.handle_request_by(now, request, Duration::ZERO, Time::NEVER, Time::NEVER)
     }
 
     /// Exactly one [`Event::Answer`] follows by the deadline, and no node begins a write after that or `begin_by`.
+    /// It has `waited` on this machine for no longer than that.
     pub fn handle_request_by(
         &mut self,
         now: Time,
         request: Request,
+        waited: Duration,
         begin_by: Time,
         deadline: Time,
     ) -> Ticket {
@@ -226,7 +228,7 @@ impl Node {
                 self.follow(|feed, env| feed.submit(env, (ticket, lineage), follow, time_left))
             }
             request => self
-                .serve(|entry, env| entry.submit(env, ticket, request, time_to_begin, time_left))
+                .serve(|entry, env| entry.submit(env, ticket, request, waited, time_to_begin, time_left))
                 .err()
                 .map(Err),
         };

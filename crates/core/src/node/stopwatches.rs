@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::context::ring_clock::{Due, LEAD_UNHEEDED_MICROS};
+use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
 use crate::ring::Overlay;
-use crate::types::{Features, Id, Peer, Sender, kept, secs};
+use crate::types::{Features, Id, Peer, Sender, kept, ms, secs};
 use crate::wire::{Outcome, RingTime, Submit, ToEntry, ToOwner};
 
 /// So many successors are read in each poll. With the node itself, two of them outvote one wild clock.
@@ -22,6 +22,7 @@ const IN_TURN: usize = 3;
 /// How much of the table each poll searches for nodes of 0.3.0, if it knows of some and if not.
 const SEARCHED: usize = 256;
 const SEARCHED_IDLY: usize = 8;
+const SEARCH_INTERVAL: Duration = ms(250);
 /// By then, a new run knows which nodes there are.
 const TABLE_TIME: Duration = secs(10);
 const HELD_MAX: usize = 4096;
@@ -31,8 +32,8 @@ pub struct Stopwatch {
     peer: Peer,
     /// The ring's time less its reading. It wraps.
     offset: u64,
-    /// It has kept time with this node for the whole life of any write that is due from then on.
-    vouches_from: Due,
+    /// It has kept time with this node for the whole life of any write that arrives from then on.
+    vouches_from: RealTime,
 }
 
 #[derive(Default)]
@@ -42,6 +43,7 @@ pub(super) struct Stopwatches {
     /// The last poll's questions, by their serials.
     asked: BTreeMap<u64, Peer>,
     search_from: Id,
+    search_at: RealTime,
     turn_from: Id,
     unknown_go_at: RealTime,
     held: Vec<(RealTime, Sender, ToEntry)>,
@@ -74,6 +76,20 @@ impl Stopwatches {
         let needs_one =
             |it: &&Peer| !it.supports(Features::RING_CLOCK) && !cx.is_me(it) && self.of(it).is_none();
         listed.into_iter().chain(&successors).filter(needs_one).cloned().collect()
+    }
+
+    /// Whether a poll is wanted now, so that a newcomer's runs before a write needs it.
+    pub fn finds_newcomer(&mut self, cx: &Context, ring: &Overlay) -> bool {
+        let (now, search_from) = (cx.pace.real_now(), self.search_from);
+        if self.all.is_empty() || now < self.search_at {
+            return false;
+        }
+        self.search_at = now + SEARCH_INTERVAL;
+        let is_found = !self.unstarted(cx, ring).is_empty();
+        if is_found {
+            self.search_from = search_from;
+        }
+        is_found
     }
 
     /// Those to read in any poll. Until the clock is set that is all of them, since its steps put every one out.
@@ -127,7 +143,7 @@ impl Stopwatches {
     }
 
     /// For one that a poll has found so many microseconds ahead. Returns the earliest write that it vouches for.
-    pub fn reset(&mut self, cx: &Context, id: Id, lead: i64) -> Option<Due> {
+    pub fn reset(&mut self, cx: &Context, id: Id, lead: i64) -> Option<RealTime> {
         let watch = self.place(id).ok().map(|at| &mut self.all[at])?;
         watch.offset = watch.offset.wrapping_add_signed(-lead);
         if lead.abs() > LEAD_UNHEEDED_MICROS {
@@ -173,8 +189,8 @@ impl Stopwatches {
     }
 }
 
-/// No write that is due from then on has yet reached this node, or been given its fence.
-fn first_unborn(cx: &Context) -> Due {
-    let life = cx.config.drain_time + cx.config.deadline;
-    if cx.ring_clock.is_set() { cx.ring_clock.due(cx.pace.real_now() + life) } else { Due::default() }
+/// A write that arrives from then on has waited through no pause that is now over.
+fn first_unborn(cx: &Context) -> RealTime {
+    let drained_at = cx.pace.real_now() + cx.ring_clock.missed + cx.config.drain_time;
+    if cx.ring_clock.is_set() { drained_at } else { RealTime::default() }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::stopwatches::Stopwatches;
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::context::ring_clock::{Due, LEAD_UNHEEDED_MICROS};
+use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
 use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
@@ -220,6 +220,7 @@ impl Timekeeper {
             (cx.ring_clock.is_disputed, cx.ring_clock.wants_check) = (true, true);
         }
         if self.witnesses.is_empty() {
+            cx.ring_clock.wants_check |= self.stopwatches.finds_newcomer(cx, ring);
             self.begin_if_due(cx, ring);
         }
         if self.is_urgent(cx) {
@@ -392,7 +393,7 @@ impl Timekeeper {
     }
 
     /// Returns the earliest write that each witness vouches for.
-    fn conclude(&mut self, cx: &mut Context) -> BTreeMap<Id, Due> {
+    fn conclude(&mut self, cx: &mut Context) -> BTreeMap<Id, RealTime> {
         let correction = if self.reach > Reach::One { self.correction(cx) } else { 0 };
         let agreeing = self.seconders(cx).filter(|it| it.lead.error_after(correction).is_some());
         let seconded = agreeing.min_by_key(|it| it.lead.most - it.lead.least).map(|it| it.time);
@@ -427,12 +428,12 @@ impl Timekeeper {
             _ => clock.is_disputed = true,
         }
         // This node is in no quorum that saved a write while it was paused, so another voucher would be.
-        let mut vouched = BTreeMap::from([(cx.me.id(), Due::default())]);
+        let mut vouched = BTreeMap::from([(cx.me.id(), RealTime::default())]);
         for Witness { peer, answer, .. } in self.witnesses.drain(..) {
             let Some(Answer { lead, is_set, .. }) = answer else { continue };
             let lead = lead.after(correction).correction();
             let earliest = match peer.supports(Features::RING_CLOCK) {
-                true => (is_set && lead <= LEAD_UNHEEDED_MICROS).then(Due::default),
+                true => (is_set && lead <= LEAD_UNHEEDED_MICROS).then(RealTime::default),
                 false => self.stopwatches.reset(cx, peer.id(), lead),
             };
             vouched.extend(earliest.map(|due| (peer.id(), due)));

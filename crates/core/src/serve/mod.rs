@@ -96,6 +96,7 @@ impl Entry {
         env: &mut Env,
         ticket: Ticket,
         request: Request,
+        waited: Duration,
         time_to_begin: Duration,
         time_left: Duration,
     ) -> Result<(), Failure> {
@@ -124,7 +125,7 @@ impl Entry {
         }
         let arrived = env.cx.pace.real_now();
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
-        let begin_by = env.cx.ring_clock.due(deadline.min(arrived + time_to_begin));
+        let begin_by = env.cx.ring_clock.due_after(waited, arrived, deadline.min(arrived + time_to_begin));
         let queued = Queued { ticket, request, arrived, begin_by, deadline };
         if matches!(&queued.request, Request::Get { key } | Request::Measure { key } if self.rounds.is_pacing(env, key, self.clients))
         {

@@ -108,7 +108,7 @@ impl Target {
         }
         let retry_at = env.cx.pace.real_now() + paths::timeout(env, self.id()) / 2;
         let members = members_of(env, key);
-        env.cx.clocks.is_vouched_for((self.id(), self.boot), begin_by, &members, retry_at)
+        env.cx.clocks.is_vouched_for((self.id(), self.boot), begin_by.arrived, &members, retry_at)
             || !(kept("members-vouch-for-a-reading") && kept("a-reading-waits-for-a-poll"))
     }
 
