@@ -1,6 +1,10 @@
 //! An owner is put back to when the answers to its seal were on their way.
 
-use ringkeep_core::Id;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ringkeep_core::wire::{ToElection, ToMember};
+use ringkeep_core::{Id, Message};
 use ringkeep_sim::{Checked, Clocks, MS, Ring, SECOND, Settings, Snared, is};
 
 const NEWCOMER: usize = 0;
@@ -69,5 +73,25 @@ fn a_reverted_owner_does_not_withdraw_a_seal_that_it_had_installed() -> Checked 
     ring.world.deliver(installed);
     ring.run_for(10 * SECOND)?;
     assert!(ring.version(MEMBER, &key)? == version, "the put is undone");
+    ring.finish()
+}
+
+/// It would mark nothing, and its answer could arrive after that to the seal.
+#[test]
+fn a_member_is_not_asked_to_confirm_a_seal_that_it_lacks() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..7)?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    let (id, epoch) = (Id::of_key(key.as_bytes()), ring.range_at(OWNER, &key).unwrap().epoch);
+    let nonce = AtomicU64::new(0);
+    ring.world.snare([MEMBER], move |message| match message {
+        Message::Member(ToMember::Sweep(it)) if it.order.span.contains(id) => {
+            it.seal.as_ref().inspect(|next| nonce.store(next.nonce, Relaxed)).is_some()
+        }
+        Message::Election(ToElection::Beat { order, .. }) => order.tag == nonce.load(Relaxed),
+        _ => false,
+    });
+    ring.world.destroy(3);
+    ring.wait(|ring| ring.range_at(OWNER, &key).unwrap().epoch > epoch)?;
+    assert!(ring.world.lift_snares().iter().all(|it| is!(Member(_))(it.message())));
     ring.finish()
 }

@@ -87,7 +87,8 @@ impl Claim {
         let (may_install, tag) = (seal.resolve.may_install(self.roster.size()), seal.next.nonce);
         if !may_install && env.cx.is_due(seal.confirm_at) {
             seal.confirm_at = env.cx.wake_after(timeout);
-            self.send_extra_beats(env, tag, &Vec::from_iter(&self.followers));
+            let sealed = self.followers.iter().filter(|it| it.sweeps.is_done());
+            self.send_extra_beats(env, tag, &Vec::from_iter(sealed));
         }
         may_install
     }
