@@ -30,18 +30,18 @@ A sweep removes tombstones, and so their pedigrees. It must then say for all abs
 | A list of late deletions in the sweep | It has no bound, and a sweep must fit a datagram. |
 | **The last pass that a quorum matched** | Chosen. No member with a forgotten write matches. Tombstones of later deletions stay, so they go at the second pass, 5 s later than before. |
 
-The sweep also has a digest of those tombstones. A member whose own differ claims nothing of its absent keys, and a new owner treats its word as it does a former owner's.
-A repair drops a newer record only by a write, which brings that key's pedigree.
+The sweep also has a digest of those tombstones. A member whose own differ is repaired, as if its records did: a sweep that names its records names those deletions too.
+
+**A first try** let such a member take the sweep, and claim nothing of its absent keys. The model then lost a creation: a laggard that had also missed a put and its delete took the reverted owner's sweep, and its bare absence outranked the record.
+I took that for a limit, as its disk is then the same as after a true delete. But that is so only because it took the sweep.
 
 ## Checks
 
-The model runs the real rules in eleven scenarios, whose names begin with `pedigree`. It found the third case below.
+The model runs the real rules in eleven scenarios, whose names begin with `pedigree`.
 In the simulator, `long_shots/pedigrees.rs` forgets a creation, a replacement and a deletion, with the owner heard, unheard and followed by laggards.
 
 ## What is left
 
 - Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.
 - Two histories that both delete a key can't be told apart afterwards. The key is absent in both.
-- A member may miss a forgotten creation, and also both the put and the delete of another key since the last pass. If it then takes the reverted owner's sweep, and the owner stops before any other member has heard it,
-  that member's bare absence wins unless those that have the record are a quorum within 3 s. Its disk is then the same as after a true delete that one old disk has lost, which must stand.
 - A record rests with the pedigree of its last write. That is about 35 bytes, and 7 more for each write that was then under way.

@@ -7,8 +7,8 @@ use ringkeep_core::rules::pedigrees::Account;
 use ringkeep_core::rules::{self, Cell, Fetched, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState};
 use ringkeep_core::{
-    Absences, Ballot, Boot, Contact, Features, NodeKey, Pedigree, Peer, PeerInfo, Profile, Record, Roster,
-    Stamp, TickBounds, Vote,
+    Absences, Ballot, Boot, Contact, Features, Id, NodeKey, Pedigree, Peer, PeerInfo, Profile, Record,
+    Roster, Stamp, TickBounds, Vote,
 };
 
 use crate::clients::Value;
@@ -170,17 +170,24 @@ impl Member {
         match kind {
             Kind::Write => judge(None, pedigree.as_ref().map(Account::Write)) != Verdict::Sound,
             Kind::Sweep { seal, ticks } => {
-                let verdict = judge(ticks.map(|bounds| bounds.horizon), absences.map(Account::Sweep));
+                let verdict = judge(
+                    ticks.map(|bounds| bounds.horizon),
+                    absences.as_ref().map(|it| it.account_for(Id::MIN)),
+                );
                 holding.is_at_odds_with(*stamp, seal.as_ref())
                     || seal.is_some() && holding.outlives_seal(&own, *stamp, next.as_ref().map(Record::name))
                     || verdict == Verdict::Forked
-                    || verdict == Verdict::Doubtful && holding.takes(*stamp, own.stamp)
             }
         }
     }
 
     pub fn take(&mut self, Proposal { stamp, value, kind, pedigree, absences }: &Proposal) -> Option<Vote> {
         let tombstone = self.disk.pedigree.clone().filter(|_| self.disk.value.is_none());
+        let is_news = |it: &&Absences| {
+            self.disk.value.is_some() || !it.match_those_of(*stamp, tombstone.iter().map(|it| (Id::MIN, it)))
+        };
+        let tombstone =
+            absences.as_ref().filter(is_news).and_then(|it| it.deleted.get(&Id::MIN).cloned()).or(tombstone);
         let own = self.disk.stamp;
         let (vote, is_taken) = self.under(stamp.ballot, |holding| {
             let is_taken = holding.takes(*stamp, own);
@@ -188,7 +195,7 @@ impl Member {
                 Kind::Write => holding.note_write(stamp.ballot),
                 Kind::Sweep { seal, ticks } => {
                     holding.note_ticks(*stamp, *ticks);
-                    holding.note_pedigree(*stamp, absences.map(|it| it.beside(*stamp, tombstone.iter())));
+                    holding.note_absences(*stamp, absences.as_ref());
                     holding.sweep(*stamp, seal.clone())
                 }
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::descent::Unchosen;
 use ringkeep_core::rules::{self, Electorate, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
-use ringkeep_core::{Absences, Ballot, Pedigree, PedigreeInfo, Roster, RosterInfo, Span, Stamp, Vote};
+use ringkeep_core::{Absences, Ballot, Id, Pedigree, PedigreeInfo, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
 use crate::member::{Kind, Member, Proposal};
@@ -210,7 +210,9 @@ impl Owner {
         }
         let (value, pedigree) = (clients.stored(tip), self.pedigree.clone());
         let tombstone = pedigree.as_ref().filter(|_| value.is_none());
-        let absences = pedigree.is_some().then(|| Absences::of(stamp, self.settled, tombstone.into_iter()));
+        let absences = pedigree
+            .is_some()
+            .then(|| Absences::of(stamp, self.settled, tombstone.into_iter().map(|it| (Id::MIN, it)), true));
         if kind != Kind::Write && tombstone.is_some_and(|it| it.changed_at() <= self.settled) {
             self.pedigree = Some(PedigreeInfo::steady(self.ballot, self.settled, None));
         }

@@ -379,10 +379,6 @@ impl World {
         let next = owner.draw_up(next);
         member.disk = disk;
         owner.run_on();
-        if self.left.has_pedigrees {
-            // A real owner's disk takes each of its writes at once, so it lacks no tombstone.
-            member.take(&owner.propose(&self.clients, owner.tip()?, Kind::Write))?;
-        }
         for _ in 0..writes {
             let is_delete = self.left.has_pedigrees && spend(&mut self.left.deletes).is_some();
             member.take(&owner.write(&mut self.clients, is_delete)?)?;

@@ -2,7 +2,7 @@
 //!
 //! Each handler's effect goes into one atomic batch, and no reply leaves before what it shows is synced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::replica::env::Env;
 use crate::replica::names::Names;
@@ -229,6 +229,13 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     let matched = match contents {
         Contents::Digest(theirs) => match env.disk.summary(order.span) {
             None => return,
+            Some(own)
+                if absences
+                    .iter()
+                    .any(|it| !it.match_those_of(stamp, env.disk.pedigrees_of_tombstones(order.span))) =>
+            {
+                Err(Reply::Differs(own))
+            }
             Some(own) if own == theirs || !kept("digests-must-match") && own.count == theirs.count => {
                 Ok(false)
             }
@@ -240,7 +247,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
             match match_records(
                 env,
                 (order, unproven),
-                (horizon, absences, is_judged && seal.is_some()),
+                (horizon, absences.as_ref(), is_judged && seal.is_some()),
                 records,
                 named,
                 full,
@@ -255,10 +262,9 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         Ok(is_ahead) => print.map(|print| SweepEcho { print, is_ahead }),
         Err(reply) => return env.cx.send(from, order.answer(reply)),
     };
-    let pedigree = absences.map(|theirs| theirs.beside(stamp, env.disk.pedigrees_of_tombstones(order.span)));
     env.disk.slots.update(order.span, |holding| {
         holding.note_ticks(stamp, ticks);
-        holding.note_pedigree(stamp, pedigree);
+        holding.note_absences(stamp, absences.as_ref());
         holding.sweep(stamp, seal.clone())
     });
     let is_spent = |own| own < stamp || !kept("a-sweep-keeps-newer-tombstones");
@@ -276,7 +282,7 @@ enum Mismatch {
 fn match_records(
     env: &mut Env,
     (order, unproven): (Order, Option<Unproven>),
-    (horizon, absences, is_seal): (Tick, Option<Absences>, bool),
+    (horizon, absences, is_seal): (Tick, Option<&Absences>, bool),
     records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
@@ -317,7 +323,7 @@ fn match_records(
     };
     let mut changes: Vec<(Id, Option<Record>)> =
         own.keys().filter(is_dropped).map(|id| (*id, None)).collect();
-    let mut lacking = Vec::new();
+    let (mut lacking, live) = (Vec::new(), BTreeSet::from_iter(wanted.keys().copied()));
     for (id, (version, record)) in wanted {
         if is_older(id) && own_record(id).is_none_or(|record| record.name() != version) {
             match record {
@@ -326,17 +332,19 @@ fn match_records(
             }
         }
     }
-    for (id, next) in &changes {
-        let judge = |(_, held): (Span, &Holding)| {
-            held.judge(&cell(*id), stamp, next.as_ref(), Some(horizon), absences.map(Account::Sweep))
-        };
-        match env.disk.slots.holding(*id).map(judge) {
-            Some(Verdict::Forked) => return Err(Mismatch::Forked),
-            // The owner then sends the deletion, with its pedigree.
-            Some(Verdict::Doubtful) if absences.is_some() => lacking.push(*id),
-            _ => {}
-        }
+    let is_fork = |(id, next): &(Id, Option<Record>)| {
+        let account = absences.map(|absences| absences.account_for(*id));
+        env.disk.slots.holding(*id).is_some_and(|(_, it)| {
+            it.judge(&cell(*id), stamp, next.as_ref(), Some(horizon), account) == Verdict::Forked
+        })
+    };
+    if changes.iter().any(is_fork) {
+        return Err(Mismatch::Forked);
     }
+    let is_news = |(id, pedigree): &(&Id, &Pedigree)| {
+        is_older(**id) && env.disk.pedigree_of_tombstone(**id) != Some(pedigree)
+    };
+    let deleted = Vec::from_iter(absences.iter().flat_map(|absences| &absences.deleted).filter(is_news));
     if !lacking.is_empty() {
         return Err(Mismatch::Lacks(lacking));
     }
@@ -344,6 +352,9 @@ fn match_records(
         let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
         aside::keep_if_unproven(env, unproven, (id, own_stamp), own_record(id), record.as_ref());
         env.disk.copy_record(id, own_record(id), record, stamp);
+    }
+    for (&id, pedigree) in deleted.into_iter().filter(|(id, _)| !live.contains(id)) {
+        env.disk.put_cell_with(id, None, Cell { stamp, record: None }, Some(pedigree.clone()));
     }
     Ok(is_ahead)
 }

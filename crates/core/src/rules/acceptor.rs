@@ -6,8 +6,8 @@
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Ballot, Boot, Features, FloorPedigree, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp,
-    TickBounds, Vote, codec, kept,
+    Ballot, Boot, Features, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp, TickBounds, Vote, codec,
+    kept,
 };
 use crate::wire::{Content, KeyState, Refusal, Route, SealState};
 
@@ -54,9 +54,9 @@ pub struct Holding {
     /// Those of the latest sweep.
     #[n(8)]
     pub ticks: Option<TickBounds>,
-    /// If the sweep that set the floor came from an owner that keeps pedigrees.
+    /// For the keys with neither a record nor a tombstone, if the floor's owner keeps pedigrees.
     #[n(9)]
-    pub pedigree: Option<FloorPedigree>,
+    pub absent_since: Option<u64>,
 }
 
 /// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
@@ -132,7 +132,7 @@ impl Holding {
             blank: false,
             in_doubt: false,
             ticks: None,
-            pedigree: None,
+            absent_since: None,
         }
     }
 

@@ -2,13 +2,13 @@
 
 use super::descent::Verdict;
 use super::{Cell, Holding};
-use crate::types::{Absences, Ballot, FloorPedigree, Pedigree, PedigreeInfo, Record, Stamp, kept};
+use crate::types::{Absences, Ballot, Id, Pedigree, PedigreeInfo, Record, Stamp, kept};
 
 /// What comes with a state that an owner sends.
 #[derive(Clone, Copy)]
 pub enum Account<'a> {
     Write(&'a Pedigree),
-    Sweep(Absences),
+    Sweep(&'a Absences),
 }
 
 impl Account<'_> {
@@ -21,10 +21,11 @@ impl Account<'_> {
             (Account::Sweep(_), Some(next)) if allows(&pedigree_at_owner(next, stamp.ballot)) => {
                 Verdict::Sound
             }
-            (Account::Sweep(absences), None) => match stamp.seq < absences.settled {
-                false if kept("a-sweep-drops-only-settled-records") => Verdict::Doubtful,
-                _ => Verdict::Sound,
-            },
+            (Account::Sweep(absences), None)
+                if stamp.seq < absences.settled || !kept("a-sweep-drops-only-settled-records") =>
+            {
+                Verdict::Sound
+            }
             _ => Verdict::Forked,
         }
     }
@@ -36,44 +37,59 @@ fn pedigree_at_owner(record: &Record, ballot: Ballot) -> Pedigree {
     own.unwrap_or_else(|| PedigreeInfo::steady(ballot, 0, Some(record.name())))
 }
 
+/// Whether a tombstone says more than that its key has been absent since `settled`.
+fn is_unsettled(tombstone: &Pedigree, ballot: Ballot, settled: u64) -> bool {
+    tombstone.ballot == ballot && tombstone.changed_at() > settled
+}
+
 impl Absences {
     /// For a sweep at `stamp`, of a span whose tombstones have those pedigrees.
-    pub fn of<'a>(stamp: Stamp, settled: u64, tombstones: impl Iterator<Item = &'a Pedigree>) -> Absences {
-        let absences = Absences { settled, later: 0 };
-        let deletions = tombstones.filter(|it| absences.leave_out(stamp, it)).map(|it| it.changed_at());
-        let hash = |seq: u64| xxhash_rust::xxh3::xxh3_64(&seq.to_be_bytes()) as u32;
-        Absences {
-            later: deletions.filter(|seq| *seq < stamp.seq).map(hash).fold(0, u32::wrapping_add),
-            ..absences
+    pub fn of<'a>(
+        stamp: Stamp,
+        settled: u64,
+        tombstones: impl Iterator<Item = (Id, &'a Pedigree)>,
+        names_them: bool,
+    ) -> Absences {
+        let mut absences = Absences { settled, later: 0, deleted: Default::default() };
+        for (id, tombstone) in tombstones
+            .filter(|(_, it)| is_unsettled(it, stamp.ballot, settled) && it.changed_at() < stamp.seq)
+        {
+            absences.later ^=
+                xxhash_rust::xxh3::xxh3_64_with_seed(&id.0.to_be_bytes(), tombstone.changed_at()) as u32;
+            absences.deleted.extend(names_them.then(|| (id, tombstone.clone())));
         }
+        absences
     }
 
-    /// Whether a tombstone says more than a sweep at `stamp` does.
-    fn leave_out(self, stamp: Stamp, tombstone: &Pedigree) -> bool {
-        tombstone.ballot == stamp.ballot && tombstone.changed_at() > self.settled
+    /// Whether a member with those tombstones may take the sweep by its digest. One that has missed both a key's put and
+    /// its delete could not say since when its keys have been absent.
+    pub fn match_those_of<'a>(
+        &self,
+        stamp: Stamp,
+        tombstones: impl Iterator<Item = (Id, &'a Pedigree)>,
+    ) -> bool {
+        self.later == Absences::of(stamp, self.settled, tombstones, false).later
+            || !kept("a-sweep-matches-unsettled-tombstones")
     }
 
-    /// What a member whose tombstones have those pedigrees learns from a sweep at `stamp`.
-    pub fn beside<'a>(self, stamp: Stamp, tombstones: impl Iterator<Item = &'a Pedigree>) -> FloorPedigree {
-        let has_all = self == Absences::of(stamp, self.settled, tombstones);
-        FloorPedigree { absent_since: has_all.then_some(self.settled) }
+    pub fn account_for(&self, id: Id) -> Account<'_> {
+        self.deleted.get(&id).map_or(Account::Sweep(self), Account::Write)
     }
 }
 
 impl Holding {
     /// Call it ahead of [`Holding::sweep`].
-    pub fn note_pedigree(&mut self, stamp: Stamp, pedigree: Option<FloorPedigree>) {
+    pub fn note_absences(&mut self, stamp: Stamp, absences: Option<&Absences>) {
         if self.floor < stamp {
-            self.pedigree = pedigree;
+            self.absent_since = absences.map(|absences| absences.settled);
         }
     }
 
-    /// Whether a tombstone under the floor must stay, as the floor's pedigree leaves its key out.
+    /// Whether a tombstone under the floor must stay.
     pub fn needs_tombstone(&self, tombstone: Option<&Pedigree>) -> bool {
-        let settled = self.pedigree.and_then(|floor| floor.absent_since);
-        settled
+        self.absent_since
             .zip(tombstone)
-            .is_some_and(|(settled, it)| Absences { settled, later: 0 }.leave_out(self.floor, it))
+            .is_some_and(|(settled, it)| is_unsettled(it, self.floor.ballot, settled))
             && kept("an-unsettled-deletion-keeps-its-tombstone")
     }
 
@@ -93,19 +109,16 @@ impl Holding {
 
     /// The owner of `ballot` has dropped the tombstones of its deletions up to this.
     pub fn settled_under(&self, ballot: Ballot) -> u64 {
-        self.pedigree
-            .filter(|_| self.floor.ballot == ballot)
-            .and_then(|floor| floor.absent_since)
-            .unwrap_or(0)
+        self.absent_since.filter(|_| self.floor.ballot == ballot).unwrap_or(0)
     }
 
-    /// That of a member's state of a key, unless an earlier release has had a hand in it, or a deletion was missed.
+    /// That of a member's state of a key, unless an earlier release has had a hand in it.
     pub fn pedigree_of(&self, cell: &Cell, tombstone: Option<&Pedigree>) -> Option<Pedigree> {
         let ballot = self.state_of(cell).0.ballot;
         let own = cell.record.as_ref().map_or(tombstone, |record| record.pedigree.as_ref());
         own.filter(|pedigree| pedigree.ballot == ballot).cloned().or_else(|| {
-            let floor = self.pedigree.filter(|_| cell.stamp.ballot != ballot)?;
-            let since = if cell.record.is_some() { 0 } else { floor.absent_since? };
+            let absent_since = self.absent_since.filter(|_| cell.stamp.ballot != ballot)?;
+            let since = if cell.record.is_some() { 0 } else { absent_since };
             Some(PedigreeInfo::steady(ballot, since, cell.record.as_ref().map(Record::name)))
         })
     }
@@ -116,13 +129,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_member_with_every_unsettled_deletion_speaks_for_its_absent_keys() {
+    fn only_a_member_with_just_the_unsettled_deletions_matches_a_sweep() {
         let stamp = Stamp { ballot: Ballot::first(1), seq: 20 };
         let deleted_at = |seqs: &[u64]| {
             Vec::from_iter(seqs.iter().map(|seq| PedigreeInfo::steady(stamp.ballot, *seq, None)))
         };
-        let absences = Absences::of(stamp, 10, deleted_at(&[5, 12, 15]).iter());
-        let since = |seqs| absences.beside(stamp, deleted_at(seqs).iter()).absent_since;
-        assert_eq!([&[12, 15, 25][..], &[5, 12], &[11, 12, 15]].map(since), [Some(10), None, None]);
+        let absences = Absences::of(stamp, 10, deleted_at(&[5, 12, 15]).iter().map(|it| (Id(0), it)), false);
+        let matches = |seqs| absences.match_those_of(stamp, deleted_at(seqs).iter().map(|it| (Id(0), it)));
+        assert_eq!([&[12, 15, 25][..], &[5, 12], &[11, 12, 15]].map(matches), [true, false, false]);
     }
 }

@@ -97,16 +97,10 @@ impl Recall {
         }
     }
 
-    /// All the replies, and those that are no former owner's word for its own ballot. An absence that lacks its
-    /// pedigree may be no better.
+    /// All the replies, and those that are no former owner's word for its own ballot.
     fn replies(&self, roster: &RosterInfo) -> [Replies<'_>; 2] {
-        let is_others = |it: &&Fetched| {
-            let is_bare = it.content == Content::Absent
-                && it.pedigree.is_none()
-                && it.stamp.seq > 0
-                && roster.keeps_pedigrees();
-            !is_bare && !it.vote.is_some_and(|vote| is_own_word(roster, vote, it.stamp.ballot))
-        };
+        let is_others =
+            |it: &&Fetched| !it.vote.is_some_and(|vote| is_own_word(roster, vote, it.stamp.ballot));
         [Replies(self.0.iter().collect()), Replies(self.0.iter().filter(is_others).collect())]
     }
 

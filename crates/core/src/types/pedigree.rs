@@ -2,10 +2,12 @@
 //!
 //! That release skips a pedigree wherever it meets one. Unlike a trail, it changes no record's name and needs no grave.
 
+use std::collections::BTreeMap;
+
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::Shared;
-use crate::types::{Ballot, Features, Record, RosterInfo, Version, kept};
+use crate::types::{Ballot, Features, Id, Record, RosterInfo, Version, kept};
 
 /// An owner's account of every state that a key has had under its ballot, from one that was chosen.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -63,22 +65,16 @@ impl PedigreeInfo {
     }
 }
 
-/// What a sweep says of absent keys. It names none, so their tombstones stay until it can speak for them all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+/// What a sweep says of absent keys. Their tombstones stay until it can speak for them all at once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Absences {
     /// A quorum has matched a whole pass from this sequence number on, so the owner has forgotten no write below it.
     #[n(0)] pub settled: u64,
     /// The digest of the span's later deletions.
     #[n(1)] pub later: u32,
-}
-
-/// What a member keeps of that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-#[rustfmt::skip]
-pub struct FloorPedigree {
-    /// For the keys with neither a record nor a tombstone. `None` if the member has missed a deletion.
-    #[n(0)] pub absent_since: Option<u64>,
+    /// Those deletions, if the sweep names its records.
+    #[n(2)] pub deleted: BTreeMap<Id, Pedigree>,
 }
 
 impl RosterInfo {

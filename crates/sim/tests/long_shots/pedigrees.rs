@@ -138,3 +138,26 @@ fn a_member_that_missed_deletions_is_repaired_and_no_run_ends() -> Checked {
     }
     Ok(())
 }
+
+/// Their digests match the owner's, so only the other key's tombstone shows that they have missed anything.
+#[test]
+fn laggards_that_missed_a_put_and_its_delete_too_undo_no_creation() -> Checked {
+    let before_the_creation = || {
+        let mut it = story(1, 7, false)?;
+        let passing_key = it.ring.keys_of(0).nth(OTHER_KEYS + 1).unwrap();
+        it.ring.world.screen([5, 6], is!(Member(Accept(_))));
+        assert!(it.ring.put(1, &passing_key)?.is_ok() && it.ring.delete(1, &passing_key)?.is_ok());
+        // A pass follows a delete by 5 s.
+        it.ring.run_for(4_800 * MS).map(|()| it)
+    };
+    let (mut it, snapshot) = (before_the_creation()?, before_the_creation()?.ring.world.into_snapshot(0));
+    assert!(it.ring.put(1, &it.key)?.is_ok());
+    let version = it.ring.version(1, &it.key)?;
+    it.ring.world.cuts = vec![Cut::Apart(vec![0, 5, 6])];
+    it.ring.world.screen([0], is!(Pulse(_)));
+    it.ring.world.revert(snapshot, Clocks::GoBack);
+    // Its sequence numbers pass the forgotten one.
+    it.other_keys.iter().for_each(|key| _ = it.ring.begin_put_if_absent(0, key));
+    it.ring.run_for(600 * MS)?;
+    it.restart_and_expect(&[0, 1, 2, 3, 4, 5, 6], version)
+}

@@ -372,8 +372,8 @@ impl Disk {
         self.tombstones.get(&id)?.pedigree.as_ref()
     }
 
-    pub fn pedigrees_of_tombstones(&self, span: Span) -> impl Iterator<Item = &Pedigree> {
-        self.tombstones.range(span.range()).filter_map(|(_, tombstone)| tombstone.pedigree.as_ref())
+    pub fn pedigrees_of_tombstones(&self, span: Span) -> impl Iterator<Item = (Id, &Pedigree)> {
+        self.tombstones.range(span.range()).filter_map(|(id, it)| Some((*id, it.pedigree.as_ref()?)))
     }
 
     /// Spares those that a floor's pedigree needs.
@@ -483,7 +483,7 @@ impl Disk {
                     == Holding {
                         floor: holding.floor,
                         ticks: holding.ticks,
-                        pedigree: holding.pedigree,
+                        absent_since: holding.absent_since,
                         ..synced.clone()
                     }
             })

@@ -2,8 +2,8 @@
 
 use super::claim::Claim;
 use crate::replica::env::Env;
-use crate::types::{Absences, Contact, Id, Pedigree, Record};
-use crate::wire::{Accept, Order, ToMember};
+use crate::types::{Absences, Id, Pedigree, Record};
+use crate::wire::{Accept, Contents, Order};
 
 impl Claim {
     pub fn pedigree_of_tip(&self, env: &Env, id: Id, tip: Option<&Record>) -> Option<Pedigree> {
@@ -18,25 +18,16 @@ impl Claim {
         Accept { pedigree, leg, ..Accept::new(self.order(self.span, tag), id, tip) }
     }
 
-    /// For a member that will not drop those records on a sweep's word alone.
-    pub fn send_deletions(&self, env: &mut Env, to: &Contact, ids: &[Id]) {
-        if !self.roster.keeps_pedigrees() || !self.catch_up.is_done() {
-            return;
-        }
-        let tag = env.cx.next_serial();
-        for &id in ids.iter().filter(|id| self.span.contains(**id)) {
-            if env.disk.cell(id).is_some_and(|cell| cell.record.is_none()) {
-                let accept = self.rewrite(env, tag, (id, None));
-                env.cx.send(to, ToMember::Accept(accept.into()));
-            }
-        }
-    }
-
-    pub fn absences_for(&self, env: &Env, order: Order) -> Option<Absences> {
+    pub fn absences_for(&self, env: &Env, order: Order, contents: &Contents) -> Option<Absences> {
         self.roster.keeps_pedigrees().then(|| {
             let earlier = env.disk.slots.held(self.span).map(|(_, held)| held.settled_under(self.ballot));
             let settled = earlier.fold(self.settled(env), u64::max);
-            Absences::of(order.stamp(), settled, env.disk.pedigrees_of_tombstones(order.span))
+            Absences::of(
+                order.stamp(),
+                settled,
+                env.disk.pedigrees_of_tombstones(order.span),
+                matches!(contents, Contents::Records { .. }),
+            )
         })
     }
 

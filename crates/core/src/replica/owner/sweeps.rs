@@ -97,7 +97,7 @@ impl Claim {
         };
         let Some(summary) = env.disk.summary(span) else { return self.owe_pass(env.cx.now) };
         let (order, contents) = (self.order(span, tag), Contents::Digest(summary));
-        let absences = self.absences_for(env, order);
+        let absences = self.absences_for(env, order, &contents);
         member::sweep(
             env,
             &me,
@@ -157,7 +157,7 @@ impl Claim {
         env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
         let (seal, unproven) = (self.sealed_into().cloned(), self.unproven());
         let leg = Some(env.logbooks.own(&self.roster, self.ballot).standstill());
-        let absences = self.absences_for(env, order);
+        let absences = self.absences_for(env, order, &contents);
         let accept = |write| ToMember::Accept(self.rewrite(env, tags.0, write).into());
         let (ticks, print) = (self.ticks_for_sweep(), Some(print));
         let sweep = ToMember::Sweep(Sweep { order, contents, seal, unproven, ticks, leg, print, absences });
@@ -201,9 +201,6 @@ impl Claim {
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let may_rewrite = self.may_rewrite();
-        if let (Reply::Lacks(ids), true) = (&reply, may_rewrite) {
-            self.send_deletions(env, &from.contact, ids);
-        }
         let is_put_off = self.is_copy_put_off(from.id());
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {

@@ -153,7 +153,10 @@ impl Sweeps {
             if let Means::Rewrite(theirs) = &means {
                 (writes, load) = writes_for(env, span, theirs)?;
             }
-            let buckets = load.buckets(env.cx.config.tuning.bucket_records_max);
+            let (records_max, names_all) =
+                (env.cx.config.tuning.bucket_records_max, matches!(means, Means::Names(_) | Means::Copy));
+            let deleted = if names_all { env.disk.pedigrees_of_tombstones(span).count() as u64 } else { 0 };
+            let buckets = load.buckets(records_max).max(deleted.div_ceil(records_max));
             let step = match &means {
                 _ if carries_records && buckets > 1 && span.first < span.last => {
                     self.owed.pop_front();
