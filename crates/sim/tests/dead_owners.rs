@@ -272,6 +272,19 @@ fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checke
     Ok(())
 }
 
+/// The fault suite can't tell this from a condition that failed, and so excuses both.
+#[test]
+fn a_condition_that_holds_is_finished_by_the_next_owner() -> Checked {
+    let (mut ring, _) = ring(0, Settings::default())?;
+    let new_key = ring.keys_of(OWNER).nth(1).unwrap();
+    ring.world.destroy(OWNER);
+    ring.run_for(30 * MS)?;
+    let (sent_at, put) = (ring.world.now, ring.begin_put_if_absent(ENTRY, &new_key));
+    assert!(matches!(&ring.wait_for(&[put])?[0], Ok(Response::Written(it)) if it.applied));
+    assert!(ring.world.now - sent_at < 1_200 * MS);
+    ring.finish()
+}
+
 /// Nobody can tell what the dead owner made of the first. The second is sent once the first has met its silence.
 #[test]
 fn a_condition_that_fails_beside_a_dead_owner_is_reported_as_failed_and_soon_unless_it_went_there() -> Checked

@@ -6,6 +6,8 @@ use ringkeep_core::{Failure, Id, Roster, RosterInfo, Row, Span, Table, codec};
 use ringkeep_sim::{Checked, Cut, Disk, Latency, MS, Ring, Rows, SECOND, Settings, Violation, is};
 
 const KEYS: usize = 30;
+/// From this seed on, a lone node keeps trails.
+const WITH_TRAILS: u64 = 600;
 
 fn on_seeds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
     let on = |seed, Violation { kind, detail }| Violation::new(kind, format!("seed {seed}: {detail}"));
@@ -23,8 +25,14 @@ fn settings(seed: u64, replicas: u8) -> Settings {
     }
 }
 
+/// Without trails, as 0.3.0 founded a lone node, and with them, as this release does.
+fn on_both_kinds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
+    on_seeds(seeds, |seed| story(seed).and_then(|()| story(WITH_TRAILS + seed)))
+}
+
 fn lone_node(seed: u64) -> Checked<Ring> {
-    let mut ring = Ring::formed(seed, settings(seed, 1), [0])?;
+    let trails_from = (seed >= WITH_TRAILS).then_some(0);
+    let mut ring = Ring::formed(seed % WITH_TRAILS, Settings { trails_from, ..settings(seed, 1) }, [0])?;
     ring.fill(KEYS)?;
     Ok(ring)
 }
@@ -70,7 +78,7 @@ fn all_keys() -> impl Iterator<Item = String> {
 
 #[test]
 fn a_lone_node_serves_after_each_crash() -> Checked {
-    on_seeds(12, |seed| {
+    on_both_kinds(12, |seed| {
         let mut ring = lone_node(seed)?;
         ring.start_clients(KEYS);
         (0..4).try_for_each(|_| crash_and_restart(&mut ring))?;
@@ -81,7 +89,7 @@ fn a_lone_node_serves_after_each_crash() -> Checked {
 /// The seal names a run that is gone. The next takes its seat within the epoch, and then finds that seal.
 #[test]
 fn a_lone_node_keeps_its_vote_in_a_seal_that_an_earlier_run_left() -> Checked {
-    on_seeds(6, |seed| {
+    on_both_kinds(6, |seed| {
         let mut ring = lone_node(seed)?;
         ring.world.crash(0);
         let disk = &mut ring.world.machines[0].disk;
@@ -122,7 +130,7 @@ fn a_lone_node_refuses_for_as_long_as_it_is_told_to_join() -> Checked {
 
 #[test]
 fn a_lone_node_that_is_raised_grows_to_three_hosts_whenever_it_crashes() -> Checked {
-    on_seeds(120, |seed| {
+    on_both_kinds(120, |seed| {
         let mut ring = lone_node(seed)?;
         ring.start_clients(KEYS);
         ring.raise_copies(3);
@@ -140,7 +148,7 @@ fn a_lone_node_that_is_raised_grows_to_three_hosts_whenever_it_crashes() -> Chec
 
 #[test]
 fn a_lone_node_that_has_restarted_answers_gets_while_its_first_members_join() -> Checked {
-    on_seeds(60, |seed| {
+    on_both_kinds(60, |seed| {
         let mut ring = lone_node(seed)?;
         ring.world.crash(0);
         ring.world.start(0);
@@ -157,7 +165,7 @@ fn a_lone_node_that_has_restarted_answers_gets_while_its_first_members_join() ->
 
 #[test]
 fn a_lone_node_that_is_raised_answers_gets_and_takes_no_write_until_it_has_three_hosts() -> Checked {
-    on_seeds(6, |seed| {
+    on_both_kinds(6, |seed| {
         let mut ring = lone_node(seed)?;
         ring.raise_copies(3);
         for _ in 0..2 {
@@ -233,7 +241,7 @@ fn restore_beside_a_stranger(ring: &mut Ring, backup: Rows, stranger: usize) {
 
 #[test]
 fn a_lone_nodes_backup_answers_nothing_beside_emptied_disks() -> Checked {
-    on_seeds(6, |seed| {
+    on_both_kinds(6, |seed| {
         let (mut ring, backup) = grown_ring_and_backup(seed)?;
         ring.world.replace_disk(0, backup);
         (1..3).for_each(|m| ring.world.replace_disk(m, Rows::new()));
@@ -245,7 +253,7 @@ fn a_lone_nodes_backup_answers_nothing_beside_emptied_disks() -> Checked {
 
 #[test]
 fn a_lone_nodes_backup_answers_nothing_beside_a_member_that_never_met_it() -> Checked {
-    on_seeds(6, |seed| {
+    on_both_kinds(6, |seed| {
         let (mut ring, backup) = grown_ring_and_backup(seed)?;
         ring.world.crash(0);
         let newcomers = [(); 5].map(|()| ring.join());
