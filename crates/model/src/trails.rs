@@ -64,6 +64,8 @@ pub struct Trails {
     steps: Vec<Step>,
     /// A tick that an owner has closed, with its tip.
     closed: Option<(Tick, Value)>,
+    /// Notes up to it have been trimmed, so it stands for the past.
+    trimmed_to: Tick,
 }
 
 impl Trails {
@@ -160,6 +162,8 @@ impl Clients {
             births_until: Tick(u64::MAX),
             recovered_at: 0,
             tags_from,
+            is_tag_fresh: tags_from >= Some(self.trails.trimmed_to.max(horizon)),
+            past: self.trails.trimmed_to,
         };
         let before = self.trails.record(tip);
         let (record, told) = apply(&request, origin, before.clone(), turn).ok()?;
@@ -202,6 +206,8 @@ impl Clients {
     pub fn trim(&mut self, tip: Value) -> Option<()> {
         let record = self.trails.steps.iter_mut().find(|step| step.value == tip)?.record.as_mut()?;
         *record = record.without_notes();
+        self.trails.trimmed_to =
+            record.trail.iter().map(|trail| trail.floor()).fold(self.trails.trimmed_to, Tick::max);
         Some(())
     }
 

@@ -221,6 +221,9 @@ impl Plan {
         tuning.ceiling_lead = Duration::from_secs(pick(rng, &[10, 600]));
         self.followers = Vec::from_iter((0..pick(rng, &[0, 0, 0, 1, 3])).map(|_| Habits::draw(rng)));
         self.settings.trails.dropped_max = pick(rng, &[1 << 15, 1 << 15, 40]);
+        if !self.lingers && rng.u8(..3) == 0 {
+            self.settings.trails = Default::default();
+        }
     }
 
     pub fn is_graceful(&self) -> bool {

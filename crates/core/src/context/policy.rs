@@ -11,7 +11,7 @@ pub(crate) struct Policy {
     pub shares_gets: bool,
     /// A get that is in trouble asks just the members that could end it, and rests if it can't afford to.
     pub asks_sparingly: bool,
-    /// An owner combines a key's writes, and takes no more while many are overdue.
+    /// An owner combines a key's writes, sends only what they change, and takes no more while many are overdue.
     pub paces_writes: bool,
     /// A member keeps the latest writes, for fellows that a get finds without them.
     pub passes_writes_on: bool,

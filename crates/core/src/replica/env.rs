@@ -51,10 +51,10 @@ impl Holdings {
     pub fn new(cx: &mut Context, mut disk: Disk) -> Holdings {
         let archive = Archive::open(cx, &mut disk);
         Holdings {
+            dropped: DroppedNotes::load(cx, &mut disk),
             logbooks: Logbooks::open(&disk),
             disk,
             archive,
-            dropped: DroppedNotes::default(),
             announced: Routes::default(),
             old_runs: OldRuns::default(),
             pacer: Pacer::default(),

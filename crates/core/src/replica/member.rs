@@ -30,8 +30,8 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),
         ToMember::Read(_) | ToMember::Invite => {}
         ToMember::Recall { id, salt } => {
-            if let Some((excerpt, swapped)) = env.dropped.excerpt(id, salt) {
-                env.cx.send(from, ToOwner::Recalled { id, excerpt, swapped });
+            if let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) {
+                env.cx.send(from, recalled);
             }
         }
         ToMember::Prepare { order, roster } => prepare(env, from, order, &roster),
@@ -136,11 +136,29 @@ fn report_ticks(env: &Env, span: Span) -> TickReport {
     TickReport { last: span.last, bounds: bounds.unwrap_or_default(), clock: env.cx.mark().into() }
 }
 
+/// Fills in what an accept has left out, or else tells the owner that this member can't.
+pub(super) fn restore(env: &mut Env, from: &Contact, accept: &mut Accept) -> bool {
+    let Some(was_widest) = accept.omission.as_ref().map(|omission| omission.is_widest) else { return true };
+    let Some(own) = env.disk.cell(accept.id) else { return false };
+    let is_whole = accept.restore(own.record.as_ref()).is_some();
+    if !is_whole
+        && check_key(env, from, accept.id, accept.order).is_some()
+        && own.stamp <= accept.order.stamp()
+        && !env.disk.is_congested()
+    {
+        env.cx.send(from, ToOwner::Unrestored { seq: accept.order.tag, was_widest });
+    }
+    is_whole
+}
+
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
     let salt = salt_of(&accept);
     let Accept { order, id, record, receipts, swapped, leg, pedigree, .. } = accept;
     note_leg(env, id, order.ballot, leg);
     if let Some(record) = record.as_ref().filter(|_| !swapped.is_empty()) {
+        if from.id() == env.cx.me.id() && env.cx.links.policy().paces_writes {
+            env.dropped.save_swaps(env.cx, env.disk, (id, record), swapped.clone());
+        }
         env.dropped.take_in(env.cx, id, record, swapped);
     }
     let Some((vote, size)) = store_cell(env, from, order, (id, record, pedigree), None) else { return };
@@ -204,6 +222,7 @@ pub(crate) fn store_cell(
     (verdict == Verdict::Sound).then_some(())?;
     if holding.takes(order.stamp(), old.stamp) {
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
+        record.iter().for_each(|record| env.dropped.save(env.cx, env.disk, id, record));
         env.disk.put_cell_with(id, old.record.as_ref(), Cell { stamp: order.stamp(), record }, pedigree);
         env.line.note_write();
     }

@@ -101,7 +101,12 @@ impl Replica {
                 self.offers.note_invite(from.id(), env.cx.me.intake, env.cx.now);
                 env.send_synced(env.disk.run_barrier(), &from.contact, ToOwner::Volunteer(env.cx.me.clone()));
             }
-            Message::Member(message) => {
+            Message::Member(mut message) => {
+                if let ToMember::Accept(accept) = &mut message
+                    && !member::restore(env, &from.contact, accept)
+                {
+                    return;
+                }
                 if let ToMember::Installed { roster, .. } = &message
                     && roster.seat_of(env.cx.me.id()).is_some()
                 {
@@ -224,6 +229,7 @@ impl Replica {
         self.cold.tidy(env.cx.now);
         env.dropped.tidy(env.cx, |id| Some(env.disk.slots.holding(id)?.1.ticks?.past.recent));
         env.logbooks.tidy(env.disk);
+        env.dropped.tidy_disk(env.cx.now, env.disk);
         env.announced.tidy(env.cx.now);
         self.owner.tidy(env);
     }

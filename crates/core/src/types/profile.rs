@@ -29,11 +29,14 @@ impl Features {
     pub const RELAYS: Features = Features(1 << 35);
     /// It keeps the pedigrees of records that have no trail.
     pub const PEDIGREES: Features = Features(1 << 48);
+    /// It fills in what an accept leaves out.
+    pub const OMISSIONS: Features = Features(1 << 49);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
         Features::DRAFTS,
         Features::GROWS_TO_THREE,
+        Features::OMISSIONS,
         Features::PEDIGREES,
         Features::RELAYS,
         Features::RESENDS,

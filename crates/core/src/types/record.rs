@@ -8,6 +8,7 @@ use minicbor::bytes::ByteSlice;
 use minicbor::encode::{Error, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
+use super::trail::HeldTrail;
 use crate::types::codec::Shared;
 use crate::types::{Ancestors, Boot, Note, Pedigree, Tick, Trail, kept};
 
@@ -85,7 +86,7 @@ struct Encoded<'b> {
     #[b(0)] key: &'b ByteSlice,
     #[b(1)] value: Option<&'b ByteSlice>,
     #[n(2)] version: Version,
-    #[n(3)] trail: Option<Shared<Trail>>,
+    #[n(3)] trail: Option<HeldTrail>,
     #[cbor(n(4), default, skip_if = "is_plain")] kind: RecordKind,
     #[b(5)] members: Option<&'b ByteSlice>,
     #[n(6)] pedigree: Option<Pedigree>,
@@ -103,7 +104,7 @@ impl<C> Encode<C> for Record {
                 key,
                 value,
                 version: self.version,
-                trail: self.trail.clone(),
+                trail: self.trail.clone().map(HeldTrail),
                 kind: self.kind,
                 members: self.is_set().then(|| self.value[..].into()),
                 pedigree: self.pedigree.clone(),
@@ -119,7 +120,7 @@ impl<'b, C> Decode<'b, C> for Record {
         if value.is_some() != is_plain(&kind) || members.is_some() != (kind == RecordKind::Set) {
             return Err(minicbor::decode::Error::message("a record's value does not fit its kind"));
         }
-        let value = value.or(members);
+        let (value, trail) = (value.or(members), trail.map(|held| held.0));
         let mut both = Bytes::from([&key[..], value.map_or(&[], |value| value)].concat());
         Ok(Record { key: both.split_to(key.len()), value: both, version, kind, trail, pedigree })
     }
@@ -176,6 +177,11 @@ impl Record {
             *trail = Shared::new(changed);
         }
         self
+    }
+
+    /// Only a full trail drops notes that are not yet old.
+    pub(crate) fn has_full_trail(&self, notes_max: usize) -> bool {
+        self.trail.as_ref().is_some_and(|trail| trail.note_count() >= notes_max)
     }
 
     /// Whether its trail is too long to keep for good.

@@ -35,6 +35,8 @@ pub enum Table {
     Unharmed = 11,
     /// Salvaged digests that the records don't match. A recovery may find the rest in other copies.
     UnmatchedBuckets = 12,
+    /// What busy keys' trails have lately dropped, numbered in the order of saving.
+    Notes = 13,
 }
 
 impl Table {

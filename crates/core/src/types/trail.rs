@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use minicbor::{Decode, Encode};
+use minicbor::data::Type;
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
+use crate::types::codec::Shared;
 use crate::types::{Edited, Tick, Version, WriteTag, codec, kept};
 
 /// What a trail may add to a record that is no longer written. A longer one loses its notes.
@@ -11,7 +13,7 @@ pub const RESTING_TRAIL_LEN_MAX: usize = 50;
 /// The longest name that fits beside the rest.
 pub const WRITER_LEN_MAX: usize = 20;
 
-/// How much is remembered, and for how long. No answer's rightness depends on these.
+/// How much is remembered, and for how long. No answer's rightness depends on these, if all nodes have the same.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TrailTuning {
     /// The most writes that a record's trail names.
@@ -232,5 +234,68 @@ impl Trail {
             unchosen: None,
             ..*self
         }
+    }
+}
+
+/// A trail as a record holds it. One that has no notes to lose, and is still too long to rest, is packed into bytes.
+pub(super) struct HeldTrail(pub Shared<Trail>);
+
+/// They share a word of 128 bits: a tick until 2112, a floor 17 years above it, and a lead of a week either way.
+const TICK_BITS: u32 = 52;
+const RISE_BITS: u32 = 49;
+
+impl Trail {
+    /// `None` if some field doesn't fit.
+    fn packed(&self) -> Option<Vec<u8>> {
+        let rise = self.floor().0.checked_sub(self.tick.0)?;
+        let word =
+            (i128::from(self.lead) << RISE_BITS | i128::from(rise)) << TICK_BITS | i128::from(self.tick.0);
+        let (changes, writer) = (self.earlier_changes as u32, self.writer.as_deref().unwrap_or_default());
+        let bytes =
+            [&word.to_be_bytes()[..], &self.salt.to_be_bytes(), &changes.to_be_bytes(), writer.as_bytes()]
+                .concat();
+        (Trail::unpacked(&bytes)? == *self).then_some(bytes)
+    }
+
+    fn unpacked(bytes: &[u8]) -> Option<Trail> {
+        let (word, bytes) = bytes.split_first_chunk()?;
+        let (salt, bytes) = bytes.split_first_chunk()?;
+        let (changes, writer) = bytes.split_first_chunk()?;
+        let word = i128::from_be_bytes(*word);
+        let (tick, rise) = (word as u64 % (1 << TICK_BITS), (word >> TICK_BITS) as u64 % (1 << RISE_BITS));
+        Some(Trail {
+            tick: Tick(tick),
+            salt: u64::from_be_bytes(*salt),
+            floor: (rise > 0).then_some(Tick(tick + rise)),
+            writer: Some(str::from_utf8(writer).ok()?.into()),
+            earlier_changes: u32::from_be_bytes(*changes).into(),
+            lead: (word >> (TICK_BITS + RISE_BITS)) as i64,
+            ..Trail::default()
+        })
+    }
+}
+
+impl<C> Encode<C> for HeldTrail {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        let is_long = self.0.notes.is_empty() && codec::encoded_len(&self.0) > RESTING_TRAIL_LEN_MAX;
+        match is_long.then(|| self.0.packed()).flatten() {
+            Some(bytes) => encoder.bytes(&bytes)?.ok(),
+            None => encoder.encode(&self.0)?.ok(),
+        }
+    }
+}
+
+impl<'b, C> Decode<'b, C> for HeldTrail {
+    fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<HeldTrail, decode::Error> {
+        if decoder.datatype()? != Type::Bytes {
+            return decoder.decode().map(HeldTrail);
+        }
+        let trail = Trail::unpacked(decoder.bytes()?)
+            .ok_or_else(|| decode::Error::message("a packed trail is malformed"))?;
+        Ok(HeldTrail(Shared::new(trail)))
     }
 }

@@ -161,6 +161,8 @@ pub enum Mode {
     GravePurged,
     WriteResent,
     NoteRecalled,
+    AcceptAbridged,
+    AcceptUnrestored,
 }
 
 impl Mode {
@@ -188,6 +190,8 @@ impl Mode {
         Mode::GravePurged,
         Mode::WriteResent,
         Mode::NoteRecalled,
+        Mode::AcceptAbridged,
+        Mode::AcceptUnrestored,
     ];
 }
 

@@ -53,7 +53,9 @@ impl Message {
             Message::Overlay(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
             Message::Member(ToMember::Accept(_))
-            | Message::Owner(ToOwner::Accepted { .. } | ToOwner::Recalled { .. })
+            | Message::Owner(
+                ToOwner::Accepted { .. } | ToOwner::Unrestored { .. } | ToOwner::Recalled { .. },
+            )
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
             Message::Member(ToMember::Read(_))

@@ -2,6 +2,7 @@
 
 mod feed;
 mod kind;
+mod omission;
 mod parcel;
 mod pulse;
 mod recovery;
@@ -18,6 +19,7 @@ use minicbor::{Decode, Decoder, Encode};
 
 pub use self::feed::*;
 pub use self::kind::*;
+pub use self::omission::Omission;
 pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::recovery::*;

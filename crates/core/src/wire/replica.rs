@@ -15,7 +15,7 @@ pub(crate) const SHORT_MESSAGE_LEN: usize = 125;
 #[rustfmt::skip]
 pub enum ToMember {
     #[n(0)] Read(#[n(0)] Read),
-    #[n(1)] Accept(#[n(0)] Box<Accept>),
+    #[n(1)] Accept(#[cbor(n(0), with = "codec::marked")] Box<Accept>),
     #[n(2)] Sweep(#[n(0)] Sweep),
     /// Says that a roster has been installed. A member adopts it; a former one learns that it is out.
     #[n(3)] Installed { #[n(0)] span: Span, #[n(1)] roster: Roster },
@@ -85,7 +85,15 @@ pub enum ToOwner {
     /// Gets of keys in one range, which share a check with a quorum.
     #[n(12)] GetMany { #[n(0)] batch: u64, #[n(1)] ids: Vec<Id> },
     /// Those writes, as the trail of a record that has nothing else. `swapped` is as in an [`Accept`].
-    #[n(21)] Recalled { #[n(0)] id: Id, #[n(1)] excerpt: Record, #[n(2)] swapped: Vec<(u64, Record)> },
+    #[n(21)] Recalled {
+        #[n(0)] id: Id,
+        #[n(1)] excerpt: Record,
+        #[n(2)] swapped: Vec<(u64, Record)>,
+        /// Every earlier write with a tag is too old to have a fresh one.
+        #[cbor(n(3), default, skip_if = "codec::is_false")] is_floor_old: bool,
+    },
+    /// The member lacks what an accept left out.
+    #[n(22)] Unrestored { #[n(0)] seq: u64, #[n(1)] was_widest: bool },
     #[n(34)] Poll(#[n(0)] super::Poll),
 }
 
@@ -391,13 +399,15 @@ pub struct Accept {
     #[n(6)] pub leg: Option<Leg>,
     /// Where the roster keeps them. It is stored with the record or the tombstone.
     #[n(7)] pub pedigree: Option<Pedigree>,
+    /// With this, the record is not yet whole.
+    #[n(8)] pub omission: Option<Box<super::Omission>>,
 }
 
 impl Accept {
     pub fn new(order: Order, id: Id, record: Option<Record>) -> Accept {
-        let (receipts, mark, swapped, leg, pedigree) = Default::default();
+        let (receipts, mark, swapped, leg, pedigree, omission) = Default::default();
         let record = record.map(|record| record.with_pedigree(None));
-        Accept { order, id, record, receipts, mark, swapped, leg, pedigree }
+        Accept { order, id, record, receipts, mark, swapped, leg, pedigree, omission }
     }
 }
 

@@ -129,9 +129,10 @@ impl Clients {
         let is_over = |tried: &Tried| tried.open == 0 && tried.due.is_none();
         let tried = self.tries.writes.extract_if(first..=first, |_, tried| is_over(tried)).next();
         let Some((_, Tried { told: Some(Err(failure)), .. })) = tried else { return Ok(()) };
-        // Seeds give notes and graves far less room and time than a real ring does.
+        // Most seeds give notes and graves far less room and time than a real ring does.
         let must_succeed = self.must_succeed;
-        self.must_succeed &= !matches!(failure, Failure::Tag(_));
+        self.must_succeed &=
+            failure != Failure::Tag(TagRefusal::CannotTell) || world.settings.trails == Default::default();
         let judged = self.take_answer(world, first, &Err(failure));
         self.must_succeed = must_succeed;
         judged

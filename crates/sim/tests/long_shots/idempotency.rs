@@ -1,7 +1,9 @@
 //! Fresh idempotency keys are taken wherever a ring has had no reason to forget.
 
-use ringkeep_core::{Failure, Span, TagRefusal};
-use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings};
+use ringkeep_core::{
+    Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, Write, reserved_key,
+};
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 fn ring(seed: u64, nodes: usize) -> Checked<Ring> {
     Ring::formed(seed, Settings { trails_from: Some(0), ..Settings::default() }, 0..nodes)
@@ -20,7 +22,7 @@ fn put_for(ring: &mut Ring, key: &str, seconds: u64, gap: u64) -> Checked {
 }
 
 #[test]
-fn a_busy_key_takes_them_in_calm_and_through_a_death_and_a_join() -> Checked {
+fn a_busy_key_takes_them_in_calm_and_through_a_death_a_join_and_a_leave() -> Checked {
     (0..3).try_for_each(|seed| {
         let mut ring = ring(seed, 5)?;
         let key = ring.keys_of(1).next().unwrap();
@@ -31,6 +33,8 @@ fn a_busy_key_takes_them_in_calm_and_through_a_death_and_a_join() -> Checked {
         let heir = ring.join_at(ring.world.machines[1].id(), 9);
         put_for(&mut ring, &key, 30, 200 * MS)?;
         assert!(ring.range_at(heir, &key).unwrap().owning);
+        ring.world.leave(heir);
+        put_for(&mut ring, &key, 50, 200 * MS)?;
         ring.finish()
     })
 }
@@ -68,4 +72,82 @@ fn a_recovered_range_takes_none_until_it_would_know_of_an_earlier_try() -> Check
     ring.wait(|ring| ring.put(0, &key).unwrap().is_ok())?;
     put_for(&mut ring, &key, 1, SECOND)?;
     ring.finish()
+}
+
+/// Its owner's restart makes one range's ticks leap, so the other's dates say nothing of them.
+#[test]
+fn keys_take_them_as_their_range_merges_with_one_whose_ticks_are_behind() -> Checked {
+    (0..3).try_for_each(|seed| {
+        let mut ring = ring(seed, 5)?;
+        let [busy, quiet, resting] = [0, 1, 2].map(|n| ring.keys_of(1).nth(n).unwrap());
+        ring.world.crash(1);
+        ring.world.start(1);
+        ring.settle()?;
+        put_for(&mut ring, &resting, 5, 100 * MS)?;
+        for round in 0..50 {
+            if round == 40 {
+                ring.world.leave(1);
+            }
+            put_for(&mut ring, &busy, 4, 200 * MS)?;
+            put_for(&mut ring, &quiet, 1, SECOND)?;
+            put_for(&mut ring, &resting, u64::from(round == 42), SECOND)?;
+        }
+        ring.finish()
+    })
+}
+
+#[test]
+fn busy_keys_take_them_straight_after_a_power_cut_and_know_a_second_try() -> Checked {
+    for (seed, seconds) in [(0, 10), (1, 70), (2, 200)] {
+        let mut ring = ring(seed, 3)?;
+        let increment = |ring: &mut Ring, name: u64| {
+            let write = Write::new(reserved_key(0), Change::Edit(Edit::Increment(1)), Vec::new());
+            let tag = Some(Tag::new(&name.to_be_bytes(), &write, TAG_LIFE));
+            ring.ask(0, Request::Write(Write { tag, ..write }))
+        };
+        let mut answers = Vec::new();
+        for name in 0..seconds * 5 {
+            answers.push(increment(&mut ring, name)?);
+            assert!(ring.put(0, "k0")?.is_ok());
+            ring.run_for(200 * MS)?;
+        }
+        (0..3).for_each(|m| ring.world.crash(m));
+        (0..3).for_each(|m| ring.world.start(m));
+        ring.settle()?;
+        put_for(&mut ring, "k0", 1, SECOND)?;
+        assert!(increment(&mut ring, u64::MAX)?.is_ok(), "seed {seed}");
+        let dropped = answers.len() - 30;
+        assert_eq!(increment(&mut ring, dropped as u64)?, answers[dropped]);
+        ring.run_for(200 * SECOND)?;
+        assert!(ring.world.machines.iter().all(|machine| machine.disk.ids(Table::Notes).is_empty()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_swap_that_reached_only_its_owners_disk_is_answered_after_a_restart() -> Checked {
+    (0..4).try_for_each(|seed| {
+        let settings = Settings { latency: Latency::Flat(40 * MS), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..3)?;
+        let id = ringkeep_core::Id::of_key(&reserved_key(0));
+        let owner = (0..3).min_by_key(|m| ring.world.machines[*m].id().0.wrapping_sub(id.0)).unwrap();
+        let swap = |value: &'static str| {
+            let put = Write::new(reserved_key(0), Change::Put(value.into()), Vec::new());
+            Request::Write(Write { wants_previous: true, ..put })
+        };
+        let [entry, third] = [1, 2].map(|after| (owner + after) % 3);
+        assert!(ring.ask(entry, swap("old"))?.is_ok());
+        ring.world.screen([entry, third], is!(Member(Accept(_))));
+        let second = ring.begin(entry, swap("new"));
+        ring.run_for(100 * MS)?;
+        // The next quorum needs the owner's disk.
+        [owner, third].into_iter().for_each(|m| ring.world.crash(m));
+        ring.run_for(100 * MS)?;
+        ring.world.lift_snares();
+        [owner, third].into_iter().for_each(|m| ring.world.start(m));
+        let answer = ring.wait_for(&[second])?.remove(0);
+        let Ok(Response::Written(written)) = answer else { panic!("seed {seed}: {answer:?}") };
+        assert_eq!(written.previous.unwrap().value, "old");
+        Ok(())
+    })
 }

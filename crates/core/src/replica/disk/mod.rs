@@ -9,6 +9,7 @@ mod cached;
 mod drafts;
 mod fetches;
 mod history;
+mod notes;
 mod room;
 mod rows;
 #[cfg(test)]

@@ -29,6 +29,7 @@ mod seal;
 mod sessions;
 mod state;
 mod steer;
+mod strides;
 mod sweeps;
 #[cfg(test)]
 mod tests;
@@ -174,8 +175,11 @@ impl Owner {
                     self.stirred.push(id);
                 }
             }
-            ToOwner::Recalled { id, excerpt, swapped } => {
-                env.dropped.take_in(env.cx, id, &excerpt, swapped);
+            ToOwner::Unrestored { seq, was_widest } => {
+                _ = self.requests.proposals.handle_unrestored(env, from, seq, was_widest)
+            }
+            ToOwner::Recalled { id, excerpt, swapped, is_floor_old } => {
+                env.dropped.take_excerpt(env.cx, id, (&excerpt, is_floor_old), swapped);
                 self.release(env, Span::point(id));
             }
             ToOwner::GetMany { batch, ids } => {

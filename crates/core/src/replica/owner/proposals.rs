@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::claim::Claim;
 use super::client::Client;
+use super::strides::Stride;
 use crate::context::links::backoff;
 use crate::context::parcels::Parcel;
 use crate::replica::env::Env;
@@ -15,7 +16,7 @@ use crate::replica::member;
 use crate::rules::Votes;
 use crate::rules::descent::{Unchosen, salt_of};
 use crate::types::{
-    Ballot, Id, Mode, Peer, Record, Roster, Sender, Span, Tick, Time, Vote, Written, kept, secs,
+    Ballot, Features, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs,
 };
 use crate::wire::{Accept, Class, Letter, Outcome, ToMember};
 
@@ -30,6 +31,8 @@ const STALLED_WRITES_MIN: usize = 3;
 const CHOSEN_TIME_MAX: Duration = secs(3);
 /// One key's writes take at most one part in this many of the uplink.
 const UPLINK_PARTS: u32 = 4;
+/// What an accept takes of the line besides its value, notes and receipts.
+const ACCEPT_LEN: usize = 220;
 const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
 /// A key takes no more writes while so many have no quorum, as its record names each.
 const UNCHOSEN_MAX: usize = 256;
@@ -37,6 +40,14 @@ const UNCHOSEN_MAX: usize = 256;
 /// A key's state that some member has yet to acknowledge.
 struct Proposal {
     accept: Accept,
+    /// From the key's proposal before.
+    stride: Stride,
+    /// From the one before that, while it may be on its way. One lost accept then costs nothing.
+    double_stride: Option<Stride>,
+    /// What is sent in its place, if anything.
+    abridged: Option<Accept>,
+    /// The seats, as a bit set, that can't restore that.
+    unabridged_for: u32,
     parcel: Option<Parcel>,
     roster: Roster,
     votes: Votes,
@@ -62,6 +73,8 @@ struct Key {
     ballot: Ballot,
     latest: Option<u64>,
     unchosen: Unchosen,
+    /// By seat, and whether it went whole: until when the answer to a member that could not restore an accept is on its way.
+    mending: BTreeMap<(u8, bool), Time>,
 }
 
 #[derive(Default)]
@@ -90,28 +103,31 @@ fn swapped_len(accept: &Accept) -> usize {
     accept.swapped.iter().map(|(_, old)| old.len()).sum()
 }
 
+fn payload_len(accept: &Accept) -> usize {
+    accept.record.as_ref().map_or(0, Record::len) + swapped_len(accept)
+}
+
 impl Proposal {
-    fn send(&mut self, env: &mut Env) {
+    fn send(&mut self, env: &mut Env, is_overtaken: bool) {
         let ballot = self.accept.order.ballot;
         self.accept.leg.get_or_insert_with(|| env.logbooks.own(&self.roster, ballot).next_leg());
-        let (mut whole_copies, mut covered, mut timeouts) =
-            (0, Vec::<Peer>::new(), SmallVec::<[_; 8]>::new());
-        for (_, seat) in (0..).zip(&self.roster.seats).filter(|(seat, _)| !self.votes.has(*seat)) {
-            if env.cx.is_me(seat) {
-                continue;
-            }
-            timeouts.push(env.cx.links.timeout(seat.id()));
-            let (member, accept) = (env.latest(seat), Letter::Accept(self.accept.clone().into()));
-            let len = if self.parcel.is_some() { 0 } else { self.len - OVERHEAD };
-            env.cx.send_value(&env.latest_contact(seat), len, Parcel::wrap(self.parcel.as_ref(), accept));
-            match self.parcel.is_some() {
-                true => covered.push(member),
-                false => whole_copies += 1,
-            }
+        if self.tries == 0 && env.cx.links.policy().paces_writes {
+            self.abridged = self.sent_stride().abridge(&self.accept, self.double_stride.is_none());
+            self.abridged.iter().for_each(|_| env.cx.modes.note(Mode::AcceptAbridged));
         }
-        let copying = env.cx.time_to_send(self.len - OVERHEAD, whole_copies);
-        let spreading = self.parcel.as_ref().map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered));
-        let transfer = spreading + copying + env.cx.budget.wait(Class::Write);
+        let lacks_it =
+            |seat: &u8| !self.votes.has(*seat) && !env.cx.is_me(&self.roster.seats[usize::from(*seat)]);
+        let seats = SmallVec::<[u8; 8]>::from_iter((0..self.roster.size()).filter(lacks_it));
+        let timeout = |seat: &u8| env.cx.links.timeout(self.roster.seats[usize::from(*seat)].id());
+        let mut timeouts = SmallVec::<[_; 8]>::from_iter(seats.iter().map(timeout));
+        // A vote for a later state counts for this one.
+        let is_needless = is_overtaken
+            && self.tries > 0
+            && self.abridged.is_some()
+            && self.unabridged_for == 0
+            && self.accept.swapped.is_empty();
+        let transfer =
+            self.send_to(env, if is_needless { &[] } else { &seats }) + env.cx.budget.wait(Class::Write);
         // Until it is chosen, a write waits for no member that a quorum can do without.
         timeouts.sort_unstable();
         let spare = if self.is_chosen() { 0 } else { self.roster.seats.len().saturating_sub(3) / 2 };
@@ -122,14 +138,51 @@ impl Proposal {
         self.tries += 1;
     }
 
+    /// Returns how long that should take.
+    fn send_to(&mut self, env: &mut Env, seats: &[u8]) -> Duration {
+        let (mut copies, mut copy_len, mut covered) = (0, 0, Vec::<Peer>::new());
+        for &index in seats {
+            let seat = &self.roster.seats[usize::from(index)];
+            let member = env.latest(seat);
+            let can_restore = member.supports(Features::OMISSIONS) && self.unabridged_for >> index & 1 == 0;
+            let accept = self.abridged.as_ref().filter(|_| can_restore).unwrap_or(&self.accept);
+            let whole = accept.record.as_ref().filter(|_| accept.omission.is_none());
+            if let (Some(record), None) = (whole, &self.parcel) {
+                self.parcel = Parcel::new(env.cx, accept.id, &record.value);
+            }
+            let parcel = whole.and(self.parcel.as_ref());
+            let len = if parcel.is_some() { 0 } else { payload_len(accept) };
+            env.cx.send_value(
+                &env.latest_contact(seat),
+                len,
+                Parcel::wrap(parcel, Letter::Accept(accept.clone().into())),
+            );
+            match parcel {
+                Some(_) => covered.push(member),
+                None => (copies, copy_len) = (copies + 1, copy_len.max(len)),
+            }
+        }
+        let parcel = self.parcel.as_ref().filter(|_| !covered.is_empty());
+        env.cx.time_to_send(copy_len, copies)
+            + parcel.map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered))
+    }
+
+    fn sent_stride(&self) -> &Stride {
+        self.double_stride.as_ref().unwrap_or(&self.stride)
+    }
+
     /// How long after this one the key's next state should go.
     fn gap(&self, env: &Env) -> Duration {
-        let transfer = env.cx.budget.transfer_time((self.len - OVERHEAD) * self.roster.seats.len());
+        let value_len = self.accept.record.as_ref().map_or(0, |record| record.value.len());
+        let spared = if self.sent_stride().is_slight(value_len) { value_len } else { 0 };
+        let len = ACCEPT_LEN + payload_len(&self.accept) - spared;
+        let transfer = env.cx.budget.transfer_time(len * self.roster.seats.len());
         (transfer * UPLINK_PARTS).min(COMBINE_TIME_MAX) + env.cx.budget.wait(Class::Request)
     }
 
     fn is_short(&self) -> bool {
-        self.len < 4 * OVERHEAD
+        payload_len(self.abridged.as_ref().filter(|_| self.unabridged_for == 0).unwrap_or(&self.accept))
+            < 3 * OVERHEAD
     }
 
     fn is_chosen(&self) -> bool {
@@ -145,19 +198,19 @@ impl Proposals {
     /// Makes a state the key's tip, and sends it. Across the internet, a write that comes hard on the heels
     /// of another waits a moment, and any that follow take its place.
     ///
-    /// `since` is the last tick of the state that it follows, and the accept comes with that state's pedigree.
+    /// The accept comes with the pedigree of the state that it follows.
     pub fn add(
         &mut self,
         env: &mut Env,
         claim: &Claim,
-        (since, mut accept): (Option<Tick>, Accept),
+        (stride, mut accept): (Stride, Accept),
         answer: (Client, Written),
     ) {
         let (now, seq, key) = (env.cx.now, accept.order.tag, self.keys.entry(accept.id).or_default());
         if key.ballot != claim.ballot {
             *key = Key { ballot: claim.ballot, ..Key::default() };
         }
-        accept.record = accept.record.map(|record| key.unchosen.extend(seq, since, record));
+        accept.record = accept.record.map(|record| key.unchosen.extend(seq, stride.since, record));
         let name = accept.record.as_ref().map(Record::name);
         accept.pedigree =
             accept.pedigree.map(|tips| tips.followed_by(seq, name, key.unchosen.extend_without_trail(seq)));
@@ -169,8 +222,12 @@ impl Proposals {
             false => env.cx.send(&me, ToMember::Accept(accept.clone().into())),
         }
         let mut proposal = Proposal {
-            len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len) + swapped_len(&accept),
-            parcel: accept.record.as_ref().and_then(|record| Parcel::new(env.cx, accept.id, &record.value)),
+            len: OVERHEAD + payload_len(&accept),
+            stride,
+            double_stride: None,
+            abridged: None,
+            unabridged_for: 0,
+            parcel: None,
             accept,
             roster: claim.roster.clone(),
             votes: Votes::default(),
@@ -185,11 +242,13 @@ impl Proposals {
         };
         if let Some(previous) = previous.filter(|_| env.cx.links.policy().paces_writes) {
             self.combine(env, previous, &mut proposal);
+            let previous = proposal.previous.and_then(|seq| self.by_seq.get(&seq));
+            proposal.double_stride = previous.map(|previous| previous.stride.followed_by(&proposal.stride));
         }
         proposal.resend_at = proposal.sent_at;
         if env.cx.is_due(proposal.sent_at) {
             proposal.sent_at = now;
-            proposal.send(env);
+            proposal.send(env, false);
         }
         self.held_len += proposal.len;
         self.by_seq.insert(seq, proposal);
@@ -220,6 +279,7 @@ impl Proposals {
         } else if let Some(previous) = self.remove(previous_seq) {
             env.cx.modes.note(Mode::CombinedWrites);
             next.len += swapped_len(&previous.accept);
+            next.stride = previous.stride.followed_by(&next.stride);
             next.answers.extend(previous.answers);
             next.accept.receipts.extend(previous.accept.receipts);
             next.accept.swapped.extend(previous.accept.swapped);
@@ -259,6 +319,41 @@ impl Proposals {
         let earlier = |seq: &u64| self.by_seq[seq].previous.filter(lacks_vote);
         let covered: SmallVec<[u64; 4]> = std::iter::successors(Some(seq), earlier).collect();
         covered.into_iter().rev().fold(None, |chosen, seq| self.count(env, seq, vote).or(chosen))
+    }
+
+    /// Sends that member the key's latest state: by all that it may have missed, or else whole.
+    pub fn handle_unrestored(
+        &mut self,
+        env: &mut Env,
+        from: &Sender,
+        seq: u64,
+        was_widest: bool,
+    ) -> Option<()> {
+        let Proposal { accept, roster, .. } = self.by_seq.get(&seq)?;
+        let (seat, key) = (roster.seat_of(from.id())?, self.keys.get_mut(&accept.id));
+        let key = key.filter(|key| key.ballot == accept.order.ballot)?;
+        let proposals =
+            std::iter::successors(self.by_seq.get(&key.latest?), |it| self.by_seq.get(&it.previous?));
+        let mut missed = proposals.skip_while(|it| it.tries == 0).take_while(|it| !it.votes.has(seat));
+        let latest = missed.next()?;
+        let is_mending =
+            |is_whole| key.mending.get(&(seat, is_whole)).is_some_and(|until| env.cx.now < *until);
+        if is_mending(true) || is_mending(was_widest) || self.by_seq[&seq].votes.has(seat) {
+            return None;
+        }
+        let stride = missed.fold(latest.stride.clone(), |later, it| it.stride.followed_by(&later));
+        let widest = (!was_widest).then(|| stride.abridge(&latest.accept, true)).flatten();
+        let (latest, mut until) = (latest.accept.order.tag, env.cx.now + env.cx.links.timeout(from.id()));
+        match &widest {
+            Some(accept) => env.cx.send(&from.contact, ToMember::Accept(accept.clone().into())),
+            None => {
+                let latest = self.by_seq.get_mut(&latest)?;
+                latest.unabridged_for |= 1 << seat;
+                until = until + latest.send_to(env, &[seat]);
+            }
+        }
+        env.cx.modes.note(Mode::AcceptUnrestored);
+        key.mending.insert((seat, widest.is_none()), until).map(drop)
     }
 
     fn count(&mut self, env: &Env, seq: u64, vote: Vote) -> Option<Id> {
@@ -319,7 +414,10 @@ impl Proposals {
     /// Sends what is due, and gives up what is hopeless.
     pub fn pursue(&mut self, env: &mut Env) -> Vec<Trouble> {
         let (now, mut troubles) = (env.cx.now, Vec::new());
-        for write in self.by_seq.values_mut() {
+        let is_sent = |write: &&Proposal| write.abridged.is_some();
+        let overtaken: FxHashSet<u64> =
+            self.by_seq.values().filter(is_sent).filter_map(|write| write.previous).collect();
+        for (seq, write) in &mut self.by_seq {
             if !env.cx.is_due(write.resend_at.min(write.give_up_at)) {
                 continue;
             }
@@ -342,7 +440,7 @@ impl Proposals {
             if !is_given_up
                 && (write.tries == 0 || env.cx.has_room_or_defers(Class::Write, &mut write.resend_at))
             {
-                write.send(env);
+                write.send(env, overtaken.contains(seq));
             }
         }
         self.end(|write| now >= write.give_up_at, |_| Outcome::Lost);

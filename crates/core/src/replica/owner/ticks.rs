@@ -9,8 +9,8 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
 use crate::types::{
-    Birth, Features, Id, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write, least_elsewhere,
-    secs,
+    Birth, Features, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write,
+    least_elsewhere, secs,
 };
 use crate::wire::{Reply, SweepEcho};
 
@@ -83,6 +83,10 @@ impl Claim {
             notes_max: tuning.notes_max,
             births_until,
             recovered_at: self.roster.recovered_at,
+            // A merge may have brought a horizon that is above young graves.
+            is_tag_fresh: write.tag.is_some_and(|tag| age(tag) <= Past::RECENT_AGE)
+                && closed >= Some(ticker.ticks.offered().horizon),
+            past: ticker.ticks.offered().past.recent,
             // A recovery may have lost an earlier try's note, and raised no floor.
             tags_from: closed.filter(|tick| *tick > Tick::default() || self.roster.recovered_at == 0),
         })

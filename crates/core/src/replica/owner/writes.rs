@@ -8,6 +8,7 @@ use super::claim::Claim;
 use super::client::Client;
 use super::proposals::OVERHEAD;
 use super::requests::{Job, Requests};
+use super::strides::Stride;
 use crate::context::parcels::Parcel;
 use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
 use crate::replica::env::Env;
@@ -61,7 +62,7 @@ impl Requests {
         let order = claim.order(claim.span, client.serial);
         claim.owe_pass(env.cx.now);
         let accept = Accept::new(order, id, None);
-        self.proposals.add(env, claim, (None, accept), (client, as_read(None)));
+        self.proposals.add(env, claim, (Stride::default(), accept), (client, as_read(None)));
     }
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
@@ -72,7 +73,6 @@ impl Requests {
         }
         // Only a write's attempt is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
-        let since = tip.as_ref().and_then(|tip| Some(tip.trail.as_ref()?.last_tick()));
         let pedigree = claim.pedigree_of_tip(env, id, tip.as_ref());
         let before = tip.as_ref().map(Record::name);
         let (record, written) = match next_tip(env, claim, &job, tip.clone()) {
@@ -112,7 +112,7 @@ impl Requests {
             env,
             claim,
             (
-                since,
+                Stride::of(command, tip.as_ref(), record.as_ref()),
                 Accept {
                     receipts: receipt.into_iter().collect(),
                     swapped,

@@ -31,6 +31,8 @@ pub struct Recalled {
     pub previous: Option<Record>,
     /// No write with a tag has been forgotten above it.
     pub floor: Tick,
+    /// Whether those writes were all sent before any fresh tag.
+    pub is_floor_old: bool,
     /// Every write that has been forgotten was born below it.
     pub birth_floor: Tick,
 }
@@ -59,6 +61,10 @@ pub struct Turn {
     pub recovered_at: u64,
     /// For a tagged write: a tick that was closed before its first try was sent, if one is known.
     pub tags_from: Option<Tick>,
+    /// Whether that try is later than every past and horizon that the key has had, in any span.
+    pub is_tag_fresh: bool,
+    /// The span's recent one. It is no lower than `notes_from`.
+    pub past: Tick,
 }
 
 /// Why this attempt changes nothing. None says anything of the others.
@@ -122,6 +128,11 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
         None => (trail.floor(), trail.birth_floor()),
     };
     if let Some(tag) = write.tag {
+        // Spans that merge share the lower dates, which say little of the other's ticks. This needs none.
+        let is_floor_old = !tip.as_ref().is_some_and(|tip| {
+            tip.has_full_trail(turn.notes_max) && kept("a-full-trail-may-have-dropped-a-fresh-tag")
+        }) || recalled.as_ref().is_some_and(|recalled| recalled.is_floor_old);
+        let floor = if is_floor_old && turn.is_tag_fresh { Tick::default() } else { floor };
         let earlier = tags::earlier_try(tag, known().cloned(), floor, turn.tags_from);
         if let Some(note) = earlier.map_err(Declined::Tag)? {
             return Ok((tip, answer_again(write, &note, None).ok_or(Declined::Tag(TagRefusal::CannotTell))?));
@@ -173,7 +184,9 @@ fn add_note(trail: &mut Trail, notes: &mut Vec<Note>, note: Note, turn: Turn) {
     let stale = notes.partition_point(|note| note.tick < turn.notes_from);
     trail.salt = trail.salt.wrapping_add(note.hash());
     notes.push(note);
-    let dropped = stale.max(notes.len().saturating_sub(turn.notes_max));
+    let mut dropped = stale.max(notes.len().saturating_sub(turn.notes_max));
+    // A trail with room to spare shows that all its dropped notes were old.
+    dropped += usize::from(notes.len() - dropped == turn.notes_max && notes[dropped].tick < turn.past);
     if kept("a-dropped-note-raises-the-floor") {
         trail.raise_floors_over(&notes[..dropped], turn.notes_from);
     }

@@ -33,6 +33,8 @@ fn turn(step: u64) -> Turn {
         horizon: Tick(TODAY),
         notes_from: Tick(0),
         notes_max: 16,
+        past: Tick(0),
+        is_tag_fresh: false,
         tags_from: Some(Tick(TODAY)),
     }
 }
@@ -157,10 +159,13 @@ fn a_record_at_rest_grows_by_at_most_fifty_bytes() {
     busiest.earlier_changes = 1 << 31;
     busiest.note_change(Tick(TODAY + 600_000_000), Tick(TODAY), busiest.writer.clone(), true);
     let note = Note { tick: busiest.tick, ..records[2].notes().next().unwrap() };
-    assert_eq!(
-        growth(&records[2].clone().with_trail(busiest, vec![note]).without_notes()),
-        RESTING_TRAIL_LEN_MAX
-    );
+    // A failed condition, even years on, leaves a floor above the tick.
+    for years in [0, 10] {
+        let note = Note { tick: note.tick + crate::types::secs(years * 365 * 86_400), ..note.clone() };
+        let resting = records[2].clone().with_trail(busiest.clone(), vec![note]).without_notes();
+        assert_eq!(growth(&resting), RESTING_TRAIL_LEN_MAX);
+        assert_eq!(codec::decode(&codec::encode(&resting)), Some(resting));
+    }
 }
 
 #[test]

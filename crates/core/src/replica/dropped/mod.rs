@@ -6,13 +6,19 @@
 //!
 //! It also keeps the old records that swaps were answered with, which no trail has.
 
+mod saved;
+
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::rules::apply::Recalled;
-use crate::types::{Boot, Id, Note, Record, Tag, Tick, Time, Trail, Version, kept};
+use crate::types::{
+    Boot, Id, Note, Past, Record, Tag, Tick, Time, Trail, Version, kept, least_elsewhere, secs,
+};
+use crate::wire::ToOwner;
 
 /// Accepts that are lost or overtaken leave gaps, which their late copies close.
 const CHAINS_MAX: usize = 4;
@@ -25,6 +31,9 @@ const EXCERPT_SWAPS_LEN_MAX: usize = 64 << 10;
 const TAGGED_ROOM_TIMES: usize = 16;
 /// About what a note takes of the memory.
 const NOTE_LEN: usize = 160;
+/// A chain with no links left still says that a full trail's tags are old. By this time the trail has been trimmed.
+const EMPTY_LIFE: Duration = secs(1800);
+const EMPTIES_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct DroppedNotes {
@@ -32,6 +41,7 @@ pub(crate) struct DroppedNotes {
     keys: FxHashMap<Id, Vec<Chain>>,
     /// About the number of notes, with records counted by their size: in chains with no tag, and in the others.
     lens: [usize; 2],
+    saved: saved::Saved,
 }
 
 #[derive(Clone)]
@@ -52,6 +62,10 @@ struct Chain {
     floor: Tick,
     /// Every earlier write was born below it.
     birth_floor: Tick,
+    /// Every earlier write with a tag had been sent by then. `None` if that is known to be long ago.
+    tagged_by: Option<Time>,
+    /// When its last link to be forgotten was seen, or else when it began.
+    since: Time,
     links: VecDeque<Link>,
     /// How many of them have each of [`clues`], so that a new write costs no search.
     index: FxHashMap<u64, u32>,
@@ -59,6 +73,12 @@ struct Chain {
 
 fn clues(id: Version, tag_name: Option<u64>) -> impl Iterator<Item = u64> {
     [id.boot.0 ^ id.serial].into_iter().chain(tag_name)
+}
+
+/// Notes as the trail of a record that has nothing else.
+fn excerpt_of(salt: u64, (floor, birth_floor): (Tick, Tick), notes: Vec<Note>) -> Record {
+    let record = Record::grave(Default::default(), Version { boot: Boot(0), serial: 0 });
+    record.with_trail(Trail::of_excerpt(salt, floor, birth_floor), notes)
 }
 
 impl Link {
@@ -80,6 +100,20 @@ impl Link {
 }
 
 impl Chain {
+    fn new(salt: u64, trail: &Trail, since: Time) -> Chain {
+        let (floor, birth_floor, (links, index)) = (trail.floor(), trail.birth_floor(), Default::default());
+        Chain { salt, floor, birth_floor, tagged_by: Some(since), since, links, index }
+    }
+
+    /// Whether no fresh tag can be among its first `len` links, or before them.
+    fn has_only_old_tags(&self, len: usize, now: Time) -> bool {
+        let is_old =
+            |seen_at| least_elsewhere(now - seen_at) >= Past::RECENT_AGE || !kept("a-forgotten-tag-must-age");
+        let mut links = self.links.range(..len * self.class()).rev();
+        self.tagged_by.is_none_or(is_old)
+            && links.find(|link| link.note.tag.is_some()).is_none_or(|link| is_old(link.seen_at))
+    }
+
     /// Its place in [`DroppedNotes::lens`]. Each tag is one more clue.
     fn class(&self) -> usize {
         (self.index.len() > self.links.len()).into()
@@ -125,7 +159,8 @@ impl Chain {
         while let Some(link) = self.links.pop_front_if(|link| link.seen_at <= time && !is_wanted(&link.note))
         {
             self.unlist(&link);
-            self.salt = link.salt;
+            (self.salt, self.since) = (link.salt, link.seen_at);
+            self.tagged_by = self.tagged_by.max(link.note.tag.map(|_| link.seen_at));
             (self.floor, self.birth_floor) = link.raise((self.floor, self.birth_floor));
         }
         self.links.shrink_to(2 * self.links.len());
@@ -146,10 +181,41 @@ impl DroppedNotes {
             self.absorb(id, old, cx.now);
         }
         self.absorb(id, new, cx.now);
+        if let Some(roomy) = [new].into_iter().chain(old).find(|it| !it.has_full_trail(tuning.notes_max)) {
+            self.note_old_floor(id, roomy, cx.now);
+        }
         self.make_room(cx);
     }
 
-    /// For an accept with swaps, or another member's excerpt.
+    /// Takes in that every tag before a record's notes is old.
+    fn note_old_floor(&mut self, id: Id, record: &Record, now: Time) {
+        let Some(trail) = record.trail.as_deref() else { return };
+        let salt = record.notes().fold(trail.salt, |salt, note| salt.wrapping_sub(note.hash()));
+        let chains = self.keys.entry(id).or_default();
+        if !chains.iter().any(|chain| chain.len_at(salt).is_some()) && chains.len() < CHAINS_MAX {
+            chains.insert(0, Chain::new(salt, trail, now));
+        }
+        chains
+            .iter_mut()
+            .filter(|chain| chain.len_at(salt).is_some())
+            .for_each(|chain| chain.tagged_by = None);
+    }
+
+    /// For another member's excerpt, or one from the disk.
+    pub fn take_excerpt(
+        &mut self,
+        cx: &Context,
+        id: Id,
+        (excerpt, is_floor_old): (&Record, bool),
+        swapped: Vec<(u64, Record)>,
+    ) {
+        self.take_in(cx, id, excerpt, swapped);
+        if is_floor_old {
+            self.note_old_floor(id, excerpt, cx.now);
+        }
+    }
+
+    /// For an accept with swaps.
     pub fn take_in(&mut self, cx: &Context, id: Id, record: &Record, swapped: Vec<(u64, Record)>) {
         self.absorb(id, record, cx.now);
         let Some(chains) = self.keys.get_mut(&id) else { return };
@@ -171,7 +237,7 @@ impl DroppedNotes {
     }
 
     /// The last writes that led to a salt, and the swaps among the key's latest writes.
-    pub fn excerpt(&self, id: Id, salt: u64) -> Option<(Record, Vec<(u64, Record)>)> {
+    pub fn excerpt(&self, now: Time, id: Id, salt: u64) -> Option<ToOwner> {
         let ends = self.keys.get(&id)?.iter().filter_map(|it| {
             match it.links.iter().rposition(|link| link.salt == salt) {
                 None => (it.salt == salt).then_some((it, 0)),
@@ -185,7 +251,7 @@ impl DroppedNotes {
             .range(..start)
             .fold((chain.floor, chain.birth_floor), |floors, link| link.raise(floors));
         let notes = chain.links.range(start..end).map(|link| link.note.clone()).collect();
-        let record = Record::grave(Default::default(), Version { boot: Boot(0), serial: 0 });
+        let (excerpt, is_floor_old) = (excerpt_of(salt, floors, notes), chain.has_only_old_tags(start, now));
         let mut room = EXCERPT_SWAPS_LEN_MAX;
         let swapped = chain
             .links
@@ -195,7 +261,7 @@ impl DroppedNotes {
             .filter_map(|link| Some((link.salt, link.previous.as_deref()?.clone())));
         let swapped =
             swapped.take_while(|(_, old)| room.checked_sub(old.len()).inspect(|left| room = *left).is_some());
-        Some((record.with_trail(Trail::of_excerpt(salt, floors.0, floors.1), notes), swapped.collect()))
+        Some(ToOwner::Recalled { id, excerpt, swapped: swapped.collect(), is_floor_old })
     }
 
     fn make_room(&mut self, cx: &Context) {
@@ -221,8 +287,7 @@ impl DroppedNotes {
         let fit =
             chains.iter_mut().enumerate().rev().find_map(|(at, it)| Some((at, it.graft(salt, &links)?)));
         let (at, added) = fit.unwrap_or_else(|| {
-            let (floor, birth_floor, index) = (trail.floor(), trail.birth_floor(), FxHashMap::default());
-            let mut chain = Chain { salt, floor, birth_floor, links: VecDeque::new(), index };
+            let mut chain = Chain::new(salt, trail, seen_at);
             links.into_iter().for_each(|link| chain.push(link));
             chains.drain(..(chains.len() + 1).saturating_sub(CHAINS_MAX));
             chains.push(chain);
@@ -230,7 +295,13 @@ impl DroppedNotes {
         });
         let mut grown = chains.remove(at);
         self.lens[grown.class()] += added;
-        chains.retain_mut(|later| grown.graft(later.salt, later.links.make_contiguous()).is_none());
+        chains.retain_mut(|later| {
+            if grown.len_at(later.salt).is_none() {
+                return true;
+            }
+            grown.tagged_by = grown.tagged_by.min(later.tagged_by);
+            !later.links.is_empty() && grown.graft(later.salt, later.links.make_contiguous()).is_none()
+        });
         chains.push(grown);
     }
 
@@ -266,6 +337,7 @@ impl DroppedNotes {
                 .find(|link| link.note.id == write)
                 .and_then(|link| link.previous.as_deref().cloned()),
             floor: chain.floor,
+            is_floor_old: chain.has_only_old_tags(0, now),
             birth_floor: chain.birth_floor,
         })
     }
@@ -276,9 +348,14 @@ impl DroppedNotes {
         is_meant: impl Fn(&Chain) -> bool,
         past: impl Fn(Id) -> Option<Tick>,
     ) {
+        let mut empties_left = EMPTIES_MAX;
         self.keys.retain(|id, chains| {
             chains.iter_mut().filter(|it| is_meant(it)).for_each(|chain| chain.forget_until(time, past(*id)));
-            chains.retain(|chain| !chain.links.is_empty());
+            chains.retain(|chain| {
+                let may_be_empty = time - chain.since < EMPTY_LIFE && empties_left > 0 && past(*id).is_some();
+                empties_left -= usize::from(chain.links.is_empty() && may_be_empty);
+                !chain.links.is_empty() || may_be_empty
+            });
             !chains.is_empty()
         });
         self.keys.shrink_to(2 * self.keys.len());
@@ -324,6 +401,8 @@ mod tests {
             births_until: tick,
             recovered_at: 0,
             tags_from: Some(tick),
+            past: zero,
+            is_tag_fresh: false,
             time: tick,
         };
         let origin = Origin {
@@ -361,8 +440,9 @@ mod tests {
                 let tip = lately(&mut rng, &states);
                 fellow.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
                 let since = tip.0.as_ref().and_then(|tip| memory.known_since(cx.now, Id(1), tip));
-                if let Some((excerpt, _)) =
-                    since.and_then(|(salt, _)| fellow.excerpt(Id(1), salt)).filter(|_| rng.u8(..9) == 0)
+                if let Some(ToOwner::Recalled { excerpt, .. }) = since
+                    .and_then(|(salt, _)| fellow.excerpt(cx.now, Id(1), salt))
+                    .filter(|_| rng.u8(..9) == 0)
                 {
                     memory.take_in(&cx, Id(1), &excerpt, Vec::new());
                 }
