@@ -116,6 +116,8 @@ pub(crate) struct Links {
     overall: Option<Estimate>,
     /// By how much round trips exceed what positions allow for, as they do under load.
     unpredicted: Option<Estimate>,
+    /// See [`Links::usual_lateness`].
+    lateness: Duration,
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
     /// See [`crate::Node::set_strain`]. Round trips hold queues for as long as it lasts.
@@ -355,6 +357,21 @@ impl Links {
             let excess = took.min(TIMEOUT_MAX).saturating_sub(predicted * 5 / 4);
             Estimate::update(&mut self.unpredicted, excess.as_micros() as u32);
         }
+    }
+
+    /// Takes in by how much a reply has missed its expected round trip.
+    pub fn note_lateness(&mut self, late: Duration) {
+        let step = self.lateness / 24 + ms(1) / 2;
+        self.lateness = match late > self.lateness {
+            true => (self.lateness + 3 * step).min(TIMEOUT_MAX),
+            false => self.lateness.saturating_sub(step),
+        };
+    }
+
+    /// The lateness that one reply in four exceeds, while this node is short of processor time. A node whose line is
+    /// only slow does well to ask more members.
+    pub fn usual_lateness(&self) -> Duration {
+        if self.strain.is_zero() { Duration::ZERO } else { self.lateness }
     }
 
     fn predict(&self, peer: &PeerInfo) -> Option<Duration> {

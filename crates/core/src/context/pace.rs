@@ -105,6 +105,11 @@ impl Pace {
         Duration::from_micros(micros.saturating_mul(self.slowdown).div_ceil(FULL_SPEED))
     }
 
+    /// The wait on the protocol's clock that really lasts so long.
+    pub fn shrink(&self, real: Duration) -> Duration {
+        if self.is_slowed() { real * FULL_SPEED as u32 / self.slowdown as u32 } else { real }
+    }
+
     /// When the driver should wake the node for a timer. It is never long, so that recovery is noticed.
     pub fn wake_for(&self, timer: Time) -> Time {
         let at = self.real_origin + self.stretch(timer - self.origin);

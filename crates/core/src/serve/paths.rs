@@ -7,6 +7,9 @@ use super::Env;
 use crate::types::{Contact, Id, Peer, majority, ms};
 use crate::wire::Message;
 
+/// With replies this late, spare messages mostly lengthen the queue for the processor that they all wait in.
+const LATENESS_MAX: Duration = ms(35);
+
 /// What this node expects of the way to another.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Path {
@@ -14,20 +17,37 @@ pub(super) struct Path {
     pub round_trip: Option<Duration>,
     /// How long to wait for a reply before taking it for lost.
     pub timeout: Duration,
+    patience: Option<Duration>,
+    is_congested: bool,
     /// Whether a round trip costs less than the work of a spare message.
     pub is_near: bool,
     is_unresponsive: bool,
+}
+
+fn patience(round_trip: Duration, usual_lateness: Duration) -> Duration {
+    round_trip + (round_trip / 7 + ms(20)).max(2 * usual_lateness)
 }
 
 impl Path {
     pub fn to(env: &Env, node: &Peer) -> Path {
         if env.cx.is_me(node) {
             let timeout = Duration::ZERO;
-            return Path { round_trip: Some(timeout), timeout, is_near: true, is_unresponsive: false };
+            return Path {
+                round_trip: Some(timeout),
+                timeout,
+                patience: Some(patience(timeout, timeout)),
+                is_congested: false,
+                is_near: true,
+                is_unresponsive: false,
+            };
         }
         let links = &env.cx.links;
+        let (round_trip, lateness) = (links.round_trip(node), links.usual_lateness());
         Path {
-            round_trip: links.round_trip(node),
+            round_trip,
+            // It allows for the queue already, so a slowed clock must not stretch it.
+            patience: round_trip.map(|round_trip| env.cx.pace.shrink(patience(round_trip, lateness))),
+            is_congested: lateness > LATENESS_MAX,
             timeout: links.timeout_for(node),
             is_near: links.is_near(node.id()),
             is_unresponsive: links.is_unresponsive(node.id(), env.cx.now),
@@ -36,7 +56,7 @@ impl Path {
 
     /// When a reply is late enough to ask another node too. That is cheap, so it comes well before the timeout.
     pub fn patience(&self) -> Option<Duration> {
-        self.round_trip.map(|round_trip| round_trip + round_trip / 7 + ms(20))
+        self.patience
     }
 
     /// Sorts a key's members with the best to ask first. Near ones fall in an order that depends on the key,
@@ -83,6 +103,9 @@ impl Fanout {
         let Some(trips) = trips.filter(|trips| trips.len() > 1) else {
             return Fanout { asked: paths.len(), sources: paths.len(), is_far: false };
         };
+        if paths.iter().any(|path| path.is_congested) {
+            return Fanout { asked: quorum, sources: 2, is_far: false };
+        }
         let to_quorum = trips[quorum - 1];
         // A reader that is far from all the members has no time for second thoughts.
         if is_far || trips[0] > to_quorum / 2 {
@@ -133,9 +156,21 @@ mod tests {
     use super::*;
 
     fn fanout(trips: [u64; 7]) -> (usize, usize) {
+        fanout_if(false, trips)
+    }
+
+    fn fanout_if(is_congested: bool, trips: [u64; 7]) -> (usize, usize) {
         let path = |trip| {
             let round_trip = (trip > 0).then_some(ms(trip));
-            Path { round_trip, timeout: ms(400), is_near: trip == 1, is_unresponsive: false }
+            let patience = round_trip.map(|round_trip| patience(round_trip, Duration::ZERO));
+            Path {
+                round_trip,
+                patience,
+                is_congested,
+                timeout: ms(400),
+                is_near: trip == 1,
+                is_unresponsive: false,
+            }
         };
         let Fanout { asked, sources, .. } = Fanout::over(&trips.map(path), false);
         (asked, sources)
@@ -149,5 +184,21 @@ mod tests {
         assert_eq!(fanout([40, 125, 125, 125, 180, 180, 180]), (5, 2));
         assert_eq!(fanout([80; 7]), (7, 2));
         assert_eq!(fanout([25, 25, 45, 100, 160, 160, 0]), (7, 7));
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_processor_time_asks_a_bare_quorum_once_most_replies_are_late() {
+        let lateness = |strain, late_in_eight| {
+            let mut links = crate::context::links::Links::default();
+            links.strain = ms(strain);
+            (0..400).for_each(|n| links.note_lateness(ms(if n % 8 < late_in_eight { 200 } else { 0 })));
+            links.usual_lateness()
+        };
+        assert_eq!(
+            [lateness(5, 4), lateness(5, 1), lateness(0, 8)].map(|it| it > LATENESS_MAX),
+            [true, false, false]
+        );
+        assert!(patience(ms(80), lateness(5, 8)) > ms(280));
+        assert_eq!(fanout_if(true, [80; 7]), (4, 2));
     }
 }

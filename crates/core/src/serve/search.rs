@@ -169,6 +169,11 @@ impl Search {
         for node in self.nodes.iter_mut().filter(|node| node.contact.key == from.contact.key) {
             if let Some(asked_at) = node.first_asked_at.filter(|_| !node.has_answered) {
                 env.cx.note_reply(from, asked_at);
+                if let Some(expected) = node.path.round_trip.filter(|_| !node.path.is_near) {
+                    env.cx
+                        .links
+                        .note_lateness(env.cx.pace.stretch(env.cx.now - asked_at).saturating_sub(expected));
+                }
             }
             (node.is_awaited, node.has_answered) = (false, true);
         }
