@@ -66,7 +66,7 @@ impl Config {
             relay_terms: RelayTerms::default(),
             first_relays: Vec::new(),
             copy_rate: Some(1_000_000),
-            table_capacity: 32_768,
+            table_capacity: 262_144,
             shared_ring: None,
             deadline: Duration::from_secs(10),
             drain_time: Duration::ZERO,

@@ -42,9 +42,11 @@ const BATCH_BYTES: usize = 1000;
 const OWN_PARTS_MAX: usize = 3;
 /// After an outage a batch tells of no more live nodes than one datagram holds in brief, which is 200 a second.
 const RETURNS_PER_BATCH: usize = 80;
+/// Or of this part of the ring, so that a region is listed again as soon in a ring of any size.
+const RETURNS_SHARE: usize = 250;
 /// In place of a delivery's number, where nobody awaits an acknowledgement.
 const UNNUMBERED: u32 = 0;
-const BATCHED_MAX: usize = 1 << 14;
+const BATCHED_MAX: usize = 1 << 17;
 const DELIVERIES_MAX: usize = 1 << 12;
 const GUESTS_MAX: usize = 32;
 
@@ -239,10 +241,10 @@ impl Broadcast {
             return env.view.signals.wake_at(*at);
         }
         let is_paced = digits == 1 && env.view.is_ring_large(env.cx) && env.view.weather.is_unsettled();
-        let mut returns = 0;
+        let (mut returns, returns_max) = (0, RETURNS_PER_BATCH.max(env.view.weather.size() / RETURNS_SHARE));
         let due = batch.extract_if(.., |news| {
             returns += usize::from(!is_verdict(news));
-            !is_paced || is_verdict(news) || returns <= RETURNS_PER_BATCH
+            !is_paced || is_verdict(news) || returns <= returns_max
         });
         let (mut parts, mut own_parts) = (parts(due, digits, false), usize::MAX);
         if env.view.is_ring_large(env.cx) {

@@ -9,7 +9,7 @@ use crate::types::{Id, Peer, Recent, Time, secs};
 
 /// Long enough to outlast every stale list and message that names the node.
 pub(super) const DEATH_LIFE: Duration = secs(20);
-const DEATHS_MAX: usize = 1 << 15;
+const DEATHS_MAX: usize = 1 << 17;
 const RECORD_LIFE: Duration = secs(300);
 const RECORDS_MAX: usize = 1024;
 const RIVALS_MAX: usize = 8;

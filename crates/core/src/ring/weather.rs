@@ -6,6 +6,8 @@ use crate::types::{Id, Time, Tuning, ms, secs};
 
 /// So much news in a tick or two is a storm.
 const STORM: usize = 8;
+/// Or news of this part of the ring, since the steady churn of a very large one is more.
+const STORM_SHARE: usize = 2500;
 /// A loss is taken to be for good after one to two of these.
 const PERIOD: Duration = secs(5 * 60);
 const AFTERMATH: Duration = secs(60);
@@ -54,7 +56,7 @@ impl Weather {
         if self.returns >= STORM.max(self.size() / REUNION_SHARE) {
             self.begin_reunion();
         }
-        let has_calmed = self.heard[0] == 0 && self.heard[1] >= STORM;
+        let has_calmed = self.heard[0] == 0 && self.heard[1] >= self.storm_min();
         self.heard = [0, self.heard[0]];
         has_calmed
     }
@@ -75,9 +77,13 @@ impl Weather {
         self.peaks[0].max(self.peaks[1])
     }
 
+    fn storm_min(&self) -> usize {
+        STORM.max(self.size() / STORM_SHARE)
+    }
+
     /// Tables differ mostly by news that is on its way.
     pub(super) fn is_storming(&self) -> bool {
-        self.heard[0] + self.heard[1] >= STORM
+        self.heard[0] + self.heard[1] >= self.storm_min()
     }
 
     /// Many nodes have just come back, or two rings have met. That a table lacks a node then says nothing.

@@ -30,6 +30,7 @@ const DISPUTES_MAX: usize = 1 << 15;
 /// Ticks from comparing sums to pulling, in which news that was on its way arrives.
 const SETTLE_TICKS: u32 = 2;
 const ROUND_TICKS: u32 = 5;
+const STORMY_ROUND_TICKS: u32 = 40;
 const HASTY_ROUNDS: u32 = 6;
 /// A shard that has changed this lately may differ only by news that is on its way.
 const QUIET: Duration = secs(3);
@@ -144,7 +145,11 @@ impl Sync {
             self.is_settled = true;
             self.differing.retain(|shard| is_hasty || env.cx.now - env.view.table.changed(*shard) > QUIET);
         }
-        let is_due = (is_hasty || self.round_ticks >= ROUND_TICKS) && !env.view.weather.is_cut_off;
+        // A region's news takes half a minute to go round. A pull costs as much as hundreds of briefs.
+        let weather = &env.view.weather;
+        let awaits_news = weather.is_unsettled() && weather.is_storming() && env.view.is_ring_large(env.cx);
+        let gap = if awaits_news { STORMY_ROUND_TICKS } else { ROUND_TICKS };
+        let is_due = (is_hasty || self.round_ticks >= gap) && !weather.is_cut_off;
         if is_due && self.is_settled && self.differing.is_empty() {
             self.begin_round(is_hasty);
             self.partner = Sync::random_peer(env);

@@ -13,6 +13,7 @@ use crate::wire::ring::{OverlayMessage, Pull, Pulled};
 /// Pulls run side by side in this many parts of the ring.
 pub(super) const LANES: usize = 4;
 const PULL_GAP: Duration = ms(60);
+const STRAGGLER_WAIT: Duration = ms(50);
 const REFUSAL_PAUSE: Duration = ms(250);
 /// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
 const REFUSALS_MAX: u32 = 10;
@@ -75,7 +76,7 @@ impl Sync {
             }
             let own = (lane * SHARDS / LANES) as u8..=((lane + 1) * SHARDS / LANES - 1) as u8;
             self.lanes[lane].due = None;
-            if self.lanes[lane].flight.take().is_some() {
+            if self.lanes[lane].flight.take().is_some_and(|flight| flight.end.is_none()) {
                 self.lanes[lane].timeouts += 1;
                 // The partner may be dead. The next round finds these again.
                 self.differing.retain(|shard| !own.contains(shard));
@@ -196,6 +197,12 @@ impl Sync {
     }
 
     pub fn handle_pulled(&mut self, env: &mut Env, pulled: Pulled) {
+        // The end is sent last, so what it has not followed closely is lost.
+        if let Some(lane) = self.lane_of(pulled.serial) {
+            let due = env.cx.now + STRAGGLER_WAIT;
+            self.lanes[lane].due = Some(due);
+            env.view.signals.wake_at(due);
+        }
         self.advance_pull(env, pulled.serial, |flight| flight.end = Some(pulled));
     }
 }
