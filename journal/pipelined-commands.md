@@ -31,6 +31,25 @@ The ports' thread spent 3.6 and 4.0 µs of CPU on each get in two runs of
 `redis-benchmark -t get -r 100000 -P 64 -c 8`. At 50,000 mixed requests a second over 324 connections,
 where batches are short, it spent 9 to 14 µs, of 55 to 66 µs for all the ring's threads.
 
+## Gets between puts, and increments
+
+A hundred pairs of `SET` and `GET` on one key took 200 round trips, and an idle ring refused most as overdue. More time would let late writes land, so they had to take fewer.
+A get that waits behind a plain put which has not begun now joins it, and is answered with that put's value once the run's last put is saved (`merged.rs`). Increments of one sign are added up, and each is told its own sum.
+
+| the merged write | its gets, or increments |
+| --- | --- |
+| Is refused | They are read after all. |
+| Ends unknown | Those after the last put are read. The others are refused, as a read could find a later put's value. |
+| Overflows | They run one by one. |
+
+`SADD` does not merge, as the owner's answer does not say which members were new. A read and then a write on that version would do, and is not built.
+
+## Large sets
+
+A connection that had gone through 64 KiB of sets woke itself and yielded. But the runtime polls sockets only every 1,024 tasks, so other clients were not seen.
+It now yields until they have been polled, and such connections take one turn at a time between them. Beside 20 pipelines of `SMEMBERS` on 50,000 members, another client made 1,633 gets in 6 s
+against 6, and its worst wait was 38 ms against 1,481 (one run each).
+
 ## Memory
 
 A get's size is unknown until it is answered, so a window of 1,024 gets could be a gigabyte. The window

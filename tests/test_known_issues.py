@@ -7,7 +7,6 @@ import json
 import os
 import shutil
 import socket
-import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -15,8 +14,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import MIB, RINGKEEP, ROOT, Node, free_ports, run, running, wait_for
+from harness import MIB, RINGKEEP, ROOT, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
+from lab import Lab, internet, is_listening
 
 pytestmark = known_issue
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
@@ -24,85 +24,10 @@ LOAD = ROOT / "target/debug/ringkeep-load"
 needs_tools = pytest.mark.skipif(not LOAD.exists(), reason="`cargo test --workspace` builds the tools")
 
 
-class Lab:
-    """A ring, built node by node on an emulated network. `stack` clears it away."""
-
-    def __init__(self, folder: Path, stack: ExitStack, replicas: int = 3) -> None:
-        self.folder, self.stack = folder, stack
-        self.nodes: list[Node] = []
-        self.processes: list[subprocess.Popen[bytes]] = []
-        self.founder, self.invitation = folder / "n0", folder / "ring.invite"
-        stack.callback(run, "rm", "-rf", folder)
-        run(RINGKEEP, "init", "--data", self.founder, f"--replicas={replicas}")
-        run(RINGKEEP, "invite", "--data", self.founder, "--out", self.invitation)
-        self.emulate()
-
-    def emulate(self, **network: object) -> None:
-        draft = self.folder / "network.new"
-        draft.write_text(json.dumps({"watch": True, **network}))
-        draft.rename(self.folder / "network.json")
-        time.sleep(0.2)
-
-    def start(self, index: int, *flags: object) -> subprocess.Popen[bytes]:
-        node, data = self.nodes[index], self.folder / f"n{index}"
-        command = [
-            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", RINGKEEP, "node"),
-            *(f"--data={data}", f"--host=h{index}", f"--listen={node.peer_addr}"),
-            *(f"--http=127.0.0.1:{node.http_port}", f"--resp=127.0.0.1:{node.resp_port}", *flags),
-        ]
-        process = self.stack.enter_context(running(command, data.with_suffix(".log")))
-        self.stack.callback(process.kill)
-        return process
-
-    def add(self, *flags: object) -> Node:
-        index, node = len(self.nodes), Node(free_ports(3))
-        self.nodes.append(node)
-        join = [f"--invite={self.invitation}", f"--join={self.nodes[0].peer_addr}"] if index else []
-        self.processes.append(self.start(index, *join, *flags))
-        wait_for(lambda: is_listening(node), "a node's port", 20)
-        return node
-
-    def stop(self, index: int) -> None:
-        self.processes[index].terminate()
-        self.processes[index].wait(20)
-
-    def form(self, nodes: int, *flags: object) -> list[Node]:
-        for _ in range(nodes):
-            self.add(*flags)
-        wait_for(lambda: all(node.is_ready() for node in self.nodes), "the nodes", 30)
-        wait_for(lambda: is_sound(self.nodes[0], nodes), "a sound ring", 30)
-        return self.nodes
-
-
-def is_listening(node: Node) -> bool:
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", node.http_port)) == 0
-
-
-def is_sound(node: Node, nodes: int) -> bool:
-    check = node.http("GET", "/v1/check").json
-    return bool(check.get("ok") and check["nodes"] == nodes)
-
-
-def internet(round_trip_ms: int, uplink_mbit_s: int) -> dict[str, object]:
-    lossless = {"regions": ["a"], "share": [1], "jitter_ms": 0, "loss_percent": 0}
-    return {**lossless, "round_trip_ms": [[round_trip_ms]], "uplink_mbit_s": uplink_mbit_s}
-
-
 def fill(node: Node, keys: list[str], value: bytes) -> None:
     with closing(node.redis(socket_timeout=30)) as client:
         for key in keys:
             assert client.set(key, value)
-
-
-def errors_of(node: Node, *commands: tuple[object, ...]) -> list[str]:
-    """Sends the commands as one Redis pipeline."""
-    with closing(node.redis(socket_timeout=30)) as client:
-        pipeline = client.pipeline(transaction=False)
-        for command in commands:
-            pipeline.execute_command(*command)
-        replies = pipeline.execute(raise_on_error=False)
-    return [str(reply) for reply in replies if isinstance(reply, Exception)]
 
 
 def connect(port: int) -> socket.socket:
@@ -125,14 +50,6 @@ def plain(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Node]:
     """A node of a ring that is shared by the tests that leave it sound."""
     with ExitStack() as opened:
         yield Lab(tmp_path_factory.mktemp("plain"), opened).form(3)[0]
-
-
-def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
-    node = lab.form(3)[0]
-    lab.emulate(wan=internet(40, 1000))
-    pairs = [(("SET", "k", index), ("GET", "k")) for index in range(100)]
-    with the_bug():
-        assert errors_of(node, *(command for pair in pairs for command in pair)) == []
 
 
 @needs_root
@@ -179,11 +96,16 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
         wait_for(nodes[2].is_ready, "the damaged node", 5)
 
 
-def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
-    lab.emulate(wan=internet(50, 10))
-    for node in 5 * lab.form(4):
-        with the_bug():
-            assert errors_of(node, *(("SET", f"k{index}", os.urandom(30_000)) for index in range(60))) == []
+def test_a_pipeline_of_additions_to_one_set_is_served(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    lab.emulate(wan=internet(40, 1000))
+    with closing(node.redis(socket_timeout=30)) as client:
+        pipeline = client.pipeline(transaction=False)
+        for member in range(200):
+            pipeline.sadd("k", member)
+        replies = pipeline.execute(raise_on_error=False)
+    with the_bug():
+        assert replies == 200 * [1]
 
 
 @contextmanager

@@ -12,6 +12,7 @@ mod listener;
 mod local_user;
 mod lookout;
 mod memory;
+mod merged;
 mod metrics;
 mod pages;
 mod permit;

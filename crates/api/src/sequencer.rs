@@ -1,8 +1,7 @@
 //! Runs one client's gets and writes: many keys at once, and each key's in the order given.
 //!
 //! Each key has a lane of steps. A write runs alone, at the head of its lane. Gets overlap, and one
-//! that may have overtaken the get before it is made again. Neighbours that are still waiting merge:
-//! gets share one read, and of plain puts only the last is sent, since nobody could see the others.
+//! that may have overtaken the get before it is made again. Neighbours that are still waiting may [merge](Merged).
 
 use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
@@ -13,14 +12,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use ringkeep_core::{Answer, Change, Failure, Request, Response, Version, Write};
+use ringkeep_core::{Answer, Failure, Request, Version, Write};
 use ringkeep_node::{Call, Deadline, Moment};
-use smallvec::{SmallVec, smallvec};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 
 use crate::expected::Measure;
 use crate::memory::Pool;
+use crate::merged::Merged;
 use crate::metrics::Operation;
 use crate::service::{Service, value_bytes};
 use crate::swap::Swap;
@@ -37,6 +36,9 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 const STUCK_LOOKS: u32 = 4;
 /// Time enough, once a stuck call has failed, to take up what waited behind it.
 const AFTERMATH: Duration = Duration::from_millis(250);
+/// A write that is this long, and is refused only after this time, has found no room on a line.
+const CROWDING_BYTES_MIN: usize = 3000;
+const CROWDED_WAIT_MIN: Duration = Duration::from_millis(50);
 
 /// Names a request to whoever submitted it.
 pub(crate) type Tag = (u64, u32);
@@ -57,7 +59,7 @@ impl Action {
         }
     }
 
-    fn operation(&self) -> Operation {
+    pub fn operation(&self) -> Operation {
         match self {
             Action::Get(_) | Action::Measure(_) => Operation::Get,
             Action::Write(write) => Operation::of_write(write),
@@ -71,20 +73,8 @@ impl Action {
         }
     }
 
-    fn is_get(&self) -> bool {
+    pub fn is_get(&self) -> bool {
         matches!(self, Action::Get(_) | Action::Measure(_))
-    }
-
-    /// Comes to stand for a later one too: a get for another, or a plain put for another.
-    fn absorb(&mut self, later: Action) {
-        if !matches!(later, Action::Measure(_)) {
-            *self = later;
-        }
-    }
-
-    fn is_plain_put(&self) -> bool {
-        matches!(self, Action::Write(Write { change: Change::Put(_), conditions, wants_previous: false, tag: None, .. })
-            if conditions.is_empty())
     }
 }
 
@@ -95,9 +85,7 @@ enum State {
 }
 
 struct Step {
-    action: Action,
-    tags: SmallVec<[Tag; 1]>,
-    deadline: Deadline,
+    merged: Merged,
     state: State,
     /// Whether it started before the step ahead of it had ended.
     overlapped: bool,
@@ -105,8 +93,12 @@ struct Step {
 }
 
 impl Step {
+    fn new(merged: Merged) -> Step {
+        Step { merged, state: State::Waiting, overlapped: false, swap: None }
+    }
+
     fn request(&self) -> Request {
-        match (&self.action, &self.swap) {
+        match (&self.merged.action, &self.swap) {
             (Action::Get(key), _) => Request::Get { key: key.clone() },
             (Action::Measure(key), _) => Request::Measure { key: key.clone() },
             (Action::Write(write), Some(swap)) => swap.request(write),
@@ -130,6 +122,8 @@ pub(crate) struct Sequencer {
     due: VecDeque<Bytes>,
     /// Keys whose writes wait for others' bytes.
     crowded: VecDeque<Bytes>,
+    /// The last call that had begun when one last had to.
+    crowded_after: u64,
     running: FuturesUnordered<Running>,
     /// How many of those are stuck, and the bytes of the rest.
     stuck: usize,
@@ -163,6 +157,7 @@ impl Sequencer {
             lanes: HashMap::new(),
             due: VecDeque::new(),
             crowded: VecDeque::new(),
+            crowded_after: 0,
             running: FuturesUnordered::new(),
             stuck: 0,
             writing_bytes: 0,
@@ -183,7 +178,8 @@ impl Sequencer {
 
     /// Whether a request for a new key would start at once.
     pub fn has_room(&self) -> bool {
-        self.unanswered - self.stuck < self.window() && self.waiting_bytes < self.write_window.bytes
+        self.unanswered - self.stuck < self.window()
+            && self.write_window.may_take_more(self.writing_bytes, self.waiting_bytes)
     }
 
     /// If stuck calls hold the client up, since when it has been served nothing.
@@ -224,17 +220,17 @@ impl Sequencer {
             self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
             return self.answers.push_back((tag, refusal));
         }
-        self.waiting_bytes += action.bytes();
         let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
-        if let Some(last @ Step { state: State::Waiting, .. }) = steps.back_mut()
-            && (last.action.is_get() && action.is_get()
-                || last.action.is_plain_put() && action.is_plain_put())
-        {
+        let mut merged = Merged::new(tag, action, deadline);
+        if let Some(Step { state: State::Waiting, merged: last, .. }) = steps.back_mut() {
             self.waiting_bytes -= last.action.bytes();
-            last.action.absorb(action);
-            last.tags.push(tag);
-            return;
+            let unmerged = last.absorb(merged);
+            self.waiting_bytes += last.action.bytes();
+            let Some(unmerged) = unmerged else { return };
+            merged = unmerged;
         }
+        let action = &merged.action;
+        self.waiting_bytes += action.bytes();
         self.due.push_back(action.key().clone());
         if steps.is_empty() {
             steps.reserve_exact(1);
@@ -242,14 +238,7 @@ impl Sequencer {
         // A swap may end with its read, which a read-only node would answer.
         let is_swap = matches!(action, Action::Write(Write { wants_previous: true, .. }))
             && !self.service.node.is_read_only();
-        steps.push_back(Step {
-            swap: is_swap.then(Box::default),
-            action,
-            tags: smallvec![tag],
-            deadline,
-            state: State::Waiting,
-            overlapped: false,
-        });
+        steps.push_back(Step { swap: is_swap.then(Box::default), ..Step::new(merged) });
     }
 
     /// The next answer, in any order, or `None` once all have been given.
@@ -262,7 +251,7 @@ impl Sequencer {
             while self.running.len() - self.stuck < self.window()
                 && let Some(key) = self
                     .crowded
-                    .pop_front_if(|_| self.writing_bytes < self.write_window.bytes)
+                    .pop_front_if(|_| self.write_window.has_room(self.writing_bytes))
                     .or_else(|| self.due.pop_front())
             {
                 self.start(&key);
@@ -281,6 +270,8 @@ impl Sequencer {
         ready!(timer.poll_unpin(cx));
         self.alarm = None;
         let now = Moment::now();
+        let long = self.running.iter().map(|it| &it.ran).filter(|ran| ran.bytes >= CROWDING_BYTES_MIN);
+        self.write_window.note_oldest(long.map(|ran| now - ran.since).max().unwrap_or_default());
         for mut running in std::mem::take(&mut self.running) {
             if running.call.expiry() <= now {
                 running.call.give_up();
@@ -289,6 +280,7 @@ impl Sequencer {
             if !ran.is_stuck && now - ran.since.max(self.slowly_served_at) >= STUCK_AFTER {
                 (ran.is_stuck, self.stuck) = (true, self.stuck + 1);
                 self.writing_bytes -= ran.bytes;
+                self.write_window.narrow(ran.bytes);
                 self.are_all_stuck |= self.served_at <= ran.since;
                 // Gets that bring nothing must not keep the window as narrow as the first guess.
                 self.value_bytes *= usize::from(self.has_read_a_value);
@@ -301,17 +293,21 @@ impl Sequencer {
     fn start(&mut self, key: &Bytes) {
         let Some(lane) = self.lanes.get_mut(key) else { return };
         for (place, step) in lane.steps.iter_mut().enumerate() {
-            let is_get = step.action.is_get();
+            let is_get = step.merged.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
-                let bytes = step.action.bytes();
-                if bytes > 0 && self.writing_bytes >= self.write_window.bytes {
+                let bytes = step.merged.action.bytes();
+                if bytes >= CROWDING_BYTES_MIN {
+                    self.write_window.expect_long_values();
+                }
+                if bytes > 0 && !self.write_window.has_room(self.writing_bytes) {
+                    self.crowded_after = self.serial;
                     return self.crowded.push_back(key.clone());
                 }
                 self.serial += 1;
                 self.waiting_bytes -= bytes;
                 self.writing_bytes += bytes;
                 (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
-                let call = self.service.node.call_by(step.request(), step.deadline);
+                let call = self.service.node.call_by(step.request(), step.merged.deadline);
                 let since = Moment::now();
                 let ran = Ran { key: key.clone(), serial: self.serial, since, bytes, is_stuck: false };
                 run(&mut self.alarm, &self.running, Running { ran, call }, since);
@@ -327,7 +323,10 @@ impl Sequencer {
             true => self.stuck -= 1,
             false => self.writing_bytes -= bytes,
         }
-        self.write_window.note(bytes, since.elapsed(), answer.is_ok(), !self.crowded.is_empty());
+        self.write_window.note(bytes, since.elapsed(), answer.is_ok(), serial <= self.crowded_after);
+        if self.running.is_empty() {
+            self.write_window.note_oldest(Duration::ZERO);
+        }
         if answer.is_ok() && since.elapsed() > STUCK_AFTER / 2 {
             self.slowly_served_at = Moment::now();
         }
@@ -335,11 +334,21 @@ impl Sequencer {
         self.has_read_a_value |= value_bytes(&answer) > 0;
         self.service.lookout.note(&key, &answer);
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
+        // It has waited in vain for a line that this client's other values fill, and those make room as they end.
+        let is_crowded_out = answer == Err(Failure::Overloaded)
+            && bytes >= CROWDING_BYTES_MIN
+            && since.elapsed() >= CROWDED_WAIT_MIN
+            && (self.writing_bytes > 0 || self.served_at > since);
         let mut steps = self.lanes.get_mut(&key).into_iter().flat_map(|lane| &mut lane.steps);
         if let Some(step) =
             steps.find(|step| matches!(step.state, State::Running { serial: own } if own == serial))
         {
-            let answer = match (&step.action, &mut step.swap) {
+            if is_crowded_out && step.swap.is_none() && !step.merged.deadline.is_too_late() {
+                step.state = State::Waiting;
+                self.waiting_bytes += bytes;
+                return self.crowded.push_front(key);
+            }
+            let answer = match (&step.merged.action, &mut step.swap) {
                 (Action::Write(write), Some(swap)) => swap.follow(write, answer, &self.pool),
                 _ => Some(answer),
             };
@@ -364,27 +373,22 @@ impl Sequencer {
                 let read = measure.map(|it| it.version);
                 if step.overlapped && lane.last_read.is_some_and(|earlier| earlier != read) {
                     // One new read serves every get behind it too, or a busy key would never catch up.
-                    while let Some(later) = lane.steps.pop_front_if(|step| step.action.is_get()) {
-                        step.tags.extend(later.tags);
-                        step.action.absorb(later.action);
+                    while let Some(later) = lane.steps.pop_front_if(|step| step.merged.action.is_get()) {
+                        step.merged.absorb(later.merged);
                     }
                     lane.steps.push_front(step);
                     break;
                 }
                 lane.last_read = Some(read);
-            } else if !step.action.is_get() {
+            } else if !step.merged.action.is_get() {
                 lane.last_read = None;
             }
-            let (operation, wait) = (step.action.operation(), step.deadline.arrived.elapsed());
-            let copies = std::iter::repeat_n(answer, step.tags.len());
-            for (place, (&tag, mut answer)) in step.tags.iter().zip(copies).enumerate() {
-                if let Ok(Response::Written(written)) = &mut answer {
-                    written.existed = if place == 0 { written.existed } else { Some(true) };
-                    written.version = written.version.filter(|_| place + 1 == step.tags.len());
-                }
+            let wait = step.merged.deadline.arrived.elapsed();
+            let again = step.merged.share(answer, |tag, operation, answer| {
                 self.service.metrics.record(operation, &answer, wait);
                 self.answers.push_back((tag, answer));
-            }
+            });
+            again.into_iter().rev().for_each(|merged| lane.steps.push_front(Step::new(merged)));
         }
         if lane.steps.is_empty() {
             self.lanes.remove(&key);

@@ -70,6 +70,8 @@ pub(crate) struct Service {
     pub lookout: Arc<Lookout>,
     /// A permit for each item of a batch that is with the node.
     pub batch_room: Arc<Semaphore>,
+    /// Connections that have had a long turn pass this one at a time, and all sockets are polled between.
+    pub turnstile: tokio::sync::Mutex<()>,
     /// A permit for each byte of `PAGES_LEN_MAX`.
     page_room: Semaphore,
 }
@@ -89,6 +91,7 @@ impl Service {
             checker: Checker::default(),
             readiness: Readiness::default(),
             batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
+            turnstile: Default::default(),
             page_room: Semaphore::new(PAGES_LEN_MAX),
         }
     }

@@ -74,12 +74,23 @@ async fn overlapping_gets_never_go_back_in_time() {
 }
 
 #[tokio::test]
-async fn a_burst_on_one_key_costs_the_ring_two_requests() {
+async fn a_burst_on_one_key_costs_the_ring_one_request() {
     let ports = start(&[]);
     let replies =
         exchange(ports.resp, "SET k a\r\n".repeat(20) + "SET k b\r\n" + &"GET k\r\n".repeat(20)).await;
     assert_eq!(replies, "+OK\r\n".repeat(21) + &"$1\r\nb\r\n".repeat(20));
-    assert_eq!(ports.archive.lock().unwrap().calls, 2);
+    assert_eq!(ports.archive.lock().unwrap().calls, 1);
+}
+
+#[tokio::test]
+async fn a_get_between_puts_shows_no_value_that_was_not_saved_nor_the_later_one() {
+    let ports = start(&[]);
+    for (key, last) in [("refused", "-TRYAGAIN"), ("unknown", "$-1"), ("unheard", "b")] {
+        let commands = format!("SET {key} a\r\nGET {key}\r\nSET {key} b\r\nGET {key}\r\n");
+        let replies = exchange(ports.resp, commands).await;
+        let replies: Vec<_> = replies.lines().filter(|line| *line != "$1").collect();
+        assert!(replies[1].starts_with("-TRYAGAIN") && replies[3].starts_with(last), "{replies:?}");
+    }
 }
 
 #[tokio::test]

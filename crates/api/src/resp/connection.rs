@@ -57,6 +57,7 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
         needs_input: true,
         closing: false,
         stall: None,
+        standing_back: None,
         client,
         service,
     };
@@ -101,10 +102,16 @@ struct Connection {
     closing: bool,
     /// Runs while the client owes us the rest of a command, or a token.
     stall: Option<Pin<Box<Sleep>>>,
+    /// Its wait at the turnstile.
+    standing_back: Option<BoxFuture<'static, ()>>,
 }
 
 impl Connection {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(wait) = &mut self.standing_back {
+            ready!(wait.poll_unpin(cx));
+            self.standing_back = None;
+        }
         let mut commands_left = TURN_COMMANDS;
         self.pipeline.begin_turn();
         for _ in 0..TURN_ROUNDS {
@@ -122,7 +129,14 @@ impl Connection {
                     return Poll::Ready(Ok(()));
                 }
             }
-            if commands_left == 0 || self.pipeline.has_had_its_turn() {
+            if self.pipeline.has_had_its_turn() {
+                let service = self.service.clone();
+                self.standing_back = Some(Box::pin(async move {
+                    let _turn = service.turnstile.lock().await;
+                    tokio::task::yield_now().await;
+                }));
+            }
+            if commands_left == 0 || self.standing_back.is_some() {
                 break;
             }
             if !(read || parsed || answered || wrote) {

@@ -1,0 +1,117 @@
+//! Neighbouring commands on one key that go to the ring as one request, and so take one round trip.
+//!
+//! All were sent before it began, and none is answered before it ends. So they may take effect in order at its one
+//! moment, and nobody else could see the states between.
+
+use bytes::Bytes;
+use ringkeep_core::{Answer, Change, Edit, Edited, Failure, Record, Response, Write, Written};
+use ringkeep_node::Deadline;
+use smallvec::{SmallVec, smallvec};
+
+use crate::metrics::Operation;
+use crate::sequencer::{Action, Tag};
+
+pub(crate) struct Merged {
+    pub action: Action,
+    /// The first command's.
+    pub deadline: Deadline,
+    commands: SmallVec<[(Tag, Part); 1]>,
+}
+
+enum Part {
+    Whole,
+    Increment(i64),
+    /// A get that follows a put of this value.
+    ReadBack(Box<(Bytes, Deadline)>),
+}
+
+/// The change of a write that has no condition and asks for nothing back.
+fn plain(action: &Action) -> Option<&Change> {
+    let Action::Write(write @ Write { wants_previous: false, tag: None, .. }) = action else { return None };
+    write.conditions.is_empty().then_some(&write.change)
+}
+
+impl Merged {
+    pub fn new(tag: Tag, action: Action, deadline: Deadline) -> Merged {
+        let part = match plain(&action) {
+            Some(Change::Edit(Edit::Increment(step))) => Part::Increment(*step),
+            _ => Part::Whole,
+        };
+        Merged { action, deadline, commands: smallvec![(tag, part)] }
+    }
+
+    /// Comes to stand for the next commands too, or gives them back.
+    pub fn absorb(&mut self, mut later: Merged) -> Option<Merged> {
+        match (plain(&self.action), plain(&later.action)) {
+            _ if self.action.is_get() && matches!(later.action, Action::Measure(_)) => {}
+            _ if self.action.is_get() && later.action.is_get() => self.action = later.action,
+            (Some(Change::Put(_)), Some(Change::Put(_))) => self.action = later.action,
+            (Some(Change::Put(value)), _) if later.action.is_get() => {
+                for (_, part) in &mut later.commands {
+                    *part = Part::ReadBack(Box::new((value.clone(), later.deadline)));
+                }
+            }
+            (Some(Change::Edit(Edit::Increment(own))), Some(Change::Edit(Edit::Increment(more)))) => {
+                // With one sign, no sum on the way overflows unless the last does.
+                let Some(sum) = own.checked_add(*more).filter(|_| own.signum() == more.signum()) else {
+                    return Some(later);
+                };
+                self.action = later.increment_by(sum);
+            }
+            _ => return Some(later),
+        }
+        self.commands.extend(later.commands);
+        None
+    }
+
+    fn increment_by(&self, step: i64) -> Action {
+        let Action::Write(write) = &self.action else { unreachable!("only a write has increments") };
+        Action::Write(Write { change: Change::Edit(Edit::Increment(step)), ..write.clone() })
+    }
+
+    /// Gives each command its share of the answer. Returns those that have to run by themselves after all, in order.
+    pub fn share(self, answer: Answer, mut give: impl FnMut(Tag, Operation, Answer)) -> Vec<Merged> {
+        let (operation, key, mut again) = (self.action.operation(), self.action.key(), Vec::<Merged>::new());
+        if let [(tag, _)] = self.commands[..] {
+            give(tag, operation, answer);
+            return again;
+        }
+        let last_write = self.commands.iter().rposition(|(_, part)| !matches!(part, Part::ReadBack(_)));
+        let step_of = |(_, part): &(Tag, Part)| if let Part::Increment(step) = part { *step } else { 0 };
+        let mut steps_left: i64 = self.commands.iter().map(step_of).sum();
+        for (place, command @ (tag, part)) in self.commands.iter().enumerate() {
+            steps_left -= step_of(command);
+            match (part, answer.clone()) {
+                (Part::ReadBack(read), Ok(Response::Written(Written { version: Some(version), .. }))) => {
+                    let record = Record::new(key.clone(), read.0.clone(), version);
+                    give(*tag, Operation::Get, Ok(Response::Value(Some(record))));
+                }
+                // A read might now find the put that was to follow it.
+                (Part::ReadBack(_), Ok(_) | Err(Failure::OutcomeUnknown)) if Some(place) < last_write => {
+                    give(*tag, Operation::Get, Err(Failure::Unavailable));
+                }
+                (Part::ReadBack(read), _) => {
+                    let get = Merged::new(*tag, Action::Get(key.clone()), read.1);
+                    let unmerged =
+                        if let Some(last) = again.last_mut() { last.absorb(get) } else { Some(get) };
+                    again.extend(unmerged);
+                }
+                (Part::Increment(step), Ok(Response::Written(Written { edited: Some(OVERFLOW), .. }))) => {
+                    again.push(Merged::new(*tag, self.increment_by(*step), self.deadline));
+                }
+                (_, Ok(Response::Written(mut written))) => {
+                    written.existed = if place == 0 { written.existed } else { Some(true) };
+                    written.version = written.version.filter(|_| Some(place) == last_write);
+                    if let Some(Edited::Number(sum)) = &mut written.edited {
+                        *sum = sum.saturating_sub(steps_left);
+                    }
+                    give(*tag, operation, Ok(Response::Written(written)));
+                }
+                (_, answer) => give(*tag, operation, answer),
+            }
+        }
+        again
+    }
+}
+
+const OVERFLOW: Edited = Edited::Refused(ringkeep_core::Misfit::Overflow);
