@@ -85,6 +85,7 @@ An independent test had four nodes of 0.3.0 join, or restart in turn, and a gate
 
 **Cost.** A write that is in hand while most of its members of 0.3.0 restart is refused, once its time is up. The core gains about 150 lines.
 
-**Left open.** A proxy holds a fenced write through a pause of its entry node, and until after it. If every host that ran and that this node asks has restarted meanwhile, the pause is never counted against the fence.
+**Fences.** A proxy can hold a fenced write through the pause, so its time begins with the reading behind its fence, which the fence does not name. To assume the oldest likely reading is no proof, and refuses imports for 14 s.
+So when a stopwatch begins, the port's clock leaps a day. A fence then shows which leap it followed, and keeps its time. A ring with no node of 0.3.0 has no such leaps. Only the port's half has a test, `a_fence_keeps_its_time_and_shows_*`.
 
 **Test.** `a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0` fails on the earlier code, and without the clause `members-vouch-for-a-reading`. The model checker has no clocks, so it was not used.

@@ -54,7 +54,12 @@ impl TimeLimit {
     }
 
     pub fn counted_from(self, arrived: Moment) -> Deadline {
-        Deadline { arrived, begin_by: arrived + self.wait_max(), answer_by: arrived + self.whole }
+        Deadline {
+            arrived,
+            timed_from: arrived,
+            begin_by: arrived + self.wait_max(),
+            answer_by: arrived + self.whole,
+        }
     }
 }
 

@@ -210,6 +210,9 @@ impl<'a> Driver<'a> {
             self.lost_time.skip(missed);
             (self.origin, self.missed) = (self.origin + missed, self.missed + missed);
         }
+        if self.core.has_young_stopwatch() {
+            self.around.inbox.board.witness_changes.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        }
         if missed > MISSED_UNREMARKED_MAX {
             tracing::warn!(
                 "this machine's clock missed {missed:.1?} by its peers', as when a virtual machine is paused"
@@ -376,7 +379,7 @@ impl<'a> Driver<'a> {
                 if let Request::Inspect(Some(peer)) = &request {
                     self.around.transport.require_credential(peer);
                 }
-                let waited = self.origin + (now - Time(0)) - deadline.arrived;
+                let waited = self.origin + (now - Time(0)) - deadline.timed_from;
                 let [begin_by, answer_by] =
                     [deadline.begin_by, deadline.answer_by].map(|moment| Time(0) + (moment - self.origin));
                 drop(

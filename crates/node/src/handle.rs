@@ -27,6 +27,8 @@ const LOCAL_DEADLINE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub struct Deadline {
     pub arrived: Moment,
+    /// A pause that went unseen after this would make it late. For a write with a fence, that is before it arrived.
+    pub timed_from: Moment,
     pub begin_by: Moment,
     pub answer_by: Moment,
 }
@@ -34,7 +36,7 @@ pub struct Deadline {
 impl Deadline {
     pub fn within(wait: Duration) -> Deadline {
         let arrived = Moment::now();
-        Deadline { arrived, begin_by: arrived + wait, answer_by: arrived + wait }
+        Deadline { arrived, timed_from: arrived, begin_by: arrived + wait, answer_by: arrived + wait }
     }
 
     pub fn is_too_late(&self) -> bool {
@@ -249,6 +251,11 @@ impl Handle {
     /// Until it has, no peer could have shown it a pause.
     pub fn has_been_ready(&self) -> bool {
         self.board.has_been_ready.load(Ordering::Relaxed)
+    }
+
+    /// It grows when a peer can no longer show a pause that came before now.
+    pub fn witness_changes(&self) -> u64 {
+        self.board.witness_changes.load(Ordering::Relaxed)
     }
 
     /// Whether the node refuses every write, by the terms of its invitation.

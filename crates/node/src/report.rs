@@ -115,6 +115,7 @@ pub(crate) enum Topic {
 pub(crate) struct Board {
     ready: AtomicBool,
     pub has_been_ready: AtomicBool,
+    pub witness_changes: std::sync::atomic::AtomicU64,
     takes_tags: AtomicBool,
     pub is_read_only: AtomicBool,
     started: Instant,
@@ -130,6 +131,7 @@ impl Board {
         Board {
             ready: false.into(),
             has_been_ready: false.into(),
+            witness_changes: Default::default(),
             is_read_only: false.into(),
             started: Instant::now(),
             due: u64::MAX.into(),

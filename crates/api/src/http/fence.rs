@@ -1,7 +1,7 @@
 //! Lets a client say when its write becomes void, on this node's own clock. Nothing else bounds a wait in a proxy or in
 //! the network, which the node can't see. Before that time, a write's ID makes its second copy void.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -20,8 +20,29 @@ const FAR_ROOMS: [(Duration, usize); 2] =
 const FENCE_TIME_MAX: Duration = Duration::from_secs(3600);
 /// What the clock gains as its node is first ready. A pause before then goes unseen, so earlier fences must be void.
 const FIRST_LEAP: Duration = Duration::from_secs(24 * 3600);
+const ERAS_KEPT: usize = 4096;
+const ERA_MIN: Duration = Duration::from_millis(100);
+
+/// A fence does not say when its reading was given, and a peer of 0.3.0 that has restarted since can't vouch for it.
+/// So the clock then leaps again, into a new *era*. A fence shows its era, and is read by that era's clock.
+#[derive(Clone, Copy, Default)]
+struct Era {
+    /// Since the origin.
+    began: Duration,
+    leaps: Duration,
+    witness_changes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Fence {
+    pub until: Moment,
+    /// Its reading was given no earlier.
+    pub read_after: Moment,
+}
 
 pub(super) struct Clock {
+    /// The latest first.
+    eras: Mutex<VecDeque<Era>>,
     run: u64,
     has_been_ready: Box<dyn Fn() -> bool + Send + Sync>,
     origin: Moment,
@@ -32,15 +53,27 @@ pub(super) struct Clock {
 impl Clock {
     pub fn new(has_been_ready: impl Fn() -> bool + Send + Sync + 'static) -> Clock {
         let has_been_ready = Box::new(has_been_ready);
-        Clock { run: fastrand::u64(..), has_been_ready, origin: Moment::now(), writes: Mutex::default() }
+        Clock {
+            eras: Mutex::new([Era::default()].into()),
+            run: fastrand::u64(..),
+            has_been_ready,
+            origin: Moment::now(),
+            writes: Mutex::default(),
+        }
     }
 
     fn leap(&self) -> Duration {
         if (self.has_been_ready)() { FIRST_LEAP } else { Duration::ZERO }
     }
 
-    pub fn tell(&self, deadline: Duration, headers: &mut HeaderMap) {
-        let reading = Reading { run: self.run, time: self.origin.elapsed() + self.leap() }.to_string();
+    pub fn tell(&self, deadline: Duration, witness_changes: u64, headers: &mut HeaderMap) {
+        let mut eras = self.eras.lock().unwrap_or_else(PoisonError::into_inner);
+        let (now, last) = (self.origin.elapsed(), eras[0]);
+        if witness_changes > last.witness_changes && now >= last.began + ERA_MIN && (self.has_been_ready)() {
+            eras.truncate(ERAS_KEPT - 1);
+            eras.push_front(Era { began: now, leaps: last.leaps + FIRST_LEAP, witness_changes });
+        }
+        let reading = Reading { run: self.run, time: now + self.leap() + eras[0].leaps }.to_string();
         headers.insert(CLOCK_HEADER, reading.try_into().expect("a reading is printable"));
         headers.insert(DEADLINE_HEADER, HeaderValue::from(deadline.as_millis() as u64));
     }
@@ -50,7 +83,9 @@ impl Clock {
         let Some(id) = headers.get(WRITE_ID_HEADER) else { return Ok(()) };
         let id = id.to_str().ok().and_then(|id| u64::from_str_radix(id, 16).ok());
         let (id, limit) = match (id, self.limit_in(headers)) {
-            (Some(id), Ok(Some(limit))) if limit - Moment::now() <= FENCE_TIME_MAX => (id, limit),
+            (Some(id), Ok(Some(Fence { until: limit, .. }))) if limit - Moment::now() <= FENCE_TIME_MAX => {
+                (id, limit)
+            }
             // It is refused for its fence, as every copy is.
             (_, Err(_)) => return Ok(()),
             _ => {
@@ -76,7 +111,7 @@ impl Clock {
     }
 
     /// The time that a request names, if any. One that was meant for another run or node may be of any age.
-    pub fn limit_in(&self, headers: &HeaderMap) -> Result<Option<Moment>, Refusal> {
+    pub fn limit_in(&self, headers: &HeaderMap) -> Result<Option<Fence>, Refusal> {
         if !headers.contains_key(UNTIL_HEADER) {
             return Ok(None);
         }
@@ -87,9 +122,15 @@ impl Clock {
             Refusal::bad_request(format!("{UNTIL_HEADER} takes times in the form of {CLOCK_HEADER}"))
         })?;
         let own = readings.iter().filter(|reading| reading.run == self.run).map(|reading| reading.time);
-        Ok(Some(
-            self.origin + own.min().and_then(|time| time.checked_sub(self.leap())).ok_or(Failure::Overdue)?,
-        ))
+        let time = own.min().and_then(|time| time.checked_sub(self.leap())).ok_or(Failure::Overdue)?;
+        let eras = self.eras.lock().unwrap_or_else(PoisonError::into_inner);
+        // One that was void when it was made is a little before its reading.
+        let era =
+            eras.iter().find(|era| time + FENCE_TIME_MAX >= era.began + era.leaps).ok_or(Failure::Overdue)?;
+        Ok(Some(Fence {
+            until: self.origin + time.saturating_sub(era.leaps),
+            read_after: self.origin + era.began,
+        }))
     }
 }
 
@@ -106,18 +147,36 @@ mod tests {
         clock.refuse_second_copy(&HeaderMap::from_iter(headers)).is_ok()
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_fence_keeps_its_time_and_shows_whether_it_is_older_than_a_peers_restart() {
+        let (clock, second) = (Clock::new(|| true), Duration::from_secs(1));
+        let mut fences = Vec::new();
+        for witness_changes in [0, 1, 1, 2] {
+            tokio::time::advance(second).await;
+            let mut told = HeaderMap::new();
+            clock.tell(Duration::ZERO, witness_changes, &mut told);
+            let Reading { run, time } = told[CLOCK_HEADER].to_str().unwrap().parse().unwrap();
+            let until = Reading { run, time: time + 10 * second }.to_string();
+            fences.push(HeaderMap::from_iter([(UNTIL_HEADER.parse().unwrap(), until.parse().unwrap())]));
+        }
+        let read = fences.iter().filter_map(|fence| clock.limit_in(fence).ok()?);
+        let seconds =
+            read.map(|it| [it.read_after, it.until].map(|at| (at - clock.origin).as_secs_f32().round()));
+        assert_eq!(Vec::from_iter(seconds), [[0., 11.], [2., 12.], [2., 13.], [4., 14.]]);
+    }
+
     #[test]
     fn a_fence_from_before_the_node_was_ready_is_void_afterwards() {
         static IS_READY: AtomicBool = AtomicBool::new(false);
         let clock = Clock::new(|| IS_READY.load(Ordering::Relaxed));
         let fence = || {
             let mut told = HeaderMap::new();
-            clock.tell(Duration::ZERO, &mut told);
+            clock.tell(Duration::ZERO, 0, &mut told);
             let Reading { run, time } = told[CLOCK_HEADER].to_str().unwrap().parse().unwrap();
             let until = Reading { run, time: time + Duration::from_secs(10) }.to_string();
             HeaderMap::from_iter([(UNTIL_HEADER.parse().unwrap(), until.parse().unwrap())])
         };
-        let stands = |fence| matches!(clock.limit_in(fence), Ok(Some(limit)) if limit > Moment::now());
+        let stands = |fence| matches!(clock.limit_in(fence), Ok(Some(limit)) if limit.until > Moment::now());
         let early = fence();
         assert!(stands(&early));
         IS_READY.store(true, Ordering::Relaxed);

@@ -64,7 +64,11 @@ pub(super) async fn handle(
         tries::tell_life(response.headers_mut());
     }
     if wants_clock {
-        port.clock.tell(port.service.node.deadline(), response.headers_mut());
+        port.clock.tell(
+            port.service.node.deadline(),
+            port.service.node.witness_changes(),
+            response.headers_mut(),
+        );
     }
     if let Some(lineage) = lineage.filter(|_| response.status() != StatusCode::MISDIRECTED_REQUEST) {
         response.headers_mut().insert(LINEAGE_HEADER, lineage);
@@ -118,8 +122,12 @@ async fn pass(
     receipts::refuse_altered(&head, &body)?;
     // A read that is late undoes nothing, so its time starts now.
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
-    let until = if needs == Right::None { None } else { port.clock.limit_in(&head.headers)? };
-    let deadline = until.map_or(deadline, |until| limit.cut_short(deadline, until));
+    let fence = if needs == Right::None { None } else { port.clock.limit_in(&head.headers)? };
+    let until = fence.map(|fence| fence.until);
+    let deadline = fence.map_or(deadline, |fence| Deadline {
+        timed_from: deadline.arrived.min(fence.read_after),
+        ..limit.cut_short(deadline, fence.until)
+    });
     let tries = Tries::of(&head.headers, deadline, until)?;
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;

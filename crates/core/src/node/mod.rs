@@ -164,6 +164,13 @@ impl Node {
         self.timekeeper.stopwatches.all.clone()
     }
 
+    /// Whether a node of 0.3.0 has lately become unable to show a pause, for a write whose time began before now.
+    pub fn has_young_stopwatch(&self) -> bool {
+        let from = self.timekeeper.stopwatches.all_vouch_from;
+        from.as_micros() > 0
+            && self.cx.pace.real_now() + self.missed_time() <= from + Duration::from_millis(250)
+    }
+
     /// For a run that takes over the requests of an earlier one, whose clock would now show `time`.
     pub fn resume_ring_time(&mut self, time: RingTime, stopwatches: Vec<Stopwatch>) {
         self.timekeeper.stopwatches.resume(stopwatches, self.cx.pace.real_now());

@@ -42,6 +42,8 @@ pub(super) struct Stopwatches {
     pub all: Vec<Stopwatch>,
     /// The last poll's questions, by their serials.
     asked: BTreeMap<u64, Peer>,
+    /// When the youngest began to vouch, with the time missed added.
+    pub all_vouch_from: RealTime,
     search_from: Id,
     search_at: RealTime,
     turn_from: Id,
@@ -53,6 +55,10 @@ impl Stopwatches {
     /// A pause often ends its run, and the next has the same writes to date.
     pub fn resume(&mut self, all: Vec<Stopwatch>, now: RealTime) {
         (self.all, self.unknown_go_at) = (all, now + TABLE_TIME);
+        // Those times were on the earlier run's clock.
+        for watch in self.all.iter_mut().filter(|it| it.vouches_from > RealTime::default()) {
+            (watch.vouches_from, self.all_vouch_from) = (now + ms(1), now + ms(1));
+        }
     }
 
     fn place(&self, id: Id) -> Result<usize, usize> {
@@ -135,6 +141,7 @@ impl Stopwatches {
         }
         let time = cx.ring_clock.at(cx.pace.real_now());
         let watch = Stopwatch { peer, offset: time.0.wrapping_sub(clock), vouches_from: first_unborn(cx) };
+        self.all_vouch_from = watch.vouches_from;
         match self.place(from.id()) {
             Ok(at) => self.all[at] = watch,
             Err(at) => self.all.insert(at, watch),
@@ -148,6 +155,7 @@ impl Stopwatches {
         watch.offset = watch.offset.wrapping_add_signed(-lead);
         if lead.abs() > LEAD_UNHEEDED_MICROS {
             watch.vouches_from = first_unborn(cx);
+            self.all_vouch_from = watch.vouches_from;
         }
         Some(watch.vouches_from)
     }
