@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""One real node joins a ring of 100,000 under steady churn, over a line of 10 Mbit/s. One process plays the others.
+"""One real node joins a ring of 100,000 under steady churn, over a line of 10 Mbit/s.
 
     cargo build --release -p ringkeep -p ringkeep-net --bins --example crowd
     unshare --net bench/crowd.py DIR
 
-It prints how long the node takes to fill its table, and its memory, upload and processor time at rest.
+One process plays all the other members.
+This prints how long the node takes to fill its table, and its memory, upload and processor time at rest.
 """
 
 import argparse

@@ -3,8 +3,9 @@
 
     taskset -c 0-3 unshare --net bench/pressure.py cut|starve DIR [OPTIONS] [-- NODE ARGUMENTS]
 
-Twelve hosts share four cores. The three on the first core are one region. `cut` parts it from the rest, with nftables,
-and `starve` runs busy loops beside the nodes. It prints the waits in each phase, and fails if an answer was wrong.
+Twelve hosts share four cores. The three on the first core are one region.
+`cut` parts it from the rest, with nftables, and `starve` runs busy loops beside the nodes.
+It prints the waits in each phase, and fails if an answer was wrong.
 """
 
 import argparse
