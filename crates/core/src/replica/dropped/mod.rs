@@ -377,8 +377,8 @@ impl DroppedNotes {
 mod tests {
     use super::*;
     use crate::replica::env::Bench;
-    use crate::rules::apply::{Origin, Turn, apply};
-    use crate::types::{Birth, Change, Write};
+    use crate::rules::apply::{Declined, Origin, Turn, apply};
+    use crate::types::{Birth, Change, TagRefusal, Write};
 
     /// A state, and the writes that led to it. Each is born at its serial.
     type State = (Option<Record>, Vec<u64>);
@@ -391,9 +391,9 @@ mod tests {
         write_tagged(tip, serial, false)
     }
 
-    fn write_tagged(tip: &State, serial: u64, has_tag: bool) -> State {
+    fn turn(serial: u64) -> Turn {
         let (tick, zero) = (Tick(serial + 1), Tick(0));
-        let turn = Turn {
+        Turn {
             tick,
             horizon: zero,
             notes_from: zero,
@@ -404,15 +404,22 @@ mod tests {
             past: zero,
             is_tag_fresh: false,
             time: tick,
-        };
-        let origin = Origin {
-            birth: Some(Birth { at: Tick(serial), recovered_at: 0 }),
-            ..Origin::sent_once(version(serial))
-        };
+        }
+    }
+
+    fn origin(serial: u64) -> Origin {
+        let birth = Some(Birth { at: Tick(serial), recovered_at: 0 });
+        Origin { birth, ..Origin::sent_once(version(serial)) }
+    }
+
+    fn put(tag: Option<u64>) -> Write {
         let put = Write::new("k".into(), Change::Put("v".into()), Vec::new());
-        let put =
-            Write { tag: has_tag.then(|| Tag::new(&serial.to_be_bytes(), &put, Default::default())), ..put };
-        (apply(&put, origin, tip.0.clone(), turn).unwrap().0, [&tip.1[..], &[serial]].concat())
+        Write { tag: tag.map(|name| Tag::new(&name.to_be_bytes(), &put, Default::default())), ..put }
+    }
+
+    fn write_tagged(tip: &State, serial: u64, has_tag: bool) -> State {
+        let applied = apply(&put(has_tag.then_some(serial)), origin(serial), tip.0.clone(), turn(serial));
+        (applied.unwrap().0, [&tip.1[..], &[serial]].concat())
     }
 
     fn recall(memory: &mut DroppedNotes, tip: &State, serial: u64) -> Option<Recalled> {
@@ -497,6 +504,27 @@ mod tests {
         };
         let pasts = [Some(Tick(0)), Some(Tick(5)), None];
         assert_eq!(pasts.map(&mut floor_after), pasts);
+    }
+
+    #[test]
+    fn a_fresh_tag_is_refused_while_its_first_try_could_have_been_forgotten() {
+        let (mut cx, mut memory, mut tip) = (Bench::new().cx, DroppedNotes::default(), State::default());
+        (cx.config.trails.notes_max, cx.config.trails.dropped_max) = (turn(0).notes_max, 1);
+        for serial in 1..=40 {
+            cx.now = Time(serial);
+            tip = write_tagged(&tip, serial, true);
+            memory.observe(&cx, Id(1), None, tip.0.as_ref());
+        }
+        let mut recalled_after =
+            |wait| memory.recall(cx.now + wait, (Id(1), tip.0.as_ref().unwrap()), version(41), None).unwrap();
+        let refusal = |tag, recalled| {
+            let turn = Turn { is_tag_fresh: true, tags_from: Some(Tick(1)), ..turn(41) };
+            apply(&put(Some(tag)), Origin { recalled, ..origin(41) }, tip.0.clone(), turn).err()
+        };
+        let cannot_tell = Some(Declined::Tag(TagRefusal::CannotTell));
+        assert_eq!(refusal(1, None), cannot_tell);
+        assert_eq!(refusal(1, Some(recalled_after(Past::RECENT_AGE / 2))), cannot_tell);
+        assert_eq!(refusal(41, Some(recalled_after(Past::RECENT_AGE * 2))), None);
     }
 
     #[test]
