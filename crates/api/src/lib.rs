@@ -9,6 +9,7 @@ mod credentials;
 mod expected;
 mod http;
 mod listener;
+mod lobby;
 mod local_user;
 mod lookout;
 mod memory;

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::check::Checker;
 use crate::credentials::Current;
 use crate::expected::{Expected, expect};
+use crate::lobby::Lobby;
 use crate::lookout::Lookout;
 use crate::memory::Pool;
 use crate::metrics::{Metrics, Operation};
@@ -79,6 +80,7 @@ pub(crate) struct Service {
     pub turnstile: tokio::sync::Mutex<()>,
     /// A permit for each byte of `PAGES_LEN_MAX`.
     page_room: Semaphore,
+    lobby: Lobby,
 }
 
 impl Service {
@@ -97,6 +99,7 @@ impl Service {
             readiness: Readiness::default(),
             batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
             turnstile: Default::default(),
+            lobby: Lobby::default(),
             page_room: Semaphore::new(PAGES_LEN_MAX),
         }
     }
@@ -125,7 +128,8 @@ impl Service {
         request: &Request,
         deadline: Deadline,
     ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
-        if request.is_for_records() && self.node.is_too_busy_for(&deadline) {
+        let is_too_busy = || request.is_for_records() && self.node.is_too_busy_for(&deadline);
+        if is_too_busy() && !Box::pin(self.lobby.wait(deadline, is_too_busy)).await {
             return Err(Failure::Overloaded);
         }
         let &Request::Scan { limit, keys_only, .. } = request else { return Ok(None) };
