@@ -116,9 +116,11 @@ fn read_tls(chain_path: &Path, key_path: &Path) -> Result<TlsAcceptor, StartErro
     let chain =
         CertificateDer::pem_file_iter(chain_path).and_then(Iterator::collect).map_err(blame(chain_path))?;
     let key = PrivateKeyDer::from_pem_file(key_path).map_err(blame(key_path))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+    let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(blame(chain_path))?;
+    // Redis clients name no protocol.
+    config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
     Ok(Arc::new(config).into())
 }

@@ -1,6 +1,7 @@
 //! What a healthy ring can't show: reordered answers, failures, and clients that misbehave.
 
 mod common;
+mod http2;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -16,21 +16,25 @@ const BODY_LEN_MAX: usize = 16 << 20;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(12);
 
-pub(crate) struct Connection(SendRequest<Full<Bytes>>);
+pub(crate) struct Connection {
+    sender: SendRequest<Full<Bytes>>,
+    host: header::HeaderValue,
+}
 
 impl Connection {
     pub async fn open(addr: SocketAddr) -> Result<Connection> {
         let (sender, driver) = http1::handshake(TokioIo::new(connect(addr).await?)).await?;
         tokio::spawn(driver);
-        Ok(Connection(sender))
+        Ok(Connection { sender, host: addr.to_string().try_into()? })
     }
 
     pub async fn is_usable(&mut self) -> bool {
-        self.0.ready().await.is_ok()
+        self.sender.ready().await.is_ok()
     }
 
     pub async fn send(&mut self, request: Builder, body: Vec<u8>) -> Result<Response<Bytes>> {
-        let (head, body) = self.0.send_request(request.body(body.into())?).await?.into_parts();
+        let request = request.header(header::HOST, &self.host).body(body.into())?;
+        let (head, body) = self.sender.send_request(request).await?.into_parts();
         let body = Limited::new(body, BODY_LEN_MAX).collect().await.map_err(anyhow::Error::from_boxed)?;
         Ok(Response::from_parts(head, body.to_bytes()))
     }
@@ -42,8 +46,8 @@ pub(crate) async fn connect(addr: SocketAddr) -> std::io::Result<TcpStream> {
     Ok(stream)
 }
 
-pub(crate) fn request(method: Method, addr: SocketAddr, path: &str, token: Option<&str>) -> Builder {
-    let request = Request::builder().method(method).uri(path).header(header::HOST, addr.to_string());
+pub(crate) fn request(method: Method, path: String, token: Option<&str>) -> Builder {
+    let request = Request::builder().method(method).uri(path);
     match token {
         Some(token) => request.header(header::AUTHORIZATION, format!("Bearer {token}")),
         None => request,
@@ -51,8 +55,9 @@ pub(crate) fn request(method: Method, addr: SocketAddr, path: &str, token: Optio
 }
 
 async fn fetch(addr: SocketAddr, path: &str, token: Option<&str>, wait: Duration) -> Result<Response<Bytes>> {
-    let fetch =
-        async { Connection::open(addr).await?.send(request(Method::GET, addr, path, token), vec![]).await };
+    let fetch = async {
+        Connection::open(addr).await?.send(request(Method::GET, path.to_owned(), token), vec![]).await
+    };
     tokio::time::timeout(wait, fetch).await?
 }
 

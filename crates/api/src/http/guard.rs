@@ -2,16 +2,16 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
+use axum::http::{HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
 use ringkeep_json::fence::UNTIL_HEADER;
@@ -20,12 +20,12 @@ use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
 use tokio::time::timeout;
 
-use super::fragments::Fragments;
+use super::inbound::Inbound;
 use super::refusal::Refusal;
 use super::tries::{self, Tries};
 use super::{Port, keys, receipts, site, token};
 use crate::arrival::Dated;
-use crate::listener::{Activity, PATIENCE};
+use crate::listener::Activity;
 use crate::memory::{ALLOWANCE, Lease};
 use crate::permit::{Permit, Right};
 
@@ -42,18 +42,19 @@ pub(super) struct Caller {
     pub activity: Activity,
     pub arrival: Dated,
     pub is_owner: bool,
-    pub fragments: Fragments,
+    /// How many of its requests wait for the ring.
+    pub busy: AtomicUsize,
 }
 
 pub(super) async fn handle(
     port: &Port,
     caller: &Caller,
     lease: Lease,
-    request: Request<Incoming>,
+    request: Request<Inbound>,
+    had_fragment: bool,
 ) -> Response {
     let wants_clock = request.headers().contains_key(UNTIL_HEADER) || request.uri().path() == "/healthz";
     let lineage = request.headers().get(LINEAGE_HEADER).cloned();
-    let had_fragment = caller.fragments.is_in_next(request.method(), request.body().size_hint().exact());
     let receipt = receipts::Wanted::by(&request);
     let is_keyed = request.headers().contains_key(IDEMPOTENCY_KEY_HEADER);
     let may_be_unseen = !request.method().is_safe() && tries::may_be_unseen(request.headers());
@@ -92,7 +93,7 @@ async fn pass(
     port: &Port,
     caller: &Caller,
     mut lease: Lease,
-    request: Request<Incoming>,
+    request: Request<Inbound>,
     had_fragment: bool,
 ) -> Result<Response, Refusal> {
     let (head, body) = request.into_parts();
@@ -109,11 +110,11 @@ async fn pass(
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
     let read_whole = match head.method {
-        _ if needs == Right::None || body.is_end_stream() => Ok((Bytes::new(), arrival.of_latest_read())),
+        _ if needs == Right::None || body.has_ended() => Ok((Bytes::new(), body.date_of_headers(arrival))),
         ref method => {
             let max =
                 if matches!(*method, Method::POST | Method::PATCH) { BATCH_BODY_MAX } else { VALUE_LEN_MAX };
-            Box::pin(read_body(body, max, &mut lease, arrival, limit.wait_max())).await
+            Box::pin(body.read(max, &mut lease, arrival, limit.wait_max())).await
         }
     };
     // After the body, or the connection would close. Before any refusal that another copy of the write might not meet.
@@ -141,14 +142,17 @@ async fn pass(
         return Err(Failure::Overdue.into());
     }
     let call = Call { permit, deadline, tries };
-    let mark_busy = |busy| (needs > Right::None).then(|| caller.activity.set_busy(busy));
-    mark_busy(true);
+    if needs > Right::None && caller.busy.fetch_add(1, Relaxed) == 0 {
+        caller.activity.set_busy(true);
+    }
     // The replies to writes are small, and must not be turned into "not applied".
     let response = match needs {
         Right::Read => read(port, &call, &head, &body, lease).await,
         _ => route(port, &call, &head, &body).await,
     };
-    mark_busy(false);
+    if needs > Right::None && caller.busy.fetch_sub(1, Relaxed) == 1 {
+        caller.activity.set_busy(false);
+    }
     response
 }
 
@@ -163,10 +167,15 @@ async fn refuse_other_rings(port: &Port, meant: &HeaderValue, deadline: Deadline
 
 fn refuse_unclear_host(head: &Parts) -> Result<(), Refusal> {
     match head.headers.get_all(header::HOST).iter().count() {
-        1 => Ok(()),
-        0 if head.version < Version::HTTP_11 => Ok(()),
+        1 if host_of(head) == head.headers.get(header::HOST).map(HeaderValue::as_bytes) => Ok(()),
+        0 if head.version < Version::HTTP_11 || host_of(head).is_some() => Ok(()),
         _ => Err(Refusal::bad_request("send exactly one Host header")),
     }
+}
+
+fn host_of(head: &Parts) -> Option<&[u8]> {
+    let authority = head.uri.authority().filter(|_| head.version == Version::HTTP_2);
+    authority.map(|it| it.as_str().as_bytes()).or_else(|| Some(head.headers.get(header::HOST)?.as_bytes()))
 }
 
 /// What the node doesn't act on must not change a request's meaning unseen.
@@ -191,7 +200,7 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
     // HTTP gives such a put an empty value, but its sender may only have forgotten the length.
     let has_length =
         [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
-    if head.method == Method::PUT && !has_length {
+    if head.method == Method::PUT && !has_length && head.version < Version::HTTP_2 {
         let detail = "send the value with its Content-Length, which is 0 for an empty one";
         return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail));
     }
@@ -275,10 +284,15 @@ async fn lease_reply(
             .await
             .map_err(|_| Failure::Overloaded)??;
     }
-    let (head, body) = response.into_parts();
+    let (mut head, body) = response.into_parts();
+    head.extensions.insert(IsLeased);
     let bytes = body.collect().await.map_err(|_| Failure::Unavailable)?.to_bytes();
     Ok(Response::from_parts(head, Bytes::from_owner(Leased { bytes, _lease: lease }).into()))
 }
+
+/// Goes with a reply that is counted already.
+#[derive(Clone, Copy)]
+pub(super) struct IsLeased;
 
 /// Keeps a reply counted until its last byte has been sent.
 struct Leased {
@@ -319,7 +333,7 @@ fn heeds_prefixes(path: &str) -> bool {
 
 fn admit(port: &Port, caller: &Caller, head: &Parts, needs: Right) -> Result<Arc<Permit>, Refusal> {
     let (tokens, headers) = (&port.service.credentials.get().tokens, &head.headers);
-    if !tokens.are_needed() && is_foreign(headers, &port.name, needs) {
+    if !tokens.are_needed() && is_foreign(head, &port.name, needs) {
         let detail =
             "without --token-file, this port answers only to localhost, and to no other site's pages";
         return Err(Refusal::new(StatusCode::FORBIDDEN, "foreign_origin", detail));
@@ -342,8 +356,8 @@ fn admit(port: &Port, caller: &Caller, head: &Parts, needs: Right) -> Result<Arc
 }
 
 /// Whether another site's page may have sent this, by a name that it rebound to loopback or directly.
-fn is_foreign(headers: &HeaderMap, own_name: &str, needs: Right) -> bool {
-    let host = headers.get(header::HOST).map(HeaderValue::as_bytes);
+fn is_foreign(head: &Parts, own_name: &str, needs: Right) -> bool {
+    let (host, headers) = (host_of(head), &head.headers);
     let is_local = |host: &[u8]| {
         Authority::try_from(host).is_ok_and(|authority| {
             let name = authority.host();
@@ -360,54 +374,4 @@ fn is_foreign(headers: &HeaderMap, own_name: &str, needs: Right) -> bool {
         || headers.get(header::ORIGIN).is_some_and(|origin| !is_own(origin.as_bytes()))
         || needs > Right::None
             && headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none")
-}
-
-/// Takes memory as bytes arrive, so that announcing a large body reserves nothing. With none to spare, it waits for
-/// enough to finish. Returns when the body arrived: at its last byte, less the longest that a part of it has
-/// waited for the node.
-async fn read_body(
-    mut body: Incoming,
-    max: usize,
-    lease: &mut Lease,
-    arrival: &Dated,
-    wait_max: Duration,
-) -> Result<(Bytes, Moment), Refusal> {
-    let too_large = || {
-        Refusal::new(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            "too_large",
-            format!("this body may be at most {max} bytes"),
-        )
-    };
-    if body.size_hint().lower() > max as u64 {
-        return Err(too_large());
-    }
-    let read = async {
-        let whole = body.size_hint().exact().map_or(max, |length| length as usize);
-        let (mut bytes, mut has_had_turn) = (Vec::new(), false);
-        let mut waited = arrival.of_latest_read().elapsed();
-        while let Some(frame) = body.frame().await {
-            let frame =
-                frame.map_err(|error| Refusal::bad_request(format!("the body broke off: {error}")))?;
-            let Some(data) = frame.data_ref() else { continue };
-            if bytes.len() + data.len() > max {
-                return Err(too_large());
-            }
-            let arrived = arrival.of_latest_read();
-            if !has_had_turn && !lease.resize(bytes.len() + data.len()) {
-                if !lease.resize_in_turn(whole, arrived + wait_max).await {
-                    return Err(Failure::Overloaded.into());
-                }
-                has_had_turn = true;
-            }
-            waited = waited.max(arrived.elapsed());
-            bytes.extend_from_slice(data);
-        }
-        let waited = if arrival.ends_backlog() { Duration::ZERO } else { waited };
-        Ok((bytes.into_boxed_slice().into(), (Moment::now() - waited).min(arrival.of_latest_read())))
-    };
-    timeout(PATIENCE, read).await.unwrap_or_else(|_| {
-        let detail = format!("the body took over {} s to arrive; send less at a time", PATIENCE.as_secs());
-        Err(Refusal::new(StatusCode::REQUEST_TIMEOUT, "slow_body", detail))
-    })
 }

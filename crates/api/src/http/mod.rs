@@ -8,16 +8,21 @@ mod described;
 mod fence;
 mod fragments;
 mod guard;
+mod inbound;
 mod keys;
 mod listing;
 mod openapi;
 mod packing;
+mod paths;
 mod receipts;
 mod refusal;
 mod sets;
 mod site;
+mod streams;
 mod token;
 mod tries;
+mod unsent;
+mod wire;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -26,11 +31,17 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::AsyncReadExt;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
+use self::fragments::Fragments;
+use self::inbound::Inbound;
 use self::refusal::Refusal;
 use crate::listener::Client;
 use crate::permit::Permit;
@@ -39,6 +50,8 @@ use crate::service::Service;
 /// Also how long a connection may idle between requests.
 const HEADER_WAIT: Duration = Duration::from_secs(60);
 const HEADER_BYTES_MAX: usize = 64 << 10;
+/// How HTTP/2 begins, with TLS and without.
+const OPENING: &[u8] = b"PRI ";
 
 type Shared = axum::extract::State<Arc<Service>>;
 /// Set by `guard`, from when the request arrived.
@@ -52,6 +65,8 @@ pub(crate) struct Port {
     /// The host name in `--http`.
     name: String,
     clock: fence::Clock,
+    /// A permit for each byte that streams of HTTP/2 may hold.
+    stream_room: Semaphore,
 }
 
 impl Port {
@@ -90,39 +105,69 @@ impl Port {
         let name = addr.rsplit_once(':').map_or(addr, |(name, _)| name).to_owned();
         let node = service.node.clone();
         let clock = fence::Clock::new(move || node.has_been_ready());
-        Arc::new(Port { service, router: TowerToHyperService::new(router), name, clock })
+        Arc::new(Port {
+            service,
+            router: TowerToHyperService::new(router),
+            name,
+            clock,
+            stream_room: Semaphore::new(streams::ROOM_BYTES),
+        })
     }
 
     pub async fn serve(self: Arc<Port>, mut client: Client) {
-        let mut stopping = client.stopping.clone();
         let caller = guard::Caller {
             activity: client.activity.clone(),
             arrival: client.arrival.clone(),
             is_owner: client.is_owner,
-            fragments: Default::default(),
+            busy: Default::default(),
         };
-        let handler = service_fn(|request| {
-            let (port, caller, lease) = (&self, &caller, client.pool.lease());
-            async move { Ok::<_, Infallible>(guard::handle(port, caller, lease, request).await) }
-        });
-        {
-            let (reader, writer) = tokio::io::split(&mut client.stream);
-            let stream = tokio::io::join(caller.fragments.watch(reader), writer);
-            let connection = http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(HEADER_WAIT)
-                .max_buf_size(HEADER_BYTES_MAX)
-                .half_close(true)
-                .serve_connection(TokioIo::new(stream), handler);
-            let mut connection = std::pin::pin!(connection);
-            tokio::select! {
-                _ = &mut connection => {}
-                _ = stopping.changed() => {
-                    connection.as_mut().graceful_shutdown();
-                    let _ = connection.await;
-                }
+        let (mut opening, mut len, mut stopping) = ([0; OPENING.len()], 0, client.stopping.clone());
+        let read_opening = async {
+            while len < OPENING.len()
+                && OPENING.starts_with(&opening[..len])
+                && let Ok(count @ 1..) = client.stream.read(&mut opening[len..]).await
+            {
+                len += count;
             }
+        };
+        tokio::select! {
+            biased;
+            read = timeout(HEADER_WAIT, read_opening) => if read.is_err() { return },
+            _ = stopping.changed() => return,
+        }
+        match &opening[..len] {
+            OPENING if Box::pin(streams::serve(&self, &caller, &mut client, OPENING)).await.is_err() => {
+                return;
+            }
+            OPENING => {}
+            opening => self.serve_in_turn(&caller, &mut client, opening).await,
         }
         client.close().await;
+    }
+
+    /// HTTP/1.1.
+    async fn serve_in_turn(&self, caller: &guard::Caller, client: &mut Client, opening: &[u8]) {
+        let (fragments, mut stopping) = (Fragments::default(), client.stopping.clone());
+        let handler = service_fn(|request: axum::http::Request<_>| {
+            let request = request.map(Inbound::One);
+            let had_fragment = fragments.is_in_next(request.method(), request.body().len());
+            guard::handle(self, caller, client.pool.lease(), request, had_fragment).map(Ok::<_, Infallible>)
+        });
+        let (reader, writer) = tokio::io::split(&mut client.stream);
+        let stream = tokio::io::join(fragments.watch(opening.chain(reader)), writer);
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_WAIT)
+            .max_buf_size(HEADER_BYTES_MAX)
+            .half_close(true)
+            .serve_connection(TokioIo::new(stream), handler);
+        let mut connection = std::pin::pin!(connection);
+        tokio::select! {
+            _ = &mut connection => {}
+            _ = stopping.changed() => {
+                connection.as_mut().graceful_shutdown();
+                let _ = connection.await;
+            }
+        }
     }
 }

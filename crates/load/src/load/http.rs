@@ -27,7 +27,7 @@ impl Pool {
                 return Ok(connection);
             }
         }
-        Connection::open(addr).await
+        Box::pin(Connection::open(addr)).await
     }
 
     fn take_idle(&self, addr: SocketAddr) -> Option<Connection> {
@@ -62,7 +62,7 @@ pub(super) async fn exchange(
 ) -> Result<Response<Bytes>, Failure> {
     let dataset = &worker.options.dataset;
     let path = format!("/v1/keys/{}", dataset.name(pending.key));
-    let head = |method| request(method, addr, &path, worker.options.token.as_deref());
+    let head = |method| request(method, path, worker.options.token.as_deref());
     let (head, write) = match pending.action {
         Action::Get => (head(Method::GET), None),
         Action::Delete => (head(Method::DELETE), None),
@@ -75,6 +75,9 @@ pub(super) async fn exchange(
     };
     let head = idempotency_key.into_iter().fold(head, |head, name| head.header("idempotency-key", name));
     let body = write.map(|write| dataset.value(pending.key, write)).unwrap_or_default();
+    if worker.options.protocol == super::Protocol::Http2 {
+        return worker.http2.exchange(addr, head, body).await;
+    }
     let mut connection = worker.http.take(addr).await.map_err(|_| Failure::Unreachable)?;
     let reply = connection.send(head, body).await.map_err(|_| Failure::Disconnected)?;
     worker.http.0.borrow_mut().entry(addr).or_default().push_back((Instant::now(), connection));

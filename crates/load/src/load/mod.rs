@@ -2,6 +2,7 @@
 
 mod etcd;
 mod http;
+mod http2;
 mod plan;
 mod prober;
 mod resp;
@@ -36,6 +37,8 @@ const BURST_MAX: usize = 2000;
 #[serde(rename_all = "snake_case")]
 pub enum Protocol {
     Http,
+    /// HTTP/2, with many requests on each connection.
+    Http2,
     /// The Redis protocol, pipelined.
     Resp,
     /// For comparison. Only gets and puts.

@@ -71,7 +71,11 @@ pub fn until_answered(
     keys: impl IntoIterator<Item = Key>,
     intent: Intent,
 ) -> Result<History> {
-    let protocol = if options.protocol == Protocol::Http { Protocol::Resp } else { options.protocol };
+    let protocol = if matches!(options.protocol, Protocol::Http | Protocol::Http2) {
+        Protocol::Resp
+    } else {
+        options.protocol
+    };
     let options = LoadOptions { protocol, connections: 2, ..options.clone() };
     let mut requests: Vec<Request> = keys.into_iter().map(|key| Request { key, intent }).collect();
     let mut history = History::new(options.dataset);

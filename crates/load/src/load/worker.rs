@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 use tokio::task::LocalSet;
 
-use super::{LoadOptions, Protocol, etcd, http, resp};
+use super::{LoadOptions, Protocol, etcd, http, http2, resp};
 use crate::clock::{self, Micros};
 use crate::dataset::{Key, WriteId};
 use crate::history::{Action, Failure, Outcome, Record};
@@ -18,7 +18,7 @@ use crate::workload::{Intent, Request};
 const IN_FLIGHT_MAX: usize = 100_000;
 const IN_FLIGHT_BYTES_MAX: usize = 1 << 30;
 /// Over all threads. Each HTTP request in flight holds a socket.
-const HTTP_IN_FLIGHT_MAX: usize = 12_000;
+const HTTP_IN_FLIGHT_MAX: usize = 16_000;
 
 /// A request on its way.
 pub struct Pending {
@@ -36,6 +36,7 @@ pub struct Worker {
     pub options: LoadOptions,
     pub etcd: etcd::Pool,
     pub http: http::Pool,
+    pub http2: http2::Pool,
     pub resp: resp::Pool,
     /// Told of each outcome.
     pub progress: Notify,
@@ -58,6 +59,7 @@ impl Worker {
             options,
             etcd: etcd::Pool::default(),
             http: http::Pool::default(),
+            http2: http2::Pool::default(),
             resp: resp::Pool::default(),
             progress: Notify::new(),
             ready: RefCell::new((targets.changes(), targets.ready())),
@@ -93,7 +95,7 @@ impl Worker {
         }
         match (self.choose_entry(pending.key), self.options.protocol) {
             (None, _) => self.record(&pending, None, Outcome::Failed(Failure::Unreachable)),
-            (Some(entry), Protocol::Http) => http::send(self, entry, pending),
+            (Some(entry), Protocol::Http | Protocol::Http2) => http::send(self, entry, pending),
             (Some(entry), Protocol::Resp | Protocol::ValkeyCluster) => resp::send(self, entry, pending),
             (Some(entry), Protocol::Etcd) => etcd::send(self, entry, pending),
         }

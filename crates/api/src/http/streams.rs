@@ -1,0 +1,184 @@
+//! HTTP/2. One task serves all of a connection's streams, and each passes the same guard as a request of HTTP/1.1.
+//!
+//! The streams take up all that one read has brought before there is another, so the latest read dates their bytes.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use axum::http::{HeaderValue, Method, Request, Response, StatusCode, header};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use h2::server::{Builder, SendResponse};
+use h2::{Reason, RecvStream};
+use http_body_util::BodyExt;
+use ringkeep_core::VALUE_LEN_MAX;
+use tokio::sync::SemaphorePermit;
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::guard::{self, Caller, IsLeased};
+use super::inbound::Inbound;
+use super::unsent::{Backlog, Ledger, Unsent};
+use super::wire::Wire;
+use super::{HEADER_BYTES_MAX, HEADER_WAIT, Port};
+use crate::listener::{Client, PATIENCE};
+use crate::memory::{ALLOWANCE, Lease};
+
+const STREAMS_MAX: u32 = 2048;
+/// What the streams of all connections may hold beside the pool, which is enough for 20,000 short requests.
+pub(super) const ROOM_BYTES: usize = 96 << 20;
+/// About what one costs to keep track of.
+const STREAM_BYTES: usize = 4 << 10;
+const FIELD_BYTES: usize = 128;
+/// As in HTTP/1.1.
+const FIELDS_MAX: usize = 100;
+/// Bodies are taken as they come, so a wide window holds no memory.
+const WINDOW_BYTES: u32 = 4 << 20;
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) async fn serve(
+    port: &Port,
+    caller: &Caller,
+    client: &mut Client,
+    opening: &[u8],
+) -> io::Result<()> {
+    let (wire, pool) = (Wire::new(&mut *client.stream, opening), &client.pool);
+    let mut builder = Builder::new();
+    builder.max_concurrent_streams(STREAMS_MAX).max_header_list_size(HEADER_BYTES_MAX as u32);
+    builder.max_pending_accept_reset_streams(STREAMS_MAX as usize);
+    builder.initial_window_size(VALUE_LEN_MAX as u32).initial_connection_window_size(WINDOW_BYTES);
+    let handshake = timeout(HEADER_WAIT, builder.handshake::<_, Unsent>(&wire));
+    let mut connection = handshake.await?.map_err(io::Error::other)?;
+
+    let (mut running, mut backlog, mut lease) = (FuturesUnordered::new(), Backlog::default(), pool.lease());
+    let mut stopping = client.stopping.clone();
+    let (mut stopping, mut look) = (pin!(stopping.changed().fuse()), pin!(sleep(LOOK_INTERVAL)));
+    let (mut idle, mut date) = (Duration::ZERO, date_now());
+    poll_fn(|cx| {
+        if stopping.poll_unpin(cx).is_ready() {
+            connection.graceful_shutdown();
+        }
+        while look.poll_unpin(cx).is_ready() {
+            look.as_mut().reset(Instant::now() + LOOK_INTERVAL);
+            date = date_now();
+            idle =
+                if running.is_empty() && backlog.cost() == 0 { idle + LOOK_INTERVAL } else { Duration::ZERO };
+            if backlog.is_stalled(LOOK_INTERVAL, pool.excess() > 0) || idle > HEADER_WAIT + PATIENCE {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            } else if idle > HEADER_WAIT {
+                connection.graceful_shutdown();
+            }
+        }
+        let mut read_at = None;
+        while let Poll::Ready(accepted) = connection.poll_accept(cx) {
+            let Some(Ok((request, mut reply))) = accepted else { return Poll::Ready(Ok(())) };
+            let (id, first_fragment) = (reply.stream_id().as_u32(), wire.first_fragment());
+            // Like any connection, this one may have one request whatever the others hold.
+            let room = port.stream_room.try_acquire_many(cost(&request) as u32).ok();
+            if room.is_none() && !running.is_empty() || first_fragment.is_some_and(|first| id > first) {
+                reply.send_reset(Reason::REFUSED_STREAM);
+                continue;
+            }
+            let arrived = *read_at.get_or_insert_with(|| caller.arrival.of_latest_read());
+            let len = length_of(&request);
+            let stream = Stream {
+                request: request.map(|stream| Inbound::Two { stream, len, arrived }),
+                reply,
+                had_fragment: first_fragment == Some(id),
+                lease: pool.lease(),
+                ledger: backlog.ledger(),
+                date: date.clone(),
+                _room: room,
+            };
+            idle = Duration::ZERO;
+            running.push(stream.serve(port, caller));
+        }
+        let is_flushed = wire.poll_send(cx)?.is_ready();
+        if !lease.take_over(backlog.cost() + wire.unsent_len()) {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
+        while let Poll::Ready(Some(closes)) = unconstrained(running.next()).poll_unpin(cx) {
+            if closes {
+                connection.graceful_shutdown();
+            }
+        }
+        // A stream that its client has reset runs on, and no longer counts against that client's limit.
+        if is_flushed && running.len() < 2 * STREAMS_MAX as usize {
+            wire.allow_read().into_iter().for_each(|is_flooded| come_back(cx, is_flooded));
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+/// A flood waits until every other socket has been polled.
+fn come_back(cx: &mut Context, is_flooded: bool) {
+    match is_flooded {
+        true => _ = pin!(tokio::task::yield_now()).poll(cx),
+        false => cx.waker().wake_by_ref(),
+    }
+}
+
+fn date_now() -> HeaderValue {
+    httpdate::fmt_http_date(SystemTime::now()).try_into().expect("a date is printable")
+}
+
+/// The library holds a body to it.
+fn length_of(request: &Request<RecvStream>) -> Option<u64> {
+    let stated = || request.headers().get(header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+    if request.body().is_end_stream() { Some(0) } else { stated() }
+}
+
+fn cost(request: &Request<RecvStream>) -> usize {
+    let fields =
+        request.headers().iter().map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len());
+    let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+    let body = length_of(request).unwrap_or(u64::MAX).min(ALLOWANCE as u64) as usize;
+    STREAM_BYTES + target + fields.sum::<usize>() + body
+}
+
+struct Stream<'a> {
+    request: Request<Inbound>,
+    reply: SendResponse<Unsent>,
+    had_fragment: bool,
+    lease: Lease,
+    ledger: Arc<Ledger>,
+    date: HeaderValue,
+    _room: Option<SemaphorePermit<'a>>,
+}
+
+impl Stream<'_> {
+    /// Returns whether the connection should take no more requests.
+    async fn serve(mut self, port: &Port, caller: &Caller) -> bool {
+        let gets_body = self.request.method() != Method::HEAD;
+        if self.request.headers().contains_key(header::EXPECT) {
+            let mut go_on = Response::new(());
+            *go_on.status_mut() = StatusCode::CONTINUE;
+            let _ = self.reply.send_informational(go_on);
+        }
+        let response = match self.request.headers().len() {
+            ..=FIELDS_MAX => guard::handle(port, caller, self.lease, self.request, self.had_fragment).await,
+            _ => axum::response::IntoResponse::into_response(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
+        };
+        let (mut head, body) = response.into_parts();
+        let mut body = body.collect().await.expect("every reply is in memory").to_bytes();
+        let closes = head.headers.remove(header::CONNECTION).is_some();
+        if !matches!(head.status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED) {
+            head.headers.entry(header::CONTENT_LENGTH).or_insert_with(|| body.len().into());
+        }
+        head.headers.insert(header::DATE, self.date);
+        body.truncate(if gets_body { body.len() } else { 0 });
+        let is_leased = head.extensions.get::<IsLeased>().is_some();
+        // Either fails only if the client has reset the stream, or gone.
+        if let Ok(mut stream) = self.reply.send_response(Response::from_parts(head, ()), body.is_empty())
+            && !body.is_empty()
+        {
+            let _ = stream.send_data(Unsent::new(body, is_leased, self.ledger), true);
+        }
+        closes
+    }
+}

@@ -1,0 +1,98 @@
+//! Connections of HTTP/2. Another is opened whenever all are full, so that no request waits in the generator.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use h2::client::SendRequest;
+use hyper::http::request::Builder;
+use hyper::http::uri::{Authority, Scheme};
+use hyper::{Request, Response, Uri, header};
+use tokio::io::BufReader;
+use tokio::sync::OnceCell;
+
+use crate::history::Failure;
+
+const STREAMS_MAX: usize = 1000;
+const WINDOW_BYTES: u32 = 16 << 20;
+const PIPE_BYTES: usize = 256 << 10;
+
+/// Each request in flight has a reference to it.
+struct Connection {
+    sender: OnceCell<SendRequest<Bytes>>,
+    authority: Authority,
+    is_broken: Cell<bool>,
+}
+
+#[derive(Default)]
+pub struct Pool(RefCell<HashMap<SocketAddr, Vec<Rc<Connection>>>>);
+
+impl Pool {
+    fn take(&self, addr: SocketAddr) -> Rc<Connection> {
+        let mut pool = self.0.borrow_mut();
+        let open = pool.entry(addr).or_default();
+        open.retain(|connection| !connection.is_broken.get());
+        open.iter().find(|it| Rc::strong_count(it) <= STREAMS_MAX).cloned().unwrap_or_else(|| {
+            let authority = addr.to_string().try_into().expect("an address is an authority");
+            let connection =
+                Rc::new(Connection { sender: OnceCell::new(), authority, is_broken: false.into() });
+            open.push(connection.clone());
+            connection
+        })
+    }
+
+    pub async fn exchange(
+        &self,
+        addr: SocketAddr,
+        head: Builder,
+        body: Vec<u8>,
+    ) -> Result<Response<Bytes>, Failure> {
+        let connection = self.take(addr);
+        let head = if body.is_empty() { head } else { head.header(header::CONTENT_LENGTH, body.len()) };
+        let mut request = head.body(()).map_err(|_| Failure::Unexpected)?;
+        let mut target = std::mem::take(request.uri_mut()).into_parts();
+        (target.scheme, target.authority) = (Some(Scheme::HTTP), Some(connection.authority.clone()));
+        *request.uri_mut() = Uri::from_parts(target).map_err(|_| Failure::Unexpected)?;
+        let sender = connection.sender.get_or_try_init(|| Box::pin(open(addr))).await;
+        let sender = sender.map_err(|_| Failure::Unreachable)?.clone().ready().await;
+        let sender =
+            sender.inspect_err(|_| connection.is_broken.set(true)).map_err(|_| Failure::Unreachable)?;
+        send(sender, request, body).await.map_err(|error| {
+            connection.is_broken.set(connection.is_broken.get() || !error.is_reset());
+            let is_refused = error.reason() == Some(h2::Reason::REFUSED_STREAM);
+            if is_refused { Failure::Refused } else { Failure::Disconnected }
+        })
+    }
+}
+
+async fn send(
+    mut sender: SendRequest<Bytes>,
+    request: Request<()>,
+    body: Vec<u8>,
+) -> Result<Response<Bytes>, h2::Error> {
+    let (reply, mut stream) = sender.send_request(request, body.is_empty())?;
+    if !body.is_empty() {
+        stream.send_data(body.into(), true)?;
+    }
+    let ((head, mut stream), mut body) = (reply.await?.into_parts(), Vec::new());
+    while let Some(data) = stream.data().await.transpose()? {
+        stream.flow_control().release_capacity(data.len())?;
+        body.extend_from_slice(&data);
+    }
+    Ok(Response::from_parts(head, body.into()))
+}
+
+/// The library flushes each body. Through a pipe, all that is sent together takes one system call.
+async fn open(addr: SocketAddr) -> anyhow::Result<SendRequest<Bytes>> {
+    let (reader, mut writer) = crate::http::connect(addr).await?.into_split();
+    let (outlet, inlet) = tokio::io::duplex(PIPE_BYTES);
+    let mut outlet = BufReader::with_capacity(PIPE_BYTES, outlet);
+    tokio::spawn(async move { tokio::io::copy_buf(&mut outlet, &mut writer).await });
+    let mut builder = h2::client::Builder::new();
+    builder.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
+    let (sender, driver) = builder.handshake(tokio::io::join(reader, inlet)).await?;
+    tokio::spawn(driver);
+    Ok(sender)
+}
