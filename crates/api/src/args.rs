@@ -41,8 +41,8 @@ pub struct Args {
           value_parser = ringkeep_node::parse_deadline)]
     pub resp_deadline: Duration,
 
-    /// The most connections that each client port keeps open
-    #[arg(long, env = "RINGKEEP_MAX_CLIENTS", value_name = "N", default_value_t = 4096,
+    /// The most connections that each client port keeps open [default: 4096; on a gateway, 16384]
+    #[arg(long, env = "RINGKEEP_MAX_CLIENTS", value_name = "N",
           value_parser = clap::value_parser!(u32).range(1..))]
-    pub max_clients: u32,
+    pub max_clients: Option<u32>,
 }

@@ -25,7 +25,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::Instant;
 
 /// The connections that may wait to be accepted. The kernel allows one more.
-pub(crate) const BACKLOG: u16 = 1024;
+pub(crate) const BACKLOG: u16 = 4096;
 /// A socket that holds less than this, or than half of the room that it still offers, has not held its sender back.
 const CROWD_BYTES: u64 = 4 << 10;
 /// The kernel's ticks are no longer.

@@ -20,6 +20,7 @@ use crate::{Args, http, resp};
 const RESP_DEFAULT: &str = "127.0.0.1:7401";
 /// Left to itself, the kernel takes in megabytes of a long pipeline, which would be overdue before their turn.
 const RESP_SOCKET_BYTES: usize = 64 << 10;
+const CLIENTS_USUAL: u64 = 4096;
 /// The descriptors that clients leave to the store and to peers.
 const FILES_RESERVED: u64 = 400;
 
@@ -114,17 +115,20 @@ impl Server {
         move || credentials.reload()
     }
 
-    /// For each port.
-    fn clients_max(&self) -> usize {
+    /// For HTTP and for Redis. If files are short, HTTP has those past the usual number, as it takes one a request.
+    fn clients_max(&self) -> [usize; 2] {
+        let wanted = self.args.max_clients.map_or(CLIENTS_USUAL, u64::from);
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let ports = self.http.iter().chain(&self.resp).count().max(1) as u64;
-        let room = (files.saturating_sub(FILES_RESERVED).max(files / 8) / ports).max(1);
-        if room < self.args.max_clients.into() {
+        let room = files.saturating_sub(FILES_RESERVED).max(files / 8);
+        let resp = (room / 2).min(CLIENTS_USUAL.max(room.saturating_sub(wanted)));
+        let rooms = if self.http.is_some() && self.resp.is_some() { [room - resp, resp] } else { [room; 2] };
+        let [http, resp] = rooms.map(|room| room.clamp(1, wanted));
+        if resp < wanted {
             tracing::info!(
-                "this process may open {files} files, so each client port keeps {room} connections at most"
+                "this process may open {files} files, so it keeps {http} connections of HTTP and {resp} of Redis at most"
             );
         }
-        room.min(self.args.max_clients.into()) as usize
+        [http as usize, resp as usize]
     }
 
     pub fn http_addr(&self) -> Option<SocketAddr> {
@@ -137,10 +141,10 @@ impl Server {
 
     /// Serves clients until `stop` resolves, then gives replies under way a moment to go out.
     pub async fn serve(self, node: Handle, stop: impl Future<Output = ()>) {
-        let clients_max = self.clients_max();
+        let [http_max, resp_max] = self.clients_max();
         let service = Arc::new(Service::new(node, self.credentials.clone(), self.args.resp_deadline));
         let stop = stop.shared();
-        let listener = |protocol, limit, local_users| Listener {
+        let listener = |protocol, limit, clients_max, local_users| Listener {
             local_users,
             bound_at: self.bound_at,
             limit,
@@ -152,14 +156,14 @@ impl Server {
         let http = async {
             let Some(Bound { socket, local_users }) = self.http else { return };
             let port = http::Port::new(service.clone(), &self.args.http);
-            listener("http", service.http_limit, local_users)
+            listener("http", service.http_limit, http_max, local_users)
                 .run(socket, move |client| port.clone().serve(client), stop.clone())
                 .await;
         };
         let resp = async {
             let Some(Bound { socket, local_users }) = self.resp else { return };
             let service = service.clone();
-            listener("resp", service.resp_limit, local_users)
+            listener("resp", service.resp_limit, resp_max, local_users)
                 .run(socket, move |client| resp::serve(service.clone(), client), stop.clone())
                 .await;
         };

@@ -112,7 +112,9 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Init(args) => ring::init(&args)?,
         Command::Found(args) => ring::found(&args)?,
         Command::Invite(args) => process::block_on(ring::invite(args))?,
-        Command::Node(args) => process::block_on_resting(ringkeep_node::rest_ports, node::run(*args))?,
+        Command::Node(args) => {
+            process::block_on_resting(args.port_threads(), ringkeep_node::rest_ports, node::run(*args))?
+        }
         Command::Host(args) => process::block_on(host::run(*args))?,
         Command::Client(command) => return Ok(ringkeep_client::run(*command)),
         Command::Revoke(command) => process::block_on(revoke::run(command))?,

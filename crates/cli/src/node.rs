@@ -20,6 +20,9 @@ use crate::process;
 
 /// A log that is not being read loses the lines after these, and stops nothing.
 const LOG_LINES_MAX: usize = 1024;
+const PORT_THREADS_MAX: usize = 6;
+/// 68,000 requests a second have about 10,000 in flight across an internet.
+const GATEWAY_CLIENTS: u32 = 16_384;
 /// Longer than a working node takes to stop.
 const STOP_WAIT: Duration = Duration::from_secs(5);
 
@@ -47,6 +50,14 @@ pub struct Args {
     supervised: bool,
     #[command(flatten)]
     clients: ringkeep_api::Args,
+}
+
+impl Args {
+    /// A gateway gives its clients three eighths of its cores. Any other node stays small.
+    pub fn port_threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        if self.node.gateway { (cores * 3 / 8).clamp(1, PORT_THREADS_MAX) } else { 1 }
+    }
 }
 
 /// The client ports that a node with these flags would have, in this environment.
@@ -84,7 +95,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn serve(args: Args, interruption: impl Future<Output = ()>, hang_ups: Signal) -> anyhow::Result<()> {
+async fn serve(
+    mut args: Args,
+    interruption: impl Future<Output = ()>,
+    hang_ups: Signal,
+) -> anyhow::Result<()> {
+    args.clients.max_clients = args.clients.max_clients.or(args.node.gateway.then_some(GATEWAY_CLIENTS));
     let (runner, handle) = Runner::new(args.node)?;
     let server = Server::bind(&args.clients)?;
     if let Some(addr) = server.http_addr() {

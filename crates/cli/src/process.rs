@@ -20,12 +20,20 @@ pub(crate) use say;
 const TASKS_A_POLL: u32 = 1024;
 
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    block_on_resting(|| (), work)
+    block_on_resting(1, || (), work)
 }
 
 /// Calls `rest` whenever no task is ready.
-pub fn block_on_resting<T>(rest: fn(), work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
+pub fn block_on_resting<T>(
+    threads: usize,
+    rest: fn(),
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let mut builder = match threads {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        _ => tokio::runtime::Builder::new_multi_thread(),
+    };
+    builder.worker_threads(threads).thread_name("ports");
     let runtime = builder.enable_all().event_interval(TASKS_A_POLL).on_thread_park(rest).build()?;
     let result = runtime.block_on(work);
     // Not a drop, which would wait for a hung disk or name lookup.

@@ -33,6 +33,7 @@ thread_local! {
 
 /// For the thread that serves the client ports, each time that it runs out of work. Its work counts toward the rest.
 pub fn rest_ports() {
+    crate::trim::now_and_then();
     let rest = Duration::from_micros(PORTS_REST_MICROS.load(Ordering::Relaxed));
     if !rest.is_zero() {
         std::thread::sleep(rest.saturating_sub(RESTED_AT.get().elapsed()));

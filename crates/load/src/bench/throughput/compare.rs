@@ -27,6 +27,8 @@ enum Contender {
     R3,
     /// The same over HTTP
     Http,
+    /// The same over HTTP/2
+    Http2,
     /// The same as r3, with ten times the keys
     ManyKeys,
     /// Seven nodes and seven copies
@@ -35,7 +37,7 @@ enum Contender {
 
 #[derive(Args)]
 pub struct Rivals {
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "etcd,valkey,r3,http,many-keys,r7")]
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "etcd,valkey,r3,http,http2,many-keys,r7")]
     measure: Vec<Contender>,
     /// The etcd program. Versions before 3.5 are far slower
     #[arg(long, value_name = "FILE", default_value = "etcd", value_parser = program)]
@@ -102,6 +104,7 @@ impl Rivals {
             }
             Contender::R3 => usual,
             Contender::Http => Shape { protocol: Protocol::Http, ..usual },
+            Contender::Http2 => Shape { protocol: Protocol::Http2, ..usual },
             Contender::ManyKeys => Shape { keys: 10 * KEYS, ..usual },
             Contender::R7 => Shape { nodes: 7, replicas: 7, ..usual },
         };
