@@ -17,6 +17,7 @@ pub use keys::{
     KeyFileError, Ledger, Notice, Refusal, RingId, Subject, Terms, Unauthorized,
 };
 pub use transport::{
-    Greeting, HelloError, Incoming, LineFault, PortMapping, Reachability, Traffic, Transport, TransportConfig,
+    Greeting, HelloError, Incoming, LineFault, PortMapping, Reachability, Reader, Traffic, Transport,
+    TransportConfig,
 };
 pub use wire::{PACKET_LEN_MAX, WIRE_VERSION};

@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 
 use crate::allowance::{self, Allowance};
 use crate::courier::Courier;
+use crate::crew::{Crew, Done};
 use crate::folder::{Folder, SavedPeer, State};
 use crate::handle::{Command, Inbox, OrderError};
 use crate::hiding::{Hiding, relay_terms};
@@ -75,6 +76,8 @@ pub struct Driver<'a> {
     missed: Duration,
     lost_time: Detector,
     sleeper: Sleeper,
+    /// While lanes are open. If the system gives no threads, this one runs their shifts.
+    crew: Option<std::io::Result<Crew>>,
     alarm_at: Time,
     rest: Rest,
     strain: Strain,
@@ -107,6 +110,7 @@ impl<'a> Driver<'a> {
             sleeper: Sleeper::new(around.transport.socket()).map_err(failed)?,
             hiding: Hiding::new(around.folder.state.is_port_closed),
             around,
+            crew: None,
             origin: Moment::now(),
             missed: Duration::ZERO,
             lost_time: Detector::new().map_err(failed)?,
@@ -233,18 +237,57 @@ impl<'a> Driver<'a> {
     /// Returns how many it took.
     fn take_packets(&mut self, cx: &mut Context) -> usize {
         let (mut packets, mut messages) = (0, 0);
-        while let Some(incoming) = self.around.transport.try_recv_or_wake(cx.waker()) {
+        // What the transport had to say before these packets were read, such as a revocation, is heard before them.
+        let done = self.crew().map(Crew::take_done).unwrap_or_default();
+        let take = if self.crew().is_some() { Transport::take_or_wake } else { Transport::try_recv_or_wake };
+        while let Some(incoming) = take(self.around.transport, cx.waker()) {
             packets += 1;
             messages +=
                 if let Incoming::Packet(_, packet) = &incoming { packet.messages.len().max(1) } else { 1 };
             // With a time from before a stall, a peer's clock would seem to be ahead of this one.
             self.handle_incoming(self.now(), incoming);
-            if messages >= MESSAGES_A_ROUND {
+            if messages >= MESSAGES_A_ROUND && done.is_empty() {
                 cx.waker().wake_by_ref();
                 break;
             }
         }
+        for done in done {
+            let now = self.now();
+            match done {
+                Done::Shift(shift) => self.core.handle_shift(now, shift),
+                Done::Read(read) => {
+                    packets += read.len();
+                    read.into_iter()
+                        .for_each(|(from, it)| self.handle_incoming(now, Incoming::Packet(from, it)));
+                }
+            }
+        }
         packets
+    }
+
+    fn crew(&self) -> Option<&Crew> {
+        self.crew.as_ref()?.as_ref().ok()
+    }
+
+    fn hand_out_shifts(&mut self) {
+        if self.core.has_lanes() != self.crew.is_some() {
+            let transport = self.around.transport;
+            self.crew = self.core.has_lanes().then(|| Crew::start(transport, self.sleeper.waker()));
+            self.sleeper.heed_socket(transport.socket(), self.crew().is_none());
+            if let Some(Err(error)) = &self.crew {
+                tracing::warn!("this gateway is busy, but cannot start more threads: {error}");
+            }
+        }
+        while let Some(mut shift) = self.core.poll_shift() {
+            match self.crew() {
+                Some(crew) => crew.run(shift),
+                None => {
+                    shift.run();
+                    self.core.handle_shift(self.now(), shift);
+                    self.sleeper.waker().wake();
+                }
+            }
+        }
     }
 
     /// Returns how many it took.
@@ -286,11 +329,16 @@ impl<'a> Driver<'a> {
         if let Some(duties) = self.core.poll_duties() {
             self.around.transport.set_duties(duties);
         }
-        for transmit in self.core.poll_transmits() {
+        self.hand_out_shifts();
+        let transmits = self.core.poll_transmits();
+        for transmit in &transmits {
             if let Some(hint) = self.core.hint(&transmit.to, &transmit.packet) {
                 self.around.transport.note_hint(&transmit.to, hint);
             }
-            self.around.transport.send(transmit);
+        }
+        match self.crew() {
+            Some(crew) => crew.send(transmits),
+            None => transmits.into_iter().for_each(|transmit| self.around.transport.send(transmit)),
         }
         let mut outcome = if now < self.stop_by { Continue(()) } else { Break(Stop::ShutDown) };
         let mut answers = Vec::new();

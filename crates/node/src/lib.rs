@@ -8,6 +8,7 @@ mod alarm;
 mod allowance;
 mod args;
 mod courier;
+mod crew;
 mod damage;
 mod driver;
 mod error;

@@ -53,6 +53,11 @@ impl Sleeper {
         Ok(Sleeper { sources, alarm, bell })
     }
 
+    pub fn heed_socket(&self, socket: BorrowedFd, is_heeded: bool) {
+        let flags = if is_heeded { EventFlags::IN } else { EventFlags::empty() };
+        epoll::modify(&self.sources, socket, EventData::new_u64(0), flags).expect("it is a source");
+    }
+
     /// Rings the bell.
     pub fn waker(&self) -> Waker {
         Arc::clone(&self.bell).into()

@@ -142,6 +142,7 @@ pub(crate) enum Input {
     Seed(Contact),
     Synced,
     Fetched(Fetch),
+    ShiftEnded,
     Timer,
     Leave,
     ShutDown,
@@ -153,6 +154,8 @@ pub(crate) enum Input {
 
 pub(crate) struct Process {
     pub node: Node,
+    /// Those that other threads would be running.
+    pub shifts: Vec<ringkeep_core::Shift>,
     pub switchboard: Switchboard,
     pub boot: Boot,
     /// The inputs that wait for a paused process.

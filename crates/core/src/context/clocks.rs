@@ -26,15 +26,54 @@ struct Clock {
     reading: Option<(RealTime, RealTime)>,
     ask_at: RealTime,
     /// Its fellow members, each with the earliest write that it vouched for after the reading.
-    vouchers: Vec<(Peer, Option<RealTime>)>,
+    vouchers: Vouchers,
 }
 
 #[derive(Default)]
-pub(crate) struct Clocks(Recent<Run, Clock>);
+pub(crate) struct Clocks {
+    runs: Recent<Run, Clock>,
+    /// In a lane, the runs whose vouchers the node has yet to be told of.
+    wishes: Option<Vec<Run>>,
+}
+
+pub(crate) type Vouchers = Vec<(Peer, Option<RealTime>)>;
+
+impl Clock {
+    fn enlist<'a>(&mut self, members: impl Iterator<Item = &'a Peer>) {
+        if self.vouchers.len() > VOUCHERS_MAX {
+            self.vouchers.clear();
+        }
+        for member in members {
+            match self.vouchers.iter_mut().find(|(peer, _)| peer.id() == member.id()) {
+                Some((peer, _)) => *peer = member.clone(),
+                None => self.vouchers.push((member.clone(), None)),
+            }
+        }
+    }
+}
 
 impl Clocks {
+    pub fn for_lane() -> Clocks {
+        Clocks { wishes: Some(Vec::new()), ..Clocks::default() }
+    }
+
+    /// Only the node polls, so it must know whom a lane needs to vouch.
+    pub fn take_wishes_of(&mut self, lane: &mut Clocks) {
+        for run in lane.wishes.replace(Vec::new()).into_iter().flatten() {
+            self.of(run).enlist(lane.vouchers(run));
+        }
+    }
+
+    pub fn copy_vouchers(&self, run: Run) -> Vouchers {
+        self.runs.peek(&run).map_or(Vec::new(), |clock| clock.vouchers.clone())
+    }
+
+    pub fn set_vouchers(&mut self, run: Run, vouchers: Vouchers) {
+        self.of(run).vouchers = vouchers;
+    }
+
     fn of(&mut self, run: Run) -> &mut Clock {
-        self.0.touch(run, RUNS_MAX, Clock::default, |_| 1)
+        self.runs.touch(run, RUNS_MAX, Clock::default, |_| 1)
     }
 
     pub fn note(&mut self, run: Run, shown: RealTime, now: RealTime) {
@@ -43,7 +82,7 @@ impl Clocks {
     }
 
     pub fn vouchers(&self, run: Run) -> impl Iterator<Item = &Peer> {
-        self.0.peek(&run).into_iter().flat_map(|clock| &clock.vouchers).map(|(peer, _)| peer)
+        self.runs.peek(&run).into_iter().flat_map(|clock| &clock.vouchers).map(|(peer, _)| peer)
     }
 
     pub fn vouch(&mut self, run: Run, earliest: impl Fn(Id) -> Option<RealTime>) {
@@ -66,22 +105,15 @@ impl Clocks {
         if clock.vouchers.iter().filter(vouches).count() >= majority(members.len()) {
             return true;
         }
-        if clock.vouchers.len() > VOUCHERS_MAX {
-            clock.vouchers.clear();
-        }
-        for member in members {
-            match clock.vouchers.iter_mut().find(|(peer, _)| peer.id() == member.id()) {
-                Some((peer, _)) => *peer = member.clone(),
-                None => clock.vouchers.push((member.clone(), None)),
-            }
-        }
+        clock.enlist(members.iter());
         clock.ask_at = clock.ask_at.min(retry_at);
+        self.wishes.iter_mut().for_each(|wishes| wishes.push(run));
         false
     }
 
     /// A time that the run's clock will have reached by `deadline`.
     pub fn translate(&self, run: Run, deadline: RealTime, now: RealTime) -> Option<RealTime> {
-        let (shown, at) = self.0.peek(&run)?.reading.filter(|(_, at)| now - *at < READING_LIFE)?;
+        let (shown, at) = self.runs.peek(&run)?.reading.filter(|(_, at)| now - *at < READING_LIFE)?;
         Some(shown + least_elsewhere(deadline - at))
     }
 

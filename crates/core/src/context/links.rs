@@ -106,7 +106,7 @@ struct Vouching {
     works_until: Time,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Links {
     links: Recent<Id, Link>,
     tuning: Tuning,
@@ -135,6 +135,12 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(tuning: &Tuning) -> Links {
         Links { tuning: tuning.clone(), ..Links::default() }
+    }
+
+    /// For a lane's, which measures its own peers. The rest only the node finds out.
+    pub fn follow(&mut self, node: &Links) {
+        (self.position, self.strain, self.unpredicted) = (node.position, node.strain, node.unpredicted);
+        self.detours.clone_from(&node.detours);
     }
 
     fn get(&self, id: Id) -> Link {

@@ -2,8 +2,9 @@
 
 mod activity;
 pub(crate) mod budget;
-mod clocks;
+pub(crate) mod clocks;
 pub(crate) mod config;
+mod lending;
 pub(crate) mod links;
 pub(crate) mod pace;
 pub(crate) mod parcels;
@@ -71,6 +72,8 @@ pub(crate) struct Context {
     serials: Serials,
     /// See [`crate::Node::set_noise`].
     pub noise: u64,
+    /// No write of the node's other lanes has a lower serial, or will have.
+    pub open_elsewhere_from: u64,
 }
 
 impl Context {
@@ -105,6 +108,7 @@ impl Context {
             alarm: now,
             birth_skew: 0,
             noise: 0,
+            open_elsewhere_from: u64::MAX,
             wall_clock: Default::default(),
         }
     }

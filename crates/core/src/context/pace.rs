@@ -47,6 +47,7 @@ impl Sub for RealTime {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Pace {
     real: Time,
     slowdown: u64,

@@ -28,7 +28,7 @@ pub(crate) struct Due {
     pub arrived: RealTime,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RingClock {
     /// The ring's time less the driver's, in microseconds. It wraps.
     offset: Option<u64>,

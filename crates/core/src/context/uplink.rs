@@ -129,6 +129,10 @@ impl Uplink {
         }
     }
 
+    pub(crate) fn note_untaken_of(&mut self, lane: &Uplink) {
+        lane.untaken.iter().for_each(|(to, len)| self.note(to, *len));
+    }
+
     pub(crate) fn note_taken(&mut self) {
         self.untaken.clear();
     }

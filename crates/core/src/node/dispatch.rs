@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Node;
 use crate::context::{Context, parcels};
 use crate::replica::Replica;
-use crate::ring::OverlayEvent;
+use crate::ring::{Access, OverlayEvent};
 use crate::serve::{Entry, Env, Feed, LocalReplica};
 use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Status, Time, secs};
 use crate::wire::ring::OverlayMessage;
@@ -167,7 +167,7 @@ impl Node {
                     self.replica.handle_report(&mut self.cx, &mut self.ring, from, report);
                     self.follow(|feed, env| feed.handle_report(env, from, report));
                 }
-                self.serve(|entry, env| entry.handle(env, from, message));
+                self.hand_to_entry(from, message);
             }
             Message::Relay { .. }
             | Message::Relayed { .. }
@@ -181,6 +181,7 @@ impl Node {
             OverlayEvent::Found { tag, result, hops } => {
                 result.iter().for_each(|found| self.ring.note_relays(&found.successors));
                 self.serve(|entry, env| entry.handle_found(env, tag, &result, hops));
+                self.lanes.handle_found(tag, &result, hops);
                 self.follow(|feed, env| feed.handle_found(env, tag, &result));
                 self.replica.handle_found(&mut self.cx, &mut self.ring, tag, &result);
             }
@@ -190,12 +191,12 @@ impl Node {
 
     pub(super) fn serve<T>(&mut self, step: impl FnOnce(&mut Entry, &mut Env) -> T) -> T {
         let Node { cx, ring, hints, grants, replica, entry, .. } = self;
-        step(entry, &mut Env { cx, ring, hints, grants, replica })
+        step(entry, &mut Env { cx, ring: Access::Own(ring), hints, grants, replica })
     }
 
     pub(super) fn follow<T>(&mut self, step: impl FnOnce(&mut Feed, &mut Env) -> T) -> T {
         let Node { cx, ring, hints, grants, replica, feed, .. } = self;
-        step(feed, &mut Env { cx, ring, hints, grants, replica })
+        step(feed, &mut Env { cx, ring: Access::Own(ring), hints, grants, replica })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod copies;
 mod dispatch;
+mod lanes;
 mod relaying;
 mod sending;
 mod stall;
@@ -12,6 +13,8 @@ mod trace;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::lanes::Lanes;
+pub use self::lanes::Shift;
 use self::stall::Stall;
 pub use self::stopwatches::Stopwatch;
 use self::timekeeper::Timekeeper;
@@ -24,7 +27,7 @@ use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::{Directory, Overlay};
-use crate::serve::{Entry, Feed, Grants};
+use crate::serve::{Entry, Feed, Grants, Queued};
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
     Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, ms, secs,
@@ -42,7 +45,7 @@ const REMEMBERED_MIN: usize = 4;
 const TIDY_INTERVAL: Duration = secs(15);
 
 /// A driver passes inputs to the `handle_*` methods, any number at a time, and then calls
-/// [`Node::flush`]. After that it drains [`Node::poll_transmits`], [`Node::poll_event`] and
+/// [`Node::flush`]. After that it drains [`Node::poll_transmits`], [`Node::poll_event`], [`Node::poll_shift`] and
 /// [`Node::poll_batch`], and sleeps until the next input or [`Node::next_timer`].
 pub struct Node {
     cx: Context,
@@ -50,6 +53,7 @@ pub struct Node {
     relays: Relays,
     replica: Replica,
     entry: Entry,
+    lanes: Lanes,
     feed: Feed,
     hints: Routes,
     grants: Grants,
@@ -109,6 +113,7 @@ impl Node {
             relays,
             replica,
             entry: Entry::default(),
+            lanes: Lanes::default(),
             feed: Feed::default(),
             hints: Routes::default(),
             grants: Grants::default(),
@@ -143,6 +148,7 @@ impl Node {
         }
         if has_pace_changed {
             // The alarms for clients' deadlines were set by the old pace.
+            self.lanes.note_pace_change();
             self.cx.wake_after(Duration::ZERO);
         }
         now
@@ -235,7 +241,7 @@ impl Node {
                 self.follow(|feed, env| feed.submit(env, (ticket, lineage), follow, time_left))
             }
             request => self
-                .serve(|entry, env| entry.submit(env, ticket, request, waited, time_to_begin, time_left))
+                .submit(Queued::new(&self.cx, ticket, request, waited, time_to_begin, time_left))
                 .err()
                 .map(Err),
         };
@@ -308,14 +314,18 @@ impl Node {
             self.cx.notify(Notice::Remembered(peers));
         }
         self.serve(Entry::handle_tick);
-        self.replica.handle_timer(&mut self.cx, &mut self.ring, !self.entry.is_idle());
+        self.replica.handle_timer(
+            &mut self.cx,
+            &mut self.ring,
+            !self.entry.is_idle() || self.lanes.clients() > 0,
+        );
     }
 
     /// Finishes the work that the inputs began.
     pub fn flush(&mut self, now: Time) {
         self.set_time(now);
         for (from, reading) in self.timekeeper.advance(&mut self.cx, &self.ring, &self.replica.disk().slots) {
-            self.serve(|entry, env| entry.handle(env, &from, reading));
+            self.hand_to_entry(&from, reading);
         }
         self.count_members();
         let me = Sender::new(self.cx.me.contact, self.cx.me.boot);
@@ -333,6 +343,7 @@ impl Node {
             }
         }
         self.replica.add_pulses(&mut self.cx, &mut self.ring);
+        self.prepare_shifts();
         let timer = self.next_paced_timer();
         self.cx.pace.sleep_until(timer);
     }
@@ -369,6 +380,7 @@ impl Node {
             .min(self.ring.next_timer())
             .min(self.relays.next_timer())
             .min(self.entry.next_timer())
+            .min(self.lanes.next_timer())
             .min(self.feed.next_timer())
     }
 

@@ -34,7 +34,7 @@ impl Node {
 
     /// For a driver that would refuse requests before they have cost it anything.
     pub fn waiting_line(&self) -> Line {
-        self.entry.line(self.cx.pace.real_now())
+        self.lanes.line(self.entry.line(self.cx.pace.real_now()))
     }
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {

@@ -6,6 +6,7 @@ use crate::types::{Id, Peer, SHARDS, Span, Time, secs, shard_of};
 
 const ABSENCE_LIFE: Duration = secs(3600);
 
+#[derive(Clone)]
 pub(super) struct Absence {
     pub peer: Peer,
     pub since: Time,
@@ -13,6 +14,7 @@ pub(super) struct Absence {
     pub has_departed: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct Absent {
     /// Each in ID order.
     shards: Vec<Vec<Absence>>,

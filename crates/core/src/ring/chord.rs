@@ -25,7 +25,7 @@ pub(super) fn is_between(id: Id, start: Id, end: Id) -> bool {
     id != end && id.is_within(start, end)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Chord {
     me: Id,
     /// A gateway keeps successors and fingers, but is nobody's.

@@ -10,7 +10,7 @@ const REFRESH_TICKS: u32 = 8;
 /// More are of use only in a ring of billions.
 pub(super) const FINGERS_MAX: u32 = 32;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Fingers {
     /// By the power of two.
     entries: BTreeMap<u8, Peer>,

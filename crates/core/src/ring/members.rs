@@ -33,7 +33,7 @@ pub(super) struct Death {
     pub pings_ignored: u8,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Members {
     /// With when each was last of use.
     records: FxHashMap<Id, (Peer, Time)>,

@@ -13,6 +13,7 @@
 //! | `dispatch` | Gives each message, timer and signal to its part |
 
 mod absent;
+mod access;
 mod brief;
 mod broadcast;
 mod chord;
@@ -39,6 +40,7 @@ mod weather;
 use std::net::SocketAddr;
 use std::ops::Deref;
 
+pub(crate) use self::access::{Access, Errand, Snapshot};
 use self::chord::SETTLING;
 use self::detector::Detector;
 use self::dispatch::Parts;

@@ -6,7 +6,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 const GENERATION_LEN: usize = 4096;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Seen {
     recent: FxHashSet<u64>,
     older: FxHashSet<u64>,

@@ -9,6 +9,7 @@ use crate::wire::ring::News;
 /// The heartbeat's period. All other periodic work rides on it, so an idle node has no other timer.
 pub(super) const TICK: Duration = ms(750);
 
+#[derive(Clone)]
 pub(crate) enum OverlayEvent {
     /// The end of a lookup: the successor's own word, or `None` after a few seconds of failure.
     Found { tag: u64, result: Option<Neighbourhood>, hops: u32 },
@@ -19,6 +20,7 @@ pub(crate) enum OverlayEvent {
 }
 
 /// All are acted on, in order, before the call that raised them returns.
+#[derive(Clone)]
 pub(super) enum Signal {
     /// A neighbour has not answered what it was asked at that time.
     Silent(Peer, Time),
@@ -52,6 +54,7 @@ pub(super) enum Signal {
     Announce(News),
 }
 
+#[derive(Clone)]
 pub(super) struct Signals {
     pub queue: VecDeque<Signal>,
     pub events: VecDeque<OverlayEvent>,

@@ -31,6 +31,7 @@ impl Directory {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Table {
     shards: Vec<Arc<Shard>>,
     /// Whether each shard is believed to list every live node in its part of the ring.

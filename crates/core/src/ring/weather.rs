@@ -21,7 +21,7 @@ const REUNION_PER_NODE: Duration = ms(1);
 const TURN_PER_NODE: Duration = ms(4);
 const TURN_MAX: Duration = secs(6);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Weather {
     /// Of the last tick.
     now: Time,

@@ -124,7 +124,7 @@ pub(super) enum Decision {
     Refuse(Failure),
 }
 
-pub(super) struct Queued {
+pub(crate) struct Queued {
     pub ticket: Ticket,
     pub request: Request,
     pub arrived: RealTime,
@@ -147,7 +147,7 @@ impl Queued {
     }
 }
 
-pub(super) fn value_len(request: &Request) -> usize {
+pub(crate) fn value_len(request: &Request) -> usize {
     match request {
         Request::Write(write) => write.change.payload_len(),
         _ => 0,

@@ -11,7 +11,8 @@ pub(super) trait Timed {
 
 /// A machine that finishes takes its timer with it, so a request that is answered in time wakes nobody.
 pub(super) struct Agenda<T> {
-    machines: BTreeMap<u64, T>,
+    /// Boxed, so that the tree stays small and warm, and its shuffles move no machine.
+    machines: BTreeMap<u64, Box<T>>,
     timers: BTreeSet<(Time, u64)>,
 }
 
@@ -25,15 +26,18 @@ impl<T: Timed> Agenda<T> {
     pub fn insert(&mut self, tag: u64, machine: T) {
         self.remove(tag);
         self.timers.insert((machine.wake_at(), tag));
-        self.machines.insert(tag, machine);
+        self.machines.insert(tag, Box::new(machine));
     }
 
     pub fn remove(&mut self, tag: u64) -> Option<T> {
-        self.machines.remove(&tag).inspect(|machine| _ = self.timers.remove(&(machine.wake_at(), tag)))
+        self.machines
+            .remove(&tag)
+            .map(|machine| *machine)
+            .inspect(|machine| _ = self.timers.remove(&(machine.wake_at(), tag)))
     }
 
     pub fn get(&self, tag: u64) -> Option<&T> {
-        self.machines.get(&tag)
+        self.machines.get(&tag).map(Box::as_ref)
     }
 
     /// Gives a machine an input, if it is still there.
@@ -50,7 +54,7 @@ impl<T: Timed> Agenda<T> {
 
     /// In the order of their tags.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, &T)> {
-        self.machines.iter().map(|(tag, machine)| (*tag, machine))
+        self.machines.iter().map(|(tag, machine)| (*tag, &**machine))
     }
 
     pub fn next_timer(&self) -> Time {

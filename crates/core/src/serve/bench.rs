@@ -80,7 +80,7 @@ impl Bench {
 
     pub fn env(&mut self) -> Env<'_> {
         let Bench { cx, ring, hints, grants } = self;
-        Env { cx, ring, hints, grants, replica: &NoReplica }
+        Env { cx, ring: crate::ring::Access::Own(ring), hints, grants, replica: &NoReplica }
     }
 
     pub fn go_to(&mut self, time: Time) {

@@ -3,7 +3,7 @@
 use super::Grants;
 use crate::context::Context;
 use crate::context::routes::Routes;
-use crate::ring::Overlay;
+use crate::ring::Access;
 use crate::types::{Contact, Failure, Id, Peer};
 use crate::wire::Route;
 
@@ -17,7 +17,7 @@ pub(crate) trait LocalReplica {
 
 pub(crate) struct Env<'a> {
     pub cx: &'a mut Context,
-    pub ring: &'a mut Overlay,
+    pub ring: Access<'a>,
     /// The routes that replies have mentioned.
     pub hints: &'a mut Routes,
     pub grants: &'a mut Grants,

@@ -26,7 +26,8 @@ use std::time::Duration;
 
 use self::admin::{Inquiries, Inquiry};
 pub use self::admission::Line;
-use self::admission::{Admission, Decision, Queued};
+use self::admission::{Admission, Decision};
+pub(crate) use self::admission::{Queued, value_len};
 use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
 pub(crate) use self::feed::Feed;
@@ -34,6 +35,7 @@ pub(crate) use self::grants::Grants;
 use self::hot::{Asker, Gets};
 use self::rounds::{Reader, Round, Rounds};
 use self::write::Forwards;
+use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::types::{
     Answer, Event, Failure, Id, KEY_LEN_MAX, Neighbourhood, Record, Request, Response, Sender, Ticket, Time,
@@ -81,6 +83,23 @@ fn validate(request: &Request) -> Result<(), Failure> {
     }
 }
 
+impl Queued {
+    /// Dates a request as it arrives, so that any time which the node is later found to have missed counts against it.
+    pub fn new(
+        cx: &Context,
+        ticket: Ticket,
+        request: Request,
+        waited: Duration,
+        time_to_begin: Duration,
+        time_left: Duration,
+    ) -> Queued {
+        let arrived = cx.pace.real_now();
+        let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
+        let begin_by = cx.ring_clock.due_after(waited, arrived, deadline.min(arrived + time_to_begin));
+        Queued { ticket, request, arrived, begin_by, deadline }
+    }
+}
+
 impl Entry {
     pub fn is_idle(&self) -> bool {
         self.clients == 0
@@ -90,17 +109,19 @@ impl Entry {
         self.admission.line(now)
     }
 
-    /// Takes a request that must be answered within `time_left`, or refuses it at once.
-    pub fn submit(
-        &mut self,
-        env: &mut Env,
-        ticket: Ticket,
-        request: Request,
-        waited: Duration,
-        time_to_begin: Duration,
-        time_left: Duration,
-    ) -> Result<(), Failure> {
-        validate(&request)?;
+    pub fn clients(&self) -> usize {
+        self.clients
+    }
+
+    /// The lowest serial of its writes.
+    pub fn open_from(&self) -> u64 {
+        self.forwards.open_from()
+    }
+
+    /// Takes a request, or refuses it at once.
+    pub fn submit(&mut self, env: &mut Env, queued: Queued) -> Result<(), Failure> {
+        let Queued { ref request, deadline, .. } = queued;
+        validate(request)?;
         if env.cx.config.read_only && matches!(request, Request::Write(_)) {
             return Err(Failure::ReadOnly);
         }
@@ -109,7 +130,7 @@ impl Entry {
         }
         let held_len = self.admission.held_len + self.forwards.held_len;
         // Long values leave room for short ones, and what has no value adds nothing.
-        let held_len_max = match admission::value_len(&request) {
+        let held_len_max = match admission::value_len(request) {
             0 => usize::MAX,
             1..=SHORT_VALUE_LEN_MAX => 2 * env.cx.config.tuning.entry_held_len_max,
             _ => env.cx.config.tuning.entry_held_len_max,
@@ -123,10 +144,6 @@ impl Entry {
         } else if self.clients >= env.cx.config.requests_max || held_len > held_len_max {
             return Err(Failure::Overloaded);
         }
-        let arrived = env.cx.pace.real_now();
-        let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
-        let begin_by = env.cx.ring_clock.due_after(waited, arrived, deadline.min(arrived + time_to_begin));
-        let queued = Queued { ticket, request, arrived, begin_by, deadline };
         if matches!(&queued.request, Request::Get { key } | Request::Measure { key } if self.rounds.is_pacing(env, key, self.clients))
         {
             if self.clients >= FLOOD_MIN {

@@ -5,6 +5,7 @@ use std::hash::Hash;
 use rustc_hash::FxHashMap;
 
 /// Two generations: when the newer has spent the budget, the older is dropped whole.
+#[derive(Clone)]
 pub(crate) struct Recent<K, V> {
     newer: FxHashMap<K, V>,
     older: FxHashMap<K, V>,

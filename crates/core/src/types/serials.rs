@@ -16,6 +16,7 @@ const ROOM_AT_FIRST: u64 = 1 << 56;
 const ROOM_MAX: u64 = 1 << 63;
 /// One leap takes at most one part in so many of the room that is left, so a burst leaves some.
 const LEAP_PARTS: u64 = 1 << 20;
+const STEP: u64 = Serials::LANES as u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Serials {
@@ -27,14 +28,35 @@ pub struct Serials {
 impl Serials {
     pub const FIRST_MAX: u64 = 1 << 62;
 
+    /// A number's lowest bits name the lane that drew it. Lane 0 is the node itself.
+    pub const LANES: usize = 8;
+
     /// A random `first` keeps a late reply to an earlier run from matching a request of this one.
     pub fn new(first: u64, now: Time) -> Serials {
+        let first = first - first % STEP;
         Serials { first, last: first, began: now }
+    }
+
+    pub(crate) fn for_lane(&self, lane: usize) -> Serials {
+        Serials { last: self.last + lane as u64, ..*self }
+    }
+
+    pub(crate) fn lane_of(serial: u64) -> usize {
+        (serial % STEP) as usize
+    }
+
+    pub(crate) fn last(&self) -> u64 {
+        self.last
+    }
+
+    /// Goes on from where another lane's count is, and so takes over its leaps.
+    pub(crate) fn pass(&mut self, other: &Serials) {
+        self.last += other.last.saturating_sub(self.last).next_multiple_of(STEP);
     }
 
     /// A number above all that this run has used.
     pub fn draw(&mut self) -> u64 {
-        self.last += 1;
+        self.last += STEP;
         self.last
     }
 
@@ -44,7 +66,7 @@ impl Serials {
         let room = earned.saturating_add(ROOM_AT_FIRST).min(ROOM_MAX).saturating_sub(self.last - self.first);
         let hash = FxBuildHasher.hash_one((self.last, now.0, request));
         if kept("a-request-makes-the-serials-leap") {
-            self.last += fastrand::Rng::with_seed(hash).u64(..=room / LEAP_PARTS);
+            self.last += STEP * fastrand::Rng::with_seed(hash).u64(..=room / LEAP_PARTS / STEP);
         }
     }
 }

@@ -42,6 +42,10 @@ pub struct Tuning {
     pub entry_awaited_len_max: usize,
     /// How many requests an entry node has in flight before it has seen what the ring can take.
     pub admission_window: usize,
+    /// How many lanes a busy entry node spreads its requests over. Its driver must then run their shifts.
+    pub lanes: usize,
+    /// They open once it has so many requests in hand.
+    pub lanes_open_at: usize,
 
     /// An owner forgets the senders of writes in two generations of this size.
     pub session_generation_len: usize,
@@ -109,6 +113,8 @@ impl Default for Tuning {
             entry_held_len_max: 64 << 20,
             entry_awaited_len_max: 24 << 20,
             admission_window: 256,
+            lanes: 0,
+            lanes_open_at: 1024,
 
             session_generation_len: 1 << 15,
             combined_writes_max: 32,
@@ -161,6 +167,7 @@ pub enum Mode {
     GravePurged,
     WriteResent,
     NoteRecalled,
+    Lanes,
     AcceptAbridged,
     AcceptUnrestored,
 }

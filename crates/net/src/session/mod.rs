@@ -207,13 +207,14 @@ impl Sessions {
         out.push(head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now));
         out.extend_from_slice(&head[1..]);
         out.extend_from_slice(body);
-        self.ciphers.shared_with(&self.me.key, peer).seal((session, counter), out, header.len());
+        self.ciphers.shared_with(&self.me.key, peer, now).seal((session, counter), out, header.len());
         Some(out)
     }
 
     /// Forgets what has long been unused.
     pub fn tidy(&mut self, now: Tick) {
         self.peers.keep_since(now.saturating_sub(PEER_LIFE));
+        self.ciphers.tidy(now);
     }
 
     /// Has every peer show its credential again.

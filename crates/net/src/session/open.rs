@@ -161,7 +161,7 @@ impl Sessions {
         };
 
         let peer = self.peers.touch(subject, now)?;
-        let cipher = self.ciphers.shared_with(&self.me.key, peer);
+        let cipher = self.ciphers.shared_with(&self.me.key, peer, now);
         let Some(plain) = cipher.open((session, header.counter), clear, sealed) else {
             // A short datagram may belong to a session whose opening was lost.
             return header.opening.is_none().then(|| doubt(self));

@@ -11,7 +11,7 @@ use ringkeep_core::wire::{Cargo, Envelope, Passed};
 use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
-use super::udp::{Received, Route, Run};
+use super::udp::{Batch, Received, Route, Run};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{
@@ -32,11 +32,11 @@ enum Deferred {
 }
 
 /// A peer whose session is ready for a message.
-struct Prepared {
+pub struct Prepared {
     to: Contact,
     paths: Paths,
     /// In one datagram.
-    room: usize,
+    pub room: usize,
 }
 
 /// How a datagram came.
@@ -50,8 +50,8 @@ struct Arrival {
 }
 
 impl Shared {
-    pub fn send(self: &Arc<Self>, Transmit { to, packet, bulk }: &Transmit) {
-        let (to, state) = (Contact { key: to.key, addr: canonical(to.addr) }, &mut *self.state.lock());
+    pub fn send(self: &Arc<Self>, state: &mut State, Transmit { to, packet, bulk }: &Transmit) {
+        let to = Contact { key: to.key, addr: canonical(to.addr) };
         let Some(Prepared { room, .. }) = self.prepare(state, to, Cargo::Short) else { return };
         for payload in packet.encode(if *bulk { BULK_PACKET_LEN } else { room }) {
             if *bulk {
@@ -69,14 +69,18 @@ impl Shared {
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
         let Some(prepared) = self.prepare(state, to, Cargo::Short) else { return };
         if Sessions::fits(payload.len(), prepared.room) {
-            state.flows.sender.note_datagram(payload.len(), self.seconds());
-            self.seal(state, &prepared, kind, &payload);
+            self.send_short(state, &prepared, kind, &payload);
         } else {
             self.send_long(state, to, Lane::Requests, kind, payload);
         }
     }
 
-    fn prepare(&self, state: &mut State, to: Contact, cargo: Cargo) -> Option<Prepared> {
+    pub fn send_short(self: &Arc<Self>, state: &mut State, prepared: &Prepared, kind: u8, payload: &[u8]) {
+        state.flows.sender.note_datagram(payload.len(), self.seconds());
+        self.seal(state, prepared, kind, payload);
+    }
+
+    pub fn prepare(&self, state: &mut State, to: Contact, cargo: Cargo) -> Option<Prepared> {
         let is_local = self.is_local(state, &to);
         let len_max = if is_local { self.sockets.loopback_datagram_len_max } else { DATAGRAM_LEN_MAX };
         let (now, mut paths) = (self.now(), self.paths(state, &to, cargo));
@@ -127,9 +131,15 @@ impl Shared {
     pub fn emit(&self, meter: &mut Meter, run: &mut Run, me: SocketAddr, route: Route, datagram: &[u8]) {
         meter.counts.datagrams_sent += 1;
         meter.counts.bytes_sent += datagram.len() as u64;
-        if self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, route.to, datagram)) {
+        if let Some(put_off) = run.put_off.as_mut().filter(|_| !run.is_open) {
+            put_off.push((route, datagram.to_vec()));
+        } else if self.passes(me, route, datagram) {
             meter.count_failure(self.sockets.udp.push(run, route, datagram));
         }
+    }
+
+    pub fn passes(&self, me: SocketAddr, route: Route, datagram: &[u8]) -> bool {
+        self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, route.to, datagram))
     }
 
     pub async fn send_delayed(self: Arc<Self>) {
@@ -181,7 +191,14 @@ impl Shared {
 
     pub fn read_batch(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
         self.sockets.udp.read(&mut state.batch)?;
-        let (mut batch, now, mut has_acks) = (std::mem::take(&mut state.batch), self.now(), false);
+        let mut batch = std::mem::take(&mut state.batch);
+        self.open_batch(state, &mut batch);
+        state.batch = batch;
+        Ok(())
+    }
+
+    pub fn open_batch(self: &Arc<Self>, state: &mut State, batch: &mut Batch) {
+        let (now, mut has_acks) = (self.now(), false);
         for received in batch.datagrams() {
             for deferred in self.open(state, received, now) {
                 match deferred {
@@ -197,7 +214,6 @@ impl Shared {
                 }
             }
         }
-        state.batch = batch;
         if has_acks {
             self.send_pieces(state);
         }
@@ -207,7 +223,6 @@ impl Shared {
             state.meter.tidy(now);
             state.flows.receiver.tidy(self.seconds());
         }
-        Ok(())
     }
 
     fn open(self: &Arc<Self>, state: &mut State, received: Received, now: Tick) -> Vec<Deferred> {
@@ -290,6 +305,9 @@ impl Shared {
                 }
                 if digest != own_digest {
                     differing = Some((from.contact, digest));
+                }
+                if let Some(undecoded) = inbox.undecoded.as_mut().filter(|_| kind == frame::PACKET) {
+                    return undecoded.push((from, payload.to_vec()));
                 }
                 let frame = match kind {
                     frame::ACK => return deferred.push(Deferred::Acknowledged(from, payload.to_vec())),

@@ -15,11 +15,18 @@ pub struct Inbox {
     queue: VecDeque<(Incoming, Option<OwnedSemaphorePermit>)>,
     pub room: Arc<Semaphore>,
     pub waker: Option<Waker>,
+    /// Gathers datagrams' packets, for a reader that decodes them once it has let go of the lock.
+    pub undecoded: Option<Vec<(ringkeep_core::Sender, Vec<u8>)>>,
 }
 
 impl Default for Inbox {
     fn default() -> Inbox {
-        Inbox { queue: VecDeque::new(), room: Arc::new(Semaphore::new(STREAM_BYTES_MAX)), waker: None }
+        Inbox {
+            queue: VecDeque::new(),
+            room: Arc::new(Semaphore::new(STREAM_BYTES_MAX)),
+            waker: None,
+            undecoded: None,
+        }
     }
 }
 

@@ -14,6 +14,7 @@ mod knock;
 mod line;
 mod links;
 mod notices;
+mod parallel;
 mod reach;
 mod relaying;
 mod router;
@@ -36,6 +37,7 @@ pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
 pub use line::LineFault;
 use links::Links;
+pub use parallel::Reader;
 use parking_lot::Mutex;
 pub use reach::Reachability;
 use ringkeep_core::relays::{Duties, Hint};
@@ -130,6 +132,8 @@ struct Shared {
     pieces_due_sooner: Notify,
     versions: watch::Sender<notices::Versions>,
     state: Mutex<State>,
+    /// Held by the [`Reader`] whose turn it is.
+    reading: Mutex<()>,
     /// `None` once the last handle is gone.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -229,6 +233,7 @@ impl Transport {
             pieces_due_sooner: Notify::new(),
             versions: watch::Sender::default(),
             state: Mutex::new(state),
+            reading: Mutex::new(()),
             tasks: Mutex::new(Some(JoinSet::new())),
         });
         shared.announce(&mut shared.state.lock(), addr);
@@ -293,11 +298,15 @@ impl Transport {
 
     /// Never waits. What can't be sent is dropped and counted.
     pub fn send(&self, mut transmit: Transmit) {
-        for writer in transmit.packet.writers_mut() {
+        self.name_invitations(&mut transmit.packet);
+        self.shared.send(&mut self.shared.state.lock(), &transmit);
+    }
+
+    fn name_invitations(&self, packet: &mut Packet) {
+        for writer in packet.writers_mut() {
             writer.invitation =
                 self.shared.state.lock().sessions.invitation_of(&writer.entry.key).map(u64::from);
         }
-        self.shared.send(&transmit);
     }
 
     /// Seals any bytes as a frame, so that a fuzzer can reach what lies behind the seal.
@@ -323,6 +332,14 @@ impl Transport {
     /// After `None`, the caller waits for `waker`, or for the [socket](Transport::socket) to be readable.
     pub fn try_recv_or_wake(&self, waker: &Waker) -> Option<Incoming> {
         self.shared.try_recv(Some(waker))
+    }
+
+    /// The same for a caller that leaves the socket to [`Reader`]s.
+    pub fn take_or_wake(&self, waker: &Waker) -> Option<Incoming> {
+        let inbox = &mut self.shared.state.lock().inbox;
+        let incoming = inbox.pop();
+        inbox.waker = incoming.is_none().then(|| waker.clone());
+        incoming
     }
 
     /// Where datagrams arrive.

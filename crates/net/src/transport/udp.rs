@@ -51,6 +51,8 @@ pub struct Batch {
 pub struct Run {
     /// Unless it is, each datagram is sent by itself, at once.
     pub is_open: bool,
+    /// Gathers those, for a caller that sends them once it has let go of the lock.
+    pub put_off: Option<Vec<(Route, Vec<u8>)>>,
     route: Option<Route>,
     bytes: Vec<u8>,
     stride: usize,

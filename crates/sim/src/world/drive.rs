@@ -17,6 +17,7 @@ use crate::{Checked, Fate, Micros, Plight, SECOND};
 const LATENESS_MAX: Duration = Duration::from_millis(50);
 /// Far more than a node needs, even at loopback speed.
 const EVENTS_PER_NODE_S_MAX: u64 = 50_000;
+const SHIFT_TIME_MAX: Micros = 1_500;
 const SPINS_MAX: u32 = 2_000;
 const LATE: &str = "promise 4: a request was not answered by its deadline";
 
@@ -27,6 +28,7 @@ pub(super) enum Happening {
     Timer(usize, Boot),
     Flush(usize, Boot),
     SyncEnd(usize, Boot),
+    ShiftEnd(usize, Boot),
     FetchEnd(usize, Boot, Box<Fetch>),
     /// The processors are free for the next node.
     Turn,
@@ -86,6 +88,7 @@ impl World {
             Happening::Timer(m, boot)
             | Happening::Flush(m, boot)
             | Happening::SyncEnd(m, boot)
+            | Happening::ShiftEnd(m, boot)
             | Happening::FetchEnd(m, boot, _) => (m, boot),
         };
         let machine = &mut self.machines[m];
@@ -113,6 +116,7 @@ impl World {
                 machine.disk.end_sync(true);
                 self.give(m, Input::Synced);
             }
+            Happening::ShiftEnd(..) => self.give(m, Input::ShiftEnded),
             Happening::FetchEnd(.., fetch) => {
                 self.machines[m].disk.note_fetched(*fetch);
                 self.give(m, Input::Fetched(*fetch));
@@ -177,6 +181,13 @@ impl World {
             Input::Seed(seed) => node.handle_seed(now, seed),
             Input::Synced => node.handle_synced(now),
             Input::Fetched(fetch) => node.handle_fetched(now, fetch),
+            // It was for a future that a snapshot has undone.
+            Input::ShiftEnded if process.shifts.is_empty() => {}
+            Input::ShiftEnded => {
+                let mut shift = process.shifts.remove(self.rng.usize(..process.shifts.len().min(2)));
+                shift.run();
+                node.handle_shift(now, shift);
+            }
             Input::Timer => node.handle_timer(now),
             Input::Leave => {
                 let result = node.leave(now);
@@ -209,6 +220,11 @@ impl World {
             process.node.begin_trails();
         }
         process.node.flush(machine.clock.read(self.now));
+        while let Some(shift) = process.node.poll_shift() {
+            process.shifts.push(shift);
+            self.queue
+                .push(self.now + self.rng.u64(1..=SHIFT_TIME_MAX), Happening::ShiftEnd(m, process.boot));
+        }
         let from = Sender::new(machine.contact, process.boot);
         let hears_copy = std::mem::take(&mut process.hears_copy);
         process.node.poll_duties().into_iter().for_each(|duties| process.switchboard.set_duties(duties));

@@ -335,6 +335,7 @@ impl World {
                     boot,
                     paused: None,
                     backlog: Vec::new(),
+                    shifts: Vec::new(),
                     leaving: false,
                     shutting_down: false,
                     intake: Intake::Open,

@@ -46,6 +46,7 @@ impl World {
         process.open.values_mut().for_each(|open| *open = (ABANDONED, Time(Micros::MAX / 2)));
         process.paused.get_or_insert_default().retain(|input| !matches!(input, Input::Request(..)));
         (process.reverted, process.flush_due, process.timer_at) = (Some(clocks), false, Micros::MAX);
+        process.shifts.iter().for_each(|_| self.queue.push(self.now, Happening::ShiftEnd(m, process.boot)));
         if old.disk.is_syncing() {
             self.queue.push(self.now + self.settings.sync, Happening::SyncEnd(m, process.boot));
         }

@@ -86,6 +86,8 @@ pub(crate) struct Budget {
     /// Bytes a second that have lately gone in datagrams.
     usual: f64,
     spending: Spending,
+    /// In a lane, the attempts that have ended while the node held messages.
+    withdrawn: Option<Vec<u64>>,
 }
 
 impl Budget {
@@ -243,7 +245,28 @@ impl Budget {
 
     /// Drops the copies of an attempt that has ended.
     pub fn withdraw(&mut self, serial: u64) {
-        let is_copy = |it: &mut Waiting| matches!(&it.message, Message::Owner(ToOwner::Submit(submit)) if submit.serial == serial);
+        match &mut self.withdrawn {
+            Some(withdrawn) => withdrawn.push(serial),
+            None => self.withdraw_all(&[serial]),
+        }
+    }
+
+    /// Makes a lane's budget tell the same waits as the node's, which alone holds messages.
+    pub fn mirror(&mut self, node: &Budget) {
+        (self.gauge.rate, self.gauge.strain) = (node.gauge.rate, node.gauge.strain);
+        (self.backlog, self.expected_len, self.usual) = (node.backlog, node.expected_len, node.usual);
+        self.queues.iter_mut().zip(&node.queues).for_each(|(own, theirs)| own.len = theirs.len);
+        self.withdrawn = node.is_holding().then(Vec::new);
+    }
+
+    pub fn withdraw_as(&mut self, lane: &mut Budget) {
+        if let Some(serials) = lane.withdrawn.take().filter(|serials| !serials.is_empty()) {
+            self.withdraw_all(&serials);
+        }
+    }
+
+    fn withdraw_all(&mut self, serials: &[u64]) {
+        let is_copy = |it: &mut Waiting| matches!(&it.message, Message::Owner(ToOwner::Submit(submit)) if serials.contains(&submit.serial));
         for (queue, shed) in self.queues.iter_mut().zip(&mut self.spending.shed) {
             queue.messages.retain_mut(|waiting| {
                 let len = if is_copy(waiting) { waiting.len } else { 0 };

@@ -86,6 +86,18 @@ fn rested_at(now: Time, table: &Table) -> Time {
     now + ANNOUNCING_REST_PER_NODE * table.len() as u32
 }
 
+/// Where the table shows signs of having missed news.
+pub(super) struct Doubts {
+    shards: Vec<u8>,
+    nodes: rustc_hash::FxHashSet<Id>,
+}
+
+impl Doubts {
+    pub fn cover(&self, id: Id) -> bool {
+        self.shards.contains(&shard_of(id)) || self.nodes.contains(&id)
+    }
+}
+
 impl Sync {
     pub fn hasten(&mut self) {
         self.hasty_rounds = HASTY_ROUNDS;
@@ -94,6 +106,10 @@ impl Sync {
     /// Whether the latest partner's table may differ on a node.
     pub fn doubts(&self, id: Id) -> bool {
         self.differing.contains(&shard_of(id)) || self.disputes.contains_key(&id)
+    }
+
+    pub fn all_doubts(&self) -> Doubts {
+        Doubts { shards: self.differing.clone(), nodes: self.disputes.keys().copied().collect() }
     }
 
     fn is_hasty(&self, env: &Env) -> bool {

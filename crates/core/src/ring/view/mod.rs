@@ -19,6 +19,7 @@ const NEIGHBOUR_PLACES: u128 = 48;
 /// So many nodes have a few from every region.
 const SAMPLE_LEN: usize = 192;
 
+#[derive(Clone)]
 pub(crate) struct View {
     /// The same as the context's, for the calls that have no context.
     pub(super) me: Peer,

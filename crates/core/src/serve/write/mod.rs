@@ -59,6 +59,10 @@ impl<Caller> Forwards<Caller> {
         self.step(env, tag, Forward::set_out);
     }
 
+    pub fn open_from(&self) -> u64 {
+        self.open.iter().next().map_or(u64::MAX, |(lowest, _)| lowest)
+    }
+
     pub fn awaits(&self, tag: u64) -> bool {
         self.open.get(tag).is_some()
     }
@@ -66,7 +70,7 @@ impl<Caller> Forwards<Caller> {
     /// `serial` is a forward's tag, or that of any of its attempts.
     fn step(&mut self, env: &mut Env, serial: u64, input: impl FnOnce(&mut Forward, &mut Env) -> Step) {
         let tag = self.tags.get(&serial).copied().unwrap_or(serial);
-        let open_from = self.open.iter().next().map_or(tag, |(lowest, _)| lowest);
+        let open_from = self.open_from().min(env.cx.open_elsewhere_from);
         let load = Load { open_from, open: self.open.iter().len() };
         let step = self.open.update(tag, |(_, forward)| {
             let known = forward.serials.len().max(1);

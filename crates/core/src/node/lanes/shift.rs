@@ -1,0 +1,112 @@
+//! One lane's state, with the inputs that have gathered for it.
+
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::context::clocks::{Run, Vouchers};
+use crate::context::routes::Routes;
+use crate::node::{TICK_MAX, TICK_MIN, TIDY_INTERVAL};
+use crate::ring::{Access, Errand, Snapshot};
+use crate::serve::{Entry, Env, Grants, LocalReplica, Queued};
+use crate::types::{Event, Id, Neighbourhood, Sender, Time};
+use crate::wire::{Route, ToEntry};
+
+pub(super) enum Input {
+    Request(Queued),
+    Message(Sender, ToEntry),
+    Found(u64, Option<Neighbourhood>, u32),
+    /// Comes before a reading of that run's clock.
+    Vouchers(Run, Vouchers),
+    PaceChanged,
+}
+
+pub(super) struct Lane {
+    pub number: usize,
+    pub cx: Context,
+    pub entry: Entry,
+    pub inputs: Vec<Input>,
+    pub errands: Vec<Errand>,
+    hints: Routes,
+    grants: Grants,
+    ticked_at: Time,
+    tidy_at: Time,
+}
+
+/// Work that any thread may [run](Shift::run). It does no I/O, and has no effect until it is back with
+/// [`Node::handle_shift`](crate::Node::handle_shift).
+pub struct Shift {
+    pub(super) lane: Box<Lane>,
+    pub(super) ring: Arc<Snapshot>,
+}
+
+/// Lanes open only in a node that has its lineage, and do without the rosters that it holds.
+struct OutOfReach;
+
+impl LocalReplica for OutOfReach {
+    fn has_lineage(&self) -> bool {
+        true
+    }
+
+    fn known_route(&self, _: &Context, _: Id) -> Option<Route> {
+        None
+    }
+}
+
+impl Lane {
+    pub fn new(node: &mut Context, number: usize) -> Lane {
+        let (entry, inputs, errands, hints, grants) = Default::default();
+        let (cx, ticked_at, tidy_at) = (node.for_lane(number), node.now, node.now + TIDY_INTERVAL);
+        Lane { number, cx, entry, inputs, errands, hints, grants, ticked_at, tidy_at }
+    }
+
+    fn next_tick(&self) -> Time {
+        self.cx.alarm.max(self.ticked_at + TICK_MIN)
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.next_tick().min(self.entry.next_timer())
+    }
+}
+
+impl Shift {
+    /// A lane that stays on one thread finds its state in that core's cache.
+    pub fn lane(&self) -> usize {
+        self.lane.number
+    }
+
+    pub fn run(&mut self) {
+        let (now, next_tick) = (self.lane.cx.now, self.lane.next_tick());
+        let Lane { cx, entry, inputs, errands, hints, grants, ticked_at, tidy_at, .. } = &mut *self.lane;
+        if now >= *tidy_at {
+            *tidy_at = now + TIDY_INTERVAL;
+            hints.tidy(now);
+        }
+        let ring = Access::Copy(&self.ring, errands);
+        let env = &mut Env { cx, ring, hints, grants, replica: &OutOfReach };
+        for input in inputs.drain(..) {
+            match input {
+                Input::Request(queued) => {
+                    let ticket = queued.ticket;
+                    if let Err(failure) = entry.submit(env, queued) {
+                        env.cx.events.push_back(Event::Answer(ticket, Err(failure)));
+                    }
+                }
+                Input::Message(from, message) => {
+                    env.cx.links.note_heard_directly(&from, now);
+                    entry.handle(env, &from, message);
+                }
+                Input::Found(tag, found, hops) => entry.handle_found(env, tag, &found, hops),
+                Input::Vouchers(run, vouchers) => env.cx.clocks.set_vouchers(run, vouchers),
+                Input::PaceChanged => env.cx.alarm = now,
+            }
+        }
+        if now >= entry.next_timer() {
+            entry.handle_timer(env);
+        }
+        if now >= next_tick {
+            (*ticked_at, env.cx.alarm) = (now, now + TICK_MAX);
+            entry.handle_tick(env);
+        }
+        while entry.advance(env) {}
+    }
+}
