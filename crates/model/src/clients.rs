@@ -1,6 +1,6 @@
 //! What clients have been told, and whether one order of the writes explains it.
 
-use ringkeep_core::wire::{Content, KeyState};
+use ringkeep_core::wire::{Content, KeyState, SealedState};
 use ringkeep_core::{Boot, Record, Version, rules};
 
 use crate::trails::Trails;
@@ -99,6 +99,21 @@ impl Clients {
         for subset in 1..1u32 << reports.len() {
             let heard = (0..).zip(reports).filter(|(index, _)| subset >> index & 1 == 1);
             self.answer_from(&heard.map(|(_, report)| *report).collect::<Vec<_>>(), shown_before);
+        }
+    }
+
+    /// The same, for the gets that hear a sealed member too.
+    pub fn get_under_seal(&mut self, open: &[KeyState], sealed: &[SealedState]) {
+        fn pick<T: Copy>(all: &[T], subset: u32) -> Vec<T> {
+            (0..).zip(all).filter(|(index, _)| subset >> index & 1 == 1).map(|(_, it)| *it).collect()
+        }
+        let shown_before = self.shown;
+        for subset in 1u32 << open.len()..1 << (open.len() + sealed.len()) {
+            let (open, sealed) = (pick(open, subset), pick(sealed, subset >> open.len()));
+            for content in rules::proof::sealed::proven_under_seal(&open, &sealed, &sealed[0]) {
+                let value = self.value_of(content);
+                self.answer(value, shown_before);
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use ringkeep_core::rules::descent::Verdict;
 use ringkeep_core::rules::pedigrees::Account;
 use ringkeep_core::rules::{self, Cell, Fetched, Holding, Slot, Withdrawal};
-use ringkeep_core::wire::{Content, KeyState, SealState};
+use ringkeep_core::wire::{Content, KeyState, SealState, SealedState};
 use ringkeep_core::{
     Absences, Ballot, Boot, Contact, Features, Id, NodeKey, Pedigree, Peer, PeerInfo, Profile, Record,
     Roster, Stamp, TickBounds, Vote,
@@ -235,6 +235,10 @@ impl Member {
         self.disk.slot = Some(rules::retire(self.holding()?, roster, &self.me)?);
         (self.disk.stamp, self.disk.value, self.disk.pedigree) = Default::default();
         Some(())
+    }
+
+    pub fn report_under_seal(&self) -> Option<SealedState> {
+        self.holding()?.report_under_seal(&self.me, self.cell()).map(|(state, _)| state)
     }
 
     pub fn report(&self) -> Option<KeyState> {

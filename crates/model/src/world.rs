@@ -217,7 +217,9 @@ impl World {
         next.apply(event)?;
         if next.members != self.members {
             let reports: Vec<_> = next.members.iter().filter_map(Member::report).collect();
+            let sealed: Vec<_> = next.members.iter().filter_map(Member::report_under_seal).collect();
             next.clients.get_at_once(&reports);
+            next.clients.get_under_seal(&reports, &sealed);
         }
         next.clients.judge_closed_tick();
         Some(next)

@@ -25,6 +25,7 @@ const NEEDED: &[(&str, &[&str])] = &[
         "two-moves",
         &[
             "a-get-counts-one-epoch",
+            "a-get-under-a-seal-counts-those-that-stay",
             "a-newcomer-starts-hollow",
             "a-retired-node-keeps-a-fence",
             "only-the-sealed-keep-their-records",

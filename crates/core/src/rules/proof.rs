@@ -1,6 +1,7 @@
 //! When a get's answer is proven: by members' reports alone, or by an owner's copy and a round of heartbeats.
 
 pub mod logbook;
+pub mod sealed;
 
 use crate::rules::Votes;
 use crate::types::kept;

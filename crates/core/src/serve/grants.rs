@@ -71,6 +71,11 @@ impl Grants {
         member.is_none_or(|member| member.paid_at - now <= member.gap() * turn as u32)
     }
 
+    pub(super) fn strain(&self, key: Id, id: Id) -> Duration {
+        let member = self.0.peek(&key).and_then(|key| key.members.iter().find(|member| member.id == id));
+        member.map_or(Duration::ZERO, |member| member.grant.strain())
+    }
+
     /// Spends one read, if the member's grant allows it.
     pub(super) fn take(&mut self, key: Id, id: Id, turn: Turn, now: Time) -> bool {
         let is_allowed = self.allows(key, id, turn, now);

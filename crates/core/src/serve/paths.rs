@@ -21,7 +21,7 @@ pub(super) struct Path {
     is_congested: bool,
     /// Whether a round trip costs less than the work of a spare message.
     pub is_near: bool,
-    is_unresponsive: bool,
+    pub is_unresponsive: bool,
 }
 
 fn patience(round_trip: Duration, usual_lateness: Duration) -> Duration {
@@ -50,7 +50,7 @@ impl Path {
             is_congested: lateness > LATENESS_MAX,
             timeout: links.timeout_for(node),
             is_near: links.is_near(node.id()),
-            is_unresponsive: links.is_unresponsive(node.id(), env.cx.now),
+            is_unresponsive: links.is_unresponsive(node.id(), env.cx.now) || env.ring.is_absent(node.id()),
         }
     }
 

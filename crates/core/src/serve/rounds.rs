@@ -14,6 +14,7 @@ use super::Env;
 use super::agenda::{Agenda, Timed};
 use super::hot::{Asker, Memory, Standing};
 use crate::context::pace::RealTime;
+use crate::placement::REGION_MS;
 use crate::types::{Id, Recent, Record, Ticket, Time, kept, secs};
 
 /// However many readers a key has here, it gets about this many rounds in one timeout.
@@ -34,6 +35,20 @@ pub(super) enum Reader {
     Client { ticket: Ticket, key: Bytes, is_counted: bool, wants_value: bool },
     /// Another node's get.
     Peer(Asker),
+}
+
+impl Reader {
+    /// Only a remote reader passes over the hubs of its own place, and it has no time left to wait for company.
+    fn has_come_far(&self, env: &Env) -> bool {
+        let Reader::Peer(asker) = self else { return false };
+        let places =
+            env.ring.peer(asker.contact.id()).and_then(|peer| peer.position().zip(env.cx.me.position()));
+        places.is_some_and(|(other, own)| own.distance_ms(other) > REGION_MS)
+    }
+}
+
+fn granted_turn(env: &Env, id: Id) -> Time {
+    env.grants.next_round(id, env.cx.config.replicas).max(env.cx.now)
 }
 
 pub(super) struct Round {
@@ -117,14 +132,16 @@ impl Rounds {
 
     pub fn join(&mut self, env: &mut Env, id: Id, reader: Reader, deadline: RealTime) {
         let may_be_stale = !kept("a-hub-reads-after-the-question") && matches!(reader, Reader::Peer { .. });
+        let latest = if reader.has_come_far(env) { granted_turn(env, id) } else { Time::NEVER };
         if let Some((tag, _)) = self.last(id).filter(|(_, round)| !round.has_begun || may_be_stale) {
             self.rounds.update(tag, |round| {
+                round.begin_at = round.begin_at.min(latest);
                 round.readers.push((reader, deadline));
                 round.has_latecomers = true;
             });
             return;
         }
-        let (tag, begin_at) = (env.cx.next_serial(), self.next_turn(env, id));
+        let (tag, begin_at) = (env.cx.next_serial(), self.next_turn(env, id).min(latest));
         let readers = vec![(reader, deadline)];
         self.insert(tag, Round { id, readers, begin_at, has_begun: false, has_latecomers: false });
     }
@@ -136,7 +153,7 @@ impl Rounds {
 
     /// When a key's next round may begin. The longer the oldest has been overdue, the fewer follow it.
     fn next_turn(&self, env: &Env, id: Id) -> Time {
-        let granted = env.grants.next_round(id, env.cx.config.replicas).max(env.cx.now);
+        let granted = granted_turn(env, id);
         let mut begun = self.of_key(id).filter(|round| round.has_begun);
         let Some(oldest) = begun.next().filter(|round| round.is_worth_sharing(env)) else { return granted };
         let timeout = env.cx.links.stranger_timeout();

@@ -1,5 +1,7 @@
 //! The replication protocol's messages, by the role that receives them.
 
+use std::time::Duration;
+
 use minicbor::{Decode, Encode};
 
 use super::RingTime;
@@ -228,6 +230,24 @@ pub struct Report {
     #[n(7)] pub grant: Option<Grant>,
     /// The member has no state because this epoch is sealed. It reports again, unasked, once that has ended.
     #[n(8)] pub sealed: Option<u64>,
+    /// What it holds meanwhile. A reader of 0.3.0 would take it for any other state.
+    #[n(9)] pub sealed_state: Option<Box<SealedState>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct SealedState {
+    #[n(0)] pub state: KeyState,
+    #[n(1)] pub next: NextRoster,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct NextRoster {
+    #[n(0)] pub nonce: u64,
+    #[n(1)] pub size: u8,
+    /// The present seats whose runs it keeps, as a bit set.
+    #[n(2)] pub stays: u32,
 }
 
 impl Report {
@@ -240,8 +260,8 @@ impl Report {
 
     /// One with nothing in it, which is how a busy member refuses.
     pub(crate) fn empty(tag: u64, grant: Option<Grant>) -> Report {
-        let (state, record, route, is_blank, sealed) = Default::default();
-        Report { tag, state, record, route, is_hot: grant.is_some(), is_blank, grant, sealed }
+        let (state, record, route, is_blank, sealed, sealed_state) = Default::default();
+        Report { tag, state, record, route, is_hot: grant.is_some(), is_blank, grant, sealed, sealed_state }
     }
 }
 
@@ -258,6 +278,12 @@ pub struct Grant {
 impl Grant {
     /// So many of each 255 readers count as remote. A detour leaves the others out of the tail.
     pub(crate) const REMOTE: u8 = 76;
+    /// About what hubs leave between their reads anyway.
+    pub(crate) const EASY_GAP: Duration = Duration::from_millis(30);
+
+    pub(crate) fn strain(self) -> Duration {
+        Duration::from_millis(self.gap_ms.into()).saturating_sub(Grant::EASY_GAP)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]

@@ -50,6 +50,7 @@ fn a_get() {
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
     let report = Report {
+        sealed_state: None,
         tag: 1,
         state,
         record: Some(record()),

@@ -34,9 +34,9 @@ impl Confirmation {
         Confirmation { tag, began: env.cx.now, votes, answers, resend_at }
     }
 
-    /// Above every serial before it once a quorum has answered, and until then zero.
+    /// Above every serial once a quorum has answered, and until then zero.
     pub fn confirmed(&self, claim: &Claim) -> u64 {
-        if claim.has_written(self.votes) { self.tag } else { 0 }
+        if claim.has_written(self.votes) { u64::MAX } else { 0 }
     }
 
     /// Takes a member's answer to any beat. Returns whether it completes this round's quorum.

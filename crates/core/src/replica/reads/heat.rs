@@ -76,8 +76,8 @@ impl Heat {
         let share = self.share(cx, read.id);
         let key = self.keys.entry(read.id).or_default();
         let readers = if is_repeat { 0 } else { read.readers.unwrap_or(1).into() };
-        let strangers = if key.is_hot || read.readers.is_some() { 0 } else { readers };
-        self.crowd.add(now, strangers, if key.is_hot { readers } else { 0 });
+        let is_plain = !(key.is_hot || read.readers.is_some() || is_repeat);
+        self.crowd.add(now, is_plain.then_some(from), if key.is_hot { readers } else { 0 });
         let gets = key.gets.add(now, readers);
         if read.readers.is_some() && key.is_hot {
             key.paced.insert(from);
@@ -114,7 +114,7 @@ impl Heat {
         };
         let for_router =
             if ring_size < tuning.crowded_ring_min { 1.0 } else { self.crowd.direct(tuning, ring_size) };
-        (treatment, Some(key.grant(share, for_router.min(share / 2.0 / direct_len))))
+        (treatment, Some(key.grant(share, direct_len, for_router)))
     }
 
     /// Bytes a second: what other hot keys leave, and at least an equal part.
@@ -157,12 +157,15 @@ impl Heat {
 }
 
 impl Key {
-    /// Direct readers may have half of the share, and those that keep to grants split the rest. Neither figure
-    /// follows from how well the last grant was used, so they can't swing.
-    fn grant(&self, share: f32, direct: f32) -> Grant {
+    /// Direct readers may have half of the share, or what bare stamps for the hubs leave of it. Those that keep to
+    /// grants split the rest. Neither figure follows from how well the last grant was used, so they can't swing.
+    fn grant(&self, share: f32, direct_len: f32, for_router: f32) -> Grant {
         let for_paced = (share - (self.len.per_second - self.paced_len.per_second)).max(share / 2.0);
         let reply_len = self.paced_len.per_second / self.paced_reads.per_second.max(f32::MIN_POSITIVE);
         let readers = self.paced.len().max(self.paced_earlier) as f32;
+        let stamps_len = readers * SHORT_MESSAGE_LEN as f32 / Grant::EASY_GAP.as_secs_f32();
+        let for_direct = (share - stamps_len).clamp(0.0, share / 2.0);
+        let direct = for_router.min(for_direct / direct_len);
         Grant {
             gap_ms: GAP_MAX_MS.min((1000.0 * readers * reply_len / for_paced) as u16),
             direct: (f32::from(u8::MAX) * direct) as u8,
@@ -183,11 +186,19 @@ mod tests {
         heat: Heat,
         ring_size: usize,
         sent_len: usize,
+        /// How many nodes take turns to read, hubs aside.
+        entry_nodes: u64,
     }
 
     impl Member {
         fn of_ring(ring_size: usize) -> Member {
-            Member { bench: Bench::new(), heat: Heat::default(), ring_size, sent_len: 0 }
+            Member {
+                bench: Bench::new(),
+                heat: Heat::default(),
+                ring_size,
+                sent_len: 0,
+                entry_nodes: ring_size as u64,
+            }
         }
 
         /// A read by that hub, or else by a reader that has one to turn to.
@@ -197,8 +208,8 @@ mod tests {
                 readers: hub.map(|_| 1),
                 ..Read::of_route(1, Id(key), false)
             };
-            let (treatment, grant) =
-                self.heat.admit(&self.bench.cx, Id(hub.unwrap_or(0)), &read, self.ring_size, false);
+            let from = Id(hub.unwrap_or_else(|| self.bench.cx.rng.u64(..self.entry_nodes).into()));
+            let (treatment, grant) = self.heat.admit(&self.bench.cx, from, &read, self.ring_size, false);
             let value = vec![0; RECORD_LEN].into();
             let record = Some(Record::new("".into(), value, Version { boot: Boot(1), serial: 1 }))
                 .filter(|_| treatment != Treatment::Refuse);
@@ -284,5 +295,14 @@ mod tests {
         assert!(grant_after(20_000, 3, &[50, 8]).is_some());
         assert_eq!(grant_after(20_000, 3, &[50, 3]), None);
         assert!((15..=19).contains(&grant_after(20_000, 0, &[3_000]).unwrap().direct));
+    }
+
+    #[test]
+    fn two_gateways_are_no_crowd() {
+        let mut member = Member { entry_nodes: 2, ..Member::of_ring(20_000) };
+        member.run(100, |member, nth| {
+            (0..3).for_each(|other| _ = member.read(1_000 + 10 * nth + other, None));
+            assert_eq!(member.read(1, None).1, None);
+        });
     }
 }

@@ -68,8 +68,11 @@ impl Reads {
             let short = report.record.as_ref().filter(|record| env.cx.config.tuning.is_short(record));
             // The reader of a restless key can't know whose version it will need.
             let noted = Read { is_far: read.is_far && !is_repeat, ..read };
-            if self.versions.note(from, noted, short, env.cx.now) && (has_room || read.is_far) {
-                len_max = short_max;
+            let is_at_ease = has_room || read.is_far && grant.is_none_or(|grant| grant.strain().is_zero());
+            match self.versions.note(from, noted, short, env.cx.now) {
+                true if is_repeat => len_max = 0,
+                true if is_at_ease => len_max = short_max,
+                _ => {}
             }
             let is_due = short.is_some_and(|record| len_max > 0 && Some(record.version) != read.have);
             if is_due
@@ -97,12 +100,12 @@ impl Reads {
 
 /// Puts what this node holds into a report, and returns what must be synced before it is sent.
 fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
-    let own = env.disk.cell(read.id)?;
+    let mut own = env.disk.cell(read.id)?;
     let is_assumed = |roster: &Roster| read.assumed == fingerprint(roster.seats.iter().map(|seat| seat.id()));
     let (holding, barrier) = env.disk.holding_to_report(read.id);
     if let Some(holding) = holding {
         report.is_blank = holding.blank;
-        if let Some((state, cell)) = holding.report(&env.cx.me, || own) {
+        if let Some((state, cell)) = holding.report(&env.cx.me, || std::mem::take(&mut own)) {
             (report.state, report.record) = (Some(state), record_unless_had(cell, state.content, None));
             // A route is five reports long, so a member with a state sends it only if it was asked for bytes.
             let knows_owner = read.owner == Some(holding.roster.owner(holding.promised).1);
@@ -111,6 +114,10 @@ fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
             }
         } else if holding.seal_state.seal.is_some() && holding.superseded.is_none() {
             report.sealed = Some(holding.roster.epoch);
+            if let Some((sealed, cell)) = holding.report_under_seal(&env.cx.me, own) {
+                report.record = record_unless_had(cell, sealed.state.content, None);
+                report.sealed_state = Some(sealed.into());
+            }
         }
     }
     report.route =

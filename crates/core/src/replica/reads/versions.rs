@@ -54,17 +54,26 @@ impl Versions {
             key.sent_to.clear();
         }
         let is_restless = key.has_changed(RESTLESS_WRITES, now);
-        while key.far_reads.pop_front_if(|(at, ..)| now - *at > UNSETTLED).is_some() {}
-        key.far_reads.extend((read.is_far && !is_restless).then_some((now, *reader, read)));
+        while key.far_reads.pop_front_if(|(at, ..)| now - *at > LATELY).is_some() {}
+        if read.is_far {
+            // A reader's earlier gets hear its later ones' reports.
+            key.far_reads.retain(|(_, other, _)| other != reader);
+            key.far_reads.push_back((now, *reader, read));
+        }
         is_restless
     }
 
-    /// The far readers that may have found this write at other members, and here the one before it.
+    /// The far readers that may have found this write at other members, and here the one before it. Those of a
+    /// restless key may have found any of the next few, so their second reports wait for all of those.
     pub fn note_write(&mut self, id: Id, now: Time) -> Vec<(Contact, Read)> {
         if self.0.peek(&id).is_none_or(|key| key.far_reads.is_empty()) {
             return Vec::new();
         }
-        let reads = self.touch(id).far_reads.drain(..).filter(|(at, ..)| now - *at <= UNSETTLED);
+        let key = self.touch(id);
+        let ages =
+            if key.has_changed(RESTLESS_WRITES, now) { UNSETTLED..LATELY } else { Duration::ZERO..UNSETTLED };
+        let due = key.far_reads.partition_point(|(at, ..)| now - *at >= ages.start);
+        let reads = key.far_reads.drain(..due).filter(|(at, ..)| now - *at <= ages.end);
         reads.map(|(_, reader, read)| (reader, read)).collect()
     }
 

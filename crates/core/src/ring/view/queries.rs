@@ -146,6 +146,15 @@ impl View {
         since.filter(|_| !peer.intake.is_closed())
     }
 
+    /// The nodes of a span that have gone within the hour and are not back, each with when.
+    pub fn absent_within(&self, span: Span) -> impl Iterator<Item = (&Peer, Time)> {
+        self.table.absent.within(span).map(|absence| (&absence.peer, absence.since))
+    }
+
+    pub fn is_absent(&self, id: Id) -> bool {
+        self.table.absent.get(id).is_some()
+    }
+
     pub fn weather(&self) -> &Weather {
         &self.weather
     }

@@ -140,7 +140,7 @@ impl Gets {
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
         let hot = self.reads.get(report.tag).filter(|_| report.is_hot);
-        let is_refusal = report.state.is_none();
+        let is_refusal = report.state.is_none() && report.sealed_state.is_none();
         self.reads.handle_report(env, from, report);
         let Some(Read { tag, id, may_be_shed, .. }) = hot else { return };
         let direct = env.grants.direct(id).unwrap_or_default();

@@ -2,8 +2,9 @@
 
 use crate::rules::Votes;
 use crate::rules::proof::proven;
+use crate::rules::proof::sealed::proven_under_seal;
 use crate::types::{Ballot, Contact, Record, Version, majority};
-use crate::wire::{Content, KeyState};
+use crate::wire::{Content, KeyState, SealedState};
 
 const REPORTS_MAX: usize = 32;
 
@@ -25,6 +26,9 @@ pub(super) struct Evidence {
     /// Whether some report was not a fresh member's, or differed from another.
     is_mixed: bool,
     is_sealed: bool,
+    /// What sealed members hold, and what that proves together with the rest.
+    sealed: Vec<SealedState>,
+    proven_under_seal: Vec<Content>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -67,6 +71,20 @@ impl Evidence {
             self.proven = proven(&self.states).collect();
             self.proven.dedup();
         }
+        self.prove_under_seal();
+    }
+
+    pub fn add_sealed(&mut self, state: Option<&SealedState>) {
+        if let Some(state) = state.filter(|it| !self.sealed.contains(it) && self.sealed.len() < REPORTS_MAX) {
+            self.sealed.push(*state);
+            self.prove_under_seal();
+        }
+    }
+
+    fn prove_under_seal(&mut self) {
+        if let Some(last) = self.sealed.last() {
+            self.proven_under_seal = proven_under_seal(&self.states, &self.sealed, last);
+        }
     }
 
     /// Notes that an epoch is about to end.
@@ -90,10 +108,12 @@ impl Evidence {
 
     pub fn finding(&self) -> Finding {
         let mut finding = Finding::Unproven;
-        for &content in &self.proven {
+        for &content in self.proven.iter().chain(&self.proven_under_seal) {
             let Content::Present { version, .. } = content else { return Finding::Proven(None) };
             match self.record(version) {
                 Some(record) => return Finding::Proven(Some(record.clone())),
+                // Sealed members are not asked for a record, as they will report again.
+                None if !self.proven.contains(&content) => {}
                 None => finding = Finding::Lacking(content),
             }
         }
@@ -107,7 +127,7 @@ impl Evidence {
 
     /// Whether no member is known to hold what could be answered without more bytes.
     pub fn lacks_record(&self) -> bool {
-        !self.states.iter().any(|state| match state.content {
+        !self.states.iter().chain(self.sealed.iter().map(|it| &it.state)).any(|state| match state.content {
             Content::Present { version, .. } => self.record(version).is_some(),
             content => content == Content::Absent,
         })

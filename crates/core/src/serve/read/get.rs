@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::digs::Digs;
 use super::evidence::{Evidence, Finding};
+use super::mending;
 use super::room::RECORD_LEN_MAX;
 use crate::context::links::backoff;
 use crate::serve::agenda::Timed;
@@ -14,7 +15,7 @@ use crate::serve::grants::Turn;
 use crate::serve::paths::{Fanout, Path};
 use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
-use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, Version, ms, secs};
+use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, Version, majority, ms, secs};
 use crate::wire::{Class, Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
@@ -69,10 +70,12 @@ pub(super) struct Get {
     evidence: Evidence,
     /// The members that were asked for the record. The first sends it if there is room.
     sources: Vec<Id>,
-    /// The members that were asked again for lagging.
+    /// The members that were asked again, for lagging or for being late.
     prompted: Vec<Id>,
     asked_at: Time,
     retries: u32,
+    /// Whether the range has lost a member lately.
+    is_mending: bool,
     has_asked_owner: bool,
 }
 
@@ -99,6 +102,7 @@ impl Get {
             prompted: Vec::new(),
             asked_at: env.cx.now,
             retries: 0,
+            is_mending: false,
             has_asked_owner: false,
         };
         cached.into_iter().for_each(|record| get.evidence.add_record(record));
@@ -121,14 +125,37 @@ impl Get {
     }
 
     fn ask_first(&mut self, env: &mut Env) {
+        let doubtful = mending::widen(env, &mut self.search, self.read.id);
+        self.is_mending = doubtful.is_some();
+        let doubtful = doubtful.unwrap_or_default();
         let (members, id) = (&mut self.search.nodes, self.read.id);
         let is_resting = |member: &Candidate| !env.grants.allows(id, member.id(), Turn::First, env.cx.now);
-        members.sort_by_key(|member| (is_resting(member), member.path.rank(member.id(), id)));
+        members.sort_by_key(|member| {
+            (
+                is_resting(member),
+                member.path.is_unresponsive,
+                doubtful.contains(&member.id()),
+                member.path.rank(member.id(), id),
+            )
+        });
         let paths: Vec<Path> = members.iter().map(|member| member.path).collect();
         env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
-        let fanout = Fanout::over(&paths, self.read.is_far);
-        self.sources =
-            fanout.pick_sources(paths.len(), &mut env.cx.rng).map(|rank| members[rank].id()).collect();
+        let mut fanout = Fanout::over(&paths, self.read.is_far);
+        // Its spares may be dead or lack the records, and to find that out would take a round trip for each.
+        if self.is_mending {
+            (fanout.asked, fanout.sources) = (paths.len(), fanout.sources.max(2));
+        }
+        // A record is five reports long, so it is left to the members whose lines have room.
+        let mut ranks = Vec::from_iter(fanout.pick_sources(paths.len(), &mut env.cx.rng));
+        let (count, strain) = (ranks.len(), |rank: &usize| env.grants.strain(id, members[*rank].id()));
+        if ranks.iter().any(|rank| !strain(rank).is_zero()) {
+            let is_fit = |it: &Candidate| !is_resting(it) && !it.path.is_unresponsive;
+            let others =
+                Vec::from_iter((0..fanout.asked).filter(|it| !ranks.contains(it) && is_fit(&members[*it])));
+            ranks.extend(others);
+            ranks.sort_by_key(strain);
+        }
+        self.sources = ranks[..count].iter().map(|rank| members[*rank].id()).collect();
         self.read.is_far = fanout.is_far;
         self.state = State::Asking(fanout);
         self.ask(env, |rank, _| rank < fanout.asked);
@@ -146,6 +173,7 @@ impl Get {
                     Some(0) if self.room >= RECORD_LEN_MAX => u32::MAX,
                     Some(0) => env.cx.config.tuning.short_record_max.max(self.room as u32),
                     None if self.evidence.is_unanimous() => 0,
+                    None if !env.grants.strain(self.read.id, member.id()).is_zero() => 0,
                     _ => env.cx.config.tuning.short_record_max,
                 };
                 let read = self.read(len_max);
@@ -193,9 +221,24 @@ impl Get {
         let late = self.search.nodes.iter().filter(|member| member.is_late(now)).count();
         let asked = if self.evidence.is_unanimous() { fanout.asked + late } else { usize::MAX };
         self.ask(env, |rank, member| rank < asked && member.is_unasked());
-        if asked < self.search.nodes.len() || self.evidence.lacks_record() {
-            let times = self.search.nodes.iter().filter_map(Candidate::late_at);
-            self.hedge_at = times.filter(|at| *at > now).min().unwrap_or(Time::NEVER);
+        if self.is_mending || self.search.nodes.len() - late <= majority(env.cx.config.replicas.into()) {
+            let is_due = |it: &&Candidate| it.is_late(now) && !it.path.is_unresponsive;
+            let due = Vec::from_iter(self.search.nodes.iter().filter(is_due).map(|it| it.contact));
+            due.into_iter().for_each(|member| self.prompt(env, member));
+        }
+        let times = self.search.nodes.iter().filter_map(Candidate::late_at);
+        self.hedge_at = times.filter(|at| *at > now).min().unwrap_or(Time::NEVER);
+    }
+
+    /// Asks a member a second time, ahead of the timeout.
+    fn prompt(&mut self, env: &mut Env, member: Contact) {
+        if !self.prompted.contains(&member.id())
+            && env.grants.take(self.read.id, member.id(), Turn::Again, env.cx.now)
+        {
+            self.prompted.push(member.id());
+            let is_lacking = self.evidence.lacks_record() || self.evidence.want().is_some();
+            let len_max = if is_lacking { env.cx.config.tuning.short_record_max } else { 0 };
+            env.cx.send(&member, self.read(len_max));
         }
     }
 
@@ -215,6 +258,7 @@ impl Get {
             // The next nearest takes its place.
             self.search.nodes.sort_by_key(|member| member.id() == from.id());
         } else {
+            self.evidence.add_sealed(report.sealed_state.as_deref());
             self.evidence.add(from.contact, report.state, report.record);
         }
         let step = match self.evidence.finding() {
@@ -250,6 +294,7 @@ impl Get {
 
     /// Takes a report that was made for a later get of the same key, and so after this one began.
     pub fn overhear(&mut self, from: &Sender, report: &Report) -> Step {
+        self.evidence.add_sealed(report.sealed_state.as_deref());
         self.evidence.add(from.contact, report.state, report.record.clone());
         match self.evidence.finding() {
             Finding::Proven(record) => Step::Done(record),
@@ -260,6 +305,7 @@ impl Get {
     /// A member sends its roster when the get assumed other members.
     fn follow_route(&mut self, env: &mut Env, route: &Route) {
         self.search.add_route(env, route);
+        self.is_mending |= route.roster.seats.iter().any(|seat| env.ring.is_absent(seat.id()));
         match self.state {
             // After an outage nearly every guess is a little off, so only the nearest of the true members are added.
             State::Asking(fanout) if env.cx.links.policy().asks_sparingly => {
@@ -267,7 +313,8 @@ impl Get {
                 self.search
                     .nodes
                     .sort_by_key(|it| (!is_seated(it.id()), it.path.rank(it.id(), self.read.id)));
-                self.ask(env, |rank, member| rank < fanout.asked && member.is_unasked());
+                let asked = if self.is_mending { route.roster.seats.len() } else { fanout.asked };
+                self.ask(env, |rank, member| rank < asked && member.is_unasked());
             }
             _ => self.ask_the_rest(env),
         }
@@ -277,16 +324,7 @@ impl Get {
     fn seek_proof(&mut self, env: &mut Env) -> Step {
         if env.cx.links.policy().asks_sparingly {
             let laggards: Vec<Contact> = self.evidence.laggards().collect();
-            for laggard in laggards {
-                if !self.prompted.contains(&laggard.id())
-                    && env.grants.take(self.read.id, laggard.id(), Turn::Again, env.cx.now)
-                {
-                    self.prompted.push(laggard.id());
-                    let is_lacking = self.evidence.lacks_record() || self.evidence.want().is_some();
-                    let len_max = if is_lacking { env.cx.config.tuning.short_record_max } else { 0 };
-                    env.cx.send(&laggard, self.read(len_max));
-                }
-            }
+            laggards.into_iter().for_each(|laggard| self.prompt(env, laggard));
         }
         let is_expected =
             |member: &Candidate| member.is_awaited && !env.cx.links.is_unresponsive(member.id(), env.cx.now);

@@ -3,6 +3,7 @@
 mod digs;
 mod evidence;
 mod get;
+mod mending;
 mod room;
 #[cfg(test)]
 mod tests;

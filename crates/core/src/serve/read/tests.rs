@@ -7,7 +7,7 @@ use super::{Progress, Reads};
 use crate::serve::agenda::Timed;
 use crate::serve::bench::{Bench, TAG, key, node, record, report};
 use crate::types::{Boot, Id, Record, Sender, Time, ms};
-use crate::wire::{Content, Grant, Message, Read, Report, ToMember};
+use crate::wire::{Content, Grant, Message, NextRoster, Read, Report, SealedState, ToMember};
 
 fn read(tag: u64) -> Read {
     Read::of_route(tag, key(), false)
@@ -241,4 +241,17 @@ fn a_proven_get_waits_for_its_bytes_and_never_goes_to_the_owner() {
     let (mut bench, mut get) = begin(None);
     hear(&mut bench, &mut get, &[0, 1, 2, 3], 1);
     assert!((0..6).all(|_| time_out(&mut bench, &mut get) == Step::Waiting));
+}
+
+#[test]
+fn sealed_members_prove_an_answer_only_as_a_majority_of_the_next_roster() {
+    let (mut bench, mut get) = begin(Some(record(1)));
+    hear(&mut bench, &mut get, &[0, 1], 1);
+    let steps = [(2, 8), (3, 9), (4, 9), (5, 9)].map(|(seat, nonce)| {
+        let next = NextRoster { nonce, size: 7, stays: 0b111_1110 };
+        let sealed_state = report(seat, 1).state.map(|state| SealedState { state, next }.into());
+        let report = Report { sealed: Some(1), sealed_state, ..Report::empty(TAG, None) };
+        get.handle_report(&mut bench.env(), &node(seat), report)
+    });
+    assert_eq!(steps, [Step::Waiting, Step::Waiting, Step::Waiting, Step::Done(Some(record(1)))]);
 }
