@@ -60,12 +60,16 @@ struct Proposal {
     len: usize,
     /// When it was, or will be, first sent.
     sent_at: Time,
+    last_sent_at: Time,
     tries: u32,
     /// Whether it was sent again after some had answered. Later answers are then likelier to be to that copy.
     has_met_loss: bool,
     resend_at: Time,
     give_up_at: Time,
 }
+
+/// For each member: when the latest proposal that it has voted for was sent, and when its last vote came.
+type Paces = FxHashMap<Id, (Time, Time)>;
 
 /// A key that has proposals.
 #[derive(Default)]
@@ -81,6 +85,7 @@ struct Key {
 pub(super) struct Proposals {
     by_seq: BTreeMap<u64, Proposal>,
     keys: FxHashMap<Id, Key>,
+    paces: Paces,
     /// For the caller to send.
     pub outcomes: Vec<(Client, Outcome)>,
     pub held_len: usize,
@@ -108,7 +113,7 @@ fn payload_len(accept: &Accept) -> usize {
 }
 
 impl Proposal {
-    fn send(&mut self, env: &mut Env, is_overtaken: bool) {
+    fn send(&mut self, env: &mut Env, is_overtaken: bool, paces: &Paces) {
         let ballot = self.accept.order.ballot;
         self.accept.leg.get_or_insert_with(|| env.logbooks.own(&self.roster, ballot).next_leg());
         if self.tries == 0 && env.cx.links.policy().paces_writes {
@@ -117,25 +122,40 @@ impl Proposal {
         }
         let lacks_it =
             |seat: &u8| !self.votes.has(*seat) && !env.cx.is_me(&self.roster.seats[usize::from(*seat)]);
-        let seats = SmallVec::<[u8; 8]>::from_iter((0..self.roster.size()).filter(lacks_it));
+        let mut seats = SmallVec::<[u8; 8]>::from_iter((0..self.roster.size()).filter(lacks_it));
         let timeout = |seat: &u8| env.cx.links.timeout(self.roster.seats[usize::from(*seat)].id());
         let mut timeouts = SmallVec::<[_; 8]>::from_iter(seats.iter().map(timeout));
-        // A vote for a later state counts for this one.
-        let is_needless = is_overtaken
-            && self.tries > 0
-            && self.abridged.is_some()
-            && self.unabridged_for == 0
-            && self.accept.swapped.is_empty();
-        let transfer =
-            self.send_to(env, if is_needless { &[] } else { &seats }) + env.cx.budget.wait(Class::Write);
+        if self.tries > 0 && env.cx.links.policy().paces_writes && self.parcel.is_none() {
+            // A vote for a later state counts for this one.
+            let is_needless = is_overtaken
+                && self.unabridged_for == 0
+                && (self.is_chosen() || self.accept.swapped.is_empty());
+            seats.retain(|seat| !is_needless && self.seems_lost(env, *seat, paces));
+        }
+        if !seats.is_empty() {
+            self.last_sent_at = env.cx.now;
+        }
+        let transfer = self.send_to(env, &seats) + env.cx.budget.wait(Class::Write);
         // Until it is chosen, a write waits for no member that a quorum can do without.
         timeouts.sort_unstable();
         let spare = if self.is_chosen() { 0 } else { self.roster.seats.len().saturating_sub(3) / 2 };
         let timeout = timeouts.iter().rev().nth(spare).copied().unwrap_or_default();
         let timeout = timeout.max(env.cx.links.stranger_timeout() / 2);
         self.resend_at = env.cx.wake_after(backoff(timeout, self.tries / 2) + transfer);
-        self.has_met_loss |= self.tries > 0 && timeouts.len() + 1 < self.roster.seats.len();
+        self.has_met_loss |=
+            self.tries > 0 && !seats.is_empty() && timeouts.len() + 1 < self.roster.seats.len();
         self.tries += 1;
+    }
+
+    /// A member that is still voting for earlier proposals is only far, or behind a queue that a copy would lengthen.
+    fn seems_lost(&self, env: &Env, seat: u8, paces: &Paces) -> bool {
+        let member = self.roster.seats[usize::from(seat)].id();
+        let (reached, voted_at) = paces.get(&member).copied().unwrap_or_default();
+        let is_silent =
+            voted_at <= self.last_sent_at || env.cx.now - voted_at >= env.cx.links.timeout(member);
+        let is_wanted =
+            !self.is_chosen() || self.tries + 1 >= TRIES_FOR_ALL && env.ring.dead_since(member).is_none();
+        reached > self.last_sent_at || is_silent && is_wanted
     }
 
     /// Returns how long that should take.
@@ -235,6 +255,7 @@ impl Proposals {
             first_seq: seq,
             previous,
             sent_at: now,
+            last_sent_at: now,
             tries: 0,
             has_met_loss: false,
             resend_at: now,
@@ -248,7 +269,7 @@ impl Proposals {
         proposal.resend_at = proposal.sent_at;
         if env.cx.is_due(proposal.sent_at) {
             proposal.sent_at = now;
-            proposal.send(env, false);
+            proposal.send(env, false, &self.paces);
         }
         self.held_len += proposal.len;
         self.by_seq.insert(seq, proposal);
@@ -309,6 +330,10 @@ impl Proposals {
             self.by_seq.get(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
         if (proposal.roster.keeps_trails() || salt.is_some()) && salt != salt_of(&proposal.accept) {
             return None;
+        }
+        if env.cx.links.policy().paces_writes {
+            let (reached, voted_at) = self.paces.entry(from.id()).or_default();
+            (*reached, *voted_at) = (proposal.sent_at.max(*reached), env.cx.now);
         }
         // A loss would pass for a long round trip, and put off the next resend.
         if !proposal.votes.has(vote.seat) && !proposal.has_met_loss && proposal.is_short() {
@@ -440,10 +465,11 @@ impl Proposals {
             if !is_given_up
                 && (write.tries == 0 || env.cx.has_room_or_defers(Class::Write, &mut write.resend_at))
             {
-                write.send(env, overtaken.contains(seq));
+                write.send(env, overtaken.contains(seq), &self.paces);
             }
         }
         self.end(|write| now >= write.give_up_at, |_| Outcome::Lost);
+        self.paces.retain(|_, (_, voted_at)| now - *voted_at < WRITE_TIME_MAX);
         let time_max = OVERDUE_MIN.max(self.usual_time * 3 / 2);
         let unchosen = || self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short());
         let overdue = unchosen().filter(|write| write.tries > 1 && now - write.sent_at > time_max).count();
