@@ -102,11 +102,12 @@ impl Replica {
                 env.send_synced(env.disk.run_barrier(), &from.contact, ToOwner::Volunteer(env.cx.me.clone()));
             }
             Message::Member(mut message) => {
-                if let ToMember::Accept(accept) = &mut message
-                    && !member::restore(env, &from.contact, accept)
-                {
-                    return;
-                }
+                let sender = match &mut message {
+                    ToMember::Accept(accept) => strays::follow_passage(env, from, accept)
+                        .filter(|owner| member::restore(env, &owner.contact, accept)),
+                    _ => Some(*from),
+                };
+                let Some(from) = &sender else { return };
                 if let ToMember::Installed { roster, .. } = &message
                     && roster.seat_of(env.cx.me.id()).is_some()
                 {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::replica::env::Env;
 use crate::types::{Id, Recent, Record, Sender, Time, codec, secs};
-use crate::wire::{Accept, Class, Message, ToMember};
+use crate::wire::{Accept, Class, Message, Passage, ToMember};
 
 /// By then the write has been given up, and the copy would only pass for a sign of its owner's life.
 const LIFE: Duration = secs(12);
@@ -52,5 +52,22 @@ impl Strays {
             env.cx.send_direct(&env.latest_contact(peer), relayed);
         }
         self.0.remove(&id, |_| 1);
+    }
+}
+
+/// Passes an accept on at once, if its owner asks for that. Returns who sent it first.
+pub(super) fn follow_passage(env: &mut Env, from: &Sender, accept: &mut Accept) -> Option<Sender> {
+    let Some(passage) = accept.passage.take() else { return Some(*from) };
+    let roster = env.known_route(accept.id).map(|route| route.roster);
+    match *passage {
+        Passage::FromOwner(owner) => roster?.seat_of(from.id()).map(|_| owner),
+        Passage::ToSeat(seat) => {
+            let roster = roster.filter(|roster| roster.epoch == accept.order.ballot.epoch);
+            if let Some(next) = roster.as_ref().and_then(|roster| roster.seats.get(usize::from(seat))) {
+                let copy = Accept { passage: Some(Passage::FromOwner(*from).into()), ..accept.clone() };
+                env.cx.send(&env.latest_contact(next), ToMember::Accept(copy.into()));
+            }
+            Some(*from)
+        }
     }
 }

@@ -29,7 +29,7 @@ impl Features {
     pub const RELAYS: Features = Features(1 << 35);
     /// It keeps the pedigrees of records that have no trail.
     pub const PEDIGREES: Features = Features(1 << 48);
-    /// It fills in what an accept leaves out.
+    /// It fills in what an accept leaves out, and passes one on when asked.
     pub const OMISSIONS: Features = Features(1 << 49);
 
     /// All that this version has.

@@ -427,13 +427,22 @@ pub struct Accept {
     #[n(7)] pub pedigree: Option<Pedigree>,
     /// With this, the record is not yet whole.
     #[n(8)] pub omission: Option<Box<super::Omission>>,
+    #[n(9)] pub passage: Option<Box<Passage>>,
+}
+
+/// A busy owner spares its line by having some members pass an accept on to the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Passage {
+    #[n(0)] ToSeat(#[n(0)] u8),
+    #[n(1)] FromOwner(#[n(0)] crate::types::Sender),
 }
 
 impl Accept {
     pub fn new(order: Order, id: Id, record: Option<Record>) -> Accept {
-        let (receipts, mark, swapped, leg, pedigree, omission) = Default::default();
+        let (receipts, mark, swapped, leg, pedigree, omission, passage) = Default::default();
         let record = record.map(|record| record.with_pedigree(None));
-        Accept { order, id, record, receipts, mark, swapped, leg, pedigree, omission }
+        Accept { order, id, record, receipts, mark, swapped, leg, pedigree, omission, passage }
     }
 }
 

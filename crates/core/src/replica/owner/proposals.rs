@@ -16,9 +16,9 @@ use crate::replica::member;
 use crate::rules::Votes;
 use crate::rules::descent::{Unchosen, salt_of};
 use crate::types::{
-    Ballot, Features, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs,
+    Ballot, Features, Fitness, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs,
 };
-use crate::wire::{Accept, Class, Letter, Outcome, ToMember};
+use crate::wire::{Accept, Class, Letter, Outcome, Passage, ToMember};
 
 /// What holding a request costs besides its own bytes.
 pub(super) const OVERHEAD: usize = 1024;
@@ -33,6 +33,8 @@ const CHOSEN_TIME_MAX: Duration = secs(3);
 const UPLINK_PARTS: u32 = 4;
 /// What an accept takes of the line besides its value, notes and receipts.
 const ACCEPT_LEN: usize = 220;
+/// With so many proposals under way, members pass each on.
+const BUSY_PROPOSALS: usize = 12;
 const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
 /// A key takes no more writes while so many have no quorum, as its record names each.
 const UNCHOSEN_MAX: usize = 256;
@@ -49,6 +51,7 @@ struct Proposal {
     /// The seats, as a bit set, that can't restore that.
     unabridged_for: u32,
     parcel: Option<Parcel>,
+    is_owner_busy: bool,
     roster: Roster,
     votes: Votes,
     /// Empty once there is a quorum. A quorum for a state is one for every write that led to it.
@@ -135,7 +138,8 @@ impl Proposal {
         if !seats.is_empty() {
             self.last_sent_at = env.cx.now;
         }
-        let transfer = self.send_to(env, &seats) + env.cx.budget.wait(Class::Write);
+        let passed_to = self.share_out(env, &mut seats, paces);
+        let transfer = self.send_to(env, &seats, &passed_to) + env.cx.budget.wait(Class::Write);
         // Until it is chosen, a write waits for no member that a quorum can do without.
         timeouts.sort_unstable();
         let spare = if self.is_chosen() { 0 } else { self.roster.seats.len().saturating_sub(3) / 2 };
@@ -158,9 +162,30 @@ impl Proposal {
         reached > self.last_sent_at || is_silent && is_wanted
     }
 
+    /// Takes out the seats that the others are to pass the first copy on to. The nearest quorum stays.
+    fn share_out(&self, env: &Env, seats: &mut SmallVec<[u8; 8]>, paces: &Paces) -> SmallVec<[u8; 8]> {
+        if self.tries > 0 || !self.is_owner_busy || !self.is_short() {
+            return SmallVec::new();
+        }
+        let member = |seat: &u8| env.latest(&self.roster.seats[usize::from(*seat)]);
+        let is_unfit = |member: &Peer| {
+            let is_silent =
+                |(_, voted_at): &(Time, Time)| env.cx.now - *voted_at > env.cx.links.stranger_timeout();
+            member.fitness() != Fitness::Good || paces.get(&member.id()).is_none_or(is_silent)
+        };
+        seats.sort_by_cached_key(|seat| {
+            (is_unfit(&member(seat)), env.cx.links.least_round_trip(&member(seat)))
+        });
+        let direct = seats.len().div_ceil(2);
+        let can_share = seats.iter().all(|seat| member(seat).supports(Features::OMISSIONS))
+            && !seats[..direct].iter().any(|seat| is_unfit(&member(seat)));
+        seats.drain(if can_share { direct } else { seats.len() }..).collect()
+    }
+
     /// Returns how long that should take.
-    fn send_to(&mut self, env: &mut Env, seats: &[u8]) -> Duration {
+    fn send_to(&mut self, env: &mut Env, seats: &[u8], passed_to: &[u8]) -> Duration {
         let (mut copies, mut copy_len, mut covered) = (0, 0, Vec::<Peer>::new());
+        let mut passages = passed_to.iter().map(|seat| Box::new(Passage::ToSeat(*seat)));
         for &index in seats {
             let seat = &self.roster.seats[usize::from(index)];
             let member = env.latest(seat);
@@ -175,7 +200,10 @@ impl Proposal {
             env.cx.send_value(
                 &env.latest_contact(seat),
                 len,
-                Parcel::wrap(parcel, Letter::Accept(accept.clone().into())),
+                Parcel::wrap(
+                    parcel,
+                    Letter::Accept(Accept { passage: passages.next(), ..accept.clone() }.into()),
+                ),
             );
             match parcel {
                 Some(_) => covered.push(member),
@@ -248,6 +276,7 @@ impl Proposals {
             abridged: None,
             unabridged_for: 0,
             parcel: None,
+            is_owner_busy: self.by_seq.len() >= BUSY_PROPOSALS && env.cx.links.policy().passes_writes_on,
             accept,
             roster: claim.roster.clone(),
             votes: Votes::default(),
@@ -374,7 +403,7 @@ impl Proposals {
             None => {
                 let latest = self.by_seq.get_mut(&latest)?;
                 latest.unabridged_for |= 1 << seat;
-                until = until + latest.send_to(env, &[seat]);
+                until = until + latest.send_to(env, &[seat], &[]);
             }
         }
         env.cx.modes.note(Mode::AcceptUnrestored);
