@@ -1,7 +1,7 @@
 //! What a key's writes have changed, so that an accept can [leave out the rest](crate::wire::Omission).
 
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
-use crate::types::{Members, Record, Tick};
+use crate::types::{Change, Edit, Members, Record, Tick, Write};
 use crate::wire::{Accept, Command};
 
 /// From one state of a key to a later one.
@@ -17,6 +17,9 @@ impl Stride {
     pub fn of(command: &Command, tip: Option<&Record>, next: Option<&Record>) -> Stride {
         let named = tip.zip(next).and_then(|(tip, next)| match command {
             _ if tip.version == next.version => Some(Vec::new()),
+            Command::Write(Write { change: Change::Edit(Edit::Members { add, remove }), .. }) => {
+                (tip.is_set() && next.is_set()).then(|| vec![add.clone(), remove.clone()])
+            }
             _ => None,
         });
         Stride { since: tip.and_then(|tip| Some(tip.trail.as_ref()?.last_tick())), named }
