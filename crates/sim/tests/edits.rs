@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use ringkeep_core::{
-    Answer, Change, Edit, Edited, Failure, Members, Request, Response, Tag, Write, parse_integer,
+    Answer, Change, Edit, Edited, Failure, Members, Request, Response, Tag, TagRefusal, Write, parse_integer,
     reserved_key,
 };
 use ringkeep_history::tally::{self, Op, Told};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Machine, Micros, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Machine, Micros, Ring, SECOND, Settings, is};
 
 /// Scans and audits leave reserved keys out, so only this story judges them.
 const COUNTER: u8 = 0;
@@ -145,4 +145,86 @@ fn story(seed: u64) -> Checked {
 #[test]
 fn counters_are_exact_and_sets_complete_whatever_befalls_their_owners() -> Checked {
     (0..32).into_par_iter().try_for_each(story)
+}
+
+/// A member that misses several, or restarts, is sent more until it has caught up.
+#[test]
+fn a_long_set_takes_a_hundred_additions_a_second_on_home_lines() -> Checked {
+    let settings =
+        Settings { replicas: 7, latency: Latency::Wan, uplink_mbit_s: Some(10.0), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..7)?;
+    let owner = owner_of(&mut ring, SET);
+    let [entry, laggard] = [1, 2].map(|after| (owner + after) % 7);
+    let add = |ring: &mut Ring, names: std::ops::Range<u64>| {
+        let names = Vec::from_iter(names.map(|name| format!("/books/OL{name:010}M")));
+        let edit =
+            Edit::Members { add: Members::new(names.iter().map(String::as_bytes)), remove: Members::new([]) };
+        let tag =
+            ring.begin(entry, Request::Write(Write::new(reserved_key(SET), Change::Edit(edit), Vec::new())));
+        ring.watch(tag);
+        tag
+    };
+    add(&mut ring, 0..3000);
+    ring.run_for(5 * SECOND)?;
+    let mut tags = Vec::new();
+    for name in 3000..4000 {
+        match name {
+            3200 => ring.world.screen([laggard], is!(Member(Accept(_)))),
+            3220 => _ = ring.world.lift_snares(),
+            3500 => ring.world.crash(laggard),
+            3700 => ring.world.start(laggard),
+            _ => {}
+        }
+        tags.push(add(&mut ring, name..name + 1));
+        ring.run_for(10 * MS)?;
+    }
+    let waits = ring.waits(&tags)?;
+    assert!(
+        waits.percentile(50) < 500 * MS && waits.longest() < 5 * SECOND,
+        "{:?}",
+        [50, 100].map(|it| waits.percentile(it))
+    );
+    assert_eq!(ring.ask(laggard, Request::Get { key: reserved_key(SET) })?.map(told), Ok(Told::Read(4000)));
+    Ok(())
+}
+
+#[test]
+fn busy_keys_on_home_lines_take_them_through_every_change_of_owner() -> Checked {
+    let settings =
+        Settings { replicas: 7, latency: Latency::Wan, uplink_mbit_s: Some(10.0), ..Settings::default() };
+    let mut ring = Ring::formed(0, settings, 0..10)?;
+    ring.pad_values_to(500);
+    let keys = Vec::from_iter(ring.keys_of(1).take(4));
+    let stream = |ring: &mut Ring, phase: &str| {
+        let mut tags = Vec::new();
+        for key in keys.iter().cycle().take(360) {
+            tags.push(ring.begin_keyed_put(0, key));
+            ring.watch(tags[tags.len() - 1]);
+            ring.run_for(16 * MS)?;
+        }
+        ring.waits(&tags)?;
+        let is_untold =
+            |tag: &&u64| ring.take_watched(**tag) == Some(Err(Failure::Tag(TagRefusal::CannotTell)));
+        assert_eq!(tags.iter().filter(is_untold).count(), 0, "{phase}");
+        Ok(())
+    };
+    for owner in 1..4 {
+        stream(&mut ring, "calm")?;
+        ring.world.crash(owner);
+        stream(&mut ring, "dead")?;
+        ring.world.start(owner);
+        stream(&mut ring, "restarted")?;
+        ring.world.pause(owner);
+        stream(&mut ring, "paused")?;
+        ring.world.resume(owner);
+        stream(&mut ring, "resumed")?;
+        ring.world.cuts.push(Cut::Apart(vec![owner]));
+        stream(&mut ring, "cut off")?;
+        ring.world.cuts.clear();
+        ring.join_at(ring.world.machines[owner + 1].id().next(), 20 + owner);
+        stream(&mut ring, "joined")?;
+        ring.world.leave(owner);
+        stream(&mut ring, "left")?;
+    }
+    Ok(())
 }
