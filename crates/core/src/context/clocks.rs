@@ -8,12 +8,13 @@
 
 use std::time::Duration;
 
+use super::demand::Demand;
 use super::pace::RealTime;
 use crate::types::{Boot, Id, Peer, Recent, least_elsewhere, majority, secs};
 
 /// After this, the allowance for drift would take too much of a write's time.
 const READING_LIFE: Duration = secs(6);
-const RUNS_MAX: usize = 4096;
+const GENERATION_LEN: usize = 4096;
 /// Enough for several rosters of one owner.
 const VOUCHERS_MAX: usize = 32;
 
@@ -32,6 +33,7 @@ struct Clock {
 #[derive(Default)]
 pub(crate) struct Clocks {
     runs: Recent<Run, Clock>,
+    pub(super) demand: Demand,
     /// In a lane, the runs whose vouchers the node has yet to be told of.
     wishes: Option<Vec<Run>>,
 }
@@ -73,7 +75,7 @@ impl Clocks {
     }
 
     fn of(&mut self, run: Run) -> &mut Clock {
-        self.runs.touch(run, RUNS_MAX, Clock::default, |_| 1)
+        self.runs.touch(run, self.demand.scale(GENERATION_LEN), Clock::default, |_| 1)
     }
 
     pub fn note(&mut self, run: Run, shown: RealTime, now: RealTime) {

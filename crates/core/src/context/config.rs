@@ -8,6 +8,7 @@ pub const REPLICAS_DEFAULT: u8 = 7;
 /// For a ring of several members. Fewer copies have no minority to lose.
 pub const REPLICAS_MIN: u8 = 3;
 pub const REPLICAS_MAX: u8 = 15;
+const GATEWAY_REQUESTS_TIMES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -43,7 +44,7 @@ pub struct Config {
     /// How long the driver needs to hand over the writes that wait in its sockets. Those that waited before the ring's
     /// clock was set may be of any age, so all are refused until so long after.
     pub drain_time: Duration,
-    /// The most client requests in flight.
+    /// The most client requests that a member has in hand.
     pub requests_max: usize,
     pub tuning: Tuning,
     pub trails: TrailTuning,
@@ -52,6 +53,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// At a gateway, a site's whole load may wait while the window opens.
+    pub fn requests_in_hand_max(&self) -> usize {
+        self.requests_max * if self.gateway { GATEWAY_REQUESTS_TIMES } else { 1 }
+    }
+
     pub fn new(me: PeerInfo, replicas: u8, seed: u64) -> Config {
         Config {
             me,

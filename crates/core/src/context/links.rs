@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::demand::Demand;
 use super::policy::Policy;
 use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, Tuning, ms, secs};
 
@@ -110,6 +111,7 @@ struct Vouching {
 pub(crate) struct Links {
     links: Recent<Id, Link>,
     tuning: Tuning,
+    pub(super) demand: Demand,
     /// This node's own, as the ring has last set it.
     pub position: Option<Position>,
     /// Over all peers, for strangers.
@@ -148,7 +150,7 @@ impl Links {
     }
 
     fn touch(&mut self, id: Id) -> &mut Link {
-        self.links.touch(id, self.tuning.link_generation_len, Link::default, |_| 1)
+        self.links.touch(id, self.demand.scale(self.tuning.link_generation_len), Link::default, |_| 1)
     }
 
     fn note_heard(&mut self, from: &Sender, now: Time) -> &mut Link {

@@ -4,6 +4,7 @@ mod activity;
 pub(crate) mod budget;
 pub(crate) mod clocks;
 pub(crate) mod config;
+mod demand;
 mod lending;
 pub(crate) mod links;
 pub(crate) mod pace;
@@ -22,6 +23,7 @@ use rustc_hash::FxHashMap;
 use self::activity::Activity;
 use self::budget::Budget;
 use self::clocks::Clocks;
+use self::demand::Demand;
 use self::pace::RealTime;
 use self::parcels::Parcels;
 use self::ring_clock::RingClock;
@@ -48,6 +50,7 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     pub links: Links,
     pub clocks: Clocks,
+    pub demand: Demand,
     pub ring_clock: RingClock,
     pub counters: Counters,
     pub activity: Activity,
@@ -91,6 +94,7 @@ impl Context {
             rng,
             links: Links::new(&config.tuning),
             clocks: Clocks::default(),
+            demand: Demand::default(),
             ring_clock: RingClock::default(),
             config,
             signed_replicas,
@@ -126,6 +130,11 @@ impl Context {
     /// Measures a round trip that began at `since`. Its reply must belong to no other request.
     pub fn note_round_trip(&mut self, id: Id, since: Time) {
         self.links.note_round_trip(id, self.pace.stretch(self.now - since));
+    }
+
+    pub fn note_requests_in_hand(&mut self, count: usize) {
+        self.demand.note(self.now, count);
+        (self.links.demand, self.clocks.demand) = (self.demand, self.demand);
     }
 
     pub fn notify(&mut self, notice: Notice) {

@@ -105,6 +105,8 @@ pub(super) struct Admission {
     period_ends: RealTime,
     /// How often the window's fixed part has been halved, as requests were slow.
     halvings: u32,
+    /// Whether the previous period began far more than the one before it.
+    was_opening: bool,
     open: FxHashMap<Ticket, Begun>,
     /// How many of those are each key's combinable writes.
     writes: FxHashMap<Id, usize>,
@@ -155,11 +157,21 @@ pub(crate) fn value_len(request: &Request) -> usize {
 }
 
 impl Admission {
-    /// A burst is given a period to open the window before its pace is judged. Requests that have waited only for
+    fn outpaces_previous_period(&self) -> bool {
+        self.current.started > 2 * self.previous.started
+    }
+
+    /// Whether the window and the uplink's rate are still growing to meet a new load.
+    fn is_opening(&self) -> bool {
+        self.halvings == 0 && (self.was_opening || self.outpaces_previous_period())
+    }
+
+    /// A burst's pace is judged once it has had a period, and has stopped rising. Requests that have waited only for
     /// the node to run say nothing of that pace.
     pub fn line(&self, now: RealTime) -> Line {
-        let is_standing =
-            self.is_blocked && self.queue.front().is_some_and(|first| now - first.arrived > self.period);
+        let is_standing = self.is_blocked
+            && !self.is_opening()
+            && self.queue.front().is_some_and(|first| now - first.arrived > self.period);
         let started = self.previous.started.max(self.current.started).max(1);
         let gap = if is_standing { self.period / started as u32 } else { Duration::ZERO };
         Line { len: self.queue.len() as u32, gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX) }
@@ -269,14 +281,21 @@ impl Admission {
         let served = self.previous.served.iter().chain(&self.current.served).copied();
         let open = self.open.values().filter_map(|it| Some((it.key?, it.len)));
         self.stuck = Stuck::find(env, overdue, served, open);
+        self.was_opening = self.outpaces_previous_period();
         let next = Period { number: self.current.number + 1, ..Period::default() };
         self.previous = std::mem::replace(&mut self.current, next);
     }
 
     fn window(&self, env: &Env) -> usize {
         let finished = self.previous.finished.max(self.current.finished) as u128;
-        let earned =
-            finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1);
+        let links = &env.cx.links;
+        let earned = if self.is_opening() && links.policy().meters_uplink && !links.has_queues_of(WINDOW_TIME)
+        {
+            // So it doubles with each round trip.
+            (self.previous.finished + self.current.finished) as u128
+        } else {
+            finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1)
+        };
         // By the time that slow answers had halved it, a first flood would be seconds deep. A light load is
         // spared, as the few requests that meet a dead owner would fill so narrow a window.
         let load = self.previous.in_flight + self.current.in_flight + self.queue.len();
@@ -472,6 +491,30 @@ mod tests {
     #[test]
     fn a_burst_that_can_finish_in_time_is_not_refused() {
         assert_eq!(offer(|millis| if millis == 0 { 2_000 } else { 0 }, 0).served, 2_000);
+    }
+
+    #[test]
+    fn a_whole_sites_load_may_come_at_once_across_an_internet() {
+        let (mut bench, mut admission, round_trip) = (Bench::new(), Admission::default(), ms(150));
+        bench.cx.links.note_round_trip(crate::types::Id(1), round_trip);
+        let (mut ring, mut tickets) = (VecDeque::new(), (0..).map(Ticket));
+        for millis in 0..3_000 {
+            bench.cx.pace.advance(Time(0) + ms(millis));
+            let arrived = bench.cx.pace.real_now();
+            while let Some((_, ticket)) = ring.pop_front_if(|(ends, _)| *ends <= arrived) {
+                admission.note_finished(ticket, true);
+            }
+            for ticket in tickets.by_ref().take(68) {
+                let (request, deadline) = (Request::Inspect(None), arrived + DEADLINE);
+                let queued = Queued { ticket, request, arrived, begin_by: Due::default(), deadline };
+                assert_eq!(admission.enqueue(queued), Ok(()), "at {millis} ms");
+            }
+            while let Some((decision, queued)) = admission.poll(&mut bench.env()) {
+                assert!(matches!(decision, Decision::Start), "at {millis} ms");
+                ring.push_back((arrived + round_trip, queued.ticket));
+            }
+        }
+        assert!(admission.queue.is_empty());
     }
 
     #[test]

@@ -141,7 +141,7 @@ impl Entry {
             return Err(Failure::NotJoined);
         } else if request.is_for_records() && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);
-        } else if self.clients >= env.cx.config.requests_max || held_len > held_len_max {
+        } else if self.clients >= env.cx.config.requests_in_hand_max() || held_len > held_len_max {
             return Err(Failure::Overloaded);
         }
         if matches!(&queued.request, Request::Get { key } | Request::Measure { key } if self.rounds.is_pacing(env, key, self.clients))
@@ -158,6 +158,7 @@ impl Entry {
         }
         env.cx.has_passed(deadline);
         self.clients += 1;
+        env.cx.note_requests_in_hand(self.clients);
         Ok(())
     }
 

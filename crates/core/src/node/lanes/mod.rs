@@ -157,6 +157,7 @@ impl Node {
         let (count, open_at) = (tuning.lanes.min(Serials::LANES - 1), tuning.lanes_open_at);
         // The node answers for the pieces of long values, and knows what waits in the transport.
         let is_short = value_len(&queued.request) <= DATAGRAMS_LEN_MAX.min(tuning.piece_len as usize);
+        self.cx.note_requests_in_hand(clients);
         if count > 0 && clients >= open_at && !self.has_lanes() && self.is_ready() {
             self.cx.modes.note(Mode::Lanes);
             self.lanes.berths.extend((1..=count).map(|number| {
@@ -170,7 +171,7 @@ impl Node {
         let key = queued.request.key().filter(|_| is_short && self.cx.now < self.lanes.open_until);
         match key.and_then(|key| self.lanes.of_id(Id::of_key(key))) {
             None => self.serve(|entry, env| entry.submit(env, queued)),
-            Some(_) if clients >= self.cx.config.requests_max => Err(Failure::Overloaded),
+            Some(_) if clients >= self.cx.config.requests_in_hand_max() => Err(Failure::Overloaded),
             Some(berth) => {
                 berth.clients.1 += 1;
                 berth.inputs.push(Input::Request(queued));
