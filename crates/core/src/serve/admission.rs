@@ -512,6 +512,8 @@ mod tests {
             while let Some((decision, queued)) = admission.poll(&mut bench.env()) {
                 assert!(matches!(decision, Decision::Start), "at {millis} ms");
                 ring.push_back((arrived + round_trip, queued.ticket));
+                // The line takes all that it is given.
+                bench.cx.budget.spend(&mut bench.cx.outbox, true);
             }
         }
         assert!(admission.queue.is_empty());

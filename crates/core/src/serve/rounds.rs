@@ -196,7 +196,7 @@ impl Rounds {
             let turn = self.next_turn(env, id);
             self.rounds.update(waiting, |round| round.begin_at = round.begin_at.min(turn));
         }
-        let (budget, now) = (env.cx.config.tuning.entry_cache_budget, env.cx.now);
+        let (budget, now) = (env.cx.demand.scale(env.cx.config.tuning.entry_cache_budget), env.cx.now);
         let is_hub = finished.iter().any(|(_, round)| round.peers() > 0);
         if let Some(record) = record.filter(|record| is_hub || record.len() < budget / 8)
             && env.cx.links.policy().shares_gets
