@@ -120,7 +120,8 @@ impl Life {
             intake: Intake::Open,
             profile: Some(Profile { zone: self.args.zone.as_deref().map(Into::into), ..Profile::default() }),
         };
-        let defaults = Config::new(me, link.replicas, fastrand::u64(..));
+        let mut defaults = Config::new(me, link.replicas, fastrand::u64(..));
+        defaults.tuning.lanes = if self.args.gateway { crate::crew::lanes() } else { 0 };
         let table_capacity = self.args.table_capacity.unwrap_or(defaults.table_capacity);
         Config {
             lineage: link.lineage,

@@ -7,6 +7,10 @@ use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 const ENTRY: usize = 0;
 const OWNER: usize = 2;
 
+thread_local! {
+    static LANES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
 fn ring(seed: u64, hosts: impl IntoIterator<Item = usize>) -> Checked<(Ring, String)> {
     ring_with(seed, hosts, Settings::default())
@@ -22,12 +26,13 @@ fn ring_with(
     hosts: impl IntoIterator<Item = usize>,
     settings: Settings,
 ) -> Checked<(Ring, String)> {
-    let settings = Settings {
+    let mut settings = Settings {
         table_capacity: 100,
         latency: Latency::Flat(80 * MS),
         wall_clock_error: 600 * SECOND,
         ..settings
     };
+    (settings.tuning.lanes, settings.tuning.lanes_open_at) = (LANES.get(), 0);
     let mut ring = Ring::formed(seed, settings, hosts)?;
     ring.run_for(20 * SECOND + seed * 370 * MS)?;
     let key = ring.keys_of(OWNER).next().unwrap();
@@ -366,4 +371,14 @@ fn one_wild_clock_hurries_no_other_nodes_writes() -> Checked {
         }
     }
     Ok(())
+}
+
+#[test]
+fn lanes_begin_no_write_late_either() -> Checked {
+    LANES.set(3);
+    a_write_that_waited_at_a_frozen_machine_is_refused()?;
+    a_thawed_node_lands_no_late_write_at_an_owner_of_0_3_0()?;
+    a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0()?;
+    members_of_0_3_0_that_restart_in_turn_refuse_no_later_write()?;
+    a_thawed_owner_that_wins_its_range_back_from_members_of_0_3_0_undoes_no_write()
 }

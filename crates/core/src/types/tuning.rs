@@ -197,6 +197,7 @@ impl Mode {
         Mode::GravePurged,
         Mode::WriteResent,
         Mode::NoteRecalled,
+        Mode::Lanes,
         Mode::AcceptAbridged,
         Mode::AcceptUnrestored,
     ];

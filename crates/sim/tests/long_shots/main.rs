@@ -6,6 +6,7 @@ mod feed;
 mod forgotten_puts;
 mod idempotency;
 mod intact;
+mod lanes;
 mod last_copies;
 mod leaving;
 mod orders;
