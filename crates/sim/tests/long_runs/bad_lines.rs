@@ -377,3 +377,24 @@ fn is_no_flooded_line_called_slow(seed: u64) -> Checked<bool> {
 fn known_issue_a_flooded_owner_takes_its_line_for_slow() {
     assert_every_seed(60, is_no_flooded_line_called_slow);
 }
+
+#[test]
+fn a_mended_line_takes_its_range_back_while_other_ranges_are_written() -> Checked {
+    for seed in 0..3 {
+        let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(10.0));
+        let settings =
+            Settings { replicas: 7, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..8)?;
+        ring.run_for(10 * SECOND)?;
+        let (entries, keys) = (Vec::from_iter(1..8), Vec::from_iter(ring.keys_of(0).take(200)));
+        ring.pad_values_to(1_000);
+        ring.world.set_uplink(0, 1.0);
+        ring.stream(&Stream::of_puts(&entries, &keys, 15 * MS), 20 * SECOND)?;
+        assert!(!ring.range_at(0, &keys[0]).unwrap().owning);
+        ring.world.set_uplink(0, 10.0);
+        let other_keys = Vec::from_iter(ring.keys_of(4).take(20));
+        ring.stream(&Stream::of_puts(&entries, &other_keys, 300 * MS), 60 * SECOND)?;
+        assert!(ring.range_at(0, &keys[0]).unwrap().owning, "seed {seed}");
+    }
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! Long values and narrow uplinks.
 
-use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
 
 use crate::assert_behaves;
 
@@ -14,23 +14,6 @@ fn ring_on(seed: u64, mbit_s: f64) -> Checked<Ring> {
     let mut ring = Ring::formed(seed, settings, 0..NODES)?;
     ring.run_for(10 * SECOND)?;
     Ok(ring)
-}
-
-#[test]
-#[should_panic(expected = "the stand-in still has the range")]
-fn known_issue_a_stand_in_keeps_a_range_after_its_owners_line_has_mended() {
-    assert_behaves("the stand-in still has the range", |seed| {
-        let mut ring = ring_on(seed, 10.0)?;
-        let (entries, keys) = (Vec::from_iter(1..NODES), Vec::from_iter(ring.keys_of(0).take(200)));
-        ring.pad_values_to(1_000);
-        ring.world.set_uplink(0, 1.0);
-        ring.stream(&Stream::of_puts(&entries, &keys, 15 * MS), 20 * SECOND)?;
-        assert!(!ring.range_at(0, &keys[0]).unwrap().owning);
-        ring.world.set_uplink(0, 10.0);
-        let other_keys = Vec::from_iter(ring.keys_of(4).take(20));
-        ring.stream(&Stream::of_puts(&entries, &other_keys, 300 * MS), 60 * SECOND)?;
-        Ok(ring.range_at(0, &keys[0]).unwrap().owning)
-    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ use self::score::{STREAK, Score};
 use crate::context::Context;
 use crate::placement;
 use crate::ring::Overlay;
-use crate::types::{Fitness, Id, Notice, Peer, Sender, Time, ms, secs};
+use crate::types::{Fitness, Id, Notice, Peer, Roster, Sender, Time, ms, secs};
 use crate::wire::Sounding;
 
 const FELLOWS: usize = 6;
@@ -83,8 +83,10 @@ fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
 }
 
 impl LineJudge {
-    pub fn note_write(&mut self) {
-        self.score.writes = self.score.writes.saturating_add(1);
+    /// Only the writes that this node would order again say anything of the load that it is spared.
+    pub fn note_write(&mut self, cx: &Context, roster: &Roster) {
+        let is_spared = cx.me.fitness() != Fitness::Good && cx.is_me(&roster.seats[0]);
+        self.score.writes = self.score.writes.saturating_add(is_spared.into());
     }
 
     /// Some work of this node's is late. A machine that is short of processor time is late for that.

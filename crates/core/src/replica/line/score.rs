@@ -16,7 +16,7 @@ const PROBATION_MAX: Duration = secs(3600);
 pub(super) struct Score {
     /// The trials passed in a row, or if negative, the demerits.
     pub streak: i32,
-    /// Those stored since the last long rest began.
+    /// Those that another has ordered for it since the last long rest began.
     pub writes: u32,
     /// When the line was found slow, or has since passed a streak.
     bad_since: Time,
