@@ -169,7 +169,7 @@ function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for
     "tr",
     "",
     cell(html("code", "", `${shortId(start)} → ${shortId(end)}`)),
-    cell(phaseBadge(phase), html("span", "note", owning ? " owner" : "")),
+    cell(phaseBadge(phase), html("span", "note", owning ? " orderer" : "")),
     numberCell(count(keys)),
     numberCell(size(bytes)),
     cell(...members.map(hostChip), ...awaited),

@@ -134,7 +134,7 @@ fn describe_range(range: &Range) -> String {
         Phase::Founding => "waiting for more hosts",
         Phase::NoQuorum => "NO QUORUM",
     };
-    let role = if range.owning { "owner" } else { "replica" };
+    let role = if range.owning { "orderer" } else { "replica" };
     let records = words::records(range.keys, range.bytes);
     format!("{}  {role:7}  {records:34}  {phase}", words::arc(range.start, range.end))
 }

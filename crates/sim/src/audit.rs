@@ -158,7 +158,7 @@ impl Audit {
                     held.push((id, range));
                     copies[place] += 1;
                 }
-                self.check_copies(&held, &holders, self.nth(first).me.id())?;
+                self.check_copies(&held, &holders, first)?;
             }
         }
         for ((_, status), copies) in self.nodes.iter().zip(copies) {
@@ -172,7 +172,7 @@ impl Audit {
         Ok(())
     }
 
-    fn check_copies(&self, held: &[(Id, &RangeStatus)], holders: &[Id], owner: Id) -> Checked {
+    fn check_copies(&self, held: &[(Id, &RangeStatus)], holders: &[Id], place: usize) -> Checked {
         let (_, first) = held[0];
         let (start, end) = (first.start, first.end);
         for (id, range) in held {
@@ -194,11 +194,14 @@ impl Audit {
                 held[0].0
             );
         }
-        let owners: Vec<Id> = held.iter().filter(|(_, range)| range.owning).map(|(id, _)| *id).collect();
+        let orderers: Vec<Id> = held.iter().filter(|(_, range)| range.owning).map(|(id, _)| *id).collect();
+        let best = placement::replicas(self.clockwise(place), self.replicas, |_| true);
+        let rightful = placement::orderers_if_well(&best, first.standing.keeps_trails)[0].id();
+        let awaits_better_place = first.standing.keeps_trails && ids(&best) != holders;
         demand!(
-            owners == [owner],
-            "promise 8: a range has the wrong owners",
-            "{start:?}..{end:?} has {owners:?}"
+            orderers == [rightful] || orderers.len() == 1 && awaits_better_place,
+            "promise 8: a range has the wrong orderers",
+            "{start:?}..{end:?} has {orderers:?} for {rightful:?}"
         );
         Ok(())
     }

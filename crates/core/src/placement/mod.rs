@@ -15,8 +15,8 @@ use smallvec::SmallVec;
 
 pub use self::fit::{Sample, better_position, fit_position};
 pub use self::interim::interim;
-pub use self::orderers::orderers;
-pub(crate) use self::orderers::{relief, seated_orderers};
+pub(crate) use self::orderers::{may_be_central, relief, seated_orderers};
+pub use self::orderers::{orderers, orderers_if_well};
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 
 use crate::context::config::{Config, REPLICAS_MIN};
+use crate::placement;
 use crate::replica::disk::{Disk, Meta};
 use crate::rules::{Holding, Slot};
 use crate::types::{
@@ -55,8 +56,10 @@ pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedR
     for PlacedRange { span, members, records } in ranges {
         let (seats, anchor, serving) = (members.to_vec(), members[0].id(), lineage.is_some());
         let ticks = config.begins_trails.then(TickBounds::default);
+        let orderer = placement::orderers(members, config.begins_trails)[0];
+        let lead = members.iter().position(|member| member == orderer).unwrap_or(0) as u8;
         let roster =
-            Roster::new(RosterInfo { anchor, serving, ..RosterInfo::first(seats) }.with_ticks(ticks));
+            Roster::new(RosterInfo { anchor, serving, lead, ..RosterInfo::first(seats) }.with_ticks(ticks));
         disk.slots.set(*span, Slot::Held(Holding::new(roster, false)));
         for record in *records {
             disk.replace_record(Id::of_key(&record.key), None, Some((Stamp::default(), record.clone())));

@@ -380,7 +380,7 @@ fn known_issue_a_flooded_owner_takes_its_line_for_slow() {
 
 #[test]
 fn a_mended_line_takes_its_range_back_while_other_ranges_are_written() -> Checked {
-    for seed in 0..3 {
+    for seed in 0..5 {
         let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(10.0));
         let settings =
             Settings { replicas: 7, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };

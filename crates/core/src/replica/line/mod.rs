@@ -85,7 +85,8 @@ fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
 impl LineJudge {
     /// Only the writes that this node would order again say anything of the load that it is spared.
     pub fn note_write(&mut self, cx: &Context, roster: &Roster) {
-        let is_spared = cx.me.fitness() != Fitness::Good && cx.is_me(&roster.seats[0]);
+        let is_spared = cx.me.fitness() != Fitness::Good
+            && cx.is_me(placement::orderers_if_well(&roster.seats, roster.keeps_trails())[0]);
         self.score.writes = self.score.writes.saturating_add(is_spared.into());
     }
 

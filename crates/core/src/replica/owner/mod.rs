@@ -14,6 +14,7 @@ mod confirmation;
 mod expiry;
 mod fills;
 mod graves;
+mod line_up;
 mod merge;
 mod pages;
 mod pedigrees;

@@ -6,7 +6,6 @@ use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
 use super::plan::{Goals, Member, Situation, Volunteer};
 use super::state::sweeps::Pulling;
-use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
@@ -177,7 +176,7 @@ impl Claim {
         let is_in_the_way = self.seats_a_host_twice() && !due.iter().any(|peer| env.cx.is_me(peer));
         let is_eager = env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good || is_in_the_way;
         let may_offer = is_eager || !members.iter().zip(&self.followers).any(is_pending);
-        let line = Vec::from_iter(placement::orderers(&due).into_iter().cloned());
+        let line = self.line_up(env, around, (&due, &best), awaits_reboot);
         if self.roster.serving && may_offer && self.offer_to(env, heirs(&env.cx.me, &line)) {
             return;
         }

@@ -625,13 +625,14 @@ impl Forward {
 
     pub fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>) -> Step {
         self.search.add_found(env, found);
-        // The successor has just answered in person, and is most likely the owner.
-        if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
-            && found.iter().any(|around| likely_orderers(env, around).first() == Some(successor))
+        // The successor has just answered in person. Its word on another will do for a write that can be sent again.
+        if let Some(around) = found
+            && let Some(orderer) = likely_orderers(env, around).first()
+            && (around.successors.first() == Some(orderer) || env.cx.config.begins_trails)
             && let State::Seeking { refuser: None, .. } = self.state
             && env.likely_route(self.id).is_none()
         {
-            return self.date_for(env, Target::of(successor));
+            return self.date_for(env, Target::of(orderer));
         }
         self.canvass_the_rest(env);
         Step::Waiting

@@ -32,6 +32,8 @@ pub struct Bearings {
     pub merge_at: Time,
     /// Keeps rosters from following one another with no time between.
     pub steer_at: Time,
+    /// When the node that entry nodes expect to order the writes is next told the route.
+    pub show_at: Time,
     pub is_ring_short_of_hosts: bool,
     /// A hash of the best holders and of what makes them so, and since when it has stood.
     pub best: (u64, Time),
@@ -49,6 +51,7 @@ impl Bearings {
             handover_at: now + ms(100),
             is_at_rest: false,
             merge_at: now,
+            show_at: now,
             steer_at: now + ms(5),
             is_ring_short_of_hosts: false,
             best: (0, now),
