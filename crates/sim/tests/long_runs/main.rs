@@ -2,5 +2,6 @@
 
 mod absences;
 mod bad_lines;
+mod orderers;
 mod relays;
 mod scale;
