@@ -23,7 +23,7 @@ pub fn orderers(holders: &[Peer], has_trails: bool) -> Line<'_> {
 /// Whether any holder may come before the first. Release 0.3.0 would hand the range back. And a central node's death
 /// stops several ranges, whose writes can be sent again only with trails.
 pub(crate) fn may_be_central(holders: &[Peer], has_trails: bool) -> bool {
-    has_trails && holders.iter().all(|peer| peer.supports(Features::TRAILS))
+    has_trails && holders.iter().all(|peer| peer.supports(Features::CENTRAL))
 }
 
 /// The order while no line is slow: by nearness to the other holders, which is ring order if all are in one place.

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Peer, Span};
+use crate::types::{Id, Peer, Span, fingerprint};
 
 /// The range that holds an ID, and the nodes that could hold the range.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -17,6 +17,15 @@ pub struct Neighbourhood {
 }
 
 impl Neighbourhood {
+    /// It changes with the predecessor, and with any successor's record.
+    pub(crate) fn print(&self) -> u32 {
+        let record = |peer: &Peer| {
+            let parts = [peer.id().0, peer.boot.0.into(), peer.incarnation.into()];
+            Id::of_key(parts.map(u128::to_le_bytes).as_flattened())
+        };
+        fingerprint(self.successors.iter().map(record).chain([self.predecessor]))
+    }
+
     pub(crate) fn covers(&self, id: Id) -> bool {
         id.is_within(self.predecessor, self.successors[0].id())
     }

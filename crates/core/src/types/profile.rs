@@ -27,6 +27,8 @@ impl Features {
     pub const TRAILS: Features = Features(1 << 28);
     /// It relays for nodes whose port is closed, and reaches them through their relays.
     pub const RELAYS: Features = Features(1 << 35);
+    /// It lets a central member order its ranges, and tells that one when its own neighbours change.
+    pub const CENTRAL: Features = Features(1 << 38);
     /// It keeps the pedigrees of records that have no trail.
     pub const PEDIGREES: Features = Features(1 << 48);
     /// It fills in what an accept leaves out, and passes one on when asked.
@@ -34,6 +36,7 @@ impl Features {
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
+        Features::CENTRAL,
         Features::DRAFTS,
         Features::GROWS_TO_THREE,
         Features::OMISSIONS,

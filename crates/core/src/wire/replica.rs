@@ -72,6 +72,8 @@ pub enum ToElection {
     #[n(10)] Recover { #[n(0)] tag: u64, #[n(1)] order: Box<RecoveryOrder> },
     /// Answers an announcement with a fence that is a recovery ahead of it, for want of the later roster.
     #[n(11)] Recovered { #[n(0)] span: Span, #[n(1)] fence: u64 },
+    /// To the successor of `at`: the hash of the neighbourhood that the ballot's holder steers by.
+    #[n(38)] SteersBy { #[n(0)] at: Id, #[n(1)] ballot: Ballot, #[n(2)] print: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -97,6 +99,8 @@ pub enum ToOwner {
     /// The member lacks what an accept left out.
     #[n(22)] Unrestored { #[n(0)] seq: u64, #[n(1)] was_widest: bool },
     #[n(34)] Poll(#[n(0)] super::Poll),
+    /// The neighbourhood has changed. It is `None` if the sender no longer succeeds `at`.
+    #[n(38)] Neighbours { #[n(0)] at: Id, #[n(1)] around: Option<crate::types::Neighbourhood> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -3,6 +3,7 @@
 
 mod bids;
 mod doubt;
+mod lookout;
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use self::bids::Bids;
 use self::doubt::{Doubt, patience};
+use self::lookout::Lookout;
 use crate::replica::env::Env;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
 use crate::replica::{member, recovery};
@@ -50,6 +52,7 @@ pub(crate) struct Election {
     settled: RangeInclusiveMap<Id, u64>,
     doubts: Vec<Doubt>,
     bids: Bids,
+    lookout: Lookout,
     announce_at: Time,
     /// Spans to announce to whichever node a lookup finds.
     lookups: Vec<(u64, Span)>,
@@ -66,6 +69,7 @@ impl Election {
             settled: RangeInclusiveMap::new(),
             doubts: Vec::new(),
             bids: Bids::default(),
+            lookout: Lookout::default(),
             announce_at: now,
             lookups: Vec::new(),
             awaited: Vec::new(),
@@ -214,6 +218,9 @@ impl Election {
                     }
                 }
             }
+            ToElection::SteersBy { at, ballot, print } => {
+                self.lookout.watch(env, from.contact, at, ballot, print)
+            }
             ToElection::Recover { .. } => {}
         }
     }
@@ -317,6 +324,7 @@ impl Election {
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         self.is_stirred = true;
+        self.lookout.tell_of_changes(env);
         if env.cx.now >= self.announce_at {
             self.announce_at = env.cx.now + ANNOUNCE_INTERVAL;
             if kept("former-members-announce") {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::claim::Claim;
+use super::claim::{Claim, Follower};
 use crate::replica::env::Env;
-use crate::types::{Id, Neighbourhood, Span, Time, ms, secs};
+use crate::types::{Contact, Features, Id, Neighbourhood, Sender, Span, Time, ms, secs};
 use crate::wire::ToElection;
 
 const LOOKUP_INTERVAL: Duration = ms(700);
@@ -25,6 +25,9 @@ impl Claim {
         if let Some(own) = env.ring.own_neighbourhood(env.cx, at) {
             return Some(own);
         }
+        if let Some((_, found)) = self.lookout(env) {
+            return Some(found.clone());
+        }
         let bearings = &mut self.bearings;
         if bearings.lookup.is_none() && env.ring.is_joined() && env.cx.is_due(bearings.lookup_at) {
             let tag = env.cx.next_serial();
@@ -37,6 +40,34 @@ impl Claim {
         let found = bearings.neighbourhood.as_ref().filter(is_good).map(|(found, _)| found.clone());
         let is_overdue = bearings.lookup.is_some() && env.cx.now - bearings.lookup_at > LOOKUP_INTERVAL;
         found.or_else(|| is_overdue.then(|| listed_neighbourhood(env, at)).flatten())
+    }
+
+    /// The successor and its neighbourhood, if it is a member that will tell of any change (`election/lookout.rs`).
+    fn lookout(&self, env: &Env) -> Option<(&Follower, &Neighbourhood)> {
+        let (found, _) =
+            self.bearings.neighbourhood.as_ref().filter(|(it, _)| it.covers(self.span.middle()))?;
+        let successor = &found.successors[0];
+        let follower = self.follower_of(successor).filter(|it| it.peer.boot == successor.boot)?;
+        let is_there = !follower.is_silent(env) && env.ring.dead_since(successor.id()).is_none();
+        (is_there && successor.supports(Features::CENTRAL) && !env.cx.is_me(successor))
+            .then_some((follower, found))
+    }
+
+    /// It goes with each beat.
+    pub fn remind_lookout(&self, env: &mut Env, to: &Contact) {
+        if let Some((_, found)) = self.lookout(env).filter(|(it, _)| it.peer.id() == to.id()) {
+            let (at, ballot) = (self.span.middle(), self.ballot);
+            env.cx.send(to, ToElection::SteersBy { at, ballot, print: found.print() });
+        }
+    }
+
+    pub fn handle_neighbours(&mut self, env: &mut Env, from: &Sender, around: &Option<Neighbourhood>) {
+        if self.lookout(env).is_some_and(|(it, _)| it.peer.id() == from.id()) {
+            self.bearings.neighbourhood = None;
+            self.handle_found(env, around.clone());
+            // A member may have died or restarted, and a node without a table hears of that in no other way.
+            self.beat.hurry();
+        }
     }
 
     pub fn handle_found(&mut self, env: &mut Env, found: Option<Neighbourhood>) {
@@ -53,6 +84,9 @@ impl Claim {
         }
         self.bearings.neighbourhood =
             Some((found, env.cx.now)).filter(|(found, _)| !found.successors.is_empty());
+        if let Some((successor, _)) = self.lookout(env) {
+            self.remind_lookout(env, &successor.peer.contact);
+        }
     }
 
     /// The claim's parts, if it reaches over more than one node's range.

@@ -52,6 +52,7 @@ impl Claim {
                     self.followers[usize::from(seat)].unanswered_since.get_or_insert(now);
                     let follower = &self.followers[usize::from(seat)];
                     self.beat_to(env, &follower.peer.contact, follower, self.beat.tag, self.is_adrift(env));
+                    self.remind_lookout(env, &follower.peer.contact);
                 }
             }
         }

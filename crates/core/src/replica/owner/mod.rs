@@ -195,6 +195,12 @@ impl Owner {
                 self.stirred.extend(self.claims.keys());
             }
             ToOwner::Volunteer(_) => {}
+            ToOwner::Neighbours { at, around } => {
+                claim_at(&mut self.claims, at)
+                    .into_iter()
+                    .for_each(|it| it.handle_neighbours(env, from, &around));
+                self.stirred.push(at);
+            }
         }
     }
 
