@@ -1,0 +1,45 @@
+# A central member orders a range's writes
+
+A write goes from its entry node to the orderer, on to the members, and back. Placement already seats central nodes, but the orderer was the successor, wherever that is.
+So writes took 184 ms at the median beside gets of 128. [The manual](../docs/internals/placement.md#the-orderer) has the rule.
+
+## Which member
+
+An entry node seldom has a route, so the choice must follow from the records in its table. These are floors with no loss, disks or queues: 3,000 rosters as
+`scale/floors.rs` places them, with learned positions. Waits are p50 / p99 in ms. The last two columns are for `wan.json`.
+
+| orderer | `wan.json` | 208 measured cities | most ranges on one node | in one region |
+| --- | --- | --- | --- | --- |
+| The successor | 182 / 343 | 200 / 419 | 1 | 25% |
+| The best, by true round trips | 143 / 312 | 162 / 348 | 15 | 70% |
+| The least remote | 146 / 313 | 169 / 358 | 16 | 70% |
+| The first within 40 ms of that, as a prototype had it | 150 / 315 | 173 / 361 | 16 | 48% |
+| Remoteness, plus 16 ms a seat | 150 / 315 | 174 / 360 | 16 | 48% |
+| Remoteness, plus up to 60 ms by a hash | 147 / 314 | 170 / 358 | 16 | 63% |
+| The mean round trip to the holders | 144 / 312 | 164 / 349 | 16 | 75% |
+| That, plus 4 ms a seat | 144 / 314 | 166 / 352 | 10 | 59% |
+| **That, plus 8 ms a seat** | 145 / 315 | 169 / 355 | 7 | 49% |
+| That, plus 12 ms a seat | 146 / 315 | 171 / 358 | 6 | 42% |
+
+Remoteness comes from 18 pings. A node with lucky ones sits in all 16 ranges before it and looks best in each, so no rule that goes by it bounds the load.
+
+The price is steadiness. When a member is swapped for a random one, the choice changes 36% of the time, against 27% for the prototype and 15% for the successor.
+An orderer can't be given a margin to stay on by, as entry nodes don't know who it is.
+
+## What else it took
+
+| problem | what was done |
+| --- | --- |
+| An orderer that is not the successor looked its range up every 0.7 s. | The successor tells it of changes, by a hash that goes with each beat. The orderer's own table was rejected, as it can be wrong for minutes, or absent. |
+| Each member knows which candidates have ignored it, so two could each find the other best. | The rank comes from the neighbourhood alone. A member that is to go comes last, as an orderer keeps its own seat. |
+| Entry nodes expect a newcomer before it has a seat. | The orderer sends it the route each second, and stays on until it is seated. |
+| An heir doesn't know that a copy waits for a reboot. | No handover is made for nearness meanwhile. |
+| Release 0.3.0 hands a range back to its successor, and resends nothing. | The successor orders until the range keeps trails. |
+| `scale --kill` and `bench failover` probed the dead node's own range. | They probe ranges that it ordered. |
+
+A stand-in is now just the next in line: `placement/orderers.rs` replaced the separate choices of entry nodes, elections, handovers and resignations. A slow orderer still hands over sooner than a well one.
+The core grew by about 230 lines.
+
+## Not built
+
+A member that gets a write meant for the orderer refuses it, which costs a round trip. It could pass the write on, as both are central. That needs a new kind of outcome, since a refusal is final.
