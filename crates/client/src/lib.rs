@@ -4,6 +4,7 @@ mod backup;
 mod check;
 mod checkpoint;
 mod compression;
+mod count;
 mod delete;
 mod export;
 mod feed;
@@ -52,6 +53,9 @@ pub enum Command {
   ringkeep delete --prefix spam/ --dry-run
   ringkeep delete --from keys.txt")]
     Delete(Call<delete::Args>),
+    /// Print the number of records
+    #[command(after_help = "Examples:\n  ringkeep count\n  ringkeep count --prefix /books/")]
+    Count(Call<count::Args>),
     /// Say which nodes hold a key
     #[command(after_help = "Example:\n  ringkeep locate /books/OL1M")]
     Locate(Call<record::Locate>),
@@ -154,6 +158,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Get(call) => call.run(record::get),
         Command::Put(call) => call.run(record::put),
         Command::Delete(call) => call.run(delete::run),
+        Command::Count(call) => call.run(count::run),
         Command::Locate(call) => call.run(record::locate),
         Command::Status(call) => call.run(status::run),
         Command::Check(call) => call.run(check::run),
