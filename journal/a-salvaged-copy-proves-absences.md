@@ -60,6 +60,9 @@ that a later row, an unlisted file or a gap in a table may have changed. A sound
 | **Meet in the middle, smallest subsets first, from none and from all** | Chosen. With 2^18 sums a half, it covers any page of up to 36 keys. The first proof keeps the candidates to that page. |
 | Lattice reduction | It should reach further. It is far more code, for a case that also needs the graves gone and every other copy lost. Not built. |
 
+**What failed.** The searches first ran as each bucket's last listing came. With a whole table missing, a hundred hopeless buckets kept the agent silent past its lease, and `recover` began again for ever (dev build, 4 runs of 4).
+Long searches now take turns with the node's other work, the count of missing records rules most out, and they stop after 96 failures in a row.
+
 Listings had 64 bits of each record's hash. Against 2^37 tries that is too few, so they now have all 128.
 
 The model of the disk now fills digests too, and has a second run of three steps in which salvage knows what is unharmed as of any batch: 491,000 more disks. It fails without each of three new clauses.

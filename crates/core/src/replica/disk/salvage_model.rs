@@ -7,7 +7,7 @@ use rangemap::RangeInclusiveSet;
 use super::tests::Shared;
 use super::*;
 use crate::rules::Slot;
-use crate::rules::recovery::shortfall::{Guesses, Shortfall};
+use crate::rules::recovery::shortfall::{Guesses, Search, Shortfall};
 use crate::rules::recovery::{Survivors, Trace};
 use crate::types::{Boot, Roster, RosterInfo, Row, Version, test_peer};
 
@@ -168,7 +168,7 @@ impl History {
                 for key in (0..2).filter(|key| shortfall.bucket.contains(KEYS[*key])) {
                     guesses.add(KEYS[key], &own[key], &[stale[key]]);
                 }
-                shortfall.fill(&guesses)
+                shortfall.fill(&guesses, Search::Quick)
             };
             let (filled, slot) =
                 (Vec::from_iter(shortfalls.iter().filter_map(fill)), holding(stopped, false));

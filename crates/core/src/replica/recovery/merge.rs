@@ -22,6 +22,8 @@ const FAN_OUT: u64 = 32;
 const RATE_MIN: u64 = 64 << 10;
 /// For each page, with no answer to any. Time would not do, as other recoveries may have the line for long.
 const UNANSWERED_MAX: usize = 30;
+/// Between long searches, during which the node does nothing else.
+const SEARCH_REST: Duration = ms(50);
 
 #[derive(Debug)]
 pub(super) struct Merge {
@@ -31,6 +33,7 @@ pub(super) struct Merge {
     /// The next is last. Some are read only for a survey.
     unread: Vec<(Span, Option<SurveyId>)>,
     surveys: Surveys,
+    search_at: Option<Time>,
     pages: Vec<Page>,
     /// How often pages have been sent since the last answer.
     unanswered: usize,
@@ -107,13 +110,14 @@ impl Merge {
             span,
             unread: vec![(span, None)],
             surveys,
+            search_at: None,
             pages: Vec::new(),
             unanswered: 0,
         }
     }
 
     pub fn is_done(&self) -> bool {
-        self.unread.is_empty() && self.pages.is_empty()
+        self.unread.is_empty() && self.pages.is_empty() && !self.surveys.has_searches()
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -121,6 +125,13 @@ impl Merge {
     }
 
     pub fn pursue(&mut self, env: &mut Env, parties: &Roll, nonce: u64) {
+        if self.search_at.take_if(|at| env.cx.is_due(*at)).is_some() {
+            self.unread.extend(self.surveys.search_on().into_iter().map(|span| (span, None)));
+            // The rest is counted from the next input, whose time includes this search.
+            env.cx.wake_after(ms(1));
+        } else if self.search_at.is_none() && self.surveys.has_searches() {
+            self.search_at = Some(env.cx.wake_after(SEARCH_REST));
+        }
         while self.pages.len() < PAGES_AT_ONCE
             && let Some((span, survey)) = self.unread.pop()
         {

@@ -22,6 +22,8 @@ pub struct Shortfall {
     /// The digest, less that of the records.
     #[cbor(n(1), with = "crate::types::codec::wide")] pub missing: u128,
     #[n(2)] pub stamps: Vec<(Span, Stamp)>,
+    /// At least so many records are missing.
+    #[cbor(n(3), default)] pub count: u64,
 }
 
 /// That a key had another state than the salvaged copy shows.
@@ -32,6 +34,7 @@ struct Guess {
     adds: u128,
     /// It is another copy's record, of a key that the damage may have hit.
     is_likely: bool,
+    is_addition: bool,
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +50,7 @@ impl Guesses {
             record,
             adds: digest.wrapping_sub(own.digest()),
             is_likely: record.is_some() && own.as_of.is_none(),
+            is_addition: own.record.is_none(),
         }));
     }
 }
@@ -68,24 +72,49 @@ impl Filled {
     }
 }
 
+/// Which subsets of the guesses to try. All but the first take tens of milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Search {
+    Quick,
+    FewLikely,
+    MostLikely,
+    FewOfAll,
+}
+
+impl Search {
+    pub const LONG: [Search; 3] = [Search::FewLikely, Search::MostLikely, Search::FewOfAll];
+}
+
 impl Shortfall {
-    pub fn fill(&self, Guesses(all): &Guesses) -> Option<Filled> {
-        let likely = Vec::from_iter(all.iter().copied().filter(|it| it.is_likely));
-        let all_but_a_few = |limit| {
-            let total = likely.iter().fold(0, |sum: u128, it| sum.wrapping_add(it.adds));
-            let wrong = few_with_sum(&likely, total.wrapping_sub(self.missing), limit)?;
-            Some(likely.iter().copied().filter(|it| wrong.iter().all(|not| not.adds != it.adds)).collect())
-        };
-        let search = |limit| {
-            let few_of = |guesses| few_with_sum(guesses, self.missing, limit);
-            few_of(&likely).or_else(|| all_but_a_few(limit)).or_else(|| few_of(all))
-        };
-        let found = [SUBSETS_MAX >> 7, SUBSETS_MAX].into_iter().find_map(search);
+    /// Whether the count alone shows that no search would fill it.
+    pub fn is_hopeless(&self, Guesses(all): &Guesses) -> bool {
+        let additions = all.iter().filter(|it| it.is_addition).count() as u64;
+        let likely = all.iter().filter(|it| it.is_addition && it.is_likely).count() as u64;
+        additions < self.count
+            || self.count.min(likely.saturating_sub(self.count)) > SUBSETS_MAX.ilog2().into()
+    }
+
+    pub fn fill(&self, Guesses(all): &Guesses, search: Search) -> Option<Filled> {
+        let found = self.find(all, search, SUBSETS_MAX);
         let found = found.or_else(|| (!kept("only-a-filled-digest-denies-keys")).then(Vec::new))?;
         Some(Filled {
             stamps: self.stamps.clone(),
             records: found.iter().map(|it| (it.id, it.record)).collect(),
         })
+    }
+
+    fn find(&self, all: &[Guess], search: Search, limit: usize) -> Option<Vec<Guess>> {
+        let likely = Vec::from_iter(all.iter().copied().filter(|it| it.is_likely));
+        match search {
+            Search::Quick => Search::LONG.into_iter().find_map(|search| self.find(all, search, limit >> 7)),
+            Search::FewLikely => few_with_sum(&likely, self.missing, limit),
+            Search::MostLikely => {
+                let total = likely.iter().fold(0, |sum: u128, it| sum.wrapping_add(it.adds));
+                let wrong = few_with_sum(&likely, total.wrapping_sub(self.missing), limit)?;
+                Some(likely.into_iter().filter(|it| wrong.iter().all(|not| not.adds != it.adds)).collect())
+            }
+            Search::FewOfAll => few_with_sum(all, self.missing, limit),
+        }
     }
 }
 
@@ -148,8 +177,11 @@ mod tests {
             guesses.add(Id(key), &own, &[own, other]);
             missing = missing.wrapping_add(if was_lost(key) { other.digest() } else { 0 });
         }
-        let shortfall = Shortfall { bucket: Span::ALL, missing, stamps: vec![(Span::ALL, Stamp::first(2))] };
-        let Some(filled) = shortfall.fill(&guesses) else { return false };
+        let lost = (0..count).filter(|key| was_lost(*key)).count() as u64;
+        let shortfall =
+            Shortfall { bucket: Span::ALL, missing, count: lost, stamps: vec![(Span::ALL, Stamp::first(2))] };
+        let mut searches = Search::LONG.into_iter().filter(|_| !shortfall.is_hopeless(&guesses));
+        let Some(filled) = searches.find_map(|search| shortfall.fill(&guesses, search)) else { return false };
         assert!((0..count).all(|key| filled.trace(Id(key), &own).unwrap().record.is_some() == was_lost(key)));
         true
     }

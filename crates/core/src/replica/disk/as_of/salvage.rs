@@ -95,11 +95,14 @@ impl Disk {
         let whole = |(bucket, row): (Span, &BucketRow)| Shortfall {
             bucket,
             missing: row.summary.digest,
+            count: row.summary.count,
             stamps: row.stamps(bucket.first).collect(),
         };
         let mut all = Vec::from_iter(self.buckets.as_of.unmatched(span).take(limit).map(whole));
         for it in &mut all {
-            it.missing = it.missing.wrapping_sub(self.summary(it.bucket)?.digest);
+            let held = self.summary(it.bucket)?;
+            (it.missing, it.count) =
+                (it.missing.wrapping_sub(held.digest), it.count.saturating_sub(held.count));
         }
         Some(all)
     }
