@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::Exit;
 use crate::backup::prefix_parser;
-use crate::export::{Form, Source, Walk};
+use crate::export::{Form, Order, Source, Spool, Walk};
 use crate::http::Client;
 use crate::progress::Progress;
 use crate::retry::Patience;
@@ -24,11 +24,11 @@ pub struct Args {
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     client.ring().await?;
     let source = Source::new(client, args.prefix.unwrap_or_default(), Form::Keys, args.patience);
-    let mut walk = Walk::new(source, Some(Span::ALL), None)?;
+    let mut walk = Walk::new(source, Some(Span::ALL), None, Spool::in_memory(), Order::Any)?;
     let (mut progress, mut records) = (Progress::bar(), 0);
     while let Some(chunk) = walk.next().await? {
         records += chunk.lines;
-        progress.update(None, count(records, "record"));
+        progress.update(Some(walk.fetched().0), count(records, "record"));
     }
     progress.finish();
     if json { print_json(&json!({ "records": records })) } else { print_lines(&[records.to_string()]) }?;

@@ -1,21 +1,28 @@
 //! `delete`: one key, those that a file names, or all under a prefix.
 
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
+use bytes::{Buf, Bytes};
+use futures_util::FutureExt;
 use ringkeep_core::{Span, Version};
 use ringkeep_json::Blob;
 
 use crate::backup::{Trust, prefix_parser};
-use crate::export::{Form, Source, Walk};
+use crate::export::{Form, Order, Source, Spool, Walk};
 use crate::http::Client;
-use crate::import::{self, Job, Mode};
+use crate::import::{self, Job, Mode, Tally};
 use crate::input::InputOptions;
 use crate::record::{self, Key};
 use crate::retry::Patience;
 use crate::{Exit, words};
+
+const CHUNKS_MAX: usize = 256;
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("many").args(["prefix", "from"]).multiple(true))]
@@ -67,13 +74,16 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         confirm(&prefix)?;
     }
     job.input = InputOptions { wants_keys: true, ..InputOptions::default() };
+    client.ring().await?;
     let source = Source::new(client.clone(), prefix, Form::Keys, args.patience);
-    let listing = Listing {
-        walk: Walk::new(source, Some(Span::ALL), None)?,
-        unread: Default::default(),
-        runtime: tokio::runtime::Handle::current(),
-    };
-    import::apply(client, import::Source::piped(listing), job, None, json).await
+    let (spool, order) =
+        if args.dry_run { (Spool::temporary(), Order::ById) } else { (Spool::in_memory(), Order::Any) };
+    let (walk, tally) = (Walk::new(source, Some(Span::ALL), None, spool, order)?, Arc::<Tally>::default());
+    let (chunks, line, runtime) = (VecDeque::new(), Bytes::new(), tokio::runtime::Handle::current());
+    let mut source =
+        import::Source::piped(Listing { walk, order, chunks, line, runtime, tally: Arc::clone(&tally) });
+    source.tally = tally;
+    import::apply(client, source, job, None, json).await
 }
 
 fn confirm(prefix: &Blob) -> anyhow::Result<()> {
@@ -94,17 +104,38 @@ fn confirm(prefix: &Blob) -> anyhow::Result<()> {
 /// A walk as a file of keys, for a thread outside the runtime.
 struct Listing {
     walk: Walk,
-    unread: io::Cursor<Vec<u8>>,
+    order: Order,
+    /// They take turns, as each has the keys of one owner.
+    chunks: VecDeque<Bytes>,
+    line: Bytes,
     runtime: tokio::runtime::Handle,
+    tally: Arc<Tally>,
+}
+
+impl Listing {
+    /// Waits only if there is no chunk.
+    fn take_chunks(&mut self) -> anyhow::Result<()> {
+        while self.chunks.len() < if self.order == Order::Any { CHUNKS_MAX } else { 1 } {
+            let next = match self.chunks.is_empty() {
+                true => tokio::task::block_in_place(|| self.runtime.block_on(self.walk.next())),
+                false => self.walk.next().now_or_never().unwrap_or(Ok(None)),
+            };
+            let Some(chunk) = next? else { break };
+            self.tally.listed.store((self.walk.fetched().0 * 1e6) as u64, Relaxed);
+            self.chunks.extend(Some(Bytes::from(chunk.bytes)).filter(|it| !it.is_empty()));
+        }
+        Ok(())
+    }
 }
 
 impl io::Read for Listing {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.unread.position() == self.unread.get_ref().len() as u64 {
-            let chunk = tokio::task::block_in_place(|| self.runtime.block_on(self.walk.next()));
-            let Some(chunk) = chunk.map_err(io::Error::other)? else { break };
-            self.unread = io::Cursor::new(chunk.bytes);
+        if self.line.is_empty() {
+            self.take_chunks().map_err(io::Error::other)?;
+            let Some(mut chunk) = self.chunks.pop_front() else { return Ok(0) };
+            self.line = chunk.split_to(memchr::memchr(b'\n', &chunk).map_or(chunk.len(), |end| end + 1));
+            self.chunks.extend(Some(chunk).filter(|it| !it.is_empty()));
         }
-        self.unread.read(buffer)
+        (&mut self.line).reader().read(buffer)
     }
 }

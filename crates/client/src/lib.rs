@@ -213,7 +213,7 @@ async fn wait_out(time: Duration) -> anyhow::Result<bool> {
 }
 
 fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let result = runtime.block_on(work);
     runtime.shutdown_timeout(SHUTDOWN_WAIT);
     result

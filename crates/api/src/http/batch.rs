@@ -33,6 +33,9 @@ const WAIT_PARTS: u32 = 4;
 /// Short binary members take much more room in JSON.
 const SET_GROWTH_MAX: usize = 6;
 
+/// With how long the last fifth of the items held it up, so that a client can tell a few slow ones from a queue.
+type Reply = ([(&'static str, String); 1], Json<BatchReply>);
+
 /// Read many records
 ///
 /// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, or less if they are
@@ -44,7 +47,7 @@ pub(super) async fn get(
     Extension(deadline): Due,
     Extension(permit): Permitted,
     body: Bytes,
-) -> Result<Json<BatchReply>, Refusal> {
+) -> Result<Reply, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
@@ -88,7 +91,7 @@ pub(super) async fn put(
     Extension(permit): Permitted,
     Extension(tries): Extension<Tries>,
     body: Bytes,
-) -> Result<Json<BatchReply>, Refusal> {
+) -> Result<Reply, Refusal> {
     let BatchPut { records } = parse_json(&body)?;
     drop(body);
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
@@ -113,7 +116,7 @@ pub(super) async fn delete(
     Extension(permit): Permitted,
     Extension(tries): Extension<Tries>,
     body: Bytes,
-) -> Result<Json<BatchReply>, Refusal> {
+) -> Result<Reply, Refusal> {
     let BatchDelete { records } = parse_json(&body)?;
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
     let actions = records.into_iter().map(|Delete { key, if_version, idempotency_key }| {
@@ -139,7 +142,7 @@ pub(super) async fn patch(
     Extension(permit): Permitted,
     Extension(tries): Extension<Tries>,
     body: Bytes,
-) -> Result<Json<BatchReply>, Refusal> {
+) -> Result<Reply, Refusal> {
     let BatchPatch { records } = parse_json(&body)?;
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
     let actions = records.into_iter().map(|KeyPatch { key, patch, idempotency_key }| {
@@ -178,7 +181,7 @@ async fn run(
     actions: impl ExactSizeIterator<Item = Result<Action, Refusal>>,
     unseen: &[bool],
     mut outcome: impl FnMut(Answer) -> Result<Outcome, Refusal>,
-) -> Result<Json<BatchReply>, Refusal> {
+) -> Result<Reply, Refusal> {
     if actions.len() > BATCH_ITEMS_MAX {
         let detail = format!("a batch is at most {BATCH_ITEMS_MAX} items; split it up");
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
@@ -202,12 +205,19 @@ async fn run(
             Err(problem) => results[place] = failed(problem),
         }
     }
+    let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] =
             outcome(answer).unwrap_or_else(|it| failed(it.for_all_tries(may_be_unseen)));
         // One slow item must not keep the whole batch's room.
         drop(room.split(1));
+        left -= 1;
+        lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());
+        if left >= results.len() / 5 {
+            mostly_done_after = deadline.arrived.elapsed();
+        }
     }
-    Ok(Json(BatchReply { results }))
+    let tail = deadline.arrived.elapsed().saturating_sub(mostly_done_after).as_millis();
+    Ok(([("server-timing", format!("tail;dur={tail}"))], Json(BatchReply { results })))
 }

@@ -478,6 +478,31 @@ fn an_export_over_a_slow_line_ends() {
 }
 
 #[test]
+fn count_gives_the_number_of_live_records() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    shell.run_with_input("import", records("a", 3000) + &records("b", 70) + &line("gone", "1")).exits(0);
+    shell.run("delete gone").exits(0);
+    for (flags, said) in [("", "3070"), (" --prefix b", "70"), (" --prefix g --json", r#"{"records":0}"#)] {
+        assert_eq!(shell.run(&format!("count{flags}")).exits(0).text().trim(), said);
+    }
+}
+
+#[test]
+fn a_long_export_is_restored_by_more_seams_than_an_earlier_release_is_shown() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 20_000)).exits(0);
+    shell.run("export --out all.zst").exits(0);
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&fs::read(shell.path("all.zst.manifest")).unwrap()).unwrap();
+    let [seams, fine_seams] = ["seams", "fine_seams"].map(|name| manifest[name].as_array().unwrap().len());
+    assert!((16..32).contains(&seams) && fine_seams > 32, "{seams} and {fine_seams}");
+    node.world().records.clear();
+    shell.run("import all.zst").exits(0);
+    shell.run("diff all.zst").exits(0).says("20,000 unchanged");
+}
+
+#[test]
 fn a_deletion_obeys_the_condition_of_its_line() {
     let ring = Ring::start(3);
     let shell = &ring.shell;

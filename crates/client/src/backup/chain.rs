@@ -6,11 +6,11 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
-use ringkeep_core::{Checksum, Id, Span};
+use ringkeep_core::{Id, Span};
 use tokio::sync::mpsc;
 
 use super::manifest::chain_name;
-use super::{Change, Earlier, Line, Manifest, Pinned, Scope, Trust};
+use super::{Change, Earlier, Known, Line, Manifest, Pinned, Scope, Trust};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::LINE_LEN_MAX;
 use crate::words::count;
@@ -19,20 +19,6 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 /// Less than a decoder takes.
 const SHORT_STRETCH_LEN: usize = 64 << 10;
 const BATCHES_AHEAD: usize = 8;
-
-/// A record of the backup.
-pub struct Known {
-    pub id: Id,
-    pub checksum: Checksum,
-    pub key: Bytes,
-    pub value: ringkeep_json::Value,
-}
-
-impl Known {
-    pub fn len(&self) -> usize {
-        size_of::<Known>() + self.key.len() + self.value.bytes.len()
-    }
-}
 
 /// One file of a backup.
 pub struct Link {
@@ -80,7 +66,7 @@ impl Link {
     /// Reads from seam to seam, as `import` does, so that a misplaced seam is noticed.
     pub fn lines(&self, holds_changes: bool) -> anyhow::Result<Lines> {
         let name = self.path().display().to_string();
-        let seams = self.checked_manifest().map_or(&[][..], |it| &it.seams);
+        let seams = self.checked_manifest().map_or(&[][..], Manifest::finest_seams);
         let stretches = self.file.stretches(seams).with_context(|| format!("can't read {name}"))?;
         let mut stretches = stretches.into_iter().map(|(_, stretch)| unpacked(stretch, WINDOW_MAX));
         let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(io::empty()));
@@ -231,6 +217,7 @@ impl Backup {
         &self,
         span: Span,
         prefix: Bytes,
+        wants_values: bool,
     ) -> anyhow::Result<mpsc::Receiver<anyhow::Result<Vec<Known>>>> {
         let merged = self.lines()?;
         let (sender, receiver) = mpsc::channel(BATCHES_AHEAD);
@@ -243,7 +230,14 @@ impl Backup {
                     Ok((id, Line { key, value: Some(value), .. }))
                         if span.contains(id) && key.0.starts_with(&prefix) =>
                     {
-                        let known = Known { id, checksum: value.checksum(id), key: key.0, value };
+                        let (checksum, value_len) = (value.checksum(id), value.bytes.len() as u32);
+                        let known = Known {
+                            id,
+                            checksum,
+                            key: key.0,
+                            value: wants_values.then_some(value),
+                            value_len,
+                        };
                         len += known.len();
                         batch.push(known);
                     }

@@ -12,7 +12,11 @@ use super::{Counts, Pinned, Scope};
 use crate::checkpoint::folder_of;
 
 /// Seams cut an export into about this many stretches of the ring, which `import` reads at once.
-pub const STRETCHES_MAX: usize = 32;
+pub const STRETCHES_MAX: usize = 512;
+/// Release 0.3.0 refuses more in `seams`.
+pub const COARSE_STRETCHES_MAX: usize = 32;
+/// For the windows of all the stretches' decoders.
+pub const STRETCHES_MEMORY: u64 = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -31,6 +35,9 @@ pub struct Manifest {
     /// Set if the file holds only changes.
     pub since: Option<Earlier>,
     pub seams: Vec<Seam>,
+    /// More of them, in a long file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fine_seams: Vec<Seam>,
 }
 
 /// A place from which the file can be read, even if it is compressed: the bytes and the lines before it.
@@ -62,6 +69,15 @@ impl Manifest {
     pub fn records_in_ring(&self) -> u64 {
         let after = |Earlier { counts, .. }: &Earlier| counts.added + counts.changed + counts.unchanged;
         self.since.as_ref().map_or(self.records, after)
+    }
+
+    pub fn finest_seams(&self) -> &[Seam] {
+        // Were the two at odds, some release would read the file by unchecked ones.
+        if self.seams.iter().all(|seam| self.fine_seams.contains(seam)) {
+            &self.fine_seams
+        } else {
+            &self.seams
+        }
     }
 
     pub fn path(export: &Path) -> PathBuf {

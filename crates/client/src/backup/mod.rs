@@ -3,6 +3,7 @@
 mod chain;
 pub mod dependents;
 mod file;
+mod known;
 mod manifest;
 pub mod verify;
 
@@ -10,9 +11,10 @@ use std::ffi::OsString;
 use std::fmt;
 use std::str::FromStr;
 
-pub use chain::{Backup, Known, Lines};
+pub use chain::{Backup, Lines};
 pub use file::Pinned;
-pub use manifest::{Earlier, Manifest, STRETCHES_MAX, Seam, Trust};
+pub use known::Known;
+pub use manifest::{COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Seam, Trust};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::{Blob, Value};
 use serde::{Deserialize, Serialize};

@@ -1,11 +1,12 @@
 //! `export`: the ring's records, or what has changed since an earlier export, as JSON Lines in ID order.
 
 pub mod diff;
-mod lanes;
+mod lane;
 mod output;
 mod pace;
 mod replacing;
 mod slice;
+mod spool;
 mod walk;
 
 use std::io::{self, IsTerminal, Write};
@@ -19,19 +20,23 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use crate::Exit;
-use crate::backup::{Backup, Earlier, Manifest, STRETCHES_MAX, ScopeOptions, Seam, Trust, dependents};
+use crate::backup::{
+    Backup, COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, ScopeOptions, Seam,
+    Trust, dependents,
+};
 use crate::checkpoint::folder_of;
 use crate::compression::Packing;
 use crate::http::Client;
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json};
-use lanes::Lanes;
 use output::{Output, Position, Safeguards};
 pub use slice::{Form, Source};
-pub use walk::Walk;
+pub use spool::Spool;
+pub use walk::{Order, Walk};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -106,14 +111,32 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         return Ok(Exit::Interrupted);
     }
 
-    let Position { records, bytes, counts, seams, .. } = position;
+    let Position { records, bytes, counts, seams, longest_chunk, .. } = position;
+    let fitting = (STRETCHES_MEMORY / longest_chunk.next_power_of_two()) as usize;
+    let mut fine_seams = thinned(&seams, fitting.clamp(COARSE_STRETCHES_MAX, STRETCHES_MAX));
+    let seams = thinned(&fine_seams, COARSE_STRETCHES_MAX);
+    if fine_seams == seams {
+        fine_seams.clear();
+    }
     let [began, finished] =
         [began, SystemTime::now()].map(|at| humantime::format_rfc3339_seconds(at).to_string());
     let (sha256, since) =
         (format!("{:x}", hash.finalize()), earlier.map(|earlier| Earlier { counts, ..earlier }));
     let (format, keys_only) = (Manifest::FORMAT, args.keys_only);
-    let manifest =
-        Manifest { format, ring, scope, keys_only, began, finished, records, bytes, sha256, since, seams };
+    let manifest = Manifest {
+        format,
+        ring,
+        scope,
+        keys_only,
+        began,
+        finished,
+        records,
+        bytes,
+        sha256,
+        since,
+        seams,
+        fine_seams,
+    };
     match output {
         Some(output) => output.finish(&manifest, base)?,
         None => base.into_iter().try_for_each(Backup::check_in_place)?,
@@ -185,19 +208,10 @@ fn protect(base: &Backup, later: Option<&Path>, may_go_unmarked: bool) -> anyhow
     Ok(())
 }
 
-enum Chunks {
-    Walk(Walk),
-    Lanes(Lanes),
-}
-
-impl Chunks {
-    /// The next chunk, and how many IDs beyond it have been fetched.
-    async fn next(&mut self) -> anyhow::Result<Option<(slice::Chunk, u128)>> {
-        Ok(match self {
-            Chunks::Walk(walk) => walk.next().await?.map(|chunk| (chunk, 0)),
-            Chunks::Lanes(lanes) => lanes.next().await?.map(|chunk| (chunk, lanes.ahead())),
-        })
-    }
+/// As many of the seams as make at most so many stretches.
+fn thinned(seams: &[Seam], stretches: usize) -> Vec<Seam> {
+    let step = (seams.len() + 1).div_ceil(stretches);
+    seams.iter().copied().skip(step - 1).step_by(step).collect()
 }
 
 struct Export {
@@ -229,21 +243,27 @@ impl Export {
             Some(RingId(through)) => self.span.without(Span::new(Id::MIN, through)).next(),
             None => Some(self.span),
         };
-        // A backup is read in order, and leaves little to fetch.
-        let mut chunks = match self.output.as_ref().filter(|_| backup.is_none()) {
-            Some(output) => Chunks::Lanes(Lanes::new(source, rest, output.folder())),
-            None => Chunks::Walk(Walk::new(source, rest, backup)?),
-        };
+        let spool =
+            self.output.as_ref().map_or_else(Spool::temporary, |output| Spool::within(output.folder()));
+        let mut walk = Walk::new(source, rest, backup, spool, Order::ById)?;
+        let share_left = rest.map_or(0.0, walk::width) / walk::width(self.span);
+        let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
         // With nothing to save, the signals keep their usual effect, even on a blocked pipe.
         let mut interrupts = self.output.as_ref().map(|_| Interrupts::catch()).transpose()?;
         let mut progress = if self.output.is_none() && self.is_shown { None } else { Some(Progress::bar()) };
         let mut saved = Instant::now();
         loop {
             let chunk = tokio::select! {
-                chunk = chunks.next() => chunk?,
+                chunk = walk.next() => chunk?,
+                _ = ticks.tick() => {
+                    let (share, records) = walk.fetched();
+                    let (share, words) = (1.0 - share_left * (1.0 - share), count(records, "record") + " read");
+                    progress.as_mut().into_iter().for_each(|it| it.update(Some(share), words.clone()));
+                    continue;
+                }
                 Some(()) = async { interrupts.as_mut()?.next().await; Some(()) } => return Ok(Exit::Interrupted),
             };
-            let Some((chunk, ahead)) = chunk else { break };
+            let Some(chunk) = chunk else { break };
             let stretch = first.distance_to(chunk.covered.first)
                 / (first.distance_to(last) / STRETCHES_MAX as u128 + 1);
             let Position { seams, bytes, records, .. } = &mut self.position;
@@ -252,19 +272,12 @@ impl Export {
             }
             self.write(&chunk.bytes)?;
             self.position.through = Some(RingId(chunk.covered.last));
+            self.position.longest_chunk = self.position.longest_chunk.max(chunk.plain_len);
             self.position.records += chunk.lines;
             self.position.counts.add(chunk.counts);
             if let Some(output) = self.output.as_mut().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
                 output.save(&self.position, &self.hash)?;
                 saved = Instant::now();
-            }
-            if let Some(progress) = &mut progress {
-                let share = (first.distance_to(chunk.covered.last) as f64 + ahead as f64)
-                    / first.distance_to(last) as f64;
-                progress.update(
-                    Some(share),
-                    words::records(self.position.records, self.position.bytes) + " written",
-                );
             }
         }
         if self.position.bytes == 0 {

@@ -71,6 +71,13 @@ pub struct Position {
     pub counts: Counts,
     #[serde(default)]
     pub seams: Vec<Seam>,
+    /// Before compression.
+    #[serde(default = "longest_chunk_of_0_3")]
+    pub longest_chunk: u64,
+}
+
+fn longest_chunk_of_0_3() -> u64 {
+    8 << 20
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,7 +16,9 @@ use crate::http::{Client, Request};
 use crate::retry::{Patience, backoff};
 use crate::words;
 
-pub const PAGES_MAX: u32 = 4;
+const PAGES_MAX: u32 = 4;
+/// A chunk takes no further page once it is long enough to compress well.
+const ENOUGH_BYTES: usize = 64 << 10;
 
 /// What is written of each record.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,6 +33,13 @@ pub enum Form {
     ChangedKeys,
     /// The same for people.
     Report,
+}
+
+impl Form {
+    /// Whether it writes values of the backup.
+    pub fn has_old_values(self) -> bool {
+        matches!(self, Form::Records | Form::Undoing)
+    }
 }
 
 #[derive(Clone)]
@@ -49,22 +58,23 @@ pub struct Chunk {
     pub lines: u64,
     pub counts: Counts,
     pub bytes: Vec<u8>,
-    pub pages: u32,
+    /// Their length before they were compressed.
+    pub plain_len: u64,
     /// The backup's records beyond `covered`.
     pub unread: VecDeque<Known>,
 }
 
 impl Source {
     pub fn new(client: Client, prefix: Blob, form: Form, patience: Patience) -> Source {
-        let pace = Arc::new(Pace::new(client.timeout()));
+        let pace = Arc::new(Pace::new(&client));
         Source { client, prefix, form, packing: Packing::Plain, retry_for: patience.limit(), pace }
     }
 
     /// Reads the slice, or as much of it as a few pages hold.
     pub async fn read(self, slice: Span, known: VecDeque<Known>, turn: usize) -> anyhow::Result<Chunk> {
         let (counts, bytes) = Default::default();
-        let mut chunk = Chunk { covered: slice, lines: 0, counts, bytes, pages: 0, unread: known };
-        let (mut cursor, mut has_collided) = (slice.first, false);
+        let mut chunk = Chunk { covered: slice, lines: 0, counts, bytes, plain_len: 0, unread: known };
+        let (mut cursor, mut has_collided, mut pages) = (slice.first, false, 0);
         loop {
             let offered = if has_collided { &[][..] } else { chunk.unread.make_contiguous() };
             let Listing { records, next, left_out } =
@@ -82,14 +92,15 @@ impl Source {
                 continue;
             }
             self.merge(&mut chunk, records, left_out, last)?;
-            chunk.pages += 1;
+            pages += 1;
             let Some(next) = next else { break };
             cursor = next;
-            if chunk.pages == PAGES_MAX {
+            if pages == PAGES_MAX || chunk.bytes.len() >= ENOUGH_BYTES {
                 chunk.covered.last = last;
                 break;
             }
         }
+        chunk.plain_len = chunk.bytes.len() as u64;
         if self.packing != Packing::Plain && chunk.lines > 0 {
             chunk.bytes = tokio::task::spawn_blocking(move || self.packing.pack(chunk.bytes)).await??;
         }
@@ -108,15 +119,8 @@ impl Source {
         let mut known = known.into_iter().enumerate().peekable();
         let write_unlisted = |chunk: &mut Chunk, (place, old): (usize, Known)| {
             let is_kept = left_out.as_ref().is_some_and(|left_out| left_out.includes(place));
-            let new = is_kept.then(|| old.value.clone());
-            self.write(
-                chunk,
-                (!is_kept).then_some(Change::Deleted),
-                old.key,
-                Some(old.value),
-                new,
-                Seen::Absent,
-            );
+            let new = old.value.clone().filter(|_| is_kept);
+            self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, old.value, new, Seen::Absent);
         };
         for Record { key: Blob(key), value, version } in records {
             ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
@@ -126,11 +130,12 @@ impl Source {
                 while let Some(earlier) = known.next_if(|(_, known)| known.id < id) {
                     write_unlisted(chunk, earlier);
                 }
-                old = known.next_if(|(_, known)| known.id == id).map(|(_, known)| known.value);
+                old = known.next_if(|(_, known)| known.id == id).map(|(_, known)| known);
             }
+            let is_same = |old: &Known| new.as_ref().is_some_and(|new| new.checksum(old.id) == old.checksum);
             let change =
-                if old.is_none() { Some(Change::Added) } else { (old != new).then_some(Change::Changed) };
-            self.write(chunk, change, key, old, new, Seen::Version(version));
+                old.as_ref().map_or(Some(Change::Added), |old| (!is_same(old)).then_some(Change::Changed));
+            self.write(chunk, change, key, old.and_then(|old| old.value), new, Seen::Version(version));
         }
         known.for_each(|later| write_unlisted(chunk, later));
         Ok(())
@@ -193,7 +198,7 @@ impl Source {
             let turn = self.pace.turn().await;
             let started = *started.get_or_insert_with(Instant::now);
             let reply = self.client.send_from(node, &self.request(span, known, turn.records_max)).await;
-            turn.end(reply.as_ref().err());
+            turn.end(reply.as_ref().map(|reply| reply.body.len()));
             match reply.and_then(|reply| reply.json()) {
                 Err(error) if error.is_passing() && started.elapsed() < self.retry_for => {
                     tokio::time::sleep(backoff(failures)).await;

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::io::{self, Read};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
@@ -114,7 +114,12 @@ impl Client {
         })?;
         to.liveness.note_answer();
         *run = to.clocks.note(&head.headers);
-        let reply = Reply { node: to.url.clone(), sent, version, body };
+        let timings = head.headers.get_all("server-timing").into_iter().flat_map(|it| it.to_str());
+        let tail = timings
+            .flat_map(|it| it.split(','))
+            .find_map(|it| it.trim().strip_prefix("tail;dur=")?.parse().ok());
+        let tail = Duration::from_millis(tail.unwrap_or(0));
+        let reply = Reply { node: to.url.clone(), sent, version, tail, body };
         match head.status.is_success() {
             true => Ok(reply),
             false => Err(reply.json().map_or_else(

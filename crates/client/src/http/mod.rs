@@ -28,6 +28,7 @@ use serde::de::DeserializeOwned;
 pub use error::{Foreign, HttpError};
 use exchange::Fencing;
 use liveness::{Liveness, SILENCE_MAX};
+pub use rings::Reach;
 use transport::Transport;
 
 const TIMEOUT_SECONDS: u32 = 30;
@@ -106,6 +107,8 @@ pub struct Reply {
     /// When the request went, after any wait for a proxy.
     pub sent: Instant,
     pub version: Option<String>,
+    /// How long a batch waited for its slowest items, once most had their outcomes.
+    pub tail: Duration,
     pub body: Bytes,
 }
 

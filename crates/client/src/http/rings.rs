@@ -12,7 +12,14 @@ use super::{Client, HttpError, Node, Reply, Request, STATUS_PATH};
 
 /// The ring of the first node to name one.
 #[derive(Default)]
-pub struct Chosen(OnceLock<String>);
+pub struct Chosen(OnceLock<String>, OnceLock<Reach>);
+
+/// How widely bulk work can spread, by the first status.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    pub nodes: usize,
+    pub is_gateway: bool,
+}
 
 impl Chosen {
     pub fn lineage(&self) -> Option<&str> {
@@ -21,6 +28,10 @@ impl Chosen {
 }
 
 impl Client {
+    pub fn reach(&self) -> Reach {
+        self.ring.1.get().copied().unwrap_or(Reach { nodes: 1, is_gateway: false })
+    }
+
     /// The lasting name of the ring. From here on, no node of another is used.
     pub async fn ring(&self) -> anyhow::Result<String> {
         match &self.nodes[..] {
@@ -48,7 +59,9 @@ impl Client {
                 send(Request::get("/v1/token")).await?.json::<Token>()?.lineage
             }
             reply => {
-                let Status { lineage, problems, .. } = reply?.json()?;
+                let Status { lineage, problems, known_peers, process, .. } = reply?.json()?;
+                let is_gateway = process.is_some_and(|it| it.gateway);
+                self.ring.1.get_or_init(|| Reach { nodes: known_peers.max(1) as usize, is_gateway });
                 lineage
                     .ok_or_else(|| HttpError::Ringless { node: node.url.clone(), why: problems.join(" ") })?
             }

@@ -8,7 +8,7 @@ use ringkeep_core::Id;
 use super::Job;
 use super::returned::Returned;
 use crate::backup::{Backup, Change, Line, Lines, Manifest, Pinned};
-use crate::export::{Form, Source, Walk};
+use crate::export::{Form, Order, Source, Spool, Walk};
 use crate::http::Client;
 use crate::input::{Parsed, Reader};
 use crate::progress::Progress;
@@ -24,7 +24,7 @@ pub async fn check(client: &Client, job: &Job, manifest: &Manifest) -> anyhow::R
     let scope = &manifest.scope;
     let prefix = job.prefix.as_ref().filter(|it| it.0.starts_with(&scope.prefix.0)).unwrap_or(&scope.prefix);
     let source = Source::new(client.clone(), prefix.clone(), Form::Changes, job.patience);
-    let mut walk = Walk::new(source, Some(scope.part.span()), Some(&base))?;
+    let mut walk = Walk::new(source, Some(scope.part.span()), Some(&base), Spool::temporary(), Order::ById)?;
     let (mut progress, mut compared) = (Progress::spinner(), 0);
     while let Some(chunk) = walk.next().await? {
         for held in serde_json::Deserializer::from_slice(&chunk.bytes).into_iter::<Line>() {

@@ -21,7 +21,7 @@ use super::ledger::{Entry, Mark, Trouble};
 use super::resume::Done;
 use super::returned::Returned;
 use super::{Job, Mode};
-use crate::backup::{Pinned, STRETCHES_MAX, Seam, Seen};
+use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
@@ -39,6 +39,8 @@ const UNENDED: &str =
 #[derive(Default)]
 pub struct Tally {
     pub bytes: AtomicU64,
+    /// For a listing, how many millionths of the ring it has covered.
+    pub listed: AtomicU64,
     pub bad_lines: AtomicU64,
     /// Rows that are stored as their quotes have them, though those may be stray ones.
     pub doubtful_rows: AtomicU64,
@@ -102,7 +104,10 @@ impl Source {
         };
         let open = |(lines, stretch)| {
             let stretch = Source { tally: Arc::clone(&self.tally), ..Source::piped(stretch) };
-            let text = unpacked(stretch, WINDOW_MAX / STRETCHES_MAX as u64)?;
+            let text = unpacked(
+                stretch,
+                (STRETCHES_MEMORY / (seams.len() as u64 + 1)).min(WINDOW_MAX / COARSE_STRETCHES_MAX as u64),
+            )?;
             Ok((lines, Reader::of_unpacked(text, &job.file, &job.input)?))
         };
         file.stretches(seams)?.into_iter().map(open).collect()

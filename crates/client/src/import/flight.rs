@@ -3,7 +3,7 @@
 //! A batch may be sent twice, by this command or by a proxy, and the second copy must undo no edit made in between.
 //! So each line has an idempotency key. Where the ring takes none, only one run of one node may take the batch.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ringkeep_core::Members;
 use ringkeep_json::{
@@ -20,9 +20,22 @@ pub const CONDITION_FAILED: u16 = 412;
 /// No record has it.
 const NO_VERSION: &str = "00000000000000000000000000000000";
 
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub at: Instant,
+    /// How much of the wait was for a few slow items.
+    pub tail: Duration,
+}
+
+impl Timing {
+    fn now() -> Timing {
+        Timing { at: Instant::now(), tail: Duration::ZERO }
+    }
+}
+
 pub struct Flight {
     pub entries: Vec<Entry>,
-    pub sent: Instant,
+    pub sent: Timing,
     /// From when the entries' keys may have reached a node, if they went with any.
     pub keyed_from: Option<Instant>,
     pub reply: Result<Vec<Outcome>, HttpError>,
@@ -38,7 +51,7 @@ pub struct Sender {
 
 impl Sender {
     pub async fn look_up(self, entries: Vec<Entry>) -> Flight {
-        let mut sent = Instant::now();
+        let mut sent = Timing::now();
         let reply = self.send(&get(&entries), &mut sent).await;
         Flight { entries, sent, keyed_from: None, reply }
     }
@@ -46,7 +59,8 @@ impl Sender {
     /// The entries are [alike](Entry::kind).
     pub async fn store(self, entries: Vec<Entry>) -> Flight {
         let (began, earlier) = (Instant::now(), entries.iter().filter_map(|it| it.trouble.first_try).min());
-        let (mut sent, mut keyed_from) = (began, (!entries[0].trouble.goes_without_key).then_some(began));
+        let (mut sent, mut keyed_from) =
+            (Timing::now(), (!entries[0].trouble.goes_without_key).then_some(began));
         let mut reply =
             self.write(&entries, keyed_from.map(|began| earlier.unwrap_or(began)), &mut sent).await;
         let is_untried = earlier.is_none() && !self.client.has_doubt_after(began);
@@ -56,9 +70,9 @@ impl Sender {
         Flight { entries, sent, keyed_from, reply }
     }
 
-    async fn send(&self, request: &Request, sent: &mut Instant) -> Result<Vec<Outcome>, HttpError> {
+    async fn send(&self, request: &Request, sent: &mut Timing) -> Result<Vec<Outcome>, HttpError> {
         let reply = self.client.send_from(self.turn, request).await?;
-        *sent = reply.sent;
+        *sent = Timing { at: reply.sent, tail: reply.tail };
         Ok(reply.json::<BatchReply>()?.results)
     }
 
@@ -66,7 +80,7 @@ impl Sender {
         &self,
         entries: &[Entry],
         first_try: Option<Instant>,
-        sent: &mut Instant,
+        sent: &mut Timing,
     ) -> Result<Vec<Outcome>, HttpError> {
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
         let if_version = |entry: &Entry| match &entry.seen {
@@ -127,7 +141,7 @@ impl Sender {
         }
         let request = get(refused.iter().map(|(entry, _)| *entry));
         // The failure is of these lines alone. The others have their outcomes, which may be unknown ones.
-        let found = self.send(&request, &mut Instant::now()).await.unwrap_or_else(|error| {
+        let found = self.send(&request, &mut Timing::now()).await.unwrap_or_else(|error| {
             vec![failure(if error.is_passing() { 503 } else { 400 }, error.to_string()); refused.len()]
         });
         for ((entry, outcome), found) in refused.into_iter().zip(found) {

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::backup::Seen;
 use crate::retry::backoff;
 
-const HELD_BYTES_MAX: usize = 32 << 20;
+const HELD_BYTES_MAX: usize = 48 << 20;
 /// How far reading may run ahead of the oldest record that is not stored.
-const LEAD_MAX: u64 = 100_000;
+const LEAD_MAX: u64 = 1_000_000;
 
 /// A place in the input: how many records come before it, and a hash of them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -36,8 +36,8 @@ use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
 use audit::Findings;
-pub use feed::Source;
-use feed::{Fed, Feed, Tally};
+use feed::{Fed, Feed};
+pub use feed::{Source, Tally};
 use ledger::{Entry, Mark};
 use pump::Pump;
 use rerun::Rerun;
@@ -123,7 +123,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         // Whatever its name says.
         job.input.format.get_or_insert(Format::Jsonl);
         let is_in_order = job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some();
-        source = Source::checked(file, if is_in_order { &[] } else { &manifest.seams });
+        source = Source::checked(file, if is_in_order { &[] } else { manifest.finest_seams() });
         if manifest.scope.part != Part::WHOLE {
             let part = manifest.scope.part;
             words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
@@ -361,6 +361,7 @@ impl Import {
     fn show_progress(&mut self) {
         let records = self.read.records - self.pump.ledger.unstored().len() as u64;
         let share = self.size.map(|size| self.tally.bytes.load(Relaxed) as f64 / size.max(1) as f64);
+        let share = share.or(Some(self.tally.listed.load(Relaxed) as f64 / 1e6).filter(|it| *it > 0.0));
         self.progress.update(share, format!("{}, {} a second", count(records, "record"), self.rate(records)));
     }
 

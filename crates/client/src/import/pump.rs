@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::Mode;
 use super::altered::Altered;
 use super::brake::Brake;
-use super::flight::{CONDITION_FAILED, Flight, Sender, is_held};
+use super::flight::{CONDITION_FAILED, Flight, Sender, Timing, is_held};
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
 use crate::http::{Client, Foreign, HttpError};
@@ -20,9 +20,11 @@ const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
 /// The window is split this many ways, so that one slow record holds up little of it.
 const BATCHES_A_WINDOW: usize = 8;
-const BATCHES_IN_FLIGHT_MAX: usize = 64;
+const BATCHES_IN_FLIGHT_MAX: usize = 192;
 /// In a slow link's queue, a batch must still arrive within the request's timeout.
 const BYTES_A_WINDOW_RECORD: usize = 2048;
+/// A gateway takes as many records at once as so many members.
+const NODES_A_GATEWAY: usize = 2;
 const STOP_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Pump {
@@ -54,7 +56,8 @@ fn load(entries: &[Entry]) -> usize {
 
 impl Pump {
     pub fn new(client: Client, retry_for: Duration, mode: Mode) -> Pump {
-        let window = Window::new(client.node_count());
+        let window =
+            Window::new(client.node_count() * if client.reach().is_gateway { NODES_A_GATEWAY } else { 1 });
         let flights = JoinSet::new();
         Pump {
             ledger: Ledger::new(mode == Mode::Collect),
@@ -116,7 +119,7 @@ impl Pump {
 
     pub fn handle_landed(
         &mut self,
-        Flight { entries, sent, keyed_from, reply }: Flight,
+        Flight { entries, sent: Timing { at: sent, tail }, keyed_from, reply }: Flight,
     ) -> anyhow::Result<()> {
         let (now, load) = (Instant::now(), load(&entries));
         self.load_in_flight -= load;
@@ -133,7 +136,7 @@ impl Pump {
         if results.iter().flat_map(|it| &it.problem).any(|problem| problem.code == "overloaded") {
             self.window.handle_overload(sent, now);
         } else {
-            self.window.handle_stored(load, sent, now);
+            self.window.handle_stored(load, sent, tail, now);
         }
         match results.iter().all(|outcome| outcome.status >= 500) {
             true => self.brake.handle_refused(now),

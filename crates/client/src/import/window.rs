@@ -9,6 +9,8 @@ const RECORDS_MIN: usize = 8;
 const RECORDS_MAX_A_NODE: usize = 24_576;
 /// How much longer than twice the best a batch may take before it counts as having queued.
 const QUEUE_ALLOWANCE: Duration = Duration::from_millis(50);
+/// In waits on an idle path.
+const TAIL_MAX: u32 = 8;
 
 pub struct Window {
     records: usize,
@@ -34,11 +36,12 @@ impl Window {
         self.records
     }
 
-    pub fn handle_stored(&mut self, records: usize, sent: Instant, now: Instant) {
+    pub fn handle_stored(&mut self, records: usize, sent: Instant, tail: Duration, now: Instant) {
+        // The longer a batch, the likelier a lost datagram or a far owner. That is no queue, up to a point.
+        let took = (now - sent).saturating_sub(tail.min(self.best.saturating_mul(TAIL_MAX)));
         // Averaged over a window's worth, so that one small or lucky batch doesn't set the standard.
         let weight = (records as f64 / self.records as f64).min(1.0);
-        let wait =
-            self.wait.map_or(now - sent, |wait| wait.mul_f64(1.0 - weight) + (now - sent).mul_f64(weight));
+        let wait = self.wait.map_or(took, |wait| wait.mul_f64(1.0 - weight) + took.mul_f64(weight));
         self.wait = Some(wait);
         self.best = self.best.min(wait);
         if wait <= 2 * self.best + QUEUE_ALLOWANCE {
@@ -75,7 +78,7 @@ mod tests {
         for _ in 0..100 {
             let (sent, records) = (now, window.records());
             now += round_trip.max(Duration::from_secs_f64(records as f64 / rate));
-            window.handle_stored(records, sent, now);
+            window.handle_stored(records, sent, Duration::ZERO, now);
         }
         window.records()
     }
@@ -83,6 +86,18 @@ mod tests {
     #[test]
     fn it_fills_a_long_path() {
         assert!(settle(Window::new(1), Duration::from_millis(300), 20_000.0) >= 6000);
+    }
+
+    #[test]
+    fn a_few_slow_records_in_each_long_batch_are_no_queue() {
+        let (mut window, mut now) = (Window::new(1), Instant::now());
+        for _ in 0..20 {
+            let (sent, records) = (now, window.records());
+            let tail = Duration::from_millis(records.min(800) as u64);
+            now += Duration::from_millis(200) + tail;
+            window.handle_stored(records, sent, tail, now);
+        }
+        assert_eq!(window.records(), RECORDS_MAX_A_NODE);
     }
 
     #[test]
@@ -99,7 +114,7 @@ mod tests {
     #[test]
     fn one_quick_batch_does_not_keep_it_shut() {
         let (mut window, now) = (Window::new(1), Instant::now());
-        window.handle_stored(1, now, now);
+        window.handle_stored(1, now, Duration::ZERO, now);
         assert!(settle(window, Duration::from_millis(300), 20_000.0) >= 6000);
     }
 
