@@ -81,6 +81,45 @@ fn a_page_of_keys_does_not_wait_for_an_export_of_long_values() -> Checked {
     Ok(())
 }
 
+/// Returns its keys, which have about 600 KB in machine 0's range.
+fn capped_range() -> Checked<(Ring, Vec<String>)> {
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(100_000), ..Settings::default() }, 0..5)?;
+    ring.clear_away()?;
+    ring.pad_values(20_000);
+    let keys = Vec::from_iter(ring.keys_of(0).take(60));
+    for key in &keys {
+        assert!(ring.put(0, key)?.is_ok());
+    }
+    ring.run_for(20 * SECOND)?;
+    Ok((ring, keys))
+}
+
+/// Lists all the keys at once, each in a page of its own. Checks the pages, and returns their bytes a second.
+fn list_each(ring: &mut Ring, keys: &[String]) -> Checked<u64> {
+    let span = |key: &String| Span::point(Id::of_key(key.as_bytes()));
+    let scan = |span| Request::Scan { span, limit: 1, keys_only: false, filter: Default::default() };
+    let (began, tags) =
+        (ring.world.now, Vec::from_iter(keys.iter().map(|key| ring.begin(4, scan(span(key))))));
+    let (pages, mut len) = (ring.wait_for(&tags)?, 0);
+    let took = ring.world.now - began;
+    for (key, page) in keys.iter().zip(pages) {
+        let (Ok(Response::Page(page)), Ok(Response::Value(Some(record)))) = (page, ring.get(0, key)?) else {
+            panic!("{key} is not served")
+        };
+        assert_eq!(Vec::from_iter(page.records.iter().map(|it| it.version)), [record.version]);
+        len += record.value.len() as u64;
+    }
+    Ok(len * SECOND / took)
+}
+
+#[test]
+fn a_listing_draws_on_the_caps_of_all_of_a_ranges_members() -> Checked {
+    let (mut ring, keys) = capped_range()?;
+    let rate = list_each(&mut ring, &keys)?;
+    assert!((200_000..450_000).contains(&rate), "{rate} bytes a second from three caps of 100,000");
+    Ok(())
+}
+
 #[test]
 fn long_values_are_measured_without_crossing_a_line() -> Checked {
     let mut ring = ring(1, 10.0, 1_000_000)?;

@@ -81,7 +81,7 @@ async fn page(
         let rule = format!("`known` is at most {FINGERPRINTS_MAX} fingerprints of {FINGERPRINT_LEN} bytes");
         return Err(Refusal::bad_request(rule));
     }
-    let (span, filter) = (Span::new(first, last), Filter { prefix, known });
+    let (span, filter) = (Span::new(first, last), Filter { prefix, known, ..Filter::default() });
     let query = pages::Query { span, limit, keys_only: !values, filter };
     // What was left out is told of one owner's page, and such clients read many spans at once themselves.
     let page = match is_comparing {

@@ -246,7 +246,7 @@ async fn list_unknown(world: State<Shared>, Json(request): Json<ListRequest>) ->
         .records
         .into_iter()
         .map(|it| ringkeep_core::Record::new(it.key.0, it.value.unwrap().bytes, version));
-    let filter = Filter { prefix: prefix.0, known: known.unwrap_or_default().0 };
+    let filter = Filter { prefix: prefix.0, known: known.unwrap_or_default().0, ..Filter::default() };
     let page = filter.apply(Page { records: records.collect(), next: None, left_out: None });
     let records = page.records.into_iter().map(|it| Record {
         key: Blob(it.key),

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::Replica;
 use super::disk::Disk;
 use crate::context::Context;
+use crate::replica::transfer::pages::READ_LEN_MAX;
 use crate::ring::Overlay;
 use crate::types::{Fetch, Id, Sender, Span, Time, codec};
 use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToRecovery, ToTransfer};
@@ -133,6 +134,9 @@ fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> 
         Message::Transfer(ToTransfer::Fill(fill)) => disk.summary(fill.route.span).map(drop),
         Message::Transfer(ToTransfer::Compare { chunks, .. }) => {
             chunks.iter().try_for_each(|(span, _)| disk.summary(*span).map(drop))
+        }
+        Message::Transfer(ToTransfer::SendPage(page)) if !has_fetched => {
+            disk.records_up_to(page.covered, usize::MAX, READ_LEN_MAX).map(drop)
         }
         Message::Transfer(ToTransfer::Chunk(chunk)) => disk.records(chunk.span).map(drop),
         Message::Recovery(ToRecovery::Errand { span, errand, .. }) => {

@@ -17,6 +17,9 @@ pub struct Filter {
     /// The [`Checksum::fingerprint`]s of records that the asker has, end to end. Each holds one record back.
     #[cbor(n(1), with = "crate::types::codec::blob")]
     pub known: Bytes,
+    /// The asker takes the page from another member than the owner. The entry node sets this.
+    #[cbor(n(2), default)]
+    pub from_any_member: bool,
 }
 
 /// Which of a filter's known records a page has left out.
@@ -139,8 +142,11 @@ mod tests {
     #[test]
     fn only_new_and_changed_records_with_the_prefix_pass() {
         let known = [checksum("a/gone", "1"), checksum("a/same", "1"), checksum("a/changed", "1")];
-        let filter =
-            Filter { prefix: "a/".into(), known: known.iter().flat_map(|it| it.fingerprint()).collect() };
+        let filter = Filter {
+            prefix: "a/".into(),
+            known: known.iter().flat_map(|it| it.fingerprint()).collect(),
+            ..Filter::default()
+        };
         let (passed, left_out) =
             sift(filter, &[("a/same", "1"), ("a/changed", "2"), ("a/new", "1"), ("b", "1")]);
         assert_eq!(passed, ["a/changed", "a/new"]);

@@ -29,6 +29,8 @@ impl Features {
     pub const RELAYS: Features = Features(1 << 35);
     /// It lets a central member order its ranges, and tells that one when its own neighbours change.
     pub const CENTRAL: Features = Features(1 << 38);
+    /// It sends a page of a scan for its owner.
+    pub const SENDS_PAGES: Features = Features(1 << 47);
     /// It keeps the pedigrees of records that have no trail.
     pub const PEDIGREES: Features = Features(1 << 48);
     /// It fills in what an accept leaves out, and passes one on when asked.
@@ -44,6 +46,7 @@ impl Features {
         Features::RELAYS,
         Features::RESENDS,
         Features::RING_CLOCK,
+        Features::SENDS_PAGES,
         Features::SINCE_0_3,
         Features::TRAILS,
     ]);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Span, Stamp, Summary};
+use crate::types::{Filter, Id, Sender, Span, Stamp, Summary};
 use crate::wire::{Route, Unproven};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -20,6 +20,20 @@ pub enum ToTransfer {
     /// Goes ahead of a long chunk, so that the puller waits for it and asks nobody else.
     #[n(4)] Coming { #[n(0)] tag: u64, #[n(1)] len: u32 },
     #[n(5)] Chunk(#[n(0)] Chunk),
+    #[n(6)] SendPage(#[n(0)] Box<PassedPage>),
+}
+
+/// From an owner: read this page of a scan, and answer its asker, if it has that digest here too.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct PassedPage {
+    #[n(0)] pub asker: (Sender, u64),
+    #[n(1)] pub covered: Span,
+    #[n(2)] pub next: Option<Id>,
+    #[n(3)] pub keys_only: bool,
+    #[n(4)] pub filter: Filter,
+    #[n(5)] pub len: u32,
+    #[cbor(n(6), with = "crate::types::codec::wide")] pub digest: u128,
 }
 
 /// Which copy goes first. The lowest is that of the range with the fewest copies left.

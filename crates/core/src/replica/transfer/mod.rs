@@ -13,6 +13,7 @@ mod loose;
 mod orphans;
 pub(super) mod pacer;
 mod packing;
+pub(super) mod pages;
 mod puller;
 mod purge;
 mod source;
@@ -64,6 +65,7 @@ impl Transfer {
             }
             ToTransfer::Compare { tag, chunks } => source::compare(env, &from.contact, tag, &chunks),
             ToTransfer::Compared { tag, alike } => self.puller.handle_compared(tag, &alike),
+            ToTransfer::SendPage(page) => pages::send_for_owner(env, *page),
             ToTransfer::Pull(pull) => self.source.handle_pull(env, from.contact, pull),
             ToTransfer::Coming { tag, len } => self.puller.handle_coming(tag, len),
             ToTransfer::Chunk(chunk) => self.puller.handle_chunk(env, &mut self.cache, chunk),
@@ -95,6 +97,7 @@ impl Transfer {
         if is_stirred {
             self.puller.pursue(env, &mut self.cache);
             self.source.pursue(env);
+            pages::flush(env);
         }
         is_stirred
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::pages::Outbox;
 use crate::context::Context;
 use crate::types::{Time, ms, secs};
 
@@ -17,6 +18,8 @@ pub(crate) enum Lead {
 pub(crate) struct Pacer {
     /// When all that has been sent would have left at the capped rate.
     clear_at: Time,
+    /// Pages of records, and of keys alone, which must not wait for an export.
+    pub(super) pages: [Outbox; 2],
 }
 
 impl Pacer {

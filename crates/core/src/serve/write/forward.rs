@@ -111,7 +111,10 @@ impl Timed for Forward {
 }
 
 impl Forward {
-    pub fn new(env: &Env, tag: u64, command: Command, begin_by: Due, deadline: RealTime) -> Forward {
+    pub fn new(env: &Env, tag: u64, mut command: Command, begin_by: Due, deadline: RealTime) -> Forward {
+        if let Command::Scan { filter, .. } = &mut command {
+            filter.from_any_member = true;
+        }
         let (id, now) = (command.id(), env.cx.pace.real_now());
         let parcel = match &command {
             Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
@@ -500,7 +503,10 @@ impl Forward {
 
     pub fn handle_outcome(&mut self, env: &mut Env, serial: u64, from: &Sender, outcome: Outcome) -> Step {
         let is_write = self.is_write();
-        let Some(attempt) = self.open_attempt(serial).filter(|it| it.owner.id() == from.id()) else {
+        let is_for_owner = matches!(self.command, Command::Scan { .. })
+            && matches!(outcome, Outcome::Page(_) | Outcome::PageComing { .. } | Outcome::Later { .. });
+        let Some(attempt) = self.open_attempt(serial).filter(|it| it.owner.id() == from.id() || is_for_owner)
+        else {
             return Step::Waiting;
         };
         // Another run of that node can't know what the one that was asked has done with a write.
