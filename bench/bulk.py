@@ -16,7 +16,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -26,7 +26,9 @@ BYSTANDER_KEYS = 5000
 STEPS = ["import", "export", "changes", "diff", "count", "restore", "delete"]
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-parser.add_argument("--programs", type=Path, default=ROOT / "target/release", help="has ringkeep and ringkeep-load")
+parser.add_argument(
+    "--programs", type=Path, default=ROOT / "target/release", help="has ringkeep and ringkeep-load"
+)
 parser.add_argument("--nodes", type=int, default=100, help="members")
 parser.add_argument("--records", type=int, default=1_000_000, help="of 500 bytes each")
 parser.add_argument("--uplink", type=int, default=100, help="a member's, in Mbit/s; the gateway has 1,000")
@@ -45,11 +47,12 @@ def write(name: str, numbers: range) -> int:
     """Returns the lines' digest."""
     with Path(name).open("w") as out:
         out.writelines(map(line, numbers))
-    return digest(Path(name).open())
+    return digest(name)
 
 
-def digest(lines: Iterable[str]) -> int:
-    return sum(hash(it.replace(',"change":"added"', "")) for it in lines)
+def digest(name: str) -> int:
+    with Path(name).open() as lines:
+        return sum(hash(it.replace(',"change":"added"', "")) for it in lines)
 
 
 def wait_for(test: Callable[[], object]) -> None:
@@ -62,7 +65,9 @@ def wait_for(test: Callable[[], object]) -> None:
 
 
 def start(stack: ExitStack, command: str, env: dict[str, str]) -> int:
-    child = subprocess.Popen(command.split(), env=os.environ | env, stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT)
+    child = subprocess.Popen(
+        command.split(), env=os.environ | env, stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT
+    )
     stack.callback(child.wait)
     stack.callback(child.terminate)
     return child.pid
@@ -72,8 +77,12 @@ def start_ring(stack: ExitStack) -> int:
     """Returns the gateway's process."""
     wan = json.loads((ROOT / "crates/load/data/wan.json").read_text())
     Path("wan.json").write_text(json.dumps(wan | {"uplink_mbit_s": ARGS.uplink}))
-    host = f"--binary {RINGKEEP} --dir {Path.cwd()}/ring --nodes {ARGS.nodes} --base-port {ARGS.port} --start-over 10"
-    start(stack, f"{RINGKEEP}-load host {host} --network wan.json --machines {GATEWAY}=eu-west", {})
+    host = f"--binary {RINGKEEP} --dir {Path.cwd()}/ring --nodes {ARGS.nodes} --base-port {ARGS.port}"
+    start(
+        stack,
+        f"{RINGKEEP}-load host {host} --start-over 10 --network wan.json --machines {GATEWAY}=eu-west",
+        {},
+    )
     wait_for(lambda: "ready" in Path("ring/events").read_text())
     plan = json.loads(Path("ring/emulation.json").read_text())
     plan["wan"]["uplink_mbit_s"] = 1000
@@ -82,7 +91,9 @@ def start_ring(stack: ExitStack) -> int:
     ports = f"--join 127.0.0.1:{ARGS.port + 2} --http {http} --resp {resp} --listen {peer} --advertise {peer}"
     env = {"RINGKEEP_EMULATE": "gateway.json", "RINGKEEP_DELAY_LINE": f"{Path.cwd()}/ring/delay-line"}
     gateway = start(stack, f"{RINGKEEP} node --gateway --data gateway --invite ring/invitation {ports}", env)
-    wait_for(lambda: urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{http}/readyz"))
+    wait_for(
+        lambda: urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{http}/readyz")
+    )
     subprocess.run([RINGKEEP, "check", "--wait", "60"], stdout=subprocess.DEVNULL, check=False)
     return gateway
 
@@ -94,7 +105,9 @@ async def get_batches(rate: int, size: int, goes_on: Callable[[], bool]) -> str:
     async def one(due: float) -> tuple[float, int]:
         body = json.dumps({"keys": [f"book/{random.randrange(keys)}" for _ in range(size)]})
         try:
-            reader, writer = idle.pop(0) if idle else await asyncio.open_connection(GATEWAY, PORT, limit=1 << 20)
+            reader, writer = (
+                idle.pop(0) if idle else await asyncio.open_connection(GATEWAY, PORT, limit=1 << 20)
+            )
             head = f"POST /v1/batch/get HTTP/1.1\r\nHost: {GATEWAY}\r\nContent-Length: {len(body)}\r\n\r\n"
             writer.write((head + body).encode())
             length = re.findall(rb"(?i)content-length: (\d+)", await reader.readuntil(b"\r\n\r\n"))[0]
@@ -105,7 +118,8 @@ async def get_batches(rate: int, size: int, goes_on: Callable[[], bool]) -> str:
         return time.time() - due, size - served
 
     keys = BYSTANDER_KEYS if size == 1 else ARGS.records
-    tasks, due = [], time.time()
+    tasks: list[asyncio.Task[tuple[float, int]]] = []
+    due = time.time()
     while not tasks or goes_on():
         await asyncio.sleep((due := due + size / rate) - time.time())
         tasks.append(asyncio.create_task(one(due)))
@@ -136,8 +150,13 @@ def timed(gateway: int, step: str, records: int, command: str) -> str:
     beside = asyncio.run(get_batches(200, 1, goes_on))
     if child.returncode:
         sys.exit(f"{step} failed: {Path('said').read_text()[-500:]}")
-    cores = "/".join(f"{(now - then) / took:.1f}" for now, then in zip(cpu_seconds(gateway), before, strict=True))
-    print(f"{step}: {records / took:.0f}/s, {took:.1f} s, {memory >> 10} MiB, cores {cores}, {beside}", flush=True)
+    cores = "/".join(
+        f"{(now - then) / took:.1f}" for now, then in zip(cpu_seconds(gateway), before, strict=True)
+    )
+    print(
+        f"{step}: {records / took:.0f}/s, {took:.1f} s, {memory >> 10} MiB, cores {cores}, {beside}",
+        flush=True,
+    )
     return Path("out").read_text()
 
 
@@ -157,13 +176,13 @@ def run(gateway: int) -> None:
             timed(gateway, step, count, "import all.jsonl")
         elif step == "export":
             timed(gateway, step, count, "export --out whole.jsonl")
-            assert digest(Path("whole.jsonl").open()) == whole
+            assert digest("whole.jsonl") == whole
         elif step == "changes":
             day = write("day.jsonl", range(count, count + added))
             subprocess.run([RINGKEEP, "import", "day.jsonl"], capture_output=True, check=True)
             count, whole = count + added, whole + day
             timed(gateway, step, count, "export --since whole.jsonl --out changes.jsonl")
-            assert digest(Path("changes.jsonl").open()) == day
+            assert digest("changes.jsonl") == day
         elif step == "diff":
             timed(gateway, step, count, "diff changes.jsonl")
         elif step == "count":
@@ -174,7 +193,9 @@ def run(gateway: int) -> None:
         elif step == "delete":
             timed(gateway, step, count, "delete --yes --prefix book/9999")
         else:
-            print(f"{step}:", asyncio.run(get_batches(int(step.split(":")[1]), 50, for_seconds(8))), flush=True)
+            print(
+                f"{step}:", asyncio.run(get_batches(int(step.split(":")[1]), 50, for_seconds(8))), flush=True
+            )
 
 
 with tempfile.TemporaryDirectory() as folder, ExitStack() as children:

@@ -26,6 +26,8 @@ const BATCHED_MAX: usize = 12_288;
 
 /// The bytes that the pages under way may come to: room for 32 of the longest, which is what an export asks for.
 const PAGES_LEN_MAX: usize = 32 * (PAGE_LEN_MAX + KEY_LEN_MAX + VALUE_LEN_MAX);
+/// A gateway has so many times that room. Few pages take a third of theirs.
+const GATEWAY_PAGE_ROOMS: usize = 8;
 
 const MARGIN_MAX: Duration = Duration::from_secs(1);
 
@@ -87,6 +89,7 @@ impl Service {
     pub fn new(node: Handle, credentials: Current, resp_deadline: Duration) -> Service {
         let resp_deadline = resp_deadline.min(node.deadline());
         let margin = MARGIN_MAX.min(resp_deadline / 4);
+        let page_rooms = if node.report().gateway { GATEWAY_PAGE_ROOMS } else { 1 };
         Service {
             http_limit: TimeLimit { whole: node.deadline(), margin },
             resp_limit: TimeLimit { whole: resp_deadline, margin },
@@ -100,7 +103,7 @@ impl Service {
             batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
             turnstile: Default::default(),
             lobby: Lobby::default(),
-            page_room: Semaphore::new(PAGES_LEN_MAX),
+            page_room: Semaphore::new(page_rooms * PAGES_LEN_MAX),
         }
     }
 

@@ -13,7 +13,6 @@ const MEMORY_MAX: u64 = 64 << 20;
 const DISK_MAX: u64 = 32 << 30;
 /// It takes one part in so many of a disk's free space.
 const DISK_PARTS: u64 = 4;
-const FILES: u64 = 32;
 /// What a piece costs beside its bytes.
 const PIECE_LEN: u64 = 256;
 
@@ -23,7 +22,12 @@ pub struct Spool {
     /// Its users keep to this, give or take a piece each.
     pub capacity: u64,
     len: AtomicU64,
-    /// The latest file, and its length.
+}
+
+/// For pieces that are taken at about the same time. They share a file.
+pub struct Shelf {
+    spool: Arc<Spool>,
+    /// With its length.
     tail: Mutex<(Weak<File>, u64)>,
 }
 
@@ -60,9 +64,19 @@ impl Spool {
         self.len.load(Relaxed)
     }
 
-    pub fn put(self: &Arc<Spool>, mut bytes: Vec<u8>) -> anyhow::Result<Piece> {
+    pub fn shelf(self: &Arc<Spool>) -> Arc<Shelf> {
+        Arc::new(Shelf { spool: Arc::clone(self), tail: Mutex::default() })
+    }
+}
+
+impl Shelf {
+    pub fn has_room(&self) -> bool {
+        self.spool.len() < self.spool.capacity
+    }
+
+    pub fn put(&self, mut bytes: Vec<u8>) -> anyhow::Result<Piece> {
         let len = bytes.len() as u64;
-        let place = match self.folder.as_ref().filter(|_| len > 0) {
+        let place = match self.spool.folder.as_ref().filter(|_| len > 0) {
             Some(folder) => self
                 .write(folder, &bytes)
                 .with_context(|| format!("can't write a temporary file in {}", folder.display()))?,
@@ -71,13 +85,13 @@ impl Spool {
                 Place::Memory(bytes)
             }
         };
-        self.len.fetch_add(len + PIECE_LEN, Relaxed);
-        Ok(Piece { spool: Arc::clone(self), len, place })
+        self.spool.len.fetch_add(len + PIECE_LEN, Relaxed);
+        Ok(Piece { spool: Arc::clone(&self.spool), len, place })
     }
 
     fn write(&self, folder: &Path, bytes: &[u8]) -> std::io::Result<Place> {
         let mut tail = self.tail.lock().unwrap_or_else(PoisonError::into_inner);
-        let (file, offset) = match tail.0.upgrade().filter(|_| tail.1 < self.capacity / FILES) {
+        let (file, offset) = match tail.0.upgrade() {
             Some(file) => (file, tail.1),
             None => (Arc::new(tempfile::tempfile_in(folder)?), 0),
         };
@@ -121,7 +135,7 @@ impl Drop for Piece {
 fn pieces_are_checked_and_give_their_room_back() {
     let folder = tempfile::tempdir().unwrap();
     let spool = Arc::new(Spool { folder: Some(folder.path().into()), ..Spool::in_memory() });
-    let [first, sound, harmed] = [5000, 9, 9].map(|len| spool.put(vec![1; len]).unwrap());
+    let [first, sound, harmed] = [5000, 9, 9].map(|len| spool.shelf().put(vec![1; len]).unwrap());
     let Place::File { file, offset, .. } = &harmed.place else { panic!("it is in memory") };
     file.write_all_at(&[2], *offset).unwrap();
     assert!(harmed.take().unwrap_err().to_string().contains("did not read back"));

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::lane::Lane;
 use super::slice::{Chunk, Source};
-use super::spool::{Piece, Spool};
+use super::spool::{Piece, Shelf, Spool};
 use crate::backup::{Backup, Known};
 
 const LANES_MIN: usize = 16;
@@ -23,6 +23,8 @@ const LEAD: usize = 8;
 /// About what one node of a large ring owns. An interrupted export fetches the lanes' bytes again.
 const LANE_BYTES: u64 = 64 << 20;
 const LANE_BYTES_MIN: u64 = 1 << 20;
+/// For the lanes that run at once. A file for each would be more than a process may open.
+const SHELVES: usize = 4;
 const PIECE_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,15 +89,16 @@ impl Walk {
         let wanted = span.filter(|_| order == Order::ById).map(|span| span.first);
         let tally = watch::Sender::new(Tally { wanted, ..Tally::default() });
         let ((sender, arrivals), mut tasks) = (mpsc::unbounded_channel(), JoinSet::new());
+        let spool = Arc::new(spool);
         let cutter = Cutter {
             source,
-            spool: spool.into(),
+            shelf: spool.shelf(),
             tally: tally.clone(),
             sender,
             backup,
             known: VecDeque::new(),
         };
-        span.map(|span| tasks.spawn(cutter.run(span, order)));
+        span.map(|span| tasks.spawn(cutter.run(span, order, spool)));
         Ok(Walk { span, order, tally, arrivals, arrived: BTreeMap::new(), cutter: tasks })
     }
 
@@ -132,7 +135,7 @@ impl Walk {
 /// Cuts lanes, gives each its part of the backup, and runs them.
 struct Cutter {
     source: Source,
-    spool: Arc<Spool>,
+    shelf: Arc<Shelf>,
     tally: watch::Sender<Tally>,
     sender: mpsc::UnboundedSender<(Id, anyhow::Result<Spooled>)>,
     backup: Option<mpsc::Receiver<anyhow::Result<Vec<Known>>>>,
@@ -141,9 +144,9 @@ struct Cutter {
 }
 
 impl Cutter {
-    async fn run(mut self, span: Span, order: Order) -> anyhow::Result<()> {
+    async fn run(mut self, span: Span, order: Order, spool: Arc<Spool>) -> anyhow::Result<()> {
         let (mut uncut, mut lanes, mut tally) = (Some(span), JoinSet::new(), self.tally.subscribe());
-        let (pace, spool) = (Arc::clone(&self.source.pace), Arc::clone(&self.spool));
+        let pace = Arc::clone(&self.source.pace);
         let range = width(Span::ALL) / self.source.client.reach().nodes as f64;
         let widest = range.min(width(span) / pace.pages_max as f64);
         let lane_bytes = (spool.capacity / 2 / pace.pages_max as u64).clamp(LANE_BYTES_MIN, LANE_BYTES);
@@ -157,6 +160,9 @@ impl Cutter {
                     && spool.len() < spool.capacity / 2
             };
             let Tally { ids, bytes, .. } = *tally.wait_for(has_room).await?;
+            if turn % (pace.pages_max / SHELVES) == 0 {
+                self.shelf = spool.shelf();
+            }
             let by_bytes = (order == Order::ById && bytes > 0.0).then(|| lane_bytes as f64 * ids / bytes);
             let end = rest.first.0.saturating_add(by_bytes.map_or(widest, |it| it.min(widest)) as u128);
             let (spooled, last) = self.spool_known(Id(end).min(rest.last), lane_bytes).await?;
@@ -196,21 +202,21 @@ impl Cutter {
             self.known.pop_front();
             if piece.len() >= PIECE_BYTES {
                 len += piece.len() as u64;
-                pieces.push_back(self.spool.put(std::mem::take(&mut piece))?);
+                pieces.push_back(self.shelf.put(std::mem::take(&mut piece))?);
             }
         };
-        pieces.extend((!piece.is_empty()).then(|| self.spool.put(piece)).transpose()?);
+        pieces.extend((!piece.is_empty()).then(|| self.shelf.put(piece)).transpose()?);
         Ok((pieces, last))
     }
 
     fn outlet(&self) -> Outlet {
-        Outlet { spool: Arc::clone(&self.spool), tally: self.tally.clone(), sender: self.sender.clone() }
+        Outlet { shelf: Arc::clone(&self.shelf), tally: self.tally.clone(), sender: self.sender.clone() }
     }
 }
 
 /// Where a lane's chunks go.
 struct Outlet {
-    spool: Arc<Spool>,
+    shelf: Arc<Shelf>,
     tally: watch::Sender<Tally>,
     sender: mpsc::UnboundedSender<(Id, anyhow::Result<Spooled>)>,
 }
@@ -219,9 +225,7 @@ impl Outlet {
     async fn drain(self, mut lane: Lane) {
         let mut tally = self.tally.subscribe();
         while let Some(Span { first, .. }) = lane.unread {
-            drop(
-                tally.wait_for(|it| it.wanted == Some(first) || self.spool.len() < self.spool.capacity).await,
-            );
+            drop(tally.wait_for(|it| it.wanted == Some(first) || self.shelf.has_room()).await);
             let next = lane.next().await;
             let ends_lane = lane.unread.is_none();
             if let Err(error) = next.and_then(|it| it.map_or(Ok(()), |chunk| self.send(chunk, ends_lane))) {
@@ -235,7 +239,7 @@ impl Outlet {
             tally.add(&chunk);
             tally.lanes_ended += usize::from(ends_lane);
         });
-        let bytes = self.spool.put(std::mem::take(&mut chunk.bytes))?;
+        let bytes = self.shelf.put(std::mem::take(&mut chunk.bytes))?;
         let _ = self.sender.send((chunk.covered.first, Ok(Spooled { chunk, bytes, ends_lane })));
         Ok(())
     }

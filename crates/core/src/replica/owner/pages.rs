@@ -198,3 +198,28 @@ impl Pages {
         self.snapshots.retain(|snapshot| now < snapshot.give_up_at);
     }
 }
+
+/// For the feed's pages, which only the owner sends.
+#[derive(Default)]
+pub(super) struct PagePacer {
+    share: pages::Share,
+    /// The latest time at which an asker has been told to come back.
+    booked_until: Time,
+}
+
+impl PagePacer {
+    /// The length of a page that may be sent now, or else how long to wait. Askers are given a turn each.
+    pub fn admit(&mut self, env: &Env) -> Result<usize, Duration> {
+        let (now, wait) = (env.cx.now, self.share.wait(env));
+        if wait.is_zero() {
+            return Ok(pages::len_max(env.cx));
+        }
+        let wait = wait.max(self.booked_until - now).min(WAIT_MAX);
+        self.booked_until = now + wait + PAGE_TIME;
+        Err(wait)
+    }
+
+    pub fn charge(&mut self, env: &mut Env, len: usize, keys_only: bool) {
+        self.share = self.share.charged(env, len, keys_only);
+    }
+}

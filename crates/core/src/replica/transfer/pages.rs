@@ -93,16 +93,38 @@ fn answer(cx: &mut Context, (sender, serial): Asker, outcome: Outcome) {
 
 /// Pages for other nodes share the upload cap with copies. They take what copies leave, and at least half, or a quarter
 /// if they are of keys alone.
-#[derive(Default)]
-pub(crate) struct Outbox {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Share {
     /// When the latest pages would have left at their share of the capped rate.
     clear_at: Time,
+}
+
+impl Share {
+    pub fn wait(self, env: &Env) -> Duration {
+        (self.clear_at - env.cx.now)
+            .saturating_sub(time_for(env.cx, BURST_LEN))
+            .min(env.pacer.backlog(env.cx))
+    }
+
+    #[must_use]
+    pub fn charged(self, env: &mut Env, len: usize, keys_only: bool) -> Share {
+        let (now, parts) = (env.cx.now, if keys_only { 4 } else { 2 });
+        env.pacer.charge(env.cx, len);
+        Share {
+            clear_at: self.clear_at.clamp(now, now + time_for(env.cx, BURST_LEN))
+                + parts * time_for(env.cx, len),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    share: Share,
     waiting: VecDeque<(Asker, Page, usize)>,
 }
 
 fn wait(env: &Env, keys_only: bool) -> Duration {
-    let share = env.pacer.pages[usize::from(keys_only)].clear_at - env.cx.now;
-    share.saturating_sub(time_for(env.cx, BURST_LEN)).min(env.pacer.backlog(env.cx))
+    env.pacer.pages[usize::from(keys_only)].share.wait(env)
 }
 
 /// How long another page would wait.
@@ -128,17 +150,14 @@ pub(crate) fn send(env: &mut Env, asker: Asker, page: Page, keys_only: bool) {
 }
 
 pub(super) fn flush(env: &mut Env) {
-    for (keys_only, parts) in [(true, 4), (false, 2)] {
+    for keys_only in [true, false] {
         let (kind, now) = (usize::from(keys_only), env.cx.now);
         while !env.pacer.pages[kind].waiting.is_empty()
             && let due = now + wait(env, keys_only)
             && env.cx.is_due(due)
             && let Some((asker, page, len)) = env.pacer.pages[kind].waiting.pop_front()
         {
-            let clear_at = &mut env.pacer.pages[kind].clear_at;
-            *clear_at =
-                (*clear_at).clamp(now, now + time_for(env.cx, BURST_LEN)) + parts * time_for(env.cx, len);
-            env.pacer.charge(env.cx, len);
+            env.pacer.pages[kind].share = env.pacer.pages[kind].share.charged(env, len, keys_only);
             answer(env.cx, asker, Outcome::Page(page));
         }
     }
