@@ -12,22 +12,24 @@ fn status(ring: &Ring, member: usize) -> Value {
 }
 
 #[test]
-fn an_export_draws_no_more_from_an_owner_than_its_upload_cap() {
-    let mut ring = Ring::start(3);
-    ring.add(&["--max-upload", "0.8"]);
-    ring.settle();
+fn an_export_draws_no_more_from_the_holders_than_their_upload_caps() {
+    let mut ring = Ring::start_with(3, &["--max-upload", "0.8"]);
     let input = records("k", 20_000);
     ring.shell.run_with_input("import", &input).exits(0);
     ring.settle();
-    let ranges = status(&ring, 3)["ranges"].take();
-    let owned = ranges.as_array().unwrap().iter().filter(|range| range["owning"] == true);
-    let owned: f64 = owned.map(|range| range["bytes"].as_f64().unwrap()).sum();
+    let ranges = status(&ring, 0)["ranges"].take();
+    let held: f64 = ranges.as_array().unwrap().iter().map(|range| range["bytes"].as_f64().unwrap()).sum();
+    // Through a member, that member's own copy would cross no line.
+    ring.add(&["--gateway"]);
+    wait_until("the gateway was ready", || {
+        ring.shell.run(&format!("status --json --node {}", ring.http(3))).text().contains(r#""ready":true"#)
+    });
 
-    let began = Instant::now();
-    assert_eq!(sorted(&ring.shell.run("export").exits(0).text()), sorted(&input));
+    let (began, export) = (Instant::now(), format!("export --node {}", ring.http(3)));
+    assert_eq!(sorted(&ring.shell.run(&export).exits(0).text()), sorted(&input));
     // A slow machine can only make this truer.
-    let allowed = 100_000.0 * began.elapsed().as_secs_f64() + 80_000.0;
-    assert!(owned <= allowed, "{owned} bytes were sent where {allowed} were allowed");
+    let allowed = 3.0 * (100_000.0 * began.elapsed().as_secs_f64() + 80_000.0);
+    assert!(1e6 < held && held <= allowed, "{held} bytes were sent where {allowed} were allowed");
 }
 
 #[test]

@@ -23,8 +23,13 @@ pub fn free_address() -> String {
 
 impl Ring {
     pub fn start(size: usize) -> Ring {
+        Ring::start_with(size, &[])
+    }
+
+    pub fn start_with(size: usize, flags: &[&str]) -> Ring {
         let mut shell = Shell::new(String::new());
-        let options = RingOptions::new(env!("CARGO_BIN_EXE_ringkeep"), shell.path(""));
+        let mut options = RingOptions::new(env!("CARGO_BIN_EXE_ringkeep"), shell.path(""));
+        options.args.extend(flags.iter().map(|flag| flag.to_string()));
         let nodes = ringkeep_load::Ring::start(RingOptions { replicas: 3, ..options }, size, size).unwrap();
         shell.node = nodes.url(0);
         let ring = Ring { nodes, shell };
