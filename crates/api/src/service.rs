@@ -23,6 +23,8 @@ use crate::readiness::Readiness;
 
 /// Three quarters of the requests that a node takes on, so that imports leave room for other clients.
 const BATCHED_MAX: usize = 12_288;
+/// A gateway takes on at least so many times as many.
+const GATEWAY_BATCH_ROOMS: usize = 2;
 
 /// The bytes that the pages under way may come to: room for 32 of the longest, which is what an export asks for.
 const PAGES_LEN_MAX: usize = 32 * (PAGE_LEN_MAX + KEY_LEN_MAX + VALUE_LEN_MAX);
@@ -89,7 +91,8 @@ impl Service {
     pub fn new(node: Handle, credentials: Current, resp_deadline: Duration) -> Service {
         let resp_deadline = resp_deadline.min(node.deadline());
         let margin = MARGIN_MAX.min(resp_deadline / 4);
-        let page_rooms = if node.report().gateway { GATEWAY_PAGE_ROOMS } else { 1 };
+        let (batch_rooms, page_rooms) =
+            if node.report().gateway { (GATEWAY_BATCH_ROOMS, GATEWAY_PAGE_ROOMS) } else { (1, 1) };
         Service {
             http_limit: TimeLimit { whole: node.deadline(), margin },
             resp_limit: TimeLimit { whole: resp_deadline, margin },
@@ -100,7 +103,7 @@ impl Service {
             metrics: Metrics::new(),
             checker: Checker::default(),
             readiness: Readiness::default(),
-            batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
+            batch_room: Arc::new(Semaphore::new(batch_rooms * BATCHED_MAX)),
             turnstile: Default::default(),
             lobby: Lobby::default(),
             page_room: Semaphore::new(page_rooms * PAGES_LEN_MAX),
