@@ -350,10 +350,8 @@ fn packets_a_second_at_rest(ring: &mut Ring) -> Checked<f64> {
 }
 
 #[test]
-#[should_panic(expected = "sends too much")]
-fn known_issue_a_ring_at_rest_sends_more_with_trails() {
+fn a_ring_at_rest_sends_as_little_with_trails() {
     let each_second = packets_a_second_at_rest(&mut ring_of(0, Latency::Flat(80 * MS), 18).unwrap()).unwrap();
-    assert!(each_second < 4.6, "it has grown: {each_second}");
     assert!(each_second < 4.5, "it sends too much: {each_second}");
 }
 

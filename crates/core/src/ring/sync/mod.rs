@@ -31,6 +31,12 @@ const DISPUTES_MAX: usize = 1 << 15;
 const SETTLE_TICKS: u32 = 2;
 const ROUND_TICKS: u32 = 5;
 const STORMY_ROUND_TICKS: u32 = 40;
+/// After so many rounds in which the table has not changed, they come half as often.
+const CALM_ROUNDS: u32 = 8;
+/// A table that is made from others' scraps about doubles in each round. In a storm of joins it would never stop growing.
+const REBUILDING_ROUNDS: u32 = 32;
+/// A round in which it has hardly grown counts for so many.
+const BARREN_ROUND: u32 = 8;
 const HASTY_ROUNDS: u32 = 6;
 /// A shard that has changed this lately may differ only by news that is on its way.
 const QUIET: Duration = secs(3);
@@ -51,6 +57,10 @@ pub(super) struct Sync {
     round_ticks: u32,
     /// So many more rounds run in haste, because the table was lately found to be behind.
     hasty_rounds: u32,
+    rebuilding_rounds: u32,
+    calm_rounds: u32,
+    /// The table's length and sum as this round began.
+    began_with: (usize, u32),
     /// Whether `differing` may be pulled yet.
     is_settled: bool,
     round: u32,
@@ -113,7 +123,12 @@ impl Sync {
     }
 
     fn is_hasty(&self, env: &Env) -> bool {
-        self.hasty_rounds > 0 && !env.view.weather.is_storming()
+        self.is_rebuilding() || self.hasty_rounds > 0 && !env.view.weather.is_storming()
+    }
+
+    /// No table was whole, as after all have restarted. That one lacks a node is then no cause for news.
+    fn is_rebuilding(&self) -> bool {
+        self.rebuilding_rounds > 0
     }
 
     fn note_mended(&mut self) {
@@ -132,7 +147,16 @@ impl Sync {
         *count
     }
 
-    fn begin_round(&mut self, is_hasty: bool) {
+    fn begin_round(&mut self, env: &mut Env, is_hasty: bool) {
+        let now = (env.view.table.len(), group_sums(&env.view.table).fold(0, u32::wrapping_add));
+        let before = std::mem::replace(&mut self.began_with, now);
+        self.calm_rounds = if now == before && !is_hasty { self.calm_rounds.saturating_add(1) } else { 0 };
+        if self.is_rebuilding() {
+            env.view.weather.begin_reunion();
+            let has_grown = now.0 > before.0 + before.0 / 256;
+            self.rebuilding_rounds =
+                self.rebuilding_rounds.saturating_sub(if has_grown { 1 } else { BARREN_ROUND });
+        }
         self.disputes.retain(|_, (round, _)| *round == self.round);
         self.disputes.shrink_to(2 * self.disputes.len());
         self.disputed = self.disputes.keys().map(|id| shard_of(*id)).collect();
@@ -164,10 +188,11 @@ impl Sync {
         // A region's news takes half a minute to go round. A pull costs as much as hundreds of briefs.
         let weather = &env.view.weather;
         let awaits_news = weather.is_unsettled() && weather.is_storming() && env.view.is_ring_large(env.cx);
-        let gap = if awaits_news { STORMY_ROUND_TICKS } else { ROUND_TICKS };
+        let usual_gap = if self.calm_rounds < CALM_ROUNDS { ROUND_TICKS } else { 2 * ROUND_TICKS };
+        let gap = if awaits_news { STORMY_ROUND_TICKS } else { usual_gap };
         let is_due = (is_hasty || self.round_ticks >= gap) && !weather.is_cut_off;
         if is_due && self.is_settled && self.differing.is_empty() {
-            self.begin_round(is_hasty);
+            self.begin_round(env, is_hasty);
             self.partner = Sync::random_peer(env);
             if let Some(partner) = self.partner {
                 env.cx.send(&partner, OverlayMessage::Compare(group_sums(&env.view.table).collect()));
@@ -179,7 +204,7 @@ impl Sync {
     /// The ring is the authority: each node sees to it that its near successors are in the table. The first alone
     /// would not do after a cut, as a row from the other side lists each other and misses nobody.
     fn vouch_for_gap(&mut self, env: &mut Env) {
-        if !env.view.chord.is_member() || env.view.chord.successors.is_empty() {
+        if !env.view.chord.is_member() || env.view.chord.successors.is_empty() || self.is_rebuilding() {
             return;
         }
         let is_unlisted = |peer: &&Peer| {
@@ -224,7 +249,7 @@ impl Sync {
         let sums: Vec<u32> = shard_sums(&env.view.table, group).collect();
         for (shard, (mine, theirs)) in (group * GROUP_LEN..=u8::MAX).zip(sums.into_iter().zip(theirs)) {
             let is_cheap = env.view.weather.is_reuniting() && !env.view.is_ring_large(env.cx);
-            let has_room = is_cheap || self.undisputed < BREADTH_MIN + self.breadth;
+            let has_room = is_cheap || self.is_rebuilding() || self.undisputed < BREADTH_MIN + self.breadth;
             let is_disputed = self.disputed.contains(&shard);
             let differs = mine != *theirs && mine != 0 && *theirs != 0;
             if differs && (has_room || is_disputed) && !self.differing.contains(&shard) {
@@ -275,6 +300,9 @@ impl Sync {
     }
 
     fn doubt(&mut self, env: &mut Env, shard: u8, serial: u32, unknown: &[u32]) {
+        if self.is_rebuilding() {
+            return;
+        }
         let lacked =
             env.view.table.shard(shard).iter().filter(|peer| unknown.contains(&short_hash(peer, serial)));
         for id in lacked.map(|peer| peer.id()).collect::<Vec<_>>() {

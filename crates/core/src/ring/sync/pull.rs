@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::Sync;
+use super::{REBUILDING_ROUNDS, Sync};
 use crate::ring::env::Env;
 use crate::types::{Contact, Peer, SHARDS, Sender, Time, ms, record_hash, shard_of};
 use crate::wire::ring::{OverlayMessage, Pull, Pulled};
@@ -185,6 +185,7 @@ impl Sync {
                 env.view.list(env.cx, &peer);
             }
             env.view.weather.begin_reunion();
+            self.rebuilding_rounds = REBUILDING_ROUNDS;
             self.hasten();
         }
         for shard in *shards.start()..=last.min(*shards.end()) {

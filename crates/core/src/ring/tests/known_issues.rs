@@ -28,7 +28,6 @@ fn known_issue_tables_stay_wrong_after_most_of_a_large_ring_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "tables are wrong")]
-fn known_issue_tables_stay_wrong_after_all_of_a_large_ring_restarts() {
+fn tables_are_soon_right_after_all_of_a_large_ring_restarts() {
     assert_tables_right_30_s_after(|net| (0..NODES).for_each(|index| _ = net.rerun(index, index)));
 }
