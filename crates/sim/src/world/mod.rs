@@ -263,6 +263,8 @@ impl World {
             let point = std::array::from_fn(|_| self.rng.i16(-200..200));
             me.set_position(Position { point, height: self.rng.u16(..300), remoteness: self.rng.u16(..400) });
         }
+        // A large ring's gateways have eight cores.
+        let lanes = if machine.gateway && self.shared_ring.is_some() { 4 } else { settings.tuning.lanes };
         Config {
             lineage: self.lineage,
             shared_ring: self.shared_ring.clone(),
@@ -272,7 +274,7 @@ impl World {
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
-            tuning: settings.tuning.clone(),
+            tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
             begins_trails: settings.trails_from == Some(0),
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
