@@ -58,6 +58,9 @@ pub struct Setup {
     /// The cores of the gateways, as for `taskset -c`. Given again, they go to the gateways in turn
     #[arg(long, value_name = "LIST", requires = "gateways")]
     gateway_cpus: Vec<String>,
+    /// Redis connections from each thread to each node, for gets and for writes. A reply waits for those before it
+    #[arg(long, default_value = "16", value_parser = values::count)]
+    connections: usize,
     /// The load's threads [default: 2, and more for a high rate through gateways]
     #[arg(long, value_parser = values::count)]
     load_threads: Option<usize>,
@@ -189,6 +192,7 @@ impl Setup {
                 0 => 2,
                 _ => ((rate / RATE_PER_THREAD) as usize).max(2),
             }),
+            connections: self.connections,
             window: match shape.network {
                 Network::Loopback => 2048,
                 Network::Emulated(_) => 8 * nodes,
