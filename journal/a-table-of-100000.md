@@ -21,7 +21,7 @@ I expected memory to be the worst, and planned a packed record. The first measur
 | Memory | 48.5 MiB in all, where a node with a short table took 24 | Nothing. The default cap is 262,144, which by that slope is about 90 MiB. |
 | Filling the table | 27.2 s. The line alone needs about 11. | A shard is 44 datagrams, so at 0.5% loss one pull in five lacks one, and waited two timeouts. It is now repeated 50 ms after its end has come. |
 | Upload at rest | 1,305 bytes a second, of which news is 574 before headers | Nothing |
-| Processor at rest | 0.4% of a core, on a busy machine | Nothing. The status page's lookout copies and sorts the table every 8 s, which was not timed. |
+| Processor at rest | 0.4% of a core, on a busy machine | The status page's lookout copied and sorted the table every 8 s. The sort is gone, which was not timed. |
 | What counts as a storm | Eight pieces of news in 1.5 s. Steady churn alone averages four. | It is a 2,500th of the ring, if that is more. |
 | A region's return | 130 s at 200 a second, and more than a head's queue held | The pace and the bounds grow with the ring. They are unchanged up to 20,000 nodes, and were not run above. |
 | Positions | A newcomer measures its own as it joins. A ring with none would take ten minutes. | Nothing |

@@ -73,9 +73,10 @@ impl View {
 
     /// Every live peer that this node knows of, in ID order.
     pub fn known_peers(&self) -> Vec<Peer> {
-        let mut peers = self.unlisted_peers();
-        peers.extend(self.table.within(Span::ALL).flatten().cloned());
-        peers.sort_by_key(|peer| peer.id());
+        let mut peers = Vec::from_iter(self.table.within(Span::ALL)).concat();
+        for unlisted in self.unlisted_peers() {
+            peers.insert(peers.partition_point(|peer| peer.id() < unlisted.id()), unlisted);
+        }
         peers
     }
 
