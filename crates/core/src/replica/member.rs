@@ -29,6 +29,10 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Sweep(request) => sweep(env, from, request),
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),
         ToMember::Read(_) | ToMember::Invite => {}
+        // No request waits for a member's question, and it comes again.
+        ToMember::Recall { id, .. }
+            if !env.cx.budget.has_room(Class::Request)
+                && env.known_route(id).is_some_and(|it| env.cx.is_me(it.roster.owner(it.ballot).0)) => {}
         ToMember::Recall { id, salt } => {
             if let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) {
                 env.cx.send(from, recalled);
@@ -220,6 +224,11 @@ pub(crate) fn store_cell(
     }
     env.dropped.observe(env.cx, id, old.record.as_ref(), record.as_ref());
     (verdict == Verdict::Sound).then_some(())?;
+    if let Some(salt) =
+        record.as_ref().filter(|_| !is_own).and_then(|it| env.dropped.gap_to_close(env.cx, id, it))
+    {
+        env.cx.send(from, ToMember::Recall { id, salt });
+    }
     if holding.takes(order.stamp(), old.stamp) {
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
         record.iter().for_each(|record| env.dropped.save(env.cx, env.disk, id, record));

@@ -151,3 +151,26 @@ fn a_swap_that_reached_only_its_owners_disk_is_answered_after_a_restart() -> Che
         Ok(())
     })
 }
+
+/// The vote for the last of them counts for all, so the rest are never sent again.
+#[test]
+fn a_key_takes_them_from_its_next_owner_though_every_member_missed_a_burst() -> Checked {
+    let mut ring =
+        Ring::formed(0, Settings { latency: Latency::Flat(40 * MS), ..Settings::default() }, 0..5)?;
+    let key = ring.keys_of(1).next().unwrap();
+    put_for(&mut ring, &key, 5, 0)?;
+    let owner = (0..5).find(|m| ring.range_at(*m, &key).is_some_and(|range| range.owning)).unwrap();
+    ring.world.screen((0..5).filter(|m| *m != owner), is!(Member(Accept(_))));
+    let mut burst = Vec::from_iter((0..60).map(|_| ring.begin_keyed_put(owner, &key)));
+    ring.run_for(100 * MS)?;
+    ring.world.lift_snares();
+    burst.push(ring.begin_keyed_put(owner, &key));
+    assert!(ring.wait_for(&burst)?.iter().all(Result::is_ok));
+    put_for(&mut ring, &key, 4, 0)?;
+    ring.world.destroy(owner);
+    ring.run_for(3 * SECOND)?;
+    let put = ring.begin_keyed_put((owner + 1) % 5, &key);
+    let answer = ring.wait_for(&[put])?.remove(0);
+    assert!(answer.is_ok(), "{answer:?}");
+    Ok(())
+}

@@ -33,6 +33,8 @@ const TAGGED_ROOM_TIMES: usize = 16;
 const NOTE_LEN: usize = 160;
 /// A chain with no links left still says that a full trail's tags are old. By this time the trail has been trimmed.
 const EMPTY_LIFE: Duration = secs(1800);
+/// Late accepts have closed most gaps by then.
+const ASK_GAP: Duration = secs(2);
 const EMPTIES_MAX: usize = 1 << 14;
 
 #[derive(Default)]
@@ -66,6 +68,8 @@ struct Chain {
     tagged_by: Option<Time>,
     /// When its last link to be forgotten was seen, or else when it began.
     since: Time,
+    /// When to ask for the writes before it.
+    ask_at: Time,
     links: VecDeque<Link>,
     /// How many of them have each of [`clues`], so that a new write costs no search.
     index: FxHashMap<u64, u32>,
@@ -102,7 +106,16 @@ impl Link {
 impl Chain {
     fn new(salt: u64, trail: &Trail, since: Time) -> Chain {
         let (floor, birth_floor, (links, index)) = (trail.floor(), trail.birth_floor(), Default::default());
-        Chain { salt, floor, birth_floor, tagged_by: Some(since), since, links, index }
+        Chain {
+            salt,
+            floor,
+            birth_floor,
+            tagged_by: Some(since),
+            since,
+            ask_at: since + ASK_GAP,
+            links,
+            index,
+        }
     }
 
     /// Whether no fresh tag can be among its first `len` links, or before them.
@@ -234,6 +247,14 @@ impl DroppedNotes {
     pub fn known_since(&mut self, now: Time, id: Id, tip: &Record) -> Option<(u64, usize)> {
         self.absorb(id, tip, now);
         self.chain_to(id, tip).map(|(chain, len)| (chain.salt, len))
+    }
+
+    /// The salt to ask the owner about, if fresh tags may have gone by before it. All members may have missed them.
+    pub fn gap_to_close(&mut self, cx: &Context, id: Id, record: &Record) -> Option<u64> {
+        let salt = record.trail.as_ref().filter(|_| record.has_full_trail(cx.config.trails.notes_max))?.salt;
+        let chain = self.keys.get_mut(&id)?.last_mut().filter(|it| it.class() == 1 && it.ask_at <= cx.now)?;
+        chain.ask_at = cx.now + ASK_GAP;
+        (!chain.has_only_old_tags(0, cx.now) && chain.len_at(salt).is_some()).then_some(chain.salt)
     }
 
     /// The last writes that led to a salt, and the swaps among the key's latest writes.
