@@ -270,13 +270,15 @@ impl Sequencer {
         ready!(timer.poll_unpin(cx));
         self.alarm = None;
         let now = Moment::now();
-        let long = self.running.iter().map(|it| &it.ran).filter(|ran| ran.bytes >= CROWDING_BYTES_MIN);
-        self.write_window.note_oldest(long.map(|ran| now - ran.since).max().unwrap_or_default());
+        let mut oldest_long = Duration::ZERO;
         for mut running in std::mem::take(&mut self.running) {
             if running.call.expiry() <= now {
                 running.call.give_up();
             }
             let ran = &mut running.ran;
+            if ran.bytes >= CROWDING_BYTES_MIN {
+                oldest_long = oldest_long.max(now - ran.since);
+            }
             if !ran.is_stuck && now - ran.since.max(self.slowly_served_at) >= STUCK_AFTER {
                 (ran.is_stuck, self.stuck) = (true, self.stuck + 1);
                 self.writing_bytes -= ran.bytes;
@@ -287,6 +289,7 @@ impl Sequencer {
             }
             run(&mut self.alarm, &self.running, running, now);
         }
+        self.write_window.note_oldest(oldest_long);
         Poll::Ready(())
     }
 
@@ -319,15 +322,16 @@ impl Sequencer {
     }
 
     fn finish(&mut self, Ran { key, serial, since, bytes, is_stuck }: Ran, answer: Answer) {
+        let took = since.elapsed();
         match is_stuck {
             true => self.stuck -= 1,
             false => self.writing_bytes -= bytes,
         }
-        self.write_window.note(bytes, since.elapsed(), answer.is_ok(), serial <= self.crowded_after);
+        self.write_window.note(bytes, took, answer.is_ok(), serial <= self.crowded_after);
         if self.running.is_empty() {
             self.write_window.note_oldest(Duration::ZERO);
         }
-        if answer.is_ok() && since.elapsed() > STUCK_AFTER / 2 {
+        if answer.is_ok() && took > STUCK_AFTER / 2 {
             self.slowly_served_at = Moment::now();
         }
         self.note_end(since, answer.is_ok());
@@ -337,7 +341,7 @@ impl Sequencer {
         // It has waited in vain for a line that this client's other values fill, and those make room as they end.
         let is_crowded_out = answer == Err(Failure::Overloaded)
             && bytes >= CROWDING_BYTES_MIN
-            && since.elapsed() >= CROWDED_WAIT_MIN
+            && took >= CROWDED_WAIT_MIN
             && (self.writing_bytes > 0 || self.served_at > since);
         let mut steps = self.lanes.get_mut(&key).into_iter().flat_map(|lane| &mut lane.steps);
         if let Some(step) =

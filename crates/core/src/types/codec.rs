@@ -9,7 +9,21 @@ use minicbor::decode::Error as DecodeError;
 use minicbor::encode::{Error as EncodeError, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
+/// Most values fit in this, and need not be gone through twice.
+const SHORT_LEN_MAX: usize = 2048;
+
+/// `None` as soon as it proves longer than the buffer.
+pub fn encode_within<'a, T: Encode<()>>(value: &T, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+    let mut room = &mut *buffer;
+    minicbor::encode(value, &mut room).ok()?;
+    let left = room.len();
+    Some(&buffer[..buffer.len() - left])
+}
+
 pub fn encode<T: Encode<()>>(value: &T) -> Vec<u8> {
+    if let Some(bytes) = encode_within(value, &mut [0; SHORT_LEN_MAX]) {
+        return bytes.to_vec();
+    }
     let mut bytes = Vec::with_capacity(encoded_len(value));
     minicbor::encode(value, &mut bytes).expect("writing to memory cannot fail");
     bytes

@@ -221,7 +221,7 @@ impl Trail {
     }
 
     pub fn is_too_long_to_rest(&self) -> bool {
-        !self.notes.is_empty() && codec::encoded_len(self) > RESTING_TRAIL_LEN_MAX
+        !self.notes.is_empty() && codec::encode_within(self, &mut [0; RESTING_TRAIL_LEN_MAX]).is_none()
     }
 
     /// It knows less, and says so. The salt stays, so members need not agree on when to do this.
