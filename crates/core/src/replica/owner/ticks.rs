@@ -115,7 +115,6 @@ impl Claim {
                 && let Some(tick) = Tally::count(&mut ticker.matching, voter, swept, claim)
             {
                 ticker.ticks.note_matched(tick);
-                ticker.review_at = env.cx.now;
             }
         }
     }
@@ -135,8 +134,11 @@ impl Claim {
             let (ticks, lead) = (self.ticker.ticks, env.cx.config.trails.ceiling_lead);
             // Otherwise each change of owner would put the ticks a whole lead further ahead.
             let lead = lead.saturating_sub(self.ticker.ahead_by()).max(lead.min(LEAD_MIN));
-            let mut horizon = self.horizon_due(env);
-            if horizon.take_if(|due| *due > ticks.horizon_max()).is_some() {
+            let due = self.horizon_due(env);
+            // A pass may take longer than a grave's life, so the horizon goes as far as the last one allows.
+            let horizon =
+                due.map(|due| due.min(ticks.horizon_max())).filter(|it| *it > ticks.offered().horizon);
+            if due > Some(ticks.horizon_max()) {
                 self.ticker
                     .matching
                     .get_or_insert_with(|| Tally::new(ticks.now(), env.cx.next_serial(), now));
