@@ -28,6 +28,15 @@ I expected memory to be the worst, and planned a packed record. The first measur
 | `check` | It asks every node and holds every answer, so about five times the 13 s of 20,000. Not run. | Nothing |
 | The feed | A lap lasts 3 s at most, so a follower's node sends 33,000 polls a second. Not run. | Nothing |
 
+Every run of `bench/crowd.py`, on a machine that ran other work throughout. The process that plays the ring is then late too.
+
+| build | fills its table, s | MiB | bytes a second at rest |
+| --- | --- | --- | --- |
+| `4672ea5` | 27.2, 29.1 | 48.5, 48.3 | 1,305 |
+| `cb8a8b9d` | 45.6, 36.6, 22.6, 23.0 | 51.0 to 51.6 | 2,524, 1,803, 1,460 |
+
+The first two of the new build ran at a load of over 100 on 28 cores, and miss the aims. Only the last of each build ran side by side.
+
 ## 50,000 simulated nodes
 
 `ringkeep-sim scale --nodes 50000 --keys 5000000 --records 50000 --rate 68000 --ramp 4 --warm-up 3 --seconds 10`, once, at `2f3c9f34`. It takes 21 GB and 25 minutes of one core.

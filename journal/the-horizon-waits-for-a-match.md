@@ -35,4 +35,7 @@ Its first counterexample was my own mistake: I had a quorum's answers to a sweep
 Two more scripts passed without their clauses, and were dropped. In one, a late answer met a reverted owner's seal, but the run had ended by then. The other had a forgotten horizon, and was not traced.
 The test that stays gives a seal another sweep's answer, with no revert. The forgotten horizon is checked by the model alone, and the rule for joining claims by nothing.
 
+The first version offered a horizon only if all of the one that was due had been matched. Where graves live for no time, as in seed 720, that never held, and they stayed.
+It also raised the horizon at once after a match, so the slowest member, still busy with that pass, missed it.
+
 This adds about 110 lines to the core.
