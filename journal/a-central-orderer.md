@@ -40,6 +40,37 @@ An orderer can't be given a margin to stay on by, as entry nodes don't know who 
 A stand-in is now just the next in line: `placement/orderers.rs` replaced the separate choices of entry nodes, elections, handovers and resignations. A slow orderer still hands over sooner than a well one.
 The core grew by about 230 lines.
 
+## What it gains and costs
+
+Single runs of `ringkeep-sim scale`, seed 1, against 4672ea5. Other work landed between the two. With 2,000 nodes the flags are `--records 20000 --warm-up 8 --seconds 20`. No write failed in any.
+
+| writes, p50 / p99 | nodes | the successor orders | a central member |
+| --- | --- | --- | --- |
+| `wan.json` | 2,000 | 184 / 339 | 149 / 317; 149 / 319 with seed 7 |
+| The cities | 2,000 | 207 / 432 | 173 / 361 |
+| Uplinks of 1 to 50 Mbit/s | 2,000 | 185 / 349 | 150 / 318 |
+| `--hidden 0.4` | 1,000 | 197 / 360 | 153 / 333 |
+| `--workload contended --rate 10000` | 1,000 | 186 / 343 | 148 / 319 |
+| `--churn rough`, 90 s | 1,000 | 184 / 649 | 149 / 648 |
+| `--cut-region us-east`, its first 25 s | 1,000 | 208 / 947 | 202 / **1,146** |
+
+| other figures | the successor orders | a central member |
+| --- | --- | --- |
+| Writes of 8,000 that took over 1 s in that cut | 70 | **123** |
+| KB sent a second: the mean node, the p99 node | 10.6, 36.7 | 10.1, 37.3 |
+| Bytes a second when idle: mean, p99, most | 505, 714, 849 | **566, 954, 1,944** |
+| `--kill 20`, three runs: writes resume, median; worst | 0.95 to 0.97 s; 1.09 to 1.16 | 0.80 to 0.81; 0.97 to 1.07 |
+| The longest get of those ranges | 602 to 731 ms | **576, 991 and 1,011**; not traced |
+| `--hottest die` at 200 and 470 puts a second: unknown | | 0 and 0 |
+
+Real processes ran three times each, on a busy machine: `ringkeep-load bench wan --nodes 60 --hosts 60 --keys 3000 --rate 500 --seconds 40 --churn none`. The new build was a debug one.
+Each run draws its own regions, and with so few nodes that matters as much as the change. So each has its gets' median beside it. Larger rings have yet to be run.
+
+| writes, p50 / p99 (gets, p50) | | | |
+| --- | --- | --- | --- |
+| The successor orders | 191 / 329 (133) | 196 / 344 (158) | 240 / 401 (156) |
+| A central member | 148 / 322 (117) | 152 / 326 (131) | 197 / 340 (158) |
+
 ## Not built
 
 A member that gets a write meant for the orderer refuses it, which costs a round trip. It could pass the write on, as both are central. That needs a new kind of outcome, since a refusal is final.

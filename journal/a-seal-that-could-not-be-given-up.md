@@ -44,4 +44,5 @@ writes of its next ballot.
 **Wrong guess:** that the second round need leave no trace. The model found the mirror image at once: the owner confirms and installs, is put back, withdraws, and saves a put under the ended roster.
 So members mark the seal on their disks, and a withdrawal passes over no marked seal. Release 0.3.0 answers that heartbeat and marks nothing.
 
-**Tests.** `long_shots/withdrawn.rs` has both stories, and the model has `heard-fork*withdrawn-seal*`. The core gained about 110 lines.
+**Tests.** `long_shots/withdrawn.rs` has both stories, and the model has `heard-fork*withdrawn-seal*`. Two of its four scenarios have been run to their end (1.3 and 14 million states); those with a rival and a newcomer have not.
+A review found that a member could be asked to confirm a seal before it had it, and so mark nothing. The core gained about 130 lines.
