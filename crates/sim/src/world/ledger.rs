@@ -2,7 +2,7 @@
 
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
-use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table};
+use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table, decode_set_aside};
 
 use super::World;
 use crate::Plight;
@@ -94,10 +94,19 @@ impl World {
             let row = Row { table: Table::Records, id };
             let copies = |roster: &Roster| {
                 let members = self.machines.iter().filter(|it| roster.seat_of(it.id()).is_some());
-                members.filter(|it| it.disk.synced(row).is_some()).count()
+                Vec::from_iter(members.filter_map(|it| it.disk.synced(row)))
+            };
+            // Clients may delete the key after all. A grave that a majority has purged is then only a laggard's.
+            let is_purged = |roster: &Roster| {
+                2 * copies(roster).len() < roster.seats.len()
+                    && copies(roster)
+                        .iter()
+                        .all(|row| decode_set_aside(row).is_ok_and(|(_, it)| it.is_grave()))
             };
             let last = self.newest_roster(id).filter(|last| span.contains(id) && last.epoch < next.epoch);
-            last.is_some_and(|last| copies(next) < copies(last).min(next.seats.len()))
+            last.is_some_and(|last| {
+                copies(next).len() < copies(last).len().min(next.seats.len()) && !is_purged(last)
+            })
         };
         if let Some(id) = self.ledger.iter().flat_map(|ledger| &ledger.watched).find(loses_a_copy) {
             let detail = format!("{id:?}, from {:?} to {next:?}", self.newest_roster(*id));
