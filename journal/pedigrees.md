@@ -43,5 +43,7 @@ In the simulator, `long_shots/pedigrees.rs` forgets a creation, a replacement an
 ## What is left
 
 - Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.
+- Two sweeps and a bid together are unproven. With `bids: 1`, `pedigree-heard-sweeps` stops after 21 million states: a reverted owner deletes the key and sweeps, and a member that is ahead votes for the sweep.
+  The model takes that quorum as the delete's answer, where a real owner answers a write only on votes for accepts. The model must be narrowed there before it can search further.
 - Two histories that both delete a key can't be told apart afterwards. The key is absent in both.
 - A record rests with the pedigree of its last write. That is about 35 bytes, and 7 more for each write that was then under way.
