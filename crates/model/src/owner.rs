@@ -285,11 +285,13 @@ impl Owner {
         }
         self.votes.add(vote);
         if self.votes.is_quorum(size) {
+            // As at a real owner, these answers confirm no write. A member with a later state gives one too.
+            if matches!(proposal.kind, Kind::Sweep { seal: None, .. }) && self.pedigree.is_some() {
+                self.settled = self.seq;
+                return None;
+            }
             self.chosen = Some(self.seq);
             self.unchosen.note_chosen(self.seq);
-            if proposal.kind != Kind::Write && self.pedigree.is_some() {
-                self.settled = self.seq;
-            }
             if let Kind::Sweep { ticks: Some(bounds), .. } = proposal.kind {
                 self.ticks.note_synced(bounds);
             }
