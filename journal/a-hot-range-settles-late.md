@@ -11,7 +11,41 @@ Nine runs of each build, three at a time on ten cores, one build after the other
 | Runs that broke promise 8 | 0 | 1 |
 | Failed requests in the median run, excused ones too | 70 | 2,308 |
 
-So it is a regression, from somewhere between those commits. It has not been traced or bisected. The first guess is the trails: a busy record carries about 500 bytes of notes to each member,
-which may fill the owner's line and start the handovers. `internet-orderers-replaced` and `internet-retries-narrow` look alike.
+So it was a regression. `internet-orderers-replaced` and `internet-retries-narrow` looked alike.
 
-The scenario's limits and load are unchanged, and it still reports the failure. Its expected failure now covers a late settling too. Remove `settling_late` with the mend.
+## The cause
+
+Each node's `ringkeep_message_sent_bytes_total` was read every 2 s. The owner sent 750 to 1,000 KB/s of kind `write`, on a line of 1,250. Any fault then filled it, the owner passed for slow, and each stand-in got the same load and went the same way.
+Every accept had 16 notes, about 500 bytes, and the pacing of a busy key counted only its value.
+
+The notes were only the first third of it. With them gone, counters in the owner still showed 650 KB/s of first copies: 57% values, 18% trails and 10% orders for receipts. So the owner had to send fewer copies too.
+
+## What was changed
+
+The rows add up. Each cell is one run of a release build on four cores, with new IDs, so a factor of two means little. It gives the failed requests, and in brackets those that break promise 9.
+
+| change | `hot-key` | `internet-orderers-replaced` | the owner's writes there, KB/s |
+| --- | --- | --- | --- |
+| None, at 4672ea5 | 2,937 (33) | (6,737), and settled late | 900 to 1,000 |
+| An accept leaves out the notes that its member has, and a write that a later one has overtaken is not sent again | 83 (0) | 483 (294), and settled late | 750 to 900 |
+| A copy goes again only to a member that has voted for a later one, or is silent | not run | 258 (37) | 700 to 900 |
+| A busy owner sends to the nearest half, and each of those passes it on to one more | 95 (0) | 397 (45) | 450 to 600 |
+
+With the mends for tags, and a central orderer, `hot-key` passed three runs of three, with 86, 68 and 67 failed requests, and `internet-retries-narrow` passed its one run. Both are ordinary scenarios now.
+`internet-orderers-replaced` settled in time, and failed 340 (81). No scenario may settle late any more.
+
+**How much to leave out.** Counting from a member's last vote spares nothing, as 30 writes are under way at 200 a second. Counting from the accept before breaks at each lost packet.
+So an accept covers two. A member that still can't restore it says so, and is sent all since its last vote, and failing that the whole record. A hash shows that the result is the owner's record, so no rule changed.
+The same carries [a set's edits](sets-and-counters.md#speed), and spares the value of a write that leaves it alone.
+
+**Passing on** does not use relayed messages. Their receiver would take the direct path for broken, and ask for a detour, which doubles every copy.
+
+**A wrong guess.** The flood in `internet-retries-narrow` was put down to full lines. It went on with lines half empty. A probe with a fresh key every 2 s got `cannot_tell`, which that scenario's clients retry ten times a second.
+[That has its own entry](old-tags-need-no-dates.md).
+
+## Still open
+
+- A few writes are refused early while an owner works off a backlog, and two of 130,000 requests ended unknown as a killed owner restarted. Neither is traced.
+- The budget's gauge reads three to six times the line until it first meets it, so the first seconds of an overload queue in the modem.
+
+This adds about 430 lines to the core, and takes out 40.

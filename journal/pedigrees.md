@@ -37,13 +37,14 @@ I took that for a limit, as its disk is then the same as after a true delete. Bu
 
 ## Checks
 
-The model runs the real rules in eleven scenarios, whose names begin with `pedigree`.
+The model runs the real rules in the scenarios whose names begin with `pedigree`. `pedigree-fork`, `pedigree-heard-fork` and `pedigree-heard-sweep` are safe, with up to 710,058 states. So are `pedigree-heard-fork-and-bid`, `pedigree-heard-sweeps` and `pedigrees-and-old-disk`, with over a million each. The other five have not been run to their end.
+`pedigree-heard-sweeps` first failed, as the model's owner took a quorum's answers to a sweep as confirming its last write. A member with a later state answers too, and a real owner confirms nothing by them. The model's no longer does.
 In the simulator, `long_shots/pedigrees.rs` forgets a creation, a replacement and a deletion, with the owner heard, unheard and followed by laggards.
 
 ## What is left
 
 - Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.
-- Two sweeps and a bid together are unproven. With `bids: 1`, `pedigree-heard-sweeps` stops after 21 million states: a reverted owner deletes the key and sweeps, and a member that is ahead votes for the sweep.
-  The model takes that quorum as the delete's answer, where a real owner answers a write only on votes for accepts. The model must be narrowed there before it can search further.
+- Two sweeps and a bid together are unproven. With `bids: 1`, `pedigree-heard-sweeps` stopped after 21 million states: a reverted owner deletes the key and sweeps, and a member that is ahead votes for the sweep.
+  That is the model's error described above. The search has not been run again since it was put right.
 - Two histories that both delete a key can't be told apart afterwards. The key is absent in both.
 - A record rests with the pedigree of its last write. That is about 35 bytes, and 7 more for each write that was then under way.

@@ -32,7 +32,7 @@ The first description of a value nested one choice in another, and the generated
 ## Checks
 
 `crates/history/src/tally.rs` judges increments, additions and reads exactly, with no search, as each answer names its place in the order. One story uses it on 32 seeds, whose owners crash,
-pause, leave and are cut off. The random campaigns and the load tool's workloads have no edits yet.
+pause, leave and are cut off. So do a third of the random campaigns' seeds. The load tool's workloads have no edits yet.
 
 ## Speed
 
@@ -49,5 +49,9 @@ Three runs of a release build of `1b829de9`, on ten CPUs of [a machine that did 
 | An addition's wait, alone | 160 / 330 | **381 / 466** | **333 / 362** | **355 / 531** |
 | An increment's wait, alone | 160 / 330 | 129 / 190 | 130 / 136 | 148 / 153 |
 
-Additions are about 18 times as fast as by conditional puts, but both rates miss their targets, and the cause has not been traced. An earlier run of a debug build on a crowded machine
+Both rates missed their targets. An earlier run of a debug build on a crowded machine
 gave 18 additions and 163 increments a second, so processor time is unlikely to be the limit.
+
+Each addition sent the whole set of 60 KB, and each increment 16 tagged notes, to six members. Accepts now [carry only what changed, and members pass them on](a-hot-range-settles-late.md#what-was-changed). The two were not timed apart.
+Three runs on four CPUs of a busy machine then gave 179, 261 and 154 additions a second, and 298, 307 and 302 increments. The last two had a central orderer too.
+A lone editor's median was 192, 124 and 148 ms for an addition, and 245, 183 and 236 for an increment. The latter is worse than before. Each run draws one new path, and it is not known whether that is all.

@@ -15,7 +15,8 @@ A longer life was weighed, but each change of owner within 47 s of the last hold
 
 **Test.** `an_old_tag_goes_only_under_the_stored_past` (core).
 
-## Still open
+## What was still open
 
 Five nodes with three copies took 80 keyed increments a second over 40 keys. After 85 s, two left in turn. In three runs of four, one of them with this fix, 277 to 1,271 writes were refused over the next 40 s. One death did the same, in a run without it.
 The suspect is `Dates::join`: spans that merge take the lower samples, so the keys of a span whose ticks had leapt ahead have floors above every date. Six simulated rings with the same story refused nothing, so there is no test yet.
+[It was that, and is mended](old-tags-need-no-dates.md).

@@ -90,15 +90,13 @@ fn main() -> Result<ExitCode> {
     let endings = run_all(&args, &chosen)?;
     let (mut passed, mut failed, mut skipped, mut requests, mut moves) = (0, 0, 0, 0, 0);
     let mut known = 0;
-    for (scenario, ending) in &endings {
+    for (_, ending) in &endings {
         match ending {
             Ending::Passed(figures) => {
                 (passed, requests, moves) =
                     (passed + 1, requests + figures.requests, moves + figures.range_moves);
             }
-            Ending::Failed(_, report) if args.known_issues && costs_only_service(scenario, report) => {
-                known += 1
-            }
+            Ending::Failed(_, report) if args.known_issues && costs_only_service(report) => known += 1,
             Ending::Failed(..) => failed += 1,
             Ending::Skipped(_) => skipped += 1,
         }
@@ -114,13 +112,9 @@ fn main() -> Result<ExitCode> {
 }
 
 /// Whether a report tells only of requests that failed or were slow. Its indented lines are examples.
-fn costs_only_service(scenario: &Scenario, report: &str) -> bool {
+fn costs_only_service(report: &str) -> bool {
     let kinds = [" ", "promise 9", "promise 4, an answer by the deadline"];
-    let is_late =
-        |line: &str| line.starts_with("not within") && line.contains("every range in its place (promise 8)");
-    report.lines().all(|line| {
-        scenario.may_settle_late && is_late(line) || kinds.iter().any(|kind| line.starts_with(kind))
-    })
+    report.lines().all(|line| kinds.iter().any(|kind| line.starts_with(kind)))
 }
 
 fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Scenario, Ending)>> {
@@ -228,6 +222,6 @@ mod tests {
         let ending =
             end_within(Duration::from_millis(10), move || Ending::Passed(word.recv().unwrap_or_default()));
         let Ending::Failed(_, report) = ending else { panic!("it did not fail") };
-        assert!(!scenarios::ALL.iter().any(|scenario| costs_only_service(scenario, &report)));
+        assert!(!costs_only_service(&report));
     }
 }

@@ -40,8 +40,6 @@ pub struct Scenario {
     pub is_long: bool,
     /// It breaks promise 9 now and then.
     pub has_known_issue: bool,
-    /// Its known issue also keeps ranges moving for longer than promise 8 allows.
-    pub may_settle_late: bool,
     pub need: Option<Need>,
     pub script: fn(&mut Trial) -> Result<()>,
 }
@@ -60,7 +58,6 @@ const fn full(
         in_short: false,
         is_long: false,
         has_known_issue: false,
-        may_settle_late: false,
         need: None,
         script,
     }
@@ -78,10 +75,6 @@ impl Scenario {
 
     const fn known_issue(self) -> Scenario {
         Scenario { has_known_issue: true, ..self }
-    }
-
-    const fn settling_late(self) -> Scenario {
-        Scenario { may_settle_late: true, ..self }
     }
 
     const fn needs(self, need: Need) -> Scenario {
@@ -123,7 +116,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-reboot", membership::reboot),
     internet("internet-rolling-restart", membership::rolling_restart).short(),
     internet("internet-kill-all", membership::kill_all).short(),
-    internet("internet-orderers-replaced", orderers::replaced).known_issue().settling_late(),
+    internet("internet-orderers-replaced", orderers::replaced).known_issue(),
     internet("internet-owner-paused", time::owner_paused).short(),
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
     internet("internet-cut-one-node", cuts::one_node),
@@ -154,7 +147,7 @@ pub const ALL: &[Scenario] = &[
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
     full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short(),
     internet("internet-retries", retries::on_wide_lines),
-    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).known_issue().settling_late() },
+    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults) },
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     #[cfg(target_arch = "x86_64")]
@@ -204,7 +197,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-feed-rough", |it| feed::during(it, marathon::rough, false)),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
-    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").known_issue().settling_late(),
+    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced"),
     full("slow-clients", 3, input::slow_clients, "clients that stall, trickle or never read").short(),
     full("bad-requests", 3, input::bad_requests, "oversized and malformed input on the client ports").short(),
     full("bad-peers", 3, input::bad_peers, "junk, replays and strangers on the peer port").short(),
