@@ -28,6 +28,9 @@ A key with no fresh tags keeps one row. A node that is short of room saves none.
 The vote for a late state counts for those before it, and so does a seal. So an accept that was lost, or still held back, may never reach anyone, and only the owner has its notes.
 A member whose tags have a gap now asks the owner for them, every 2 s while the key is written. The owner answers when its line has room.
 
+A newcomer asks at the first write that it sees. Waiting 2 s failed seed 48: the key then rested, and all the older members left.
+If a newcomer sees no write before they leave, the notes are still lost. A copy would have to carry them, which is not built.
+
 ## Swaps
 
 An owner's disk may have a swap that no member was sent. After a restart it had the note and not the old value, so the write ended unknown. Across an internet it now saves those too.

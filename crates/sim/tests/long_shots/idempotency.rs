@@ -174,3 +174,26 @@ fn a_key_takes_them_from_its_next_owner_though_every_member_missed_a_burst() -> 
     assert!(answer.is_ok(), "{answer:?}");
     Ok(())
 }
+
+fn replace_all_members_after_a_burst(is_written_between: bool) -> Checked {
+    let mut ring = ring(0, 8)?;
+    let key = ring.keys_of(1).next().unwrap();
+    put_for(&mut ring, &key, 3, 50 * MS)?;
+    for leaver in 1..=3 {
+        ring.world.leave(leaver);
+        ring.run_for(6 * SECOND)?;
+        put_for(&mut ring, &key, u64::from(is_written_between && leaver == 1), SECOND)?;
+    }
+    put_for(&mut ring, &key, 1, SECOND)
+}
+
+#[test]
+fn a_newcomer_that_sees_one_write_takes_them_once_the_older_members_have_left() -> Checked {
+    replace_all_members_after_a_burst(true)
+}
+
+#[test]
+#[should_panic(expected = "CannotTell")]
+fn known_issue_a_key_refuses_them_once_all_its_members_are_replaced_while_it_rests() {
+    replace_all_members_after_a_burst(false).unwrap();
+}

@@ -309,6 +309,10 @@ impl DroppedNotes {
             chains.iter_mut().enumerate().rev().find_map(|(at, it)| Some((at, it.graft(salt, &links)?)));
         let (at, added) = fit.unwrap_or_else(|| {
             let mut chain = Chain::new(salt, trail, seen_at);
+            // A newcomer has no late accept to wait for, and the key may not be written again.
+            if chains.is_empty() {
+                chain.ask_at = seen_at;
+            }
             links.into_iter().for_each(|link| chain.push(link));
             chains.drain(..(chains.len() + 1).saturating_sub(CHAINS_MAX));
             chains.push(chain);
