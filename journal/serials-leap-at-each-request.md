@@ -30,7 +30,7 @@ A round drew its tag when its first reader came. A reader that joined after the 
 
 ## What is left
 
-- It is a matter of chance. A new serial equals a given forgotten one once in 2^35 on a quiet node, and once in 2^19 after minutes at 68,000 requests a second. It must then also be of the same kind, and meet the same owner or key.
+- It is a matter of chance. A new serial equals a given forgotten one once in 2^32 on a quiet node, and once in 2^16 after minutes at 68,000 requests a second. It must then also be of the same kind, and meet the same owner or key.
 - A write whose serial is below the forgotten ones is dropped by their owner and ends as unknown, as before. That lasts until the node has taken about as many requests as it forgot, or is found out.
 - The nonces of pulses and time checks come from the core's own generator, and still repeat.
 
