@@ -583,6 +583,31 @@ mod tests {
     }
 
     #[test]
+    fn a_late_sweep_removes_only_the_tombstones_that_are_older() {
+        let mut bench = Bench::new();
+        let (env, owner) = (&mut bench.env(), Bench::contact(2));
+        let roster = Roster::new(RosterInfo::first(vec![test_peer(2, "b"), env.cx.me.clone()]));
+        env.disk.slots.set(Span::ALL, Slot::Held(Holding::new(roster, false)));
+        let order = |tag| Order { span: Span::ALL, ballot: Ballot::first(1), tag };
+        for (id, tag) in [(Id(1), 1), (Id(3), 3)] {
+            store_cell(env, &owner, order(tag), (id, None, None), None).unwrap();
+        }
+        let contents = Contents::Digest(Default::default());
+        let late = Sweep {
+            order: order(2),
+            contents,
+            seal: None,
+            unproven: None,
+            ticks: None,
+            leg: None,
+            print: None,
+            absences: None,
+        };
+        sweep(env, &owner, late);
+        assert_eq!(Vec::from_iter(env.disk.tombstones(Span::ALL)), [(Id(3), order(3).stamp())]);
+    }
+
+    #[test]
     fn a_write_voids_a_recoverys_seal_only_at_its_owner_and_for_its_key() {
         assert_eq!([1, 2].map(seals_after_a_write_by), [[false, true], [true, true]]);
     }

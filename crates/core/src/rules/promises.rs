@@ -165,3 +165,28 @@ impl Promises {
         Some(seals.into_iter().map(part).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::test_peer;
+
+    #[test]
+    fn a_former_owner_is_no_sealer_while_another_member_may_yet_promise() {
+        let roster = RosterInfo::first((1..=4).map(|key| test_peer(key, "a")).collect());
+        let next = Roster::new(RosterInfo { epoch: 2, ..roster.clone() });
+        let showing =
+            |seal: Option<&Roster>| vec![(Span::ALL, SealState::new(Ballot::first(1), seal.cloned()))];
+        let mut promises = Promises::default();
+        promises.add(Boot(2), Vote { fresh: false, ..Vote::fresh(0) }, showing(None));
+        (1..=2).for_each(|seat| promises.add(Boot(1), Vote::fresh(seat), showing(Some(&next))));
+        promises.pass_over_former_owner(&roster);
+        assert!(promises.conclude(&roster).unwrap()[0].2.reads_from_seat(0));
+        assert!(promises.should_hear_the_rest(&roster));
+
+        promises.add(Boot(1), Vote::fresh(3), showing(Some(&next)));
+        promises.pass_over_former_owner(&roster);
+        assert!(!promises.conclude(&roster).unwrap()[0].2.reads_from_seat(0));
+        assert!(!promises.should_hear_the_rest(&roster));
+    }
+}

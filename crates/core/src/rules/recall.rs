@@ -131,3 +131,36 @@ impl Recall {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{Boot, Peer, PeerInfo, Version, test_peer};
+
+    #[test]
+    fn without_descent_a_state_that_only_a_former_owner_has_waits_to_be_outranked() {
+        let old_peer = |key| Peer::new(PeerInfo { profile: None, ..(*test_peer(key, "a")).clone() });
+        let (roster, electorate) =
+            (RosterInfo::first((1..=4).map(old_peer).collect()), Electorate::AnyQuorum);
+        let reply = |vote, seq, content| Fetched {
+            vote: Some(vote),
+            stamp: Stamp { seq, ..Stamp::first(1) },
+            content,
+            record: None,
+            is_sealed: false,
+            pedigree: None,
+            horizon: Tick::default(),
+        };
+        let verdict = |recall: &Recall| {
+            let tip = recall.conclude(&roster, &electorate, Tick::default()).unwrap();
+            (tip.content, recall.should_hear_the_rest(&roster, &electorate))
+        };
+        let put = Content::Present { version: Version { boot: Boot(1), serial: 1 }, len: 1 };
+        let mut recall = Recall::default();
+        recall.add(reply(Vote { fresh: false, ..Vote::fresh(0) }, 9, Content::Absent));
+        (1..=2).for_each(|seat| recall.add(reply(Vote::fresh(seat), 5, put)));
+        assert_eq!(verdict(&recall), (Content::Absent, true));
+        recall.add(reply(Vote::fresh(3), 5, put));
+        assert_eq!(verdict(&recall), (put, false));
+    }
+}

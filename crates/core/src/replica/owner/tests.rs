@@ -293,3 +293,60 @@ fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
             if route.roster == roster(2)
     )));
 }
+
+#[test]
+fn a_pass_stamps_the_owners_disk_only_once_another_member_has_answered() {
+    let floor = |case: &Case| case.bench.holdings.disk.slots.holding(Id::MIN).unwrap().1.floor;
+    let mut case = Case::leading();
+    let before = floor(&case);
+    case.owner.claims.get_mut(&Id::MIN).unwrap().pass_at = case.bench.cx.now;
+    case.wait(secs(1));
+    assert!(case.sent.iter().any(|sent| matches!(sent, Message::Member(ToMember::Sweep(_)))));
+    assert_eq!(floor(&case), before);
+    case.answer(None);
+    assert!(floor(&case) > before);
+}
+
+#[test]
+fn a_fetch_that_ends_after_a_write_to_its_key_stores_nothing() {
+    use crate::rules::Fetched;
+    use crate::types::Stamp;
+    use crate::wire::Content;
+
+    let (mut case, id) = (Case::leading(), Id(1));
+    let (claim, env) = (case.owner.claims.get_mut(&Id::MIN).unwrap(), &mut case.bench.env());
+    claim.catch_up.want(env, id);
+    let tag = claim.catch_up.fetches[&id].tag;
+    let write = claim.order(Span::ALL, env.cx.next_serial());
+    member::store_cell(env, &Bench::contact(1), write, (id, None, None), None).unwrap();
+    for seat in 1..=2 {
+        let reply = Fetched {
+            vote: Some(Vote::fresh(seat)),
+            stamp: Stamp::first(1),
+            content: Content::Absent,
+            record: None,
+            is_sealed: false,
+            pedigree: None,
+            horizon: Default::default(),
+        };
+        claim.handle_fetched(env, (id, tag), reply);
+    }
+    assert!(claim.catch_up.is_done());
+    assert_eq!(env.disk.cell(id).unwrap().stamp, write.stamp());
+}
+
+#[test]
+fn a_write_that_arrives_again_is_dropped_in_its_senders_window_and_below_it() {
+    use super::sessions::{Arrival, Sessions};
+    use crate::types::{Change, Write};
+    use crate::wire::{Command, Submit};
+
+    let (mut bench, mut sessions) = (Bench::new(), Sessions::default());
+    let owner = (bench.cx.me.boot, bench.cx.me.incarnation);
+    let are_first = [1, 1, 2, 1].map(|serial| {
+        let command = Command::Write(Write::new("k".into(), Change::Delete, Vec::new()));
+        let submit = Submit { serial, open_from: serial, owner, command, resend: None, expiry: None };
+        matches!(sessions.arrive(&mut bench.env(), Boot(2), &submit), Arrival::First)
+    });
+    assert_eq!(are_first, [true, false, true, false]);
+}
