@@ -1,5 +1,6 @@
 //! How records get to a node that lacks them: from whom, in what order, and how often.
 
+use rayon::prelude::*;
 use ringkeep_core::{Counters, Table};
 use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings};
 
@@ -17,8 +18,12 @@ fn slow_ring() -> Checked<Ring> {
 }
 
 fn slow_ring_with(keys: usize) -> Checked<Ring> {
+    slow_ring_of(1, keys)
+}
+
+fn slow_ring_of(seed: u64, keys: usize) -> Checked<Ring> {
     let mut ring = Ring::formed(
-        1,
+        seed,
         Settings { replicas: 7, copy_rate: Some(SLOW_RATE), ..Settings::default() },
         0..NODES,
     )?;
@@ -106,8 +111,8 @@ fn a_range_that_has_lost_a_copy_goes_before_a_newcomers_own() -> Checked {
 }
 
 /// How much longer a repair takes than its bytes need at the senders' caps.
-fn time_lost_in_a_repair(victim: usize) -> Checked<u64> {
-    let mut ring = slow_ring_with(2 * KEYS)?;
+fn time_lost_in_a_repair((seed, victim): (u64, usize)) -> Checked<u64> {
+    let mut ring = slow_ring_of(seed, 2 * KEYS)?;
     let survivors = || (0..NODES).filter(|m| *m != victim);
     let sent = |ring: &mut Ring| survivors().map(|m| counters(ring, m).copied_bytes_sent).sum::<u64>();
     let (began, before) = (ring.world.now, sent(&mut ring));
@@ -120,9 +125,11 @@ fn time_lost_in_a_repair(victim: usize) -> Checked<u64> {
 
 #[test]
 fn senders_stay_busy_until_the_last_copy_of_a_repair_has_had_its_turn() -> Checked {
-    let lost = [0, 3, 5, 7].into_iter().map(time_lost_in_a_repair).collect::<Checked<Vec<_>>>()?;
+    // One ring's mean varies by more than the margin.
+    let repairs = Vec::from_iter((1..=4).flat_map(|seed| [0, 3, 5, 7].map(|victim| (seed, victim))));
+    let lost = repairs.into_par_iter().map(time_lost_in_a_repair).collect::<Checked<Vec<_>>>()?;
     // The dead member keeps its seats for 6 s.
-    assert!(lost.iter().sum::<u64>() / 4 < 8_300 * MS, "{lost:?}");
+    assert!(lost.iter().sum::<u64>() / (lost.len() as u64) < 8_100 * MS, "{lost:?}");
     Ok(())
 }
 
