@@ -16,6 +16,8 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     let place = Place::founded(3);
     let mut ring = place.ring(3);
     let (records, at) = (place.load(0, 100), place.at(0));
+    // The import waits only for a quorum, and node 1 is to have every record.
+    place.settle(0..3);
     ring.truncate(1);
     let _newcomers = [3, 4].map(|node| place.node(node));
     place.until("all ranges have lost their quorum", || {
