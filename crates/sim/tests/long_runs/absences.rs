@@ -280,9 +280,12 @@ fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
     let keys = Vec::from_iter(ring.keys_of(1).take(10_000));
     let puts = Stream::of_puts(&[0, 3, 5, 8], &keys, 4 * MS);
     ring.stream(&puts, 40 * SECOND)?;
-    ring.world.crash(1);
+    let orderer = (0..9).find(|m| ring.range_at(*m, &keys[0]).is_some_and(|it| it.owning)).unwrap_or(1);
+    let others = Vec::from_iter([0, 3, 5, 8].map(|m| if m == orderer { 1 } else { m }));
+    let puts = Stream::of_puts(&others, &keys, puts.gap);
+    ring.world.crash(orderer);
     ring.stream(&puts, 6 * SECOND)?;
-    ring.world.start(1);
+    ring.world.start(orderer);
     let (give_up, mut has_settled) = (ring.world.now + 45 * SECOND, false);
     while !has_settled && ring.world.now < give_up {
         ring.stream(&puts, SECOND)?;

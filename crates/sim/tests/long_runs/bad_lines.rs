@@ -1,13 +1,16 @@
 //! One member's line turns slow, lossy or throttled, and the node stays alive.
 
-use ringkeep_core::{Fitness, Mode};
+use ringkeep_core::{Fitness, Mode, placement};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream, Waits};
 
 const NODES: usize = 12;
 
-/// Machine 0's line is the one that goes bad. The others put to its keys.
-fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream)> {
+/// The machines, from the orderer of machine 0's keys and those next in line. The last orders some other range.
+type Cast = Vec<usize>;
+
+/// The orderer's line is the one that goes bad. The others put to its keys.
+fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream, Cast)> {
     let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
     let settings =
         Settings { replicas: 7, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
@@ -15,13 +18,21 @@ fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream)> {
     ring.run_for(60 * SECOND)?;
     ring.settle()?;
     ring.world.noise.loss = 0.005;
-    let (entries, keys): (Vec<usize>, Vec<String>) =
-        ((1..NODES).collect(), ring.keys_of(0).take(200).collect());
-    Ok((ring, Stream::of_puts(&entries, &keys, 100 * MS)))
+    let keys: Vec<String> = ring.keys_of(0).take(200).collect();
+    let statuses = Vec::from_iter(ring.world.machines.iter_mut().map(|it| it.status().unwrap()));
+    let members = ring.range_at(0, &keys[0]).unwrap().members;
+    let holders =
+        statuses.iter().map(|it| it.me.clone()).filter(|me| members.iter().any(|it| it.id() == me.id()));
+    let holders = Vec::from_iter(holders);
+    let (line, mut cast) = (placement::orderers(&holders, true), Cast::from_iter(0..NODES));
+    cast.sort_by_key(|m| line.iter().position(|it| it.id() == statuses[*m].me.id()).unwrap_or(NODES));
+    cast[3..].sort_by_key(|m| statuses[*m].ranges.iter().any(|range| range.owning));
+    assert!(ring.range_at(cast[0], &keys[0]).unwrap().owning);
+    Ok((ring, Stream::of_puts(&cast[1..], &keys, 100 * MS), cast))
 }
 
-fn verdict(ring: &mut Ring) -> Fitness {
-    ring.world.machines[0].status().unwrap().me.fitness()
+fn verdict(ring: &mut Ring, m: usize) -> Fitness {
+    ring.world.machines[m].status().unwrap().me.fitness()
 }
 
 fn are_quick(waits: &Waits) -> bool {
@@ -31,8 +42,8 @@ fn are_quick(waits: &Waits) -> bool {
 #[test]
 fn writes_go_round_an_owner_behind_a_long_queue_within_fifteen_seconds() -> Checked {
     for seed in 0..3 {
-        let (mut ring, puts) = ring_and_puts(seed)?;
-        ring.world.set_line(0, Line::Bloated(2 * SECOND));
+        let (mut ring, puts, cast) = ring_and_puts(seed)?;
+        ring.world.set_line(cast[0], Line::Bloated(2 * SECOND));
         ring.stream(&puts, 15 * SECOND)?;
         let tags = ring.stream(&puts, 30 * SECOND)?;
         let waits = ring.waits(&tags)?;
@@ -45,20 +56,20 @@ fn writes_go_round_an_owner_behind_a_long_queue_within_fifteen_seconds() -> Chec
 #[test]
 fn a_lossy_or_throttled_line_is_spared_without_flapping_and_takes_its_work_back_when_it_is_well() -> Checked {
     for line in [Line::Lossy(0.3), Line::Throttled(16_000)] {
-        let (mut ring, puts) = ring_and_puts(1)?;
+        let (mut ring, puts, cast) = ring_and_puts(1)?;
         ring.pad_values(1_000);
-        ring.world.set_line(0, line);
+        ring.world.set_line(cast[0], line);
         ring.stream(&puts, 45 * SECOND)?;
         let mut tags = Vec::new();
         for _ in 0..100 {
             tags.extend(ring.stream(&puts, SECOND)?);
-            assert_eq!(verdict(&mut ring), Fitness::Slow, "{line:?}");
+            assert_eq!(verdict(&mut ring, cast[0]), Fitness::Slow, "{line:?}");
         }
         let waits = ring.waits(&tags)?;
         assert!(are_quick(&waits), "{line:?}");
         ring.stop_faults();
         ring.settle()?;
-        assert_eq!(verdict(&mut ring), Fitness::Good, "{line:?}");
+        assert_eq!(verdict(&mut ring, cast[0]), Fitness::Good, "{line:?}");
         ring.finish()?;
     }
     Ok(())
@@ -66,20 +77,20 @@ fn a_lossy_or_throttled_line_is_spared_without_flapping_and_takes_its_work_back_
 
 /// Once it is spared, nothing loads that line, and hardly any write gets through it.
 fn long_puts_beside_a_throttle(seed: u64) -> Checked<bool> {
-    let (mut ring, puts) = ring_and_puts(seed)?;
+    let (mut ring, puts, cast) = ring_and_puts(seed)?;
     let puts = Stream { gap: SECOND, ..puts };
     ring.pad_values(40_000);
-    ring.world.set_line(0, Line::Throttled(16_000));
+    ring.world.set_line(cast[0], Line::Throttled(16_000));
     ring.stream(&puts, 15 * SECOND)?;
     let (mut tags, mut is_spared) = (Vec::new(), true);
     for _ in 0..100 {
         tags.extend(ring.stream(&puts, SECOND)?);
-        is_spared &= verdict(&mut ring) == Fitness::Slow;
+        is_spared &= verdict(&mut ring, cast[0]) == Fitness::Slow;
     }
     let waits = ring.waits(&tags)?;
-    ring.world.set_line(0, Line::Good);
+    ring.world.set_line(cast[0], Line::Good);
     ring.stream(&puts, 15 * SECOND)?;
-    let is_back = verdict(&mut ring) == Fitness::Good;
+    let is_back = verdict(&mut ring, cast[0]) == Fitness::Good;
     ring.finish_quietly()?;
     Ok(is_spared && are_quick(&waits) && is_back)
 }
@@ -98,14 +109,14 @@ fn known_issue_a_throttled_line_may_be_found_late_under_long_puts() {
 
 /// On good lines, one range gets a hundred long writes at once. A quarter ask for the value that they replace.
 fn burst_of_long_writes(seed: u64) -> Checked<bool> {
-    let (mut ring, _) = ring_and_puts(seed)?;
+    let (mut ring, _, cast) = ring_and_puts(seed)?;
     let keys: Vec<String> = ring.keys_of(0).take(100).collect();
     ring.pad_values(40_000);
     for key in &keys {
         assert!(ring.put(1, key)?.is_ok());
     }
     ring.stop_faults();
-    let entries = (1..NODES).cycle().zip(&keys);
+    let entries = cast[1..].iter().copied().cycle().zip(&keys);
     let tags: Vec<u64> =
         (0..).zip(entries).map(|(n, (m, key))| ring.begin_write(m, key, n % 3 > 0)).collect();
     let is_served = ring.wait_for(&tags)?.iter().all(Result::is_ok);
@@ -122,7 +133,7 @@ fn an_owner_does_not_fill_its_line_with_repeats_of_long_previous_values() -> Che
 #[test]
 fn a_burst_of_long_writes_to_one_range_leaves_none_in_doubt() {
     let story = |seed| {
-        let (mut ring, puts) = ring_and_puts(seed)?;
+        let (mut ring, puts, _) = ring_and_puts(seed)?;
         ring.pad_values(40_000);
         ring.stream(&Stream { gap: SECOND, ..puts }, 130 * SECOND)?;
         match ring.finish() {
@@ -136,23 +147,23 @@ fn a_burst_of_long_writes_to_one_range_leaves_none_in_doubt() {
 }
 
 /// Node 0's range then takes more than one such uplink can send, and every member has other work too.
-fn busy_load(ring: &mut Ring, entries: std::ops::Range<usize>) -> Stream {
+fn busy_load(ring: &mut Ring, entries: &[usize]) -> Stream {
     let mut keys: Vec<String> = ring.keys_of(0).take(200).collect();
     (1..NODES).for_each(|m| keys.extend(ring.keys_of(m).take(18)));
     ring.pad_values(1_000);
-    Stream { put_percent: 50, ..Stream::of_puts(&entries.collect::<Vec<_>>(), &keys, 7 * MS) }
+    Stream { put_percent: 50, ..Stream::of_puts(entries, &keys, 7 * MS) }
 }
 
 fn three_narrow_uplinks_and_a_fourth_bad_line(seed: u64) -> Checked<bool> {
-    let (mut ring, _) = ring_and_puts(seed)?;
-    let load = busy_load(&mut ring, 3..NODES - 1);
-    (0..3).for_each(|m| ring.world.set_uplink(m, 1.0));
+    let (mut ring, _, cast) = ring_and_puts(seed)?;
+    let load = busy_load(&mut ring, &cast[3..NODES - 1]);
+    cast[..3].iter().for_each(|&m| ring.world.set_uplink(m, 1.0));
     ring.stream(&load, 15 * SECOND)?;
     let mut tags = ring.stream(&load, 10 * SECOND)?;
-    (0..3).for_each(|m| ring.world.set_uplink(m, 10.0));
-    ring.world.set_line(NODES - 1, Line::Faint(0.2, 600 * MS));
+    cast[..3].iter().for_each(|&m| ring.world.set_uplink(m, 10.0));
+    ring.world.set_line(cast[NODES - 1], Line::Faint(0.2, 600 * MS));
     ring.stream(&load, 15 * SECOND)?;
-    let is_spared = ring.world.machines[NODES - 1].status().unwrap().me.fitness() == Fitness::Slow;
+    let is_spared = verdict(&mut ring, cast[NODES - 1]) == Fitness::Slow;
     tags.extend(ring.stream(&load, 10 * SECOND)?);
     let waits = ring.waits(&tags)?;
     ring.finish()?;
@@ -173,9 +184,9 @@ fn known_issue_beside_three_narrow_uplinks_a_write_may_fail_or_a_fourth_bad_line
 #[test]
 fn a_line_that_loses_a_tenth_fails_no_write() -> Checked {
     for seed in 3..9 {
-        let (mut ring, puts) = ring_and_puts(seed)?;
+        let (mut ring, puts, cast) = ring_and_puts(seed)?;
         ring.pad_values(1_000);
-        ring.world.set_line(0, Line::Lossy(0.1));
+        ring.world.set_line(cast[0], Line::Lossy(0.1));
         let tags = ring.stream(&puts, 60 * SECOND)?;
         assert!(ring.waits(&tags)?.longest() < 4 * SECOND, "seed {seed}");
         ring.finish()?;
@@ -185,15 +196,15 @@ fn a_line_that_loses_a_tenth_fails_no_write() -> Checked {
 
 #[test]
 fn writes_that_arrive_long_after_their_time_do_not_keep_a_line_on_probation() -> Checked {
-    let (mut ring, puts) = ring_and_puts(1)?;
-    ring.world.set_line(0, Line::Bloated(SECOND));
+    let (mut ring, puts, cast) = ring_and_puts(1)?;
+    ring.world.set_line(cast[0], Line::Bloated(SECOND));
     ring.stream(&puts, 20 * SECOND)?;
     ring.world.noise.long_delay = 0.2;
     ring.stream(&puts, 10 * SECOND)?;
-    assert_eq!(verdict(&mut ring), Fitness::Slow);
+    assert_eq!(verdict(&mut ring, cast[0]), Fitness::Slow);
     ring.stop_faults();
     ring.run_for(20 * SECOND)?;
-    assert_eq!(verdict(&mut ring), Fitness::Good);
+    assert_eq!(verdict(&mut ring, cast[0]), Fitness::Good);
     ring.finish()
 }
 
@@ -206,14 +217,14 @@ fn a_line_that_stays_slow_keeps_only_its_own_range() -> Checked {
     ring.run_for(280 * SECOND)?;
     assert_eq!(seats(&mut ring), 7);
     ring.run_for(60 * SECOND)?;
-    assert_eq!((seats(&mut ring), verdict(&mut ring)), (1, Fitness::Unfit));
+    assert_eq!((seats(&mut ring), verdict(&mut ring, 0)), (1, Fitness::Unfit));
     ring.finish()
 }
 
 #[test]
 fn nobody_is_blamed_when_all_lines_are_alike() -> Checked {
     for line in [Line::Good, Line::Bloated(400 * MS), Line::Lossy(0.15)] {
-        let (mut ring, _) = ring_and_puts(1)?;
+        let (mut ring, _, _) = ring_and_puts(1)?;
         (0..NODES).for_each(|m| ring.world.set_line(m, line));
         ring.run_for(120 * SECOND)?;
         assert!(!ring.world.totals().modes.has(Mode::SlowLine), "{line:?}");
@@ -227,7 +238,7 @@ fn the_one_node_with_writes_is_not_blamed_when_all_lines_are_alike() -> Checked 
     for line in
         [Line::Bloated(150 * MS), Line::Bloated(1500 * MS), Line::Lossy(0.15), Line::Throttled(16_000)]
     {
-        let (mut ring, puts) = ring_and_puts(1)?;
+        let (mut ring, puts, _) = ring_and_puts(1)?;
         (0..NODES).for_each(|m| ring.world.set_line(m, line));
         ring.stream(&puts, 40 * SECOND)?;
         assert!(!ring.world.totals().modes.has(Mode::SlowLine), "{line:?}");
@@ -238,12 +249,12 @@ fn the_one_node_with_writes_is_not_blamed_when_all_lines_are_alike() -> Checked 
 
 #[test]
 fn a_pause_or_a_cut_between_two_nodes_is_no_bad_line() -> Checked {
-    let (mut ring, puts) = ring_and_puts(1)?;
-    ring.world.pause(0);
+    let (mut ring, puts, cast) = ring_and_puts(1)?;
+    ring.world.pause(cast[0]);
     ring.run_for(4 * SECOND)?;
-    ring.world.resume(0);
+    ring.world.resume(cast[0]);
     ring.stream(&puts, 20 * SECOND)?;
-    ring.world.cuts.push(Cut::Pair(0, 1));
+    ring.world.cuts.push(Cut::Pair(cast[0], cast[1]));
     ring.stream(&puts, 60 * SECOND)?;
     assert!(!ring.world.totals().modes.has(Mode::SlowLine));
     ring.finish()
@@ -261,10 +272,10 @@ fn figures() -> Checked {
     for (line, len_max) in [&bloated[..], &lossy, &faint, &throttled].concat() {
         let (mut tails, mut early, mut failed, mut sent) = (Vec::new(), 0, 0, 0);
         for seed in 0..10 {
-            let (mut ring, mut puts) = ring_and_puts(seed)?;
+            let (mut ring, mut puts, cast) = ring_and_puts(seed)?;
             puts.gap = if len_max > 1_000 { SECOND / 3 } else { puts.gap };
             ring.pad_values(len_max);
-            ring.world.set_line(0, line);
+            ring.world.set_line(cast[0], line);
             let first = ring.stream(&puts, 15 * SECOND)?;
             let tags = ring.stream(&puts, 120 * SECOND)?;
             early += failures(&ring.waits(&first)?);
@@ -359,14 +370,14 @@ fn waits_of_gets() -> Checked {
 
 /// One range gets over twice the puts that its owner can send on, among machines that are a little short of time.
 fn is_no_flooded_line_called_slow(seed: u64) -> Checked<bool> {
-    let (mut ring, _) = ring_and_puts(seed)?;
-    let (entries, keys) = (Vec::from_iter(1..NODES), Vec::from_iter(ring.keys_of(0).take(3_000)));
+    let (mut ring, _, cast) = ring_and_puts(seed)?;
+    let (entries, keys) = (cast[1..].to_vec(), Vec::from_iter(ring.keys_of(0).take(3_000)));
     let (puts, mut is_good) = (Stream::of_puts(&entries, &keys, SECOND / 700), true);
     ring.pad_values_to(500);
     ring.world.machines.iter_mut().for_each(|machine| machine.set_strain(MS / 2));
     for _ in 0..8 {
         ring.stream(&puts, SECOND)?;
-        is_good &= verdict(&mut ring) == Fitness::Good;
+        is_good &= verdict(&mut ring, cast[0]) == Fitness::Good;
     }
     ring.finish_quietly()?;
     Ok(is_good)
