@@ -6,6 +6,7 @@
 
 mod score;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use self::score::{STREAK, Score};
 use crate::context::Context;
 use crate::placement;
 use crate::ring::Overlay;
-use crate::types::{Fitness, Id, Notice, Peer, Roster, Sender, Time, ms, secs};
+use crate::types::{Contact, Fitness, Id, Notice, Peer, Roster, Sender, Time, ms, secs};
 use crate::wire::Sounding;
 
 const FELLOWS: usize = 6;
@@ -76,6 +77,8 @@ pub(crate) struct LineJudge {
     choked_at: Option<Time>,
     /// The last fellow to say that it was choked, and when.
     choked_fellow: Option<(Id, Time)>,
+    /// The members of the ranges that have choked it. They need not be its fellows, and must try their lines too.
+    heirs: BTreeMap<Id, Contact>,
 }
 
 fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
@@ -84,7 +87,12 @@ fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
 
 impl LineJudge {
     /// Only the writes that this node would order again say anything of the load that it is spared.
-    pub fn note_write(&mut self, cx: &Context, roster: &Roster) {
+    pub fn note_write(&mut self, cx: &Context, roster: &Roster, is_own: bool) {
+        if is_own && self.was_choked_within(cx.now, REST) {
+            self.heirs.extend(roster.seats.iter().filter(|it| !cx.is_me(it)).map(|it| (it.id(), it.contact)));
+        } else if is_own {
+            self.heirs.clear();
+        }
         let is_spared = cx.me.fitness() != Fitness::Good
             && cx.is_me(placement::orderers_if_well(&roster.seats, roster.keeps_trails())[0]);
         self.score.writes = self.score.writes.saturating_add(is_spared.into());
@@ -218,6 +226,10 @@ impl LineJudge {
                     (self.stage, self.score.streak, self.rest_until) = (Stage::Idle, 0, cx.now + REST);
                 } else if cx.is_due(*ask_at) {
                     *ask_at = cx.wake_after(GAP);
+                    let is_new = |id: &Id| !well.contains_key(id) && fellows.iter().all(|it| it.id() != *id);
+                    for (_, heir) in self.heirs.iter().filter(|(id, _)| was_choked && is_new(id)) {
+                        cx.send(heir, Sounding::AreYouWell { is_choked: true });
+                    }
                     for fellow in fellows.iter().filter(|it| !well.contains_key(&it.id())) {
                         cx.send(&fellow.contact, Sounding::AreYouWell { is_choked: was_choked });
                     }
