@@ -233,7 +233,7 @@ pub(crate) fn store_cell(
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
         record.iter().for_each(|record| env.dropped.save(env.cx, env.disk, id, record));
         env.disk.put_cell_with(id, old.record.as_ref(), Cell { stamp: order.stamp(), record }, pedigree);
-        env.line.note_write(env.cx, &holding.roster, is_own);
+        env.line.note_write(env.cx, env.ring, &holding.roster, is_own);
     }
     let is_overtaken = order.stamp() < old.stamp.max(holding.floor);
     (!is_overtaken || kept("an-overtaken-write-is-acknowledged")).then_some((vote, holding.roster.size()))

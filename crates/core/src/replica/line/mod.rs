@@ -87,14 +87,16 @@ fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
 
 impl LineJudge {
     /// Only the writes that this node would order again say anything of the load that it is spared.
-    pub fn note_write(&mut self, cx: &Context, roster: &Roster, is_own: bool) {
+    pub fn note_write(&mut self, cx: &Context, ring: &Overlay, roster: &Roster, is_own: bool) {
         if is_own && self.was_choked_within(cx.now, REST) {
             self.heirs.extend(roster.seats.iter().filter(|it| !cx.is_me(it)).map(|it| (it.id(), it.contact)));
         } else if is_own {
             self.heirs.clear();
         }
-        let is_spared = cx.me.fitness() != Fitness::Good
-            && cx.is_me(placement::orderers_if_well(&roster.seats, roster.keeps_trails())[0]);
+        let is_well = |seat: &&Peer| cx.is_me(seat) || ring.latest(cx, seat).fitness() == Fitness::Good;
+        let first =
+            || placement::orderers_if_well(&roster.seats, roster.keeps_trails()).into_iter().find(is_well);
+        let is_spared = cx.me.fitness() != Fitness::Good && first().is_some_and(|it| cx.is_me(it));
         self.score.writes = self.score.writes.saturating_add(is_spared.into());
     }
 
