@@ -40,6 +40,11 @@ An orderer can't be given a margin to stay on by, as entry nodes don't know who 
 A stand-in is now just the next in line: `placement/orderers.rs` replaced the separate choices of entry nodes, elections, handovers and resignations. A slow orderer still hands over sooner than a well one.
 The core grew by about 230 lines.
 
+## Three narrow uplinks in a row
+
+That story missed its figures in 18 seeds of 40. **Wrong guess:** that a choked orderer warns only its successors, while its heirs may now lie before it. Warning them too changed nothing by itself: 18 of 40.
+The cause was another change, by which only the first in line stayed on probation for a range's writes. Its slow heirs came back and choked again. With both mended, 1 seed of 25 misses. The second was not tried alone.
+
 ## What it gains and costs
 
 Single runs of `ringkeep-sim scale`, seed 1, against 4672ea5. Other work landed between the two. With 2,000 nodes the flags are `--records 20000 --warm-up 8 --seconds 20`. No write failed in any.

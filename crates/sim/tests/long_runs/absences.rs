@@ -296,8 +296,7 @@ fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-#[should_panic(expected = "misses its figures")]
-fn known_issue_a_range_whose_writes_fill_its_owners_line_may_not_settle() {
+fn a_range_settles_under_250_puts_a_second_on_home_lines() {
     assert_every_seed(40, does_a_range_settle_on_a_full_line);
 }
 
