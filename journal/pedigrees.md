@@ -41,6 +41,9 @@ The model runs the real rules in the scenarios whose names begin with `pedigree`
 `pedigree-heard-sweeps` first failed, as the model's owner took a quorum's answers to a sweep as confirming its last write. A member with a later state answers too, and a real owner confirms nothing by them. The model's no longer does.
 In the simulator, `long_shots/pedigrees.rs` forgets a creation, a replacement and a deletion, with the owner heard, unheard and followed by laggards.
 
+Pedigrees hid four older clauses from their scripts: `a-former-owners-promise-waits-for-the-rest`, `a-former-owners-state-waits-for-the-rest`, `a-sweep-keeps-newer-tombstones` and `an-owner-sweeps-itself-second`.
+Where every node lacks pedigrees, each script fails again without its clause. So rosters with a member of 0.3.0 still need them, and unit tests now catch them.
+
 ## What is left
 
 - Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.

@@ -61,9 +61,9 @@ class Simulator:
     def failed_scripts(self, without: str, names: list[str], reshuffle: int = 0) -> Iterator[Catch]:
         """Leaves out those that fail with every clause in place."""
         for name in names:
-            # Without a clause, a script may wait for ever.
-            command = ["prlimit", f"--cpu={SCRIPT_SECONDS_MAX}", self.scripts[name], "--exact", name]
-            result = run(command, without, reshuffle)
+            command = [self.scripts[name], "--exact", name]
+            # Without a clause, a script may wait for ever. With all in place, it must run to its end.
+            result = run(["prlimit", f"--cpu={SCRIPT_SECONDS_MAX}", *command], without, reshuffle)
             if (
                 "FAILED" in result.stdout
                 and not STRAYED.search(result.stdout)
