@@ -66,3 +66,48 @@ Both also fail at `8c1246a`, so the last three mends did not cause them.
 `a_replacement_key_governs_the_ring_and_the_retired_one_does_not` failed once: the log said that the node was revoked, and `status` did not. The only code that withdraws that
 problem does so while the node is ready, and a restarted gateway was routing by the peers that it remembered. A revocation now stays until a round of greetings meets none.
 This is from reading the code, as 40 more runs without the change all passed.
+
+## 4,200 real processes
+
+23 machines of 8 cores, joined with an MTU of 1,500, carried 4,209 nodes and 460,000 keys, under `flash` at 20,000 requests a second and `steady` churn, by [the load tool's procedure](../docs/internals/load-tool.md#on-many-machines).
+The delays, loss and uplinks of `wan.json` were emulated. Six machines, all of eu-west, were really cut off for 90 s. This is one run.
+
+One of those six was 95% busy from the start, and served nothing in time. Its requests are counted in one column and left out of the other.
+The record of 4.6 million operations is linearizable, given the 179 ms by which the machines' clocks were measured to differ. Every written key read back.
+
+| while | target | all machines | without that one |
+| --- | --- | --- | --- |
+| Calm: gets | p99 300 | 172 / **over 1% failed** | 169 / 271 |
+| Calm: writes | p99 360 | 206 / **over 1% failed** | 193 / 353 |
+| Calm: failed or over 1 s | 0.002% | **4.3%** | 0 |
+| Cut: served from the rest, from 10 s on | 99.9% | 100% | the same |
+| Cut: p99 of gets | 400 | **3,352** | the same |
+| The 45 s after it heals: failed or over 1 s | 1% | **6.1%** | **2.8%** |
+| The next 25 s: failed or over 1 s | 0.002% | 0.0002% | 0.0002% |
+
+The long waits in the cut belong to whole machines, cold keys included: ten of the seventeen had a p99 under 400 ms, and three had over 4 s.
+
+## 20,000 real processes
+
+These figures are those of 0.2.0, beside that release's targets.
+
+100 machines carried 20,000 nodes, with 5 million records, at the full 68,000 requests a second, by [the load tool's procedure](../docs/internals/load-tool.md#on-many-machines). The delays, loss and
+uplinks of `wan.json` were emulated, with a region for each machine. The cut was real. In both runs the record of over 30 million operations was linearizable, and every written key read back.
+
+**400 cores carry that load only just.** The median machine was 82% busy under `steady` churn, so the waits there are mostly those of full processors. With 800 it was 43%, and
+`ringkeep check` walked all 20,000 nodes in 13 s.
+
+| while | target | 800 cores | 400 cores |
+| --- | --- | --- | --- |
+| `steady` churn: gets; cold keys alone | 140 / 290 | **147 / 380**; 134 / 250 | **174 / 604**; 143 / 321 |
+| The same: writes | 190 / 370 | **192** / 355 | **221 / 452** |
+| Failed or over 1 s: `steady`; `rough` | 0.002%; 0.03% | **0.0029%; 0.042%** | **0.12%; 0.32%** |
+| Three machines are destroyed: failed | | 3 of 1.5 million | 30 of 2.2 million |
+| 2,000 joins in a minute: failed; p99 of gets; of 970 lookups, right 27 s later | 0; 400; all | **2; 501**; 970 | **249; 2,123; 969** |
+| A region of 26 machines is cut off: served from the rest, from 10 s on | 99.9% | **96.5%** | **95.2%** |
+| The 45 s after it heals: failed or over 1 s | | 20% | 91% |
+| Bytes that a node sends a second under load: median, mean | 10,000, 11,000 | 9,000, **13,800** | 9,100, **14,100** |
+| Addresses that a node meets in 30 s: median, worst | 1,000, 3,000 | 828, **3,268** | 844, **3,496** |
+| An idle node: bytes a second; CPU; memory | 1,000; 0.1%; 24 MiB | 846; **0.25%**; **25** | 853; **0.23%**; **25** |
+
+Hot keys account for the p99 of gets, and for most of the failures in the cut.

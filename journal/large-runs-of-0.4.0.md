@@ -36,3 +36,32 @@ an MTU of 1,500, and 10 Mbit/s from each node to each other site. The load was `
 | 101 | `require-version 0.4.0` returned, and all eight lost power at once. They came back at 109. |
 
 All 842,054 operations were linearizable, a read of every key included, and `check` found every range in step. Of the load's 42,054 requests 4,900 failed. All but 46 of those found their entry node down, or lost it.
+
+## 20,000 processes: right answers, and waits that miss
+
+At 22925762, one run, on 828 virtual cores for 20 minutes. [Scale](../docs/scale.md#20000-real-processes) has the figures. Forming took two and a half minutes, and the preload 100 s. No node crashed.
+The load ran for 430 s: `rough` churn from 45 to 90 s, the joins from 105 to 165, three machines destroyed at 200, and the cut from 231 to 321.
+
+| | calm | the cut, on the larger side | the 45 s after it | the next minute |
+| --- | --- | --- | --- | --- |
+| The median machine was busy, stolen time included | 60% | 90% | 88% | 70% |
+| Machines at 90% or more | 3 of 97 | 36 of 71 | 37 of 97 | 7 of 97 |
+| The emulation was late by at most: the median machine; the worst | 0; 359 ms | 225; 2,653 | 93; 1,695 | 17; 1,667 |
+
+**The waits don't hold.** When calm, three full machines carry 3% of the nodes, which is enough to set a p99. So this run neither confirms nor refutes the simulator's 149 and 317 ms for writes.
+The cut is the product's own: it sends the larger side from 60% to 90% busy, with a quarter fewer requests. Failures then fell only from 9.8% to 6.8% in 80 s. Release 0.2.0 served 96.5% there, against 92.3% now,
+but on another day's machines. That is not traced. The suspects are the central orderer, which puts more ranges' orderers in eu-west, and gets that now ask every member of a range that is mending.
+
+After the healing, failed or slow requests fell from 19% to 4% within 50 s, and were at 1% when the load ended.
+
+Two of the four collectors had not read back the destroyed machines' keys within the 50 s that I gave them, so 173,563 of 3.2 million written keys were not read again. Setting the machines' clocks by a collector's did not last: they were 132 ms apart by the end.
+
+### Gateways don't carry the load
+
+Offered 34,000 a second each, two gateways served 11,000 and 16,000. Offered 68,000 beside a follower, one served 13,000. The rest were refused.
+The same build had carried 68,000 into 64 nodes on one machine, where a datagram holds many requests.
+
+No thread was over half busy. Requests waited for the send budget, whose rate stood at 7 to 10 MB/s on a line of 125. In a further run of 14 s it stood at 56 MB/s for four seconds, was cut to 6.8, and then fell in steps to 3.1, one every two or three seconds.
+The machine had 19% of its time stolen, and its kernel dropped 155,000 datagrams for want of buffer, beside 772,000 that it delivered. Which socket dropped them is not known.
+
+So there are two things to trace. The first cut shows that only about 7 MB/s was getting through while the rate allowed 56. And once a limit is set, any three late pings cut it again, so a stall every few seconds keeps it falling.
