@@ -65,3 +65,8 @@ We expected a flaw in the hubs, and it is the roster. Two ways are left, and nei
 
 A new owner's members may need a repair before they take its stamp, and gets then waited up to 850 ms. Having the owner write each key again as it is read was tried. It showed no gain by itself,
 and it hid the race that `a_higher_ballot_does_not_vouch_for_a_write_that_it_passed_over` stages, so it was taken out. The figures for deaths, for the four keys and for gateways are from builds that still had it.
+
+## What it costs
+
+The test of a flash crowd has every line at 2 Mbit/s, and kills three members. Over its seeds 0 to 3, gets that took over a second from 10 s on went from 0.1, 5, 22 and 8% to 7, 17, 21 and 16%.
+Failed gets went from 0, 0, 4,246 and 0 to 0, 21, 525 and 0. The likely cause is that asking all, and asking again, adds reads to lines that are full. That has not been shown.
