@@ -35,6 +35,9 @@ So a queue that is outside the node, such as an emulator's that is behind, still
 
 Comparing tables less often gained nothing in waits by itself, and an eighth of the bytes of news.
 
+**Real processes have not confirmed the gain.** `bench/pressure.py cut --workload flash`, which needs nftables, ran once on `4672ea5`: 180 nodes on four cores had 1.0% of requests over 1 s in the 45 s after the return.
+So small a ring lacks the large ring's ways of keeping quiet. The new build has not been run that way.
+
 ## Starved cores
 
 A stress run had once shown puts failing for a minute on starved cores. `bench/pressure.py starve` runs busy loops beside real nodes of `4672ea5`, once:
