@@ -89,3 +89,6 @@ An independent test had four nodes of 0.3.0 join, or restart in turn, and a gate
 So when a stopwatch begins, the port's clock leaps a day. A fence then shows which leap it followed, and keeps its time. A ring with no node of 0.3.0 has no such leaps. Only the port's half has a test, `a_fence_keeps_its_time_and_shows_*`.
 
 **Test.** `a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0` fails on the earlier code, and without the clause `members-vouch-for-a-reading`. The model checker has no clocks, so it was not used.
+
+**First writes after a restart.** The three `upgrade` scenarios then refused 4 to 11 writes each, all within 0.4 s of their entry node's start. A member that restarts has no successor for a moment, so it set its clock as a lone node does,
+and took writes that were older than its stopwatches. In a mixed ring it now takes none until those run.

@@ -75,6 +75,13 @@ impl RingClock {
         self.dates_from.get_or_insert(dates_from);
     }
 
+    /// Returns false if it may have dated a write already.
+    pub fn put_off_dating(&mut self, now: RealTime, until: RealTime) -> bool {
+        let is_early = self.dates_from.is_none_or(|from| now < from);
+        self.dates_from = self.dates_from.map(|from| if is_early { from.max(until) } else { from });
+        is_early
+    }
+
     /// Whether any pause that a write now in hand has waited through could be seen.
     pub fn can_date(&self, now: RealTime) -> bool {
         self.dates_from.is_some_and(|from| now >= from) || !kept("no-write-is-taken-before-the-clock-is-set")

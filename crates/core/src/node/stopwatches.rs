@@ -133,14 +133,19 @@ impl Stopwatches {
     }
 
     /// The time that a stopwatch shows, if this is its answer, and whether it was running already.
-    pub fn read(&mut self, cx: &Context, from: &Sender, message: &ToEntry) -> Option<(RingTime, bool)> {
+    pub fn read(&mut self, cx: &mut Context, from: &Sender, message: &ToEntry) -> Option<(RingTime, bool)> {
         let ToEntry::Outcome { serial, outcome: Outcome::Expired { clock } } = *message else { return None };
         let peer = self.asked.remove(&serial).filter(|peer| peer.boot == from.boot)?;
         if let Some(watch) = self.of(&peer) {
             return Some((RingTime(clock.wrapping_add(watch.offset)), true));
         }
         let time = cx.ring_clock.at(cx.pace.real_now());
-        let watch = Stopwatch { peer, offset: time.0.wrapping_sub(clock), vouches_from: first_unborn(cx) };
+        let now = cx.pace.real_now();
+        let precedes_writes =
+            self.all.len() < SEARCHED && cx.ring_clock.put_off_dating(now, now + cx.config.drain_time);
+        cx.wake_after(cx.config.drain_time);
+        let vouches_from = if precedes_writes { RealTime::default() } else { first_unborn(cx) };
+        let watch = Stopwatch { peer, offset: time.0.wrapping_sub(clock), vouches_from };
         self.all_vouch_from = watch.vouches_from;
         match self.place(from.id()) {
             Ok(at) => self.all[at] = watch,

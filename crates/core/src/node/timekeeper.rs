@@ -195,7 +195,7 @@ impl Timekeeper {
     /// Gives a message back, unless it is a reading of the clock of a node of 0.3.0.
     pub fn screen(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         ring: &Overlay,
         from: &Sender,
         message: ToEntry,
@@ -221,7 +221,7 @@ impl Timekeeper {
         }
         if self.witnesses.is_empty() {
             cx.ring_clock.wants_check |= self.stopwatches.finds_newcomer(cx, ring);
-            self.begin_if_due(cx, ring);
+            self.begin_if_due(cx, ring, slots);
         }
         if self.is_urgent(cx) {
             cx.wake_after(URGENT_INTERVAL);
@@ -264,7 +264,7 @@ impl Timekeeper {
         cx.ring_clock.is_set() && (cx.ring_clock.holds_writes() || self.stopwatches.holds_any())
     }
 
-    fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay) {
+    fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
         let (now, is_urgent) = (cx.pace.real_now(), self.is_urgent(cx));
         let (age, is_sure) = (self.age(now), cx.ring_clock.sure_error(now).is_some());
         let is_joinable = |peer: &&Peer| {
@@ -289,7 +289,13 @@ impl Timekeeper {
         } else if ring.successor().is_none_or(|peer| cx.is_me(peer)) || !cx.me.supports(Features::RING_CLOCK)
         {
             // Nobody could show it a pause, or it plays release 0.3.0 in the simulator.
-            cx.ring_clock.set(now);
+            if !cx.ring_clock.is_set() {
+                // A member that restarts is alone for a moment, and needs its stopwatches before its first write.
+                let mut seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+                let is_mixed = seats.any(|seat| !cx.is_me(seat) && !seat.supports(Features::RING_CLOCK));
+                let wait = if is_mixed { cx.config.drain_time } else { Duration::ZERO };
+                cx.ring_clock.set(now + wait);
+            }
             return cx.ring_clock.note_poll(now, true);
         } else if age < interval {
             return;
