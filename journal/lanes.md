@@ -56,9 +56,11 @@ The rows above allow 1,024 for each of the load's four threads. The ring's size 
 
 ## What is missed
 
-- **A ring of 20,000.** A real gateway served 11,000 to 18,000 a second there, on a virtual machine with 14% of its time stolen. No thread was full. Its budget stayed at 7 to 10 MB/s, which is what that rate sends. Two causes are suspected, and neither is shown:
+- **A ring of 20,000.** A real gateway served 11,000 to 18,000 a second there, on a virtual machine with 14% of its time stolen. No thread was full. Its budget stayed at 7 to 10 MB/s, which is what that rate sends. A second sample had it at 56 MB/s for 4 s, then cut to 6.8, and cut again every 2 to 3 s, down to 3. The cause is not shown. There are two suspects:
   - The gauge cuts again at any three late pings once it has a limit, and needs 1.2 calm seconds to regain it. It allows for the strain of the node's own thread, which lanes make small, and not for stalls of the others.
-  - The delay line sends all of one receiver's datagrams from one thread, so the queue may be the rig's.
+  - The machine's sockets dropped 155,000 datagrams for want of buffer in 14 s, beside 772,000 that were read. Which socket is not known. The node asks for only 4 MiB.
+
+  I had blamed the delay line, which sends one receiver's datagrams from one thread. It was never late.
 - **The socket's path at full size.** The runs above sent 0.5 datagrams a request, not 3.7. Sealing and opening still share one lock. Keeping every busy peer's key, and boxing the agenda's machines, were not timed by themselves.
 - **40 µs.** No tuning followed the split. Next would be a hash map for the agenda, a cache of each range's placement, and fewer copies of a report on its way to a lane.
 - The round trips that lanes measure don't reach the node's review of its own position.

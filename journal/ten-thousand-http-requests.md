@@ -51,3 +51,14 @@ Three nodes on two cores were offered 70,000 Redis requests a second, once each.
 
 So batches between threads would save about 4%, where 15 to 20% was expected, and were not built. Nor was a leaner HTTP path. The loss since 0.3.0 is likely in the protocol's thread.
 Short values are now encoded in one pass. Next would be to keep a trail's notes encoded until one is needed, and to find the callers of `memmove`.
+
+## Memory
+
+`h2load` kept 10,000 gets of one key in flight at a gateway, 600 ms from three members, for 100,000 requests. Each figure is one run's peak.
+
+| MiB | plain | TLS |
+| --- | --- | --- |
+| HTTP/2, 10 connections | 109 | 105 |
+| HTTP/1.1, 10,000 connections | 280 | 356 |
+
+None failed in those runs. Two earlier runs of HTTP/1.1 with TLS, on a busier machine, lost 51,420 and 820 requests. `h2load` was short of processor time in the third, so its handshakes may have timed out. That was not traced.
