@@ -53,6 +53,11 @@ These two changes were not timed apart. The core gained about 230 lines.
 | Export | 14,209 | 24,348 | 70 |
 | Changes of 15%, by records compared | 55,856 | 69,820 | 58 |
 
+[On 100 nodes](../docs/performance.md#through-one-gateway) an import reached 14,400 a second. The machine spent 1.2 to 1.5 ms of CPU on each record, so 50,000 would take over 60 cores, and a gateway's own limit is still unknown.
+A first attempt, with 800,000 records and a restore, ran past its limit of 170 s three times, and its figures were lost.
+
+**Wrong guess.** That these members had the default cap. Nodes on loopback have none, so these runs never had one member send for another.
+
 ## Left undone
 
 - An import that fills a small ring still slows others, since its window allows twice the idle delay. A tighter one was not tried.
