@@ -97,3 +97,8 @@ owners without trails are expected failures again. Filing a resend under its fir
 It judges tagged writes again too, by their latest try, and a quarter of the seeds never have trails. The other rows of that table stand.
 
 `a-write-names-the-owners-boot` had been caught only by a seed, and with trails none of the first 800 caught it. It has a script now.
+
+## A handoff that was never seen
+
+`internet-handoff-narrow` once failed with "the handoff never reached Seated", and the audit straight afterwards found every range in its place. The scenario asked only the sender whether the receiver had a seat.
+Across an internet the sender may be the member that the receiver replaces, and then never names it. The run's final statuses show just that. It now asks every other node, with the same limits and load.

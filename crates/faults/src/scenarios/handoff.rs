@@ -22,7 +22,7 @@ const FAULT_SECONDS: u64 = 6;
 enum Stage {
     /// This percentage of the bytes has arrived.
     Copied(u64),
-    /// The sender names the receiver as a member.
+    /// Another node names the receiver as a member. Across an internet, the sender may be the one that it replaces.
     Seated,
 }
 
@@ -70,6 +70,17 @@ impl Handoff {
         Ok(Handoff { sender, receiver, last_replica, stand_in, receiver_id, bare_folder, keys })
     }
 
+    fn is_seated(&self, trial: &mut Trial) -> Result<bool> {
+        for node in trial.members().into_iter().filter(|node| *node != self.receiver) {
+            let status = trial.status(node)?;
+            let large = status.ranges.iter().filter(|range| range.keys > self.keys.len() as u64 / 2);
+            if large.flat_map(|range| &range.members).any(|peer| peer.id == self.receiver_id) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn start_and_reach(&self, trial: &mut Trial, stage: Stage) -> Result<()> {
         trial.start(self.receiver)?;
         let (start, count) = (Instant::now(), self.keys.len() as u64);
@@ -78,9 +89,7 @@ impl Handoff {
                 Stage::Copied(percent) => trial.status(self.receiver).is_ok_and(|status| {
                     status.counters.copied_bytes_received * 100 >= count * RECORD_BYTES * percent
                 }),
-                Stage::Seated => trial.status(self.sender)?.ranges.iter().any(|range| {
-                    range.keys > count / 2 && range.members.iter().any(|peer| peer.id == self.receiver_id)
-                }),
+                Stage::Seated => self.is_seated(trial)?,
             };
             if reached {
                 trial.note(format!("reached {stage:?}"));
