@@ -4,9 +4,8 @@
 //! record gets there which the source did not have when it answered: the other models allow for any such copy.
 
 use ringkeep_core::rules::cache::Offer;
-use stateright::{Model, Property};
 
-use crate::{COMPLETE, Finding, SAFE};
+use crate::exploration::{Finding, Subject};
 
 const WRITES: u32 = 3;
 const PULLS: usize = 3;
@@ -96,40 +95,35 @@ impl World {
     }
 }
 
-struct Exploration(Box<dyn Fn() + Send + Sync>);
+struct Cache;
 
-impl Model for Exploration {
-    type State = World;
-    type Action = Event;
+impl Subject for Cache {
+    type World = World;
+    type Event = Event;
 
-    fn init_states(&self) -> Vec<World> {
-        vec![World { source: Some(0), disk: Disk { record: Some(0), cached: None }, ..World::default() }]
-    }
-
-    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         events.extend([Event::Cache, Event::Evict, Event::Restart, Event::BackUp, Event::Restore]);
         events.extend([Event::Put, Event::Delete].into_iter().filter(|_| world.writes < WRITES));
         events.extend((world.pulls.len() < PULLS).then_some(Event::Pull));
         events.extend((0..world.pulls.len()).flat_map(|tag| [Event::Answer(tag), Event::Arrive(tag)]));
     }
 
-    fn next_state(&self, world: &World, event: Event) -> Option<World> {
-        (self.0)();
+    fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
         next.apply(event).map(|()| next)
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFE, |_, world: &World| world.broken.is_none()),
-            Property::sometimes(COMPLETE, |_, world: &World| {
-                world.has_redeemed && world.writes == WRITES && world.pulls.len() == PULLS
-            }),
-        ]
+    fn broken(world: &World) -> Option<&'static str> {
+        world.broken
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.has_redeemed && world.writes == WRITES && world.pulls.len() == PULLS
     }
 }
 
 /// As [`crate::explore`].
 pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    crate::check(Exploration(Box::new(prepare)), 1, |world| world.broken)
+    let first = World { source: Some(0), disk: Disk { record: Some(0), cached: None }, ..World::default() };
+    Cache.explore(first, 1, prepare)
 }

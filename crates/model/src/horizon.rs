@@ -8,12 +8,11 @@ use std::time::Duration;
 use ringkeep_core::rules::{Electorate, Holding, Recall, Slot, Ticks, Votes, echo};
 use ringkeep_core::wire::{Order, SweepEcho};
 use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Summary, Tick, TickBounds, Vote};
-use stateright::{Model, Property};
 
 use crate::clients::{Clients, Value};
+use crate::exploration::{Finding, Subject};
 use crate::member::{Disk, Kind, Member, Proposal};
 use crate::trails::Resent;
-use crate::{COMPLETE, Finding, SAFE};
 
 const SEATS: u8 = 3;
 const OWNER: usize = 0;
@@ -44,7 +43,7 @@ pub const STORIES: &[Story] = &[
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Event {
+pub(crate) enum Event {
     Put,
     Purge,
     Sweep,
@@ -78,7 +77,7 @@ struct Memory {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct World {
+pub(crate) struct World {
     left: Story,
     has_put: bool,
     members: Vec<Member>,
@@ -257,17 +256,11 @@ impl World {
     }
 }
 
-struct Exploration(Story, Box<dyn Fn() + Send + Sync>);
+impl Subject for Story {
+    type World = World;
+    type Event = Event;
 
-impl Model for Exploration {
-    type State = World;
-    type Action = Event;
-
-    fn init_states(&self) -> Vec<World> {
-        Vec::from_iter(World::new(self.0))
-    }
-
-    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         use Event::{Purge, Put, Revert, RunOn, Seal, Snapshot, Sweep};
         events.extend([Put, Purge, Sweep, Seal, Snapshot, Revert, RunOn, Event::AnswerLate]);
         for member in 0..world.members.len() {
@@ -275,30 +268,29 @@ impl Model for Exploration {
         }
     }
 
-    fn next_state(&self, world: &World, event: Event) -> Option<World> {
-        (self.1)();
+    fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
         next.apply(event)?;
         if next.members != world.members {
             next.take_over().expect("all three seats answer");
         }
-        Some(next).filter(|next| next != world)
+        Some(next)
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFE, |_, world: &World| world.clients.broken.is_none()),
-            Property::sometimes(COMPLETE, |_, World { left, forgotten, owner, members, .. }: &World| {
-                let mut bounds = members.iter().filter_map(|member| member.holding()?.ticks);
-                let has_risen = bounds.any(|bounds| bounds.horizon > Tick(LEAP));
-                let is_spent = left.sweeps + left.seals + left.purges + left.later_puts == 0;
-                is_spent && forgotten.is_some() && (has_risen || owner.has_sealed)
-            }),
-        ]
+    fn broken(world: &World) -> Option<&'static str> {
+        world.clients.broken
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        let World { left, forgotten, owner, members, .. } = world;
+        let mut bounds = members.iter().filter_map(|member| member.holding()?.ticks);
+        let has_risen = bounds.any(|bounds| bounds.horizon > Tick(LEAP));
+        let is_spent = left.sweeps + left.seals + left.purges + left.later_puts == 0;
+        is_spent && forgotten.is_some() && (has_risen || owner.has_sealed)
     }
 }
 
 /// As [`crate::explore`].
 pub fn explore(story: Story, threads: usize, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    crate::check(Exploration(story, Box::new(prepare)), threads, |world| world.clients.broken)
+    story.explore(World::new(story).expect("a story has a first state"), threads, prepare)
 }

@@ -8,9 +8,8 @@ use std::collections::BTreeSet;
 
 use ringkeep_core::rules::proof::logbook::{Audit, Logbook, Sightings};
 use ringkeep_core::wire::Leg;
-use stateright::{Model, Property};
 
-use crate::{COMPLETE, Finding, SAFE};
+use crate::exploration::{Finding, Subject};
 
 /// Each is to a key of its own, so a copy is a set of them: one bit for each.
 const WRITES: u8 = 3;
@@ -108,17 +107,13 @@ impl World {
     }
 }
 
-struct Exploration(Box<dyn Fn() + Send + Sync>);
+struct OwnReads;
 
-impl Model for Exploration {
-    type State = World;
-    type Action = Event;
+impl Subject for OwnReads {
+    type World = World;
+    type Event = Event;
 
-    fn init_states(&self) -> Vec<World> {
-        vec![World::default()]
-    }
-
-    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         events.extend([Event::Sweep, Event::Confirm, Event::Restart, Event::Revert]);
         events.extend((!world.is_reverted && world.snapshot.is_none()).then_some(Event::Snapshot));
         events.extend((0..WRITES).flat_map(|write| [Event::Propose(1 << write), Event::Send(1 << write)]));
@@ -126,25 +121,23 @@ impl Model for Exploration {
         events.extend(world.audits.iter().copied().map(Event::Forget));
     }
 
-    fn next_state(&self, world: &World, event: Event) -> Option<World> {
-        (self.0)();
+    fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
         next.apply(event).map(|()| next)
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFE, |_, world: &World| world.broken.is_none()),
-            Property::sometimes(COMPLETE, |_, world: &World| {
-                world.has_served_since && world.proposals == PROPOSALS && world.held != 0
-            }),
-        ]
+    fn broken(world: &World) -> Option<&'static str> {
+        world.broken
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.has_served_since && world.proposals == PROPOSALS && world.held != 0
     }
 }
 
 /// As [`crate::explore`].
 pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    crate::check(Exploration(Box::new(prepare)), 1, |world| world.broken)
+    OwnReads.explore(World::default(), 1, prepare)
 }
 
 #[cfg(test)]

@@ -6,9 +6,8 @@
 use ringkeep_core::rules::recovery::{Decision, Motion, Survivors, Trace, Verdict};
 use ringkeep_core::rules::{self, Holding, Slot, Votes};
 use ringkeep_core::{Boot, Contact, NodeKey, Peer, PeerInfo, Roster, RosterInfo, Stamp};
-use stateright::{Model, Property};
 
-use crate::{COMPLETE, Finding, SAFE};
+use crate::exploration::{Finding, Subject};
 
 #[derive(Clone, Copy)]
 pub struct Story {
@@ -96,18 +95,17 @@ enum Event {
     Hear(usize, usize),
 }
 
-struct Exploration {
+struct Stage {
     story: Story,
     /// By node and boot.
     runs: Vec<Vec<Peer>>,
-    prepare: Box<dyn Fn() + Send + Sync>,
 }
 
 fn boot(number: u8) -> Boot {
     Boot(u64::from(number) + 1)
 }
 
-impl Exploration {
+impl Stage {
     fn run(&self, n: usize, copy: &Copy) -> &Peer {
         &self.runs[n][usize::from(copy.boot)]
     }
@@ -118,7 +116,7 @@ impl Exploration {
 
     fn old_roster(&self, moves: usize) -> Option<Roster> {
         let seats = self.story.rosters.get(moves)?.iter().map(|n| self.runs[usize::from(*n)][0].clone());
-        Some(Exploration::roster(moves as u64 + 1, seats.collect()))
+        Some(Stage::roster(moves as u64 + 1, seats.collect()))
     }
 
     fn read(&self) -> impl Iterator<Item = usize> {
@@ -161,7 +159,7 @@ impl Exploration {
         }
         world.drafted = Some(newest.unwrap_or(0));
         let epochs = copies.iter().filter_map(|copy| Some(copy.slot.as_ref()?.holding()?.epoch_max()));
-        let motion = Motion::new(Exploration::roster(99, runs().take(3).cloned().collect()), epochs.max()?);
+        let motion = Motion::new(Stage::roster(99, runs().take(3).cloned().collect()), epochs.max()?);
         world.nodes.iter_mut().flat_map(|node| &mut node.motion).for_each(|it| *it = motion.clone());
         Some(())
     }
@@ -245,20 +243,11 @@ impl World {
     }
 }
 
-impl Model for Exploration {
-    type State = World;
-    type Action = Event;
+impl Subject for Stage {
+    type World = World;
+    type Event = Event;
 
-    fn init_states(&self) -> Vec<World> {
-        let mut nodes = vec![Node::default(); self.runs.len()];
-        for n in self.story.rosters[0] {
-            nodes[usize::from(*n)].copy.slot =
-                self.old_roster(0).map(|it| Slot::Held(Holding::new(it, false)));
-        }
-        vec![World { nodes, stamp: Stamp::first(1), ..World::default() }]
-    }
-
-    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         let story = self.story;
         let mut allow = |event, is_allowed: bool| events.extend(is_allowed.then_some(event));
         allow(Event::Put, !world.is_sealing && world.puts < story.puts);
@@ -282,21 +271,19 @@ impl Model for Exploration {
         }
     }
 
-    fn next_state(&self, world: &World, event: Event) -> Option<World> {
-        (self.prepare)();
+    fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
         self.step(&mut next, event)?;
         next.follow_decisions(self.story.is_intact);
-        (next != *world).then_some(next)
+        Some(next)
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFE, |_, world: &World| world.broken.is_none()),
-            Property::sometimes(COMPLETE, |it: &Exploration, world: &World| {
-                world.decided == Some(Decision::Chosen) && world.acknowledged == it.story.puts
-            }),
-        ]
+    fn broken(world: &World) -> Option<&'static str> {
+        world.broken
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.decided == Some(Decision::Chosen) && world.acknowledged == self.story.puts
     }
 }
 
@@ -307,5 +294,10 @@ pub fn explore(story: Story, threads: usize, prepare: impl Fn() + Send + Sync + 
         Peer::new(PeerInfo::new(contact, boot(number), n.to_string()))
     };
     let runs = (0..5).map(|n| (0..=1 + story.wipes).map(|it| run(n, it)).collect()).collect();
-    crate::check(Exploration { story, runs, prepare: Box::new(prepare) }, threads, |world| world.broken)
+    let stage = Stage { story, runs };
+    let mut nodes = vec![Node::default(); stage.runs.len()];
+    for n in story.rosters[0] {
+        nodes[usize::from(*n)].copy.slot = stage.old_roster(0).map(|it| Slot::Held(Holding::new(it, false)));
+    }
+    stage.explore(World { nodes, stamp: Stamp::first(1), ..World::default() }, threads, prepare)
 }

@@ -4,9 +4,8 @@
 //! take it that a number names one request, and this one checks that.
 
 use ringkeep_core::{Serials, Time};
-use stateright::{Model, Property};
 
-use crate::{COMPLETE, Finding, SAFE};
+use crate::exploration::{Finding, Subject};
 
 const REQUESTS: usize = 4;
 const REVERTS: u8 = 2;
@@ -66,41 +65,36 @@ impl World {
     }
 }
 
-struct Exploration(Box<dyn Fn() + Send + Sync>);
+struct Numbering;
 
-impl Model for Exploration {
-    type State = World;
-    type Action = Event;
+impl Subject for Numbering {
+    type World = World;
+    type Event = Event;
 
-    fn init_states(&self) -> Vec<World> {
-        let memory = Memory { serials: Serials::new(0, Time(0)), clock: 0 };
-        vec![World { memory, snapshot: None, answered: Vec::new(), reverts: 0, chores: 0, broken: None }]
-    }
-
-    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         events.extend([true, false].map(Event::Ask).into_iter().filter(|_| world.answered.len() < REQUESTS));
         events.extend((world.chores < CHORES).then_some(Event::Chore));
         events.extend((world.memory.clock < MOMENTS).then_some(Event::Wait));
         events.extend([Event::Snapshot, Event::Revert].into_iter().filter(|_| world.reverts < REVERTS));
     }
 
-    fn next_state(&self, world: &World, event: Event) -> Option<World> {
-        (self.0)();
+    fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
         next.apply(event).map(|()| next)
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFE, |_, world: &World| world.broken.is_none()),
-            Property::sometimes(COMPLETE, |_, world: &World| {
-                world.reverts == REVERTS && world.answered.len() == REQUESTS
-            }),
-        ]
+    fn broken(world: &World) -> Option<&'static str> {
+        world.broken
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.reverts == REVERTS && world.answered.len() == REQUESTS
     }
 }
 
 /// As [`crate::explore`].
 pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    crate::check(Exploration(Box::new(prepare)), 1, |world| world.broken)
+    let memory = Memory { serials: Serials::new(0, Time(0)), clock: 0 };
+    let first = World { memory, snapshot: None, answered: Vec::new(), reverts: 0, chores: 0, broken: None };
+    Numbering.explore(first, 1, prepare)
 }
