@@ -7,7 +7,7 @@
 
 **Cause.** A seal was always seen through, as some quorum might have taken it.
 
-**Fix.** The run that drew a seal may withdraw it until it installs it (`owner/withdrawal.rs`). It clears the seal from its own disk, bids again at once, and
+**Fix.** The run that drew a seal may withdraw it until it installs it (`owner/claim/withdrawal.rs`). It clears the seal from its own disk, bids again at once, and
 passes over that seal in the promises. It does so when the seal waits for a copy, when most of the next roster is silent, or when it gives the claim up.
 It also no longer installs a roster of which it has not heard a majority since the seal began.
 

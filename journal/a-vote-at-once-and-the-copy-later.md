@@ -3,7 +3,7 @@
 **Problem.** A node that shut down cleanly kept its seats for 170 s, so that a reboot cost no copy. For that long its ranges survived two more losses, and not three.
 Most clean shutdowns are no reboots. With 30% of 20,000 nodes switched off each night, a model gave 0.33 lost quorums a year, against 0.008 if all had crashed.
 
-**Fix.** The seat goes to a substitute after the same 6 s as for a crash, and only its copy waits (`owner/reboots.rs`). The substitute takes every write, and votes.
+**Fix.** The seat goes to a substitute after the same 6 s as for a crash, and only its copy waits (`owner/claim/reboots.rs`). The substitute takes every write, and votes.
 `a_range_survives_three_deaths_while_it_waits_for_a_reboot` shows the gain: three full members and the hollow one serve.
 
 | choice | why |

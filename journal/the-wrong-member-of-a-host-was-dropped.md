@@ -11,4 +11,4 @@ Among five, the owner dropped the whole copy and kept the empty one, so one more
 
 **The first try** held for rosters of any size, and 4 of the first 300 seeds failed. One or two members grow before they shrink, and so never moved to a better node of the same host. It now holds from four members up.
 
-**Test.** `of_two_members_on_one_host_the_one_that_lacks_the_records_is_dropped`, in `crates/core/src/replica/owner/plan.rs`. It fails without the fix.
+**Test.** `of_two_members_on_one_host_the_one_that_lacks_the_records_is_dropped`, in `crates/core/src/replica/owner/claim/plan.rs`. It fails without the fix.

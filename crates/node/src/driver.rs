@@ -199,7 +199,7 @@ impl<'a> Driver<'a> {
         match self.lost_time.check() {
             Some(Loss::Found) => return Break(Stop::LostTime),
             Some(Loss::Suspected(leap)) => {
-                self.core.doubt_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default(), leap)
+                self.core.distrust_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default(), leap)
             }
             None => {}
         }

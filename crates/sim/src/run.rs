@@ -23,7 +23,7 @@ pub struct Options {
     pub trace_from: Option<Micros>,
     /// Whether a failure comes with the state of every node.
     pub describes: bool,
-    /// Whether that includes their claims and doubts.
+    /// Whether that includes their claims and misgivings.
     pub dumps: bool,
 }
 

@@ -59,7 +59,7 @@ impl Outflow {
 pub struct Uplink {
     pub values: Queue,
     /// No queues have agreed on the values' rate, so the line may soon prove much faster.
-    pub is_rate_in_doubt: bool,
+    pub is_rate_unsure: bool,
     /// Their rate is within the upload cap.
     pub copies: Queue,
     pub outflows: Vec<Outflow>,

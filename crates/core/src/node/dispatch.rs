@@ -16,7 +16,7 @@ const COMPLAINT_INTERVAL: Duration = secs(2);
 impl Node {
     pub fn handle_packet(&mut self, now: Time, from: Sender, mut packet: Packet) {
         self.set_time(now);
-        if self.replica.doubts_clock() {
+        if self.replica.distrusts_clock() {
             packet.messages.retain(|message| matches!(message, Message::Pulse(_)));
         }
         if !self.is_of_this_archive(&from, packet.lineage) {
@@ -64,9 +64,9 @@ impl Node {
 
     /// The wall clock has leapt ahead, as it does when it is set after a snapshot is restored. The node is cut off
     /// until its peers' clocks have cleared it, and otherwise ends with [`crate::Stop::LostTime`].
-    pub fn doubt_clock(&mut self, now: Time, since_1970: Duration, leap: Duration) {
+    pub fn distrust_clock(&mut self, now: Time, since_1970: Duration, leap: Duration) {
         self.set_wall_clock(now, since_1970);
-        self.replica.doubt_clock(&self.cx, leap);
+        self.replica.distrust_clock(&self.cx, leap);
     }
 
     /// Takes bits that are unlikely to come again if the machine is put back. They tell apart two histories in which

@@ -426,7 +426,7 @@ impl Node {
         }
     }
 
-    /// The node's slots, claims and doubts, for a person who is debugging.
+    /// The node's slots, claims and misgivings, for a person who is debugging.
     pub fn describe(&self) -> String {
         self.replica.describe()
     }

@@ -17,7 +17,7 @@ impl super::Replica {
     pub fn note_other_archive(&mut self) {
         let slots = &mut self.holdings.disk.slots;
         if slots.holds_all_alone() {
-            slots.update(Span::ALL, |holding| (holding.blank, holding.in_doubt) = (true, true));
+            slots.update(Span::ALL, |holding| (holding.blank, holding.suspect) = (true, true));
         }
     }
 }

@@ -113,7 +113,7 @@ pub(crate) fn promise(env: &mut Env, span: Span, ballot: Ballot) {
 
 /// An outdated owner would let a blank vote complete a quorum. A node that has just started may know it only by its seat.
 fn would_be_miscounted(env: &Env, holding: &Holding, to: &Contact) -> bool {
-    (holding.blank || holding.in_doubt)
+    (holding.blank || holding.suspect)
         && holding.roster.seats.iter().any(|seat| seat.id() == to.id() && env.latest(seat).is_outdated())
 }
 
@@ -513,7 +513,7 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
 }
 
 /// Whether a roster that was drawn up without this node may not descend from the one that it holds.
-fn is_in_doubt(env: &Env, old: &Holding, new: &Roster) -> bool {
+fn is_suspect(env: &Env, old: &Holding, new: &Roster) -> bool {
     let is_on_old_disk = |seat: &Peer| env.old_runs.get(&seat.id()).is_some_and(|old| old.0 == seat.boot);
     let seats_old_disk =
         new.seats.iter().any(|seat| is_on_old_disk(seat) && !old.roster.seats.contains(seat));
@@ -527,7 +527,7 @@ fn is_in_doubt(env: &Env, old: &Holding, new: &Roster) -> bool {
 fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state: bool) -> Option<Span> {
     let took_part =
         old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.recovered_at == new.recovered_at);
-    if took_part && !is_in_doubt(env, old, new) {
+    if took_part && !is_suspect(env, old, new) {
         return Some(span);
     }
     aside::take(env, Unproven::All, span, is_first_state)

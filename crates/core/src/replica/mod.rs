@@ -90,7 +90,7 @@ impl Replica {
         match message {
             Message::Member(ToMember::Read(read)) => {
                 if read.owner_silent {
-                    self.election.share_doubt(env, Span::point(read.id));
+                    self.election.share_misgiving(env, Span::point(read.id));
                     env.note_complaint(read.id);
                 }
                 read.behind.into_iter().for_each(|seats| self.strays.pass_on(env, read.id, seats));
@@ -164,7 +164,7 @@ impl Replica {
 
     pub fn handle_timer(&mut self, cx: &mut Context, ring: &mut Overlay, has_clients: bool) {
         let env = &mut self.holdings.env(cx, ring);
-        if self.rollback.doubts_clock() {
+        if self.rollback.distrusts_clock() {
             env.cx.wake_after(ms(20));
             return;
         }
@@ -203,7 +203,7 @@ impl Replica {
             return true;
         }
         let env = &mut self.holdings.env(cx, ring);
-        if self.rollback.doubts_clock() {
+        if self.rollback.distrusts_clock() {
             return false;
         } else if self.owner.advance_stirred(env) {
             return true;
@@ -296,7 +296,7 @@ impl Replica {
         ranges::take_stock(&self.holdings.env(cx, ring))
     }
 
-    /// The slots, claims and doubts, for a person who is debugging.
+    /// The slots, claims and misgivings, for a person who is debugging.
     pub fn describe(&self) -> String {
         let slots: String =
             self.disk().slots.parts(Span::ALL).iter().map(|slot| format!("  {slot:?}\n")).collect();

@@ -3,14 +3,14 @@
 use std::ops::Deref;
 
 use super::Overlay;
-use super::sync::Doubts;
+use super::sync::Disputes;
 use super::view::View;
 use crate::context::Context;
 use crate::types::{Id, Peer};
 
 pub(crate) struct Snapshot {
     view: View,
-    doubts: Doubts,
+    disputes: Disputes,
 }
 
 /// What the holder of a [`Snapshot`] leaves for the overlay to do.
@@ -27,7 +27,7 @@ pub(crate) enum Access<'a> {
 
 impl Overlay {
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { view: self.view.clone(), doubts: self.parts.sync.all_doubts() }
+        Snapshot { view: self.view.clone(), disputes: self.parts.sync.all_disputes() }
     }
 
     pub fn run_errand(&mut self, cx: &mut Context, errand: Errand) {
@@ -73,7 +73,7 @@ impl Access<'_> {
     pub fn is_in_dispute(&self, id: Id) -> bool {
         match self {
             Access::Own(overlay) => overlay.is_in_dispute(id),
-            Access::Copy(snapshot, _) => snapshot.doubts.cover(id),
+            Access::Copy(snapshot, _) => snapshot.disputes.cover(id),
         }
     }
 }

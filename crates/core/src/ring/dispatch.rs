@@ -162,7 +162,7 @@ impl Parts {
                 Signal::FirstNodesFound(peers) => self.locator.handle_first_nodes(env, peers),
                 Signal::OwnRecord(record) => self.identity.see_own_record(env, &record),
                 Signal::CalledDead(incarnation) => self.identity.refute(env, incarnation),
-                Signal::TableInDoubt => self.sync.hasten(),
+                Signal::TableMayLag => self.sync.hasten(),
                 Signal::Announce(news) => self.broadcast.announce(env, news),
             }
         }

@@ -137,7 +137,7 @@ impl Identity {
 
     /// No news is sent to the dead.
     pub fn note_held_dead(env: &mut Env) {
-        env.raise(Signal::TableInDoubt);
+        env.raise(Signal::TableMayLag);
         env.view.table_is_stale_until = env.cx.now + MENDING_TIME;
     }
 

@@ -124,13 +124,13 @@ impl Locator {
         if !awaits_turn && !self.take_review(cx, least_gap) {
             return;
         }
-        let is_in_doubt = is_in_doubt(cx, view);
+        let is_unsure = is_unsure(cx, view);
         if !is_placed && view.table.is_capped() && view.known_peers().iter().any(has_position) {
             self.unanswered += 1;
             view.signals.raise(Signal::FirstNodesSought);
-        } else if is_in_doubt || self.provisional.is_some() {
+        } else if is_unsure || self.provisional.is_some() {
             let landmarks = self.choose_landmarks(cx, view, &view.known_peers());
-            if !landmarks.is_empty() && (is_in_doubt || self.is_outgrown(landmarks.len())) {
+            if !landmarks.is_empty() && (is_unsure || self.is_outgrown(landmarks.len())) {
                 self.begin(cx, landmarks, ROUNDS);
             }
         }
@@ -282,7 +282,7 @@ fn has_queues(cx: &Context) -> bool {
 }
 
 /// Whether the round trips that are known anyway call for a survey.
-fn is_in_doubt(cx: &Context, view: &View) -> bool {
+fn is_unsure(cx: &Context, view: &View) -> bool {
     let Some(present) = cx.me.position() else { return true };
     let sample = |(id, took): (Id, Duration)| {
         Some(Sample { landmark: view.peer(id)?.position()?, round_trip_ms: took.as_secs_f32() * 1000.0 })

@@ -168,7 +168,7 @@ impl Merge {
         }
         introduce(env, owner);
         self.hasten_check(env.cx.now);
-        env.raise(Signal::TableInDoubt);
+        env.raise(Signal::TableMayLag);
         if env.cx.now < self.meet_after {
             return;
         }

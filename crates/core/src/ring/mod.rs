@@ -100,7 +100,7 @@ impl Overlay {
 
     /// Whether the table shows signs of having missed news of a node.
     pub fn is_in_dispute(&self, id: Id) -> bool {
-        self.parts.sync.doubts(id)
+        self.parts.sync.disputes(id)
     }
 
     /// A driver offers the node itself to say that it has no other seed.

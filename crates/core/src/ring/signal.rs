@@ -49,7 +49,7 @@ pub(super) enum Signal {
     /// Others hold this node dead at that incarnation.
     CalledDead(u64),
     /// The table may have missed news.
-    TableInDoubt,
+    TableMayLag,
     /// A change that this node has seen first-hand.
     Announce(News),
 }

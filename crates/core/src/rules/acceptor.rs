@@ -50,7 +50,7 @@ pub struct Holding {
     pub blank: bool,
     /// The roster may be one that the range has left behind, or never had. The seat votes blank meanwhile.
     #[cbor(n(7), default, skip_if = "codec::is_false")]
-    pub in_doubt: bool,
+    pub suspect: bool,
     /// Those of the latest sweep.
     #[n(8)]
     pub ticks: Option<TickBounds>,
@@ -130,14 +130,14 @@ impl Holding {
             hollow,
             superseded,
             blank: false,
-            in_doubt: false,
+            suspect: false,
             ticks: None,
             absent_since: None,
         }
     }
 
     pub fn vote(&self, me: &PeerInfo) -> Option<Vote> {
-        self.roster.vote_of(me).map(|vote| Vote { blank: self.blank || self.in_doubt, ..vote })
+        self.roster.vote_of(me).map(|vote| Vote { blank: self.blank || self.suspect, ..vote })
     }
 
     pub fn promise(&mut self, ballot: Ballot) {
@@ -205,7 +205,7 @@ impl Holding {
 
     /// Takes in that this disk was old, after this run has voted here and been seated, perhaps by other old disks.
     pub fn disown(&mut self, me: &PeerInfo) {
-        self.in_doubt |= self.roster.vote_of(me).is_some_and(|vote| vote.fresh);
+        self.suspect |= self.roster.vote_of(me).is_some_and(|vote| vote.fresh);
         self.blank = true;
     }
 
@@ -222,13 +222,13 @@ impl Holding {
             && !self.roster.is_founders_first()
             && kept("a-restarted-disk-is-no-quorum")
         {
-            self.in_doubt = true;
+            self.suspect = true;
             self.blank |= !self.roster.serving;
         }
     }
 
     pub fn awaits_the_ring(&self) -> bool {
-        self.in_doubt && !self.blank
+        self.suspect && !self.blank
     }
 
     /// A lone node takes its seat again within the epoch, which nobody else can tell. By a seal, an old disk would gain
@@ -245,7 +245,7 @@ impl Holding {
         let is_outdated = is_raised && !self.roster.seats[0].supports(Features::GROWS_TO_THREE);
         match self.awaits_the_ring() {
             true if is_outdated && kept("a-raise-ends-a-migration") => self.blank = true,
-            true => self.in_doubt = false,
+            true => self.suspect = false,
             false => {}
         }
     }
@@ -256,7 +256,7 @@ impl Holding {
         match self.roster.size() {
             _ if self.is_sealed_into(later.nonce) => false,
             2 if self.seal_state.seal.is_none() && self.vote(me).is_some_and(|vote| vote.fresh) => true,
-            size => size == 1 || self.in_doubt,
+            size => size == 1 || self.suspect,
         }
     }
 

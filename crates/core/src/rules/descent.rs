@@ -95,7 +95,7 @@ impl Unchosen {
 pub enum Verdict {
     Sound,
     /// It can't tell, so it gives no vote.
-    Doubtful,
+    Unclear,
     /// The owner has forgotten what it did.
     Forked,
 }
@@ -125,7 +125,7 @@ impl Holding {
         let horizon_over_own = horizon_over(own, self.horizon(), horizon.unwrap_or_default());
         if stamp <= own_stamp {
             // The vote for a later state counts for this one too, if the owner made both.
-            if kept("a-vote-is-for-the-state-held") { Verdict::Doubtful } else { Verdict::Sound }
+            if kept("a-vote-is-for-the-state-held") { Verdict::Unclear } else { Verdict::Sound }
         } else if self.seal_under(stamp.ballot).is_some() && kept("sealed-contents-are-final") {
             Verdict::Forked
         } else if let Some(account) = account {
@@ -134,7 +134,7 @@ impl Holding {
             Verdict::Sound
         } else if next.is_none() && horizon.is_none() {
             // This member may have missed a delete, or the horizon that its purge went by.
-            Verdict::Doubtful
+            Verdict::Unclear
         } else {
             Verdict::Forked
         }

@@ -158,7 +158,6 @@ impl Entry {
         }
         env.cx.has_passed(deadline);
         self.clients += 1;
-        env.cx.note_requests_in_hand(self.clients);
         Ok(())
     }
 

@@ -16,7 +16,7 @@ pub struct Pulse {
     /// What the sender's disk had synced when this run began.
     #[n(4)] pub batches_at_open: u64,
     /// The sender's own wall clock has leapt, and nobody has vouched for it yet.
-    #[cbor(n(5), default, skip_if = "crate::types::codec::is_false")] pub doubts_clock: bool,
+    #[cbor(n(5), default, skip_if = "crate::types::codec::is_false")] pub distrusts_clock: bool,
     /// The sender has just woken from a long pause, so it may have missed a recovery too.
     #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub has_slept: bool,
     /// The latest epoch that the sender knows of, in any range. This and the rest go only to nodes that are no fellows.

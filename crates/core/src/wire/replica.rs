@@ -61,7 +61,7 @@ pub enum ToElection {
         /// The count of a [`Seen`] from that boot, all of which the owner remembered.
         #[n(6)] audited: Option<u64>,
     },
-    /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
+    /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the misgiving.
     #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
     #[n(2)] Opinion { #[n(0)] tag: u64, #[n(1)] vote: Vote, #[n(2)] vacant: bool },
     /// The newest roster that the sender knows for a span which it holds under `held_epoch`.

@@ -356,7 +356,7 @@ impl Sender {
     }
 
     /// Whether the values' rate is a guess, or less than the line has been found to carry.
-    pub fn is_rate_in_doubt(&self, now: Seconds) -> bool {
+    pub fn is_rate_unsure(&self, now: Seconds) -> bool {
         self.findings.confirmed(now).is_none_or(|rate| rate > MUCH_MORE * self.value_rate(now))
     }
 

@@ -35,7 +35,7 @@ impl Flows {
             |lane| Queue { rate: self.sender.rate(lane, now), unsent_bytes: self.sender.unsent(lane) };
         let mut uplink = Uplink::default();
         (uplink.values, uplink.copies) = (queue(Lane::Requests), queue(Lane::Bulk));
-        uplink.is_rate_in_doubt = self.sender.is_rate_in_doubt(now);
+        uplink.is_rate_unsure = self.sender.is_rate_unsure(now);
         uplink.outflows.extend(self.sender.outflows(now));
         uplink
     }

@@ -2,7 +2,7 @@
 
 use ringkeep_core::{Contact, Id};
 
-use super::{Faults, LEAP_DOUBTED_MIN, Undo};
+use super::{Faults, LEAP_DISTRUSTED_MIN, Undo};
 use crate::{Clocks, Cut, Fate, FaultKind, MS, Micros, Rows, SECOND, log_uniform, pick};
 
 /// Each costs a replay of the run so far, with the reverts in it.
@@ -148,7 +148,7 @@ impl Faults<'_> {
         {
             self.reverts += 1;
             // Peers whose clocks all but stood still can't show that time was lost.
-            let is_long = self.ring.world.now - taken_at > LEAP_DOUBTED_MIN && !self.has(FaultKind::Clock);
+            let is_long = self.ring.world.now - taken_at > LEAP_DISTRUSTED_MIN && !self.has(FaultKind::Clock);
             let clocks = if is_long && self.rng().u8(..4) > 0 {
                 Clocks::WallLeaps
             } else {

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// As in the real driver.
-const LEAP_DOUBTED_MIN: Micros = 2 * SECOND;
+const LEAP_DISTRUSTED_MIN: Micros = 2 * SECOND;
 
 /// Runs the same seed again, and gives its world as it was just before the fault with this number.
 pub(crate) type Replay<'a> = &'a dyn Fn(u64) -> World;
@@ -202,7 +202,7 @@ impl<'a> Faults<'a> {
                 self.later(Undo::FullDisk(m));
             }
             FaultKind::Clock if world.rng.u8(..4) == 0 && !world.machines[m].is_paused() => {
-                let leap = log_uniform(&mut world.rng, LEAP_DOUBTED_MIN, 30 * SECOND);
+                let leap = log_uniform(&mut world.rng, LEAP_DISTRUSTED_MIN, 30 * SECOND);
                 world.leap_wall_clock(m, leap)
             }
             FaultKind::Clock => {

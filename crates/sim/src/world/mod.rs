@@ -488,7 +488,7 @@ impl World {
         if let Some(process) = &mut machine.process {
             machine.clock.has_been_wrong = true;
             let (wall_clock, leap) = (Duration::from_micros(self.now + ahead), Duration::from_micros(leap));
-            process.node.doubt_clock(machine.clock.read(self.now), wall_clock, leap);
+            process.node.distrust_clock(machine.clock.read(self.now), wall_clock, leap);
         }
         self.flush(m);
     }

@@ -299,7 +299,7 @@ fn a_pulse_never_waits() {
         is_question: false,
         nonce: None,
         batches_at_open: 0,
-        doubts_clock: false,
+        distrusts_clock: false,
         has_slept: false,
         epoch_max: None,
         has_lost_seats: false,

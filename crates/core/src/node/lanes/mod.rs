@@ -153,11 +153,17 @@ impl Node {
     }
 
     pub(super) fn submit(&mut self, queued: Queued) -> Result<(), Failure> {
+        let outcome = self.assign(queued);
+        self.cx.note_requests_in_hand(self.entry.clients() + self.lanes.clients());
+        outcome
+    }
+
+    /// Gives a request to its key's lane, or else to the node's own entry role.
+    fn assign(&mut self, queued: Queued) -> Result<(), Failure> {
         let (clients, tuning) = (self.entry.clients() + self.lanes.clients(), &self.cx.config.tuning);
         let (count, open_at) = (tuning.lanes.min(Serials::LANES - 1), tuning.lanes_open_at);
         // The node answers for the pieces of long values, and knows what waits in the transport.
         let is_short = value_len(&queued.request) <= DATAGRAMS_LEN_MAX.min(tuning.piece_len as usize);
-        self.cx.note_requests_in_hand(clients);
         if count > 0 && clients >= open_at && !self.has_lanes() && self.is_ready() {
             self.cx.modes.note(Mode::Lanes);
             self.lanes.berths.extend((1..=count).map(|number| {

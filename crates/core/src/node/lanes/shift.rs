@@ -90,6 +90,7 @@ impl Shift {
                     if let Err(failure) = entry.submit(env, queued) {
                         env.cx.events.push_back(Event::Answer(ticket, Err(failure)));
                     }
+                    env.cx.note_requests_in_hand(entry.clients());
                 }
                 Input::Message(from, message) => {
                     env.cx.links.note_heard_directly(&from, now);

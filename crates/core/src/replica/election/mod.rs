@@ -1,17 +1,17 @@
 //! Looks after the spans that a node holds but does not own: finds them an owner when they have none,
-//! and says where they are until they may be dropped. Its doubts and bids affect only when things happen.
+//! and says where they are until they may be dropped. Its misgivings and bids affect only when things happen.
 
 mod bids;
-mod doubt;
 mod lookout;
+mod misgiving;
 
 use std::time::Duration;
 
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use self::bids::Bids;
-use self::doubt::{Doubt, patience};
 use self::lookout::Lookout;
+use self::misgiving::{Misgiving, patience};
 use crate::replica::env::Env;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
 use crate::replica::{member, recovery};
@@ -50,7 +50,7 @@ pub(crate) struct Election {
     heard: RangeInclusiveMap<Id, Sign>,
     /// Where the owner has said that nothing is left to do, and in which beat. An earlier one may yet arrive.
     settled: RangeInclusiveMap<Id, u64>,
-    doubts: Vec<Doubt>,
+    misgivings: Vec<Misgiving>,
     bids: Bids,
     lookout: Lookout,
     announce_at: Time,
@@ -67,7 +67,7 @@ impl Election {
         Election {
             heard: RangeInclusiveMap::new(),
             settled: RangeInclusiveMap::new(),
-            doubts: Vec::new(),
+            misgivings: Vec::new(),
             bids: Bids::default(),
             lookout: Lookout::default(),
             announce_at: now,
@@ -79,21 +79,24 @@ impl Election {
     }
 
     pub fn is_settled(&self, span: Span) -> bool {
-        let is_vacant =
-            self.doubts.iter().any(|doubt| doubt.is_vacant && doubt.span().overlap(span).is_some());
+        let is_vacant = self
+            .misgivings
+            .iter()
+            .any(|misgiving| misgiving.is_vacant && misgiving.span().overlap(span).is_some());
         self.settled.gaps(&span.range()).next().is_none() && !is_vacant
     }
 
     /// The members that a span has long been waiting for, and why the rest can't go on.
     pub fn explain_stall(&self, span: Span, now: Time) -> Option<(Vec<Peer>, Stall)> {
-        let is_stuck = |doubt: &&Doubt| doubt.span().overlap(span).is_some() && doubt.is_stuck(now);
-        self.doubts.iter().find(is_stuck).map(|doubt| doubt.explain(now))
+        let is_stuck =
+            |misgiving: &&Misgiving| misgiving.span().overlap(span).is_some() && misgiving.is_stuck(now);
+        self.misgivings.iter().find(is_stuck).map(|misgiving| misgiving.explain(now))
     }
 
     fn note_heard(&mut self, span: Span, sign: Sign) {
         self.heard.insert(span.range(), sign);
         self.is_stirred |=
-            self.doubts.extract_if(.., |doubt| doubt.span().overlap(span).is_some()).count() > 0;
+            self.misgivings.extract_if(.., |misgiving| misgiving.span().overlap(span).is_some()).count() > 0;
     }
 
     fn note_settled(&mut self, Order { span, tag, .. }: Order, settled: bool) {
@@ -117,7 +120,7 @@ impl Election {
     }
 
     /// Someone else has had no answer from the owner. Unless it has just been heard, this node asks it too.
-    pub fn share_doubt(&mut self, env: &mut Env, span: Span) {
+    pub fn share_misgiving(&mut self, env: &mut Env, span: Span) {
         let pieces = env.disk.slots.pieces(Span::ALL);
         for (piece, holding) in pieces.into_iter().filter(|(piece, _)| piece.overlap(span).is_some()) {
             let recent = patience(env, holding.roster.owner(holding.promised).0) / 2;
@@ -150,7 +153,7 @@ impl Election {
                     );
                     self.note_settled(order, settled);
                 } else {
-                    self.share_doubt(env, order.span);
+                    self.share_misgiving(env, order.span);
                 }
                 let me = &env.cx.me;
                 let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());
@@ -166,8 +169,8 @@ impl Election {
                 self.handle_probe(env, owner, from, order, &roster, canvass)
             }
             ToElection::Opinion { tag, vote, vacant } => {
-                if let Some(doubt) = self.doubts.iter_mut().find(|doubt| doubt.tag == tag) {
-                    doubt.handle_opinion(env, from, vote, vacant);
+                if let Some(misgiving) = self.misgivings.iter_mut().find(|misgiving| misgiving.tag == tag) {
+                    misgiving.handle_opinion(env, from, vote, vacant);
                     self.is_stirred = true;
                 }
             }
@@ -227,7 +230,7 @@ impl Election {
 
     /// An owner that is refused goes on with its writes, so a second copy of its offer must be refused too.
     fn is_unwilling(&mut self, env: &Env, owner: &Owner) -> bool {
-        if env.cx.me.intake.is_closed() || owner.is_resigning || env.line.is_in_doubt(env.cx) {
+        if env.cx.me.intake.is_closed() || owner.is_resigning || env.line.is_shaky(env.cx) {
             self.unwilling_until = env.cx.now + REFUSAL_LIFE;
         }
         env.cx.now < self.unwilling_until
@@ -256,32 +259,39 @@ impl Election {
         let Some(vote) = member::check(env, &from.contact, order.span, order.ballot) else { return };
         owner.reassure(env, order.span, &from.contact);
         if canvass {
-            self.share_doubt(env, order.span);
+            self.share_misgiving(env, order.span);
         }
         if self.is_stirred {
-            self.raise_doubts(env, owner);
+            self.raise_misgivings(env, owner);
         }
         if canvass {
-            self.doubts.iter_mut().for_each(|doubt| doubt.handle_canvass(env, from, order));
-            self.is_stirred |= !self.doubts.is_empty();
+            self.misgivings.iter_mut().for_each(|misgiving| misgiving.handle_canvass(env, from, order));
+            self.is_stirred |= !self.misgivings.is_empty();
         }
-        let vacant: RangeInclusiveSet<Id> =
-            self.doubts.iter().filter(|doubt| doubt.is_vacant).map(|doubt| doubt.span().range()).collect();
+        let vacant: RangeInclusiveSet<Id> = self
+            .misgivings
+            .iter()
+            .filter(|misgiving| misgiving.is_vacant)
+            .map(|misgiving| misgiving.span().range())
+            .collect();
         let is_blamed = roster.is_well_formed() && env.cx.is_me(roster.owner(order.ballot).0);
         let vacant = vacant.gaps(&order.span.range()).next().is_none()
             || is_blamed && owner.claimed(order.span).next().is_none();
         env.cx.send(&from.contact, ToElection::Opinion { tag: order.tag, vote, vacant });
     }
 
-    /// Starts a doubt for each part whose owner is overdue, known dead, or this node without a claim.
-    fn raise_doubts(&mut self, env: &mut Env, owner: &Owner) {
+    /// Starts a misgiving for each part whose owner is overdue, known dead, or this node without a claim.
+    fn raise_misgivings(&mut self, env: &mut Env, owner: &Owner) {
         for (piece, holding) in env.disk.slots.pieces(Span::ALL) {
             if holding.superseded.is_some() {
                 continue;
             }
             let (promised, boot) = holding.roster.owner(holding.promised);
-            let mut tended: RangeInclusiveSet<Id> =
-                owner.claimed(piece).chain(self.doubts.iter().map(Doubt::span)).map(Span::range).collect();
+            let mut tended: RangeInclusiveSet<Id> = owner
+                .claimed(piece)
+                .chain(self.misgivings.iter().map(Misgiving::span))
+                .map(Span::range)
+                .collect();
             if !env.cx.is_me(promised) {
                 // A beat since its death was reported shows that the report is stale.
                 let dead_since = env.ring.dead_since(promised.id());
@@ -307,17 +317,17 @@ impl Election {
             }
             for gap in tended.gaps(&piece.range()) {
                 self.heard.remove(gap.clone());
-                self.doubts.push(Doubt::new(env, holding.route((&gap).into()), holding.hollow));
+                self.misgivings.push(Misgiving::new(env, holding.route((&gap).into()), holding.hollow));
             }
         }
     }
 
     pub fn advance(&mut self, env: &mut Env, owner: &mut Owner) {
-        self.raise_doubts(env, owner);
+        self.raise_misgivings(env, owner);
         self.is_stirred = false;
-        for doubt in &mut self.doubts {
-            if doubt.pursue(env) && self.bids.permit(env.cx, doubt.span()) {
-                owner.claim(env, doubt.route.clone());
+        for misgiving in &mut self.misgivings {
+            if misgiving.pursue(env) && self.bids.permit(env.cx, misgiving.span()) {
+                owner.claim(env, misgiving.route.clone());
             }
         }
     }
@@ -338,8 +348,9 @@ impl Election {
     /// Spans that have moved on are announced to their new members, who may need them or retire them.
     /// Those, and spans that are stuck, are also announced to the ring successor, where requests arrive.
     fn announce(&mut self, env: &mut Env) {
-        let is_stuck = |doubt: &&Doubt| doubt.is_stuck(env.cx.now) && !env.ring.weather().is_cut_off();
-        let mut unsettled: Vec<Span> = self.doubts.iter().filter(is_stuck).map(Doubt::span).collect();
+        let is_stuck =
+            |misgiving: &&Misgiving| misgiving.is_stuck(env.cx.now) && !env.ring.weather().is_cut_off();
+        let mut unsettled: Vec<Span> = self.misgivings.iter().filter(is_stuck).map(Misgiving::span).collect();
         for (span, holding) in env.disk.slots.pieces(Span::ALL) {
             if let Some(newer) = &holding.superseded {
                 for seat in &newer.seats {
@@ -399,6 +410,6 @@ impl Election {
     }
 
     pub fn describe(&self) -> String {
-        self.doubts.iter().map(|doubt| format!("  {doubt:?}\n")).collect()
+        self.misgivings.iter().map(|misgiving| format!("  {misgiving:?}\n")).collect()
     }
 }

@@ -133,7 +133,7 @@ impl LineJudge {
     }
 
     /// Whether this node should take no range that another can keep.
-    pub fn is_in_doubt(&self, cx: &Context) -> bool {
+    pub fn is_shaky(&self, cx: &Context) -> bool {
         cx.me.fitness() != Fitness::Good || self.score.streak < 0 || self.was_choked_within(cx.now, REST)
     }
 

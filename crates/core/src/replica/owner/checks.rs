@@ -9,8 +9,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::claim::Claim;
+use super::claim::confirmation::{Answer, Confirmation};
 use super::claim_at;
-use super::confirmation::{Answer, Confirmation};
 use crate::replica::env::Env;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{Ballot, Contact, Id, Record, Span, Time, kept, secs};

@@ -3,54 +3,34 @@
 //! The owner is whichever member holds the highest ballot. Nothing here outlives the process, and a claim
 //! lasts only while this node's own disk still promises its ballot.
 
-mod bearings;
-mod beat;
 mod candidates;
-mod catch_up;
 mod checks;
 mod claim;
 mod client;
-mod confirmation;
 mod expiry;
-mod fills;
-mod graves;
-mod line_up;
-mod merge;
 mod pages;
-mod pedigrees;
-mod phase;
-mod plan;
 mod polls;
 mod proposals;
-mod reboots;
 mod recalls;
-mod refresh;
 mod requests;
-mod seal;
 mod sessions;
-mod state;
-mod steer;
 mod strides;
-mod sweeps;
 #[cfg(test)]
 mod tests;
-mod ticker;
-mod ticks;
-mod withdrawal;
 mod writes;
 
 use std::collections::BTreeMap;
 
-pub(crate) use self::beat::{BEAT_INTERVAL, beat_interval};
 use self::candidates::Candidates;
 use self::checks::Checks;
 use self::claim::Claim;
-use self::phase::{Common, Fate};
+pub(crate) use self::claim::beat::{BEAT_INTERVAL, beat_interval};
+use self::claim::phase::state::Phase;
+use self::claim::phase::{Common, Fate};
+use self::claim::withdrawal::Withdrawals;
 use self::polls::Polls;
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
-use self::state::phase::Phase;
-use self::withdrawal::Withdrawals;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::claim::confirmation::{Answer, Confirmation};
 use super::claim::{Claim, Follower};
 use super::client::{Client, refusal};
-use super::confirmation::{Answer, Confirmation};
 use super::proposals::Proposals;
 use super::requests;
 use crate::replica::env::Env;

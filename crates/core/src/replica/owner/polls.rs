@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::claim::Claim;
+use super::claim::confirmation::{Answer, Confirmation};
 use super::claim_at;
-use super::confirmation::{Answer, Confirmation};
 use super::pages::PagePacer;
 use super::proposals::Proposals;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;

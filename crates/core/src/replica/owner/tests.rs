@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Owner;
-use super::state::phase::Phase;
+use super::claim::phase::state::Phase;
 use crate::replica::env::Bench;
 use crate::replica::member;
 use crate::rules::{Holding, Slot};

@@ -35,7 +35,7 @@ pub(super) struct Inquiry {
 pub(super) struct Leap {
     /// Had the node lost the time that it leapt, their clocks would be ahead by about twice this.
     pub lead_max_ms: i64,
-    /// For each answer that showed so, whether its sender doubted its own clock too.
+    /// For each answer that showed so, whether its sender distrusted its own clock too.
     pub vouchers: Vec<bool>,
 }
 
@@ -73,7 +73,7 @@ impl Inquiry {
         let is_answer = pulse.nonce == Some(self.nonce);
         if is_answer {
             note_once(&mut self.answered, from);
-            if !pulse.has_slept && !pulse.doubts_clock {
+            if !pulse.has_slept && !pulse.distrusts_clock {
                 note_once(&mut self.awake, from);
             }
         }
@@ -138,7 +138,7 @@ impl Inquiry {
         is_asking
     }
 
-    /// A node that doubts its clock exchanges only pulses. Once that is cleared, it has still to ask the ring, unless
+    /// A node that distrusts its clock exchanges only pulses. Once that is cleared, it has still to ask the ring, unless
     /// some fellow was awake.
     pub fn goes_on_after_leap(&mut self, now: Time) -> bool {
         let Some(leap) = self.leap.take() else { return false };

@@ -65,7 +65,7 @@ pub(super) struct Rollback {
 
 impl super::Replica {
     /// The nonce comes from the wall clock, since the node's random numbers went back with its memory.
-    pub fn doubt_clock(&mut self, cx: &Context, leap: Duration) {
+    pub fn distrust_clock(&mut self, cx: &Context, leap: Duration) {
         let lead_max_ms = (leap / 2).clamp(secs(1), secs(LAG_MAX_S.into())).as_millis() as i64;
         let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, 0));
         (inquiry.nonce, inquiry.leap) =
@@ -81,8 +81,8 @@ impl super::Replica {
     }
 
     /// Whether the node may have been put back, and so must exchange nothing but pulses.
-    pub fn doubts_clock(&self) -> bool {
-        self.rollback.doubts_clock()
+    pub fn distrusts_clock(&self) -> bool {
+        self.rollback.distrusts_clock()
     }
 }
 
@@ -200,7 +200,7 @@ impl Rollback {
             is_question: false,
             nonce: None,
             batches_at_open: env.disk.history.progress_at_open().batches,
-            doubts_clock: self.doubts_clock(),
+            distrusts_clock: self.distrusts_clock(),
             has_slept: self.inquiry.as_ref().is_some_and(|inquiry| inquiry.has_slept),
             epoch_max: None,
             has_lost_seats: false,
@@ -211,7 +211,7 @@ impl Rollback {
     /// Puts pulses at the head of packets that are about to leave, so that they are read before any request.
     /// After a long silence every packet has one, as the first may be lost or overtaken.
     pub fn add_pulses(&mut self, env: &mut Env) {
-        if self.doubts_clock() {
+        if self.distrusts_clock() {
             return env.cx.outbox.retain(|_, messages| {
                 messages.retain(|message| matches!(message, Message::Pulse(_)));
                 !messages.is_empty()
@@ -259,7 +259,9 @@ impl Rollback {
             // What this node remembers is the evidence, so it notes nothing new.
             match fellow.lead_ms(from.boot, pulse.mine, now) {
                 Some(lead) if lead >= leap.lead_max_ms => return self.end_run(Barrier::default()),
-                Some(lead) if is_answer && -lead < leap.lead_max_ms => leap.vouchers.push(pulse.doubts_clock),
+                Some(lead) if is_answer && -lead < leap.lead_max_ms => {
+                    leap.vouchers.push(pulse.distrusts_clock)
+                }
                 _ => {}
             }
         } else {
@@ -357,7 +359,7 @@ impl Rollback {
     }
 
     /// Whether the node must not act of its own accord either.
-    pub fn doubts_clock(&self) -> bool {
+    pub fn distrusts_clock(&self) -> bool {
         self.ends_after.is_some() || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.leap.is_some())
     }
 
@@ -365,7 +367,7 @@ impl Rollback {
     /// to be seated there asks again.
     fn note_heard(&mut self, cx: &Context, from: &Sender) {
         let is_first = self.unheard.extract_if(.., |id| *id == from.id()).count() > 0;
-        if is_first && !self.doubts_clock() && kept("an-inquiry-opens-again") {
+        if is_first && !self.distrusts_clock() && kept("an-inquiry-opens-again") {
             let inquiry = self.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, nonce(cx)));
             inquiry.end_at = cx.now + INQUIRY_TIME_MAX;
         }

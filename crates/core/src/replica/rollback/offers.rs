@@ -23,7 +23,7 @@ const OFFERS_MAX: usize = 64;
 type Offer = (Span, u64);
 
 #[derive(Clone, PartialEq)]
-struct Doubt {
+struct Question {
     offered: Vec<Span>,
     /// Such a node may have missed a founder's first seal.
     holds_nothing: bool,
@@ -34,7 +34,7 @@ pub(super) struct Offers {
     /// Each with when it was last made.
     of_this_run: Vec<(Offer, Time)>,
     began: Time,
-    clearance: Option<(Doubt, Clearance)>,
+    clearance: Option<(Question, Clearance)>,
     /// Whether no seat of an earlier run is left to hear of.
     is_clear: bool,
     has_news: bool,
@@ -81,30 +81,30 @@ impl Offers {
     }
 
     /// Where an earlier run may have a seat, if anywhere.
-    fn doubt(&self, env: &Env) -> Option<Doubt> {
+    fn question(&self, env: &Env) -> Option<Question> {
         if self.is_clear || env.disk.history.boots().len() == 1 {
             return None;
         }
         let parts = self.of_earlier_runs.iter().flat_map(|offer| unanswered(env, *offer));
         let offered =
             parts.map(Span::range).collect::<RangeInclusiveSet<Id>>().iter().map(Span::from).collect();
-        Some(Doubt { offered, holds_nothing: !env.disk.slots.holds_any() })
-            .filter(|doubt| doubt.holds_nothing || !doubt.offered.is_empty())
+        Some(Question { offered, holds_nothing: !env.disk.slots.holds_any() })
+            .filter(|question| question.holds_nothing || !question.offered.is_empty())
     }
 
     pub fn may_seat_an_earlier_run(&self, env: &Env) -> bool {
-        self.doubt(env).is_some()
+        self.question(env).is_some()
     }
 
     /// A roster that names this node is taken up, which answers its offer.
     pub fn pursue(&mut self, env: &mut Env) {
-        let doubt = self.doubt(env);
-        self.clearance.take_if(|(about, _)| Some(&*about) != doubt.as_ref());
-        if let Some(doubt) = doubt
+        let question = self.question(env);
+        self.clearance.take_if(|(about, _)| Some(&*about) != question.as_ref());
+        if let Some(question) = question
             && env.cx.now - self.began >= ASK_AFTER
             && kept("an-offer-is-followed-up")
         {
-            let begin = || (doubt.clone(), Clearance::of(env, &doubt.offered, doubt.holds_nothing));
+            let begin = || (question.clone(), Clearance::of(env, &question.offered, question.holds_nothing));
             self.is_clear = self.clearance.get_or_insert_with(begin).1.pursue(env);
         }
     }

@@ -59,7 +59,7 @@ pub(super) fn has_ended_unsealed(env: &Env, message: &Message) -> bool {
         let is_of_this_life =
             matches!(&held.roster.seats[..], [seat] if env.disk.history.boots().contains(&seat.boot));
         let has_ended = held.roster.epoch < roster.epoch && held.roster.recovered_at == roster.recovered_at;
-        held.in_doubt && held.seal_state.seal.is_none() && is_of_this_life && has_ended
+        held.suspect && held.seal_state.seal.is_none() && is_of_this_life && has_ended
     })
 }
 
@@ -80,7 +80,7 @@ impl SoleCopies {
     pub fn pursue(&mut self, env: &mut Env) -> bool {
         if self.has_asked_nobody && env.ring.successor().is_some() {
             self.has_asked_nobody = false;
-            env.disk.slots.update(Span::ALL, |holding| holding.in_doubt |= holding.roster.size() == 1);
+            env.disk.slots.update(Span::ALL, |holding| holding.suspect |= holding.roster.size() == 1);
         }
         if !await_the_ring(env) {
             return false;

@@ -97,12 +97,12 @@ fn rested_at(now: Time, table: &Table) -> Time {
 }
 
 /// Where the table shows signs of having missed news.
-pub(super) struct Doubts {
+pub(super) struct Disputes {
     shards: Vec<u8>,
     nodes: rustc_hash::FxHashSet<Id>,
 }
 
-impl Doubts {
+impl Disputes {
     pub fn cover(&self, id: Id) -> bool {
         self.shards.contains(&shard_of(id)) || self.nodes.contains(&id)
     }
@@ -114,12 +114,12 @@ impl Sync {
     }
 
     /// Whether the latest partner's table may differ on a node.
-    pub fn doubts(&self, id: Id) -> bool {
+    pub fn disputes(&self, id: Id) -> bool {
         self.differing.contains(&shard_of(id)) || self.disputes.contains_key(&id)
     }
 
-    pub fn all_doubts(&self) -> Doubts {
-        Doubts { shards: self.differing.clone(), nodes: self.disputes.keys().copied().collect() }
+    pub fn all_disputes(&self) -> Disputes {
+        Disputes { shards: self.differing.clone(), nodes: self.disputes.keys().copied().collect() }
     }
 
     fn is_hasty(&self, env: &Env) -> bool {
@@ -299,7 +299,7 @@ impl Sync {
         }
     }
 
-    fn doubt(&mut self, env: &mut Env, shard: u8, serial: u32, unknown: &[u32]) {
+    fn dispute_unknown(&mut self, env: &mut Env, shard: u8, serial: u32, unknown: &[u32]) {
         if self.is_rebuilding() {
             return;
         }

@@ -190,7 +190,7 @@ impl Sync {
         }
         for shard in *shards.start()..=last.min(*shards.end()) {
             if env.view.table.is_whole(shard) {
-                self.doubt(env, shard, serial, &end.unknown);
+                self.dispute_unknown(env, shard, serial, &end.unknown);
             }
             env.view.table.set_whole(shard, true);
             self.differing.retain(|other| *other != shard);

@@ -38,7 +38,7 @@ pub(super) struct Follower {
     fresh: Queue,
     stale: Queue,
     /// Stale spans that are to be polled ahead of their lap.
-    doubted: Spans,
+    urged: Spans,
     /// Those of them that the last reply did not wait for. The next does, or a far range might never be given.
     overdue: Spans,
     /// Where it has yet to be given all that was acknowledged before `fresh_from`.
@@ -68,7 +68,7 @@ impl Follower {
             fresh_from: Time(0),
             fresh: Queue::default(),
             stale: Queue::default(),
-            doubted: Spans::new(),
+            urged: Spans::new(),
             overdue: Spans::new(),
             owed,
             turn: Id::MIN,
@@ -95,19 +95,19 @@ impl Follower {
     }
 
     /// Picks the stale spans that the next reply has room for, and returns them.
-    pub fn doubt(&mut self, limit: usize) -> Vec<Span> {
+    pub fn urge(&mut self, limit: usize) -> Vec<Span> {
         let front = self.stale.front(self.turn, limit);
-        self.doubted.extend(front.iter().map(|span| span.range()));
+        self.urged.extend(front.iter().map(|span| span.range()));
         front
     }
 
-    pub fn doubts(&self, span: Span) -> bool {
-        self.doubted.overlaps(&span.range())
+    pub fn urges(&self, span: Span) -> bool {
+        self.urged.overlaps(&span.range())
     }
 
     /// For spans that can't be polled again just now. They will be read anew.
-    pub fn drop_doubted(&mut self, span: Span) {
-        for span in Vec::from_iter(parts(&self.doubted, span)) {
+    pub fn drop_urged(&mut self, span: Span) {
+        for span in Vec::from_iter(parts(&self.urged, span)) {
             self.take_stale(span);
             for (part, &since) in self.given.overlapping(span.range()) {
                 let part = span.overlap(part.into());
@@ -117,7 +117,7 @@ impl Follower {
     }
 
     fn take_stale(&mut self, span: Span) -> Queue {
-        self.doubted.remove(span.range());
+        self.urged.remove(span.range());
         self.overdue.remove(span.range());
         self.stale.take(span)
     }
@@ -162,11 +162,11 @@ impl Follower {
         self.within(Span::ALL).min_by_key(|(_, reach)| reach.since).map_or(Id::MIN, |(part, _)| part.first)
     }
 
-    /// What to poll of a place: from a doubted part, or the one that has waited longest, as far as one poll will do.
+    /// What to poll of a place: from an urged part, or the one that has waited longest, as far as one poll will do.
     pub fn wanted(&self, place: Span, now: Time) -> Option<(Span, Since)> {
         let can_wait = |reach: &Reach| reach.read_at.is_none_or(|at| now - at < REFRESH_GAP);
-        let doubted = parts(&self.doubted, place).flat_map(|span| self.within(span)).next();
-        let (mut span, Reach { mut since, .. }) = doubted.or_else(|| {
+        let urged = parts(&self.urged, place).flat_map(|span| self.within(span)).next();
+        let (mut span, Reach { mut since, .. }) = urged.or_else(|| {
             self.within(place).min_by_key(|(_, reach)| (can_wait(reach), reach.read_at, reach.since))
         })?;
         for (part, reach) in self.within(Span::new(span.first, place.last)) {
@@ -250,7 +250,7 @@ impl Follower {
     pub fn can_fill(&self, limit: usize, len_max: usize) -> bool {
         self.fresh.records.len() >= limit
             || self.fresh.len >= REPLY_LEN_MAX
-            || self.doubted.is_empty() && self.is_behind(limit, len_max)
+            || self.urged.is_empty() && self.is_behind(limit, len_max)
     }
 
     /// The next records, and the spans that they are the whole of.
@@ -269,7 +269,7 @@ impl Follower {
         self.turn = passed_over
             .filter(|id| from.distance_to(*id) <= from.distance_to(self.turn.previous()))
             .unwrap_or(self.turn);
-        self.overdue.clone_from(&self.doubted);
+        self.overdue.clone_from(&self.urged);
         (records, reread)
     }
 

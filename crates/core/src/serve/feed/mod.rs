@@ -73,7 +73,7 @@ struct Asking {
     /// Every ID before it has been, or is silent.
     unchecked: Option<Id>,
     /// When stale pages are polled again. `None` once that has begun.
-    doubt_at: Option<Time>,
+    urge_at: Option<Time>,
     linger_until: Time,
     answer_by: RealTime,
 }
@@ -125,7 +125,7 @@ impl Feed {
             is_start: follow.start == FeedStart::Now,
             came_at: if follow.start == FeedStart::Now { Time(0) } else { now + Duration::from_micros(1) },
             unchecked: Some(Id::MIN),
-            doubt_at: Some(now),
+            urge_at: Some(now),
             linger_until: now + lap / LINGER_PARTS,
             answer_by: env.cx.pace.real_now() + WAIT_MAX.min(time_left * 3 / 4),
         };
@@ -138,8 +138,8 @@ impl Feed {
             } else if !follow.continues {
                 follower.come_back(asking.came_at);
                 let beat = lap / BEATS;
-                let doubt_at = Time(asking.came_at.0.next_multiple_of(beat.as_micros() as u64));
-                (asking.doubt_at, asking.linger_until) = (Some(doubt_at), doubt_at + beat / 2);
+                let urge_at = Time(asking.came_at.0.next_multiple_of(beat.as_micros() as u64));
+                (asking.urge_at, asking.linger_until) = (Some(urge_at), urge_at + beat / 2);
             }
             self.sessions.insert(id, Session { follower, state: State::Asking(asking) });
             return None;
@@ -208,7 +208,7 @@ impl Feed {
             let State::Asking(asking) = state else { continue };
             asking.refresh(now, follower, &mut self.places, room);
             if !asking.is_ready(env, follower, &self.places, room) {
-                let next_step = asking.doubt_at.unwrap_or(asking.linger_until);
+                let next_step = asking.urge_at.unwrap_or(asking.linger_until);
                 let lingers = Some(next_step).filter(|until| *until > now).unwrap_or(Time::NEVER);
                 let overdue_at = env.cx.pace.paced(asking.answer_by);
                 self.review_at = self.review_at.min(now + REVIEW_GAP).min(lingers).min(overdue_at);
@@ -260,16 +260,16 @@ impl Session {
 impl Asking {
     /// Has the stale pages that the reply needs polled again.
     fn refresh(&mut self, now: Time, follower: &mut Follower, places: &mut Places, room: usize) {
-        if follower.doubts(Span::ALL) {
-            places.silent(now).for_each(|span| follower.drop_doubted(span));
+        if follower.urges(Span::ALL) {
+            places.silent(now).for_each(|span| follower.drop_urged(span));
         }
-        let is_due = match self.doubt_at {
+        let is_due = match self.urge_at {
             Some(at) => now >= at || follower.is_behind(self.limit, room),
-            None => !follower.doubts(Span::ALL) && !follower.has_news(),
+            None => !follower.urges(Span::ALL) && !follower.has_news(),
         };
         if is_due {
-            self.doubt_at = None;
-            follower.doubt(self.limit).into_iter().for_each(|span| places.wake(span, now));
+            self.urge_at = None;
+            follower.urge(self.limit).into_iter().for_each(|span| places.wake(span, now));
         }
     }
 

@@ -48,9 +48,9 @@ impl Feed {
         let in_turn = self.sessions.range(last_leader + 1..).chain(self.sessions.range(..=last_leader));
         let able = in_turn
             .map(|(id, it)| (*id, &it.follower))
-            .filter(|(_, it)| it.queued_len() < room || it.doubts(place));
+            .filter(|(_, it)| it.queued_len() < room || it.urges(place));
         let is_due = |read_at: Option<Time>| read_at.is_none_or(|at| at + lap <= now);
-        let leader = able.clone().find(|(_, it)| is_due(it.read_at(place)) || it.doubts(place));
+        let leader = able.clone().find(|(_, it)| is_due(it.read_at(place)) || it.urges(place));
         let Some((leader, (span, mut since), follower)) =
             leader.and_then(|(id, it)| Some((id, it.wanted(place, now)?, it)))
         else {
@@ -110,14 +110,14 @@ impl Feed {
             return;
         }
         let (Some(trip), room) = (self.end_trip(first), self.room()) else { return };
-        let (covered, mut was_doubted) = (Span::new(asked.first, last), false);
+        let (covered, mut was_urged) = (Span::new(asked.first, last), false);
         for rider in &trip.riders {
             let Some(Session { follower, .. }) = self.sessions.get_mut(rider) else { continue };
-            was_doubted |= follower.doubts(covered);
+            was_urged |= follower.urges(covered);
             // A page with no room is as good as lost.
             match follower.queued_len() < 2 * room || ids.is_empty() {
                 true => follower.take_page((covered, trip.poll.since), trip.sent_at, page, &ids),
-                false => follower.drop_doubted(covered),
+                false => follower.drop_urged(covered),
             }
         }
         self.has_news = true;
@@ -127,7 +127,7 @@ impl Feed {
         let is_cut_short = last < asked.last.min(ordered.last);
         let len_max = if is_cut_short { GROWTH * trip.poll.len_max as usize } else { 2 * len };
         // A second look at what has been read says nothing of how much is left.
-        let len_min = if was_doubted { self.places.get(first).len_max } else { SHORT_PAGE_LEN };
+        let len_min = if was_urged { self.places.get(first).len_max } else { SHORT_PAGE_LEN };
         self.places.get(first).len_max = len_max.clamp(len_min, PAGE_LEN_MAX);
         self.go_on(env, first, &trip.riders);
     }
@@ -135,7 +135,7 @@ impl Feed {
     /// After a page. A follower that is behind goes on at once, as far as that holds no other up.
     fn go_on(&mut self, env: &mut Env, first: Id, served: &[u64]) {
         let (now, lap, place, room) = (env.cx.now, self.lap(env), self.places.span(first), self.room());
-        let mut is_hurried = self.sessions.values().any(|session| session.follower.doubts(place));
+        let mut is_hurried = self.sessions.values().any(|session| session.follower.urges(place));
         let mut wake_at = if is_hurried { now } else { now + lap };
         for (id, session) in self.sessions.iter().filter(|(_, it)| it.follower.queued_len() < room) {
             match session.follower.read_at(place).map(|at| at + lap).filter(|due_at| *due_at > now) {

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::attempt::Attempt;
 use super::resends::Resends;
+use super::scans;
 use super::target::Target;
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
@@ -37,7 +38,7 @@ const SHORT_LEN_MAX: usize = 3000;
 const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
 /// A light put may wait in the transport for this part of the time that it has left.
 const QUEUE_PARTS: u32 = 6;
-/// A put waits this part of its time for room, or for a rate that is in doubt to grow, and looks again so often.
+/// A put waits this part of its time for room, or for a rate that is unsure to grow, and looks again so often.
 const HOLD_PARTS: u32 = 4;
 const HOLD_STEP: Duration = ms(50);
 /// An heir holds a write for 2 s, and its refusal must be back by the deadline.
@@ -112,9 +113,7 @@ impl Timed for Forward {
 
 impl Forward {
     pub fn new(env: &Env, tag: u64, mut command: Command, begin_by: Due, deadline: RealTime) -> Forward {
-        if let Command::Scan { filter, .. } = &mut command {
-            filter.from_any_member = true;
-        }
+        scans::let_any_member_answer(&mut command);
         let (id, now) = (command.id(), env.cx.pace.real_now());
         let parcel = match &command {
             Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
@@ -150,7 +149,7 @@ impl Forward {
             (self.state, self.began) = (State::Seeking { refuser: None, vouched: None }, env.cx.now);
             return self.seek(env);
         }
-        if env.cx.uplink.is_rate_in_doubt { self.hold(env) } else { self.give_up(env, Failure::Overloaded) }
+        if env.cx.uplink.is_rate_unsure { self.hold(env) } else { self.give_up(env, Failure::Overloaded) }
     }
 
     fn enter(&mut self, state: State) {
@@ -503,8 +502,7 @@ impl Forward {
 
     pub fn handle_outcome(&mut self, env: &mut Env, serial: u64, from: &Sender, outcome: Outcome) -> Step {
         let is_write = self.is_write();
-        let is_for_owner = matches!(self.command, Command::Scan { .. })
-            && matches!(outcome, Outcome::Page(_) | Outcome::PageComing { .. } | Outcome::Later { .. });
+        let is_for_owner = scans::speaks_for_owner(&self.command, &outcome);
         let Some(attempt) = self.open_attempt(serial).filter(|it| it.owner.id() == from.id() || is_for_owner)
         else {
             return Step::Waiting;
@@ -555,7 +553,7 @@ impl Forward {
                 if is_hopeless { self.give_up(env, Failure::Overloaded) } else { Step::Waiting }
             }
             Outcome::PageComing { len } => {
-                self.wake_at = env.cx.now + 2 * RETRY_MAX + 2 * env.cx.budget.transfer_time(len as usize);
+                self.wake_at = env.cx.now + scans::patience(env, len as usize);
                 Step::Waiting
             }
             Outcome::NoRoom => self.give_up(env, Failure::NoRoom),

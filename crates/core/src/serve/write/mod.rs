@@ -3,6 +3,7 @@
 mod attempt;
 mod forward;
 mod resends;
+mod scans;
 mod target;
 #[cfg(test)]
 mod tests;

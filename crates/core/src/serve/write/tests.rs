@@ -108,12 +108,12 @@ fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
 }
 
 #[test]
-fn a_put_waits_a_while_for_a_rate_that_is_in_doubt() {
+fn a_put_waits_a_while_for_a_rate_that_is_unsure() {
     for is_faster in [true, false] {
         let mut case = Case::begin(Change::Delete, true);
         case.forwards = Forwards::default();
         case.bench.sent();
-        (case.bench.cx.uplink.values.rate, case.bench.cx.uplink.is_rate_in_doubt) = (100_000, true);
+        (case.bench.cx.uplink.values.rate, case.bench.cx.uplink.is_rate_unsure) = (100_000, true);
         let change = Change::Put(vec![0; 1 << 20].into());
         let write = Write::new(KEY.into(), change, Vec::new());
         case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));

@@ -1,6 +1,6 @@
 //! Who should order a claim's writes, while its roster may be on the move.
 
-use super::claim::Claim;
+use super::Claim;
 use crate::placement;
 use crate::replica::env::Env;
 use crate::types::{Fitness, Neighbourhood, Peer, secs};

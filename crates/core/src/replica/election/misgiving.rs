@@ -24,7 +24,7 @@ const STUCK_AFTER: Duration = secs(4);
 const OPINION_LIFE: Duration = secs(5);
 
 #[derive(Clone, Debug)]
-pub(super) struct Doubt {
+pub(super) struct Misgiving {
     pub route: Route,
     is_hollow: bool,
     pub tag: u64,
@@ -44,13 +44,13 @@ pub(super) fn patience(env: &Env, owner: &Peer) -> Duration {
     (ms(40) + env.cx.links.timeout_for(owner)).max(PATIENCE_MIN)
 }
 
-impl Doubt {
-    pub fn new(env: &mut Env, route: Route, is_hollow: bool) -> Doubt {
+impl Misgiving {
+    pub fn new(env: &mut Env, route: Route, is_hollow: bool) -> Misgiving {
         let (owner, boot) = route.roster.owner(route.ballot);
         let is_gone = env.cx.is_me(owner) || env.ring.dead_since(owner.id()).is_some();
         let latest = env.latest(owner);
         let has_restarted = latest.incarnation > owner.incarnation && latest.boot != boot;
-        Doubt {
+        Misgiving {
             opinions: vec![None; route.roster.seats.len()],
             is_vacant: is_gone || has_restarted,
             route,

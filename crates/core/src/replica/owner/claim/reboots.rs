@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use super::claim::{Claim, Follower};
-use super::state::bearings::Reboot;
-use super::state::sweeps::Pulling;
+use super::bearings::state::Reboot;
+use super::sweeps::state::Pulling;
+use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::types::{Id, Neighbourhood, Peer, Time, majority, secs};
 

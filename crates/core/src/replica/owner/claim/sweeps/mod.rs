@@ -5,11 +5,13 @@
 //!
 //! Nothing here is kept on disk. After an interruption, the parts already sent match by digest.
 
+pub mod state;
+
 use std::time::Duration;
 
-use super::claim::{Claim, Follower};
-use super::state::phase::Phase;
-use super::state::sweeps::{Flight, Means, Pulling, Step, Sweeps};
+use self::state::{Flight, Means, Pulling, Step, Sweeps};
+use super::phase::state::Phase;
+use super::{Claim, Follower};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;

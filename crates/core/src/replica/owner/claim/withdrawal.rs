@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
-use super::claim::{Claim, Follower};
-use super::state::phase::{Phase, Seal};
+use super::phase::state::{Phase, Seal};
+use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::rules::Withdrawal;
 use crate::types::{Id, RosterInfo, Span, Vote, is_excused, kept, majority, ms};
@@ -21,7 +21,7 @@ const DOUBLINGS_MAX: u32 = 6;
 
 /// For each span: the last seal that this run withdrew, and how many it has in that epoch.
 #[derive(Default)]
-pub(super) struct Withdrawals(RangeInclusiveMap<Id, (Withdrawal, u32)>);
+pub(in crate::replica::owner) struct Withdrawals(RangeInclusiveMap<Id, (Withdrawal, u32)>);
 
 impl Withdrawals {
     fn count(&self, claim: &Claim) -> u32 {

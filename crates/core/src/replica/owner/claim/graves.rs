@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::claim::Claim;
-use super::requests::Requests;
+use super::Claim;
 use crate::replica::env::Env;
+use crate::replica::owner::requests::Requests;
 use crate::rules::apply::may_purge;
 use crate::types::{Id, Mode, Past, Span, Tick, ms, secs};
 use crate::wire::Class;

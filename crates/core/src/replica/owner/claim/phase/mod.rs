@@ -10,15 +10,17 @@
 //! A higher ballot, or a long silence of the members, ends a claim in any phase. After `Preparing`, the owner first
 //! makes its own copy the newest (`catch_up.rs`), and only requests for single keys are served until it has.
 
+pub mod state;
+
 use std::time::Duration;
 
-use super::candidates::Candidates;
-use super::claim::{Claim, Follower};
-use super::requests::Requests;
-use super::state::phase::{Handover, Phase};
-use super::state::sweeps::Pulling;
+use self::state::{Handover, Phase};
+use super::sweeps::state::Pulling;
+use super::{Claim, Follower};
 use crate::placement;
 use crate::replica::env::Env;
+use crate::replica::owner::candidates::Candidates;
+use crate::replica::owner::requests::Requests;
 use crate::types::{Fitness, Id, Peer, kept, ms, secs};
 use crate::wire::ToElection;
 
@@ -31,7 +33,7 @@ const ASK_GAP_MAX: Duration = ms(250);
 const OFFER_GAP: Duration = secs(3);
 
 /// What a claim has come to.
-pub(super) enum Fate {
+pub(in crate::replica::owner) enum Fate {
     GoesOn,
     /// These take its place: its parts, or the claim under the next roster.
     Replaced(Vec<Claim>),
@@ -39,7 +41,7 @@ pub(super) enum Fate {
 }
 
 /// What all of a node's claims share.
-pub(super) struct Common<'a> {
+pub(in crate::replica::owner) struct Common<'a> {
     pub requests: &'a mut Requests,
     pub candidates: &'a mut Candidates,
     pub is_resigning: bool,

@@ -1,9 +1,11 @@
 //! The owner's side of a copy: it says what to pull and from whom, until the node says that it has.
 
+pub mod state;
+
 use std::time::Duration;
 
-use super::claim::{Claim, Follower};
-use super::state::fills::{ANSWER_LIFE, Filling, Progress};
+use self::state::{ANSWER_LIFE, Filling, Progress};
+use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::rules::Electorate;
 use crate::types::{Peer, ms, secs};

@@ -2,15 +2,17 @@
 //!
 //! Afterwards the copy on its own disk is each key's tip, and no more is read from members.
 
+pub mod state;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
-use super::claim::{Claim, Follower, WAIT_FOR_THE_REST};
-use super::state::catch_up::{Fetch, Survey};
-use super::state::phase::Phase;
-use super::state::{may_add_request, parts_of};
+use self::state::{Fetch, Survey};
+use super::parts::{may_add_request, parts_of};
+use super::phase::state::Phase;
+use super::{Claim, Follower, WAIT_FOR_THE_REST};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;

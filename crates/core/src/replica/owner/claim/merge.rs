@@ -1,14 +1,14 @@
 //! Joining the claims on one node's range, after the node between them has gone.
 
-use super::Owner;
-use super::claim::Claim;
-use super::state::catch_up::CatchUp;
+use super::Claim;
+use super::catch_up::state::CatchUp;
 use crate::replica::env::Env;
+use crate::replica::owner::Owner;
 use crate::types::{Ballot, Id, Roster, RosterInfo, Span, TickBounds, Time};
 
 impl Owner {
     /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
-    pub(super) fn merge(&mut self, env: &mut Env, first: Id) {
+    pub(in crate::replica::owner) fn merge(&mut self, env: &mut Env, first: Id) {
         // A claim that went on to a third roster would leave its partner behind, and the three would never meet.
         let around: Vec<&Claim> = self.claims.range(first..).take(3).map(|(_, claim)| claim).collect();
         let before = self.claims.range(..first).next_back().map(|(_, claim)| claim);

@@ -9,7 +9,7 @@ use crate::rules::succession::count_hosts;
 use crate::types::{Id, Peer, hosts_min, kept, majority};
 use crate::wire::Priority;
 
-pub(super) struct Member {
+pub(in crate::replica::owner) struct Member {
     pub peer: Peer,
     /// It answers, and has every record.
     pub is_ready: bool,
@@ -22,21 +22,21 @@ pub(super) struct Member {
 }
 
 /// A node that has just agreed to take a seat.
-pub(super) struct Volunteer {
+pub(in crate::replica::owner) struct Volunteer {
     pub peer: Peer,
     /// It has pulled the records.
     pub is_filled: bool,
 }
 
 /// Each is in ring order, so its first node is the rightful owner.
-pub(super) struct Goals {
+pub(in crate::replica::owner) struct Goals {
     /// The holders that a span needs now.
     pub due: Vec<Peer>,
     /// Those that it may go on to at leisure.
     pub best: Vec<Peer>,
 }
 
-pub(super) struct Situation<'a> {
+pub(in crate::replica::owner) struct Situation<'a> {
     pub me: Id,
     pub members: &'a [Member],
     pub replicas: u8,

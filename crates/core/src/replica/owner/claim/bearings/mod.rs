@@ -1,8 +1,10 @@
 //! Where a claim lies on the ring. It is split when it reaches over several nodes' ranges.
 
+pub mod state;
+
 use std::time::Duration;
 
-use super::claim::{Claim, Follower};
+use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::types::{Contact, Features, Id, Neighbourhood, Sender, Span, Time, ms, secs};
 use crate::wire::ToElection;

@@ -4,10 +4,10 @@
 //! writes each key again as it is read, and the newcomers report again as they take it. That is half a round trip more
 //! than a plain get, where asking the owner after the members would be two.
 
-use super::claim::{Claim, Follower};
-use super::state::sweeps::Pulling;
-use super::{Owner, claim_at};
+use super::sweeps::state::Pulling;
+use super::{Claim, Follower};
 use crate::replica::env::Env;
+use crate::replica::owner::{Owner, claim_at};
 use crate::types::{Id, Sender, majority};
 use crate::wire::{Class, Command, Submit, ToOwner};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::claim::Claim;
-use super::state::phase::Phase;
+use super::Claim;
+use super::phase::state::Phase;
 use super::ticker::Tally;
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;

@@ -1,16 +1,37 @@
 //! One span under one ballot: how it is won, and what the owner knows of its members.
+//!
+//! Each of a claim's jobs has a module here. What one keeps between steps is in its `state`, which knows of no claim.
+
+mod bearings;
+pub mod beat;
+mod catch_up;
+pub mod confirmation;
+mod fills;
+mod graves;
+mod line_up;
+mod merge;
+mod parts;
+mod pedigrees;
+pub mod phase;
+mod plan;
+mod reboots;
+mod refresh;
+mod seal;
+mod steer;
+mod sweeps;
+mod ticker;
+mod ticks;
+pub mod withdrawal;
 
 use std::time::Duration;
 
-use super::state::bearings::Bearings;
-use super::state::beat::Beat;
-use super::state::catch_up::CatchUp;
-use super::state::fills::Fills;
-use super::state::phase::Phase;
-use super::state::phase::Preparing;
-use super::state::phase::Seal;
-use super::state::sweeps::Sweeps;
-use super::ticker::Ticker;
+use self::bearings::state::Bearings;
+use self::beat::state::Beat;
+use self::catch_up::state::CatchUp;
+use self::fills::state::Fills;
+use self::phase::state::{Phase, Preparing, Seal};
+use self::sweeps::state::Sweeps;
+use self::ticker::Ticker;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::{Electorate, Promises, Votes};
@@ -19,10 +40,10 @@ use crate::wire::{Order, Route, SealState, ToMember, Unproven};
 
 const PREPARE_TIME_MAX: Duration = secs(5);
 /// Rule 21: how long the other members have to answer, before a former owner's word must do.
-pub(super) const WAIT_FOR_THE_REST: Duration = secs(3);
+pub(in crate::replica::owner) const WAIT_FOR_THE_REST: Duration = secs(3);
 
 #[derive(Clone, Debug)]
-pub(super) struct Claim {
+pub(in crate::replica::owner) struct Claim {
     pub span: Span,
     pub roster: Roster,
     pub ballot: Ballot,
@@ -42,7 +63,7 @@ pub(super) struct Claim {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Follower {
+pub(in crate::replica::owner) struct Follower {
     pub peer: Peer,
     /// When this run of it took the place of another.
     pub restarted_at: Option<Time>,

@@ -1,6 +1,6 @@
 //! The pedigrees that an owner attaches to its writes and sweeps, where its roster keeps them.
 
-use super::claim::Claim;
+use super::Claim;
 use crate::replica::env::Env;
 use crate::types::{Absences, Id, Pedigree, Record};
 use crate::wire::{Accept, Contents, Order};

@@ -1,9 +1,11 @@
 //! An owner's heartbeat. It keeps members from taking over, and shows who answers and with which boot.
 
+pub mod state;
+
 use std::time::Duration;
 
-use super::claim::{Claim, Follower};
-use super::state::beat::Beat;
+use self::state::Beat;
+use super::{Claim, Follower};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::line::QUORUM_TIME_MAX;

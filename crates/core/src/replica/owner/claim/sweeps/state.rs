@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{may_add_request, parts_of};
+use super::super::parts::{may_add_request, parts_of};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::transfer::Lead;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
-use super::claim::{Claim, Follower};
+use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::rules::Votes;
 use crate::rules::proof::logbook::{Audit, STRETCHES_MAX};
@@ -17,7 +17,7 @@ use crate::wire::{Accept, Refusal, Seen, ToOwner};
 /// A member that has restarted is mostly seated again by then.
 const UNCHECKED_TIME_MAX: Duration = secs(1);
 
-pub(super) struct Confirmation {
+pub(in crate::replica::owner) struct Confirmation {
     tag: u64,
     began: Time,
     votes: Votes,
@@ -86,7 +86,7 @@ impl Confirmation {
 
 /// A member's answer to a beat.
 #[derive(Clone, Copy)]
-pub(super) struct Answer {
+pub(in crate::replica::owner) struct Answer {
     tag: u64,
     vote: Vote,
     is_audited: bool,

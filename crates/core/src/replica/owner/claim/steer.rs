@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::candidates::Candidates;
-use super::claim::{Claim, Follower};
 use super::plan::{Goals, Member, Situation, Volunteer};
-use super::state::sweeps::Pulling;
+use super::sweeps::state::Pulling;
+use super::{Claim, Follower};
 use crate::replica::env::Env;
+use crate::replica::owner::candidates::Candidates;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
     Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, secs,

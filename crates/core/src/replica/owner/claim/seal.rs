@@ -3,10 +3,10 @@
 //! The seal is a Paxos value like any other: a sweep of every key that also names the next roster. Once a quorum
 //! has it, no owner can write under the old roster again, and what was sealed is the new roster's first state.
 
-use super::claim::{Claim, Follower};
-use super::state::phase::Phase;
-use super::state::phase::Seal;
-use super::state::sweeps::Sweeps;
+use super::phase::state::Phase;
+use super::phase::state::Seal;
+use super::sweeps::state::Sweeps;
+use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::succession;
