@@ -84,6 +84,16 @@ struct Key {
     mending: BTreeMap<(u8, bool), Time>,
 }
 
+/// A roster's nonce, and the ballot under which this node orders its writes.
+type Tenure = (u64, Ballot);
+
+/// Short writes that have no quorum yet.
+#[derive(Default)]
+struct Backlog {
+    len: usize,
+    overdue: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Proposals {
     by_seq: BTreeMap<u64, Proposal>,
@@ -92,8 +102,7 @@ pub(super) struct Proposals {
     /// For the caller to send.
     pub outcomes: Vec<(Client, Outcome)>,
     pub held_len: usize,
-    /// Whether many of the writes under way are overdue. The line may be failing, and more would only end in doubt.
-    pub is_stalled: bool,
+    backlogs: FxHashMap<Tenure, Backlog>,
     /// The smoothed time that short writes have taken to be chosen.
     usual_time: Duration,
 }
@@ -500,11 +509,24 @@ impl Proposals {
         self.end(|write| now >= write.give_up_at, |_| Outcome::Lost);
         self.paces.retain(|_, (_, voted_at)| now - *voted_at < WRITE_TIME_MAX);
         let time_max = OVERDUE_MIN.max(self.usual_time * 3 / 2);
-        let unchosen = || self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short());
-        let overdue = unchosen().filter(|write| write.tries > 1 && now - write.sent_at > time_max).count();
-        self.is_stalled = overdue >= STALLED_WRITES_MIN
-            && env.cx.links.policy().paces_writes
-            && 4 * overdue >= unchosen().count();
+        self.backlogs.clear();
+        if env.cx.links.policy().paces_writes {
+            for write in self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short()) {
+                let backlog =
+                    self.backlogs.entry((write.roster.nonce, write.accept.order.ballot)).or_default();
+                backlog.len += 1;
+                backlog.overdue += usize::from(write.tries > 1 && now - write.sent_at > time_max);
+            }
+        }
         troubles
+    }
+
+    /// Whether many of a claim's writes are overdue, so that more would only end in doubt. Its quorum may be cut off,
+    /// which says nothing of another claim's.
+    pub fn is_stalled(&self, claim: &Claim) -> bool {
+        let backlog = self.backlogs.get(&(claim.roster.nonce, claim.ballot));
+        backlog.is_some_and(|backlog| {
+            backlog.overdue >= STALLED_WRITES_MIN && 4 * backlog.overdue >= backlog.len
+        })
     }
 }

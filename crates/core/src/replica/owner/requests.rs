@@ -86,8 +86,7 @@ impl Requests {
         let len_max = env.cx.config.tuning.owner_held_len_max
             * if job.len > OVERHEAD + DATAGRAMS_LEN_MAX { 1 } else { 2 };
         let is_full = self.held_len + self.proposals.held_len >= len_max;
-        (wait > UPLINK_WAIT_MAX || is_full || self.proposals.is_stalled || env.disk.is_congested())
-            .then_some(wait.max(UPLINK_WAIT_MAX))
+        (wait > UPLINK_WAIT_MAX || is_full || env.disk.is_congested()).then_some(wait.max(UPLINK_WAIT_MAX))
     }
 
     fn put_off(&mut self, env: &mut Env, Client { sender, serial }: Client, wait: Duration) {
@@ -125,7 +124,9 @@ impl Requests {
             self.refuse(env, job.client, job.id);
             return true;
         };
-        if let Some(wait) = self.busy_for(env, &job) {
+        if let Some(wait) =
+            self.busy_for(env, &job).or(self.proposals.is_stalled(claim).then_some(UPLINK_WAIT_MAX))
+        {
             if env.cx.budget.wait(Class::Write) > UPLINK_WAIT_MAX {
                 env.line.note_refusal(env.cx);
             }
