@@ -285,6 +285,20 @@ fn a_condition_that_holds_is_finished_by_the_next_owner() -> Checked {
     ring.finish()
 }
 
+#[test]
+fn a_condition_that_fails_at_a_slow_owner_is_reported_as_failed_though_its_heir_is_deaf() -> Checked {
+    let (mut ring, key) = ring(0, Settings::default())?;
+    ring.world.cuts.push(Cut::Deaf(vec![OWNER + 1]));
+    ring.world.screen([OWNER], is!(Owner(Submit(_))));
+    let put = ring.begin_put_if_absent(ENTRY, &key);
+    ring.watch(put);
+    ring.run_for(300 * MS)?;
+    ring.world.lift_snares();
+    let answer = ring.wait_for(&[put])?.remove(0);
+    assert!(matches!(&answer, Ok(Response::Written(it)) if !it.applied), "{answer:?}");
+    ring.finish()
+}
+
 /// Nobody can tell what the dead owner made of the first. The second is sent once the first has met its silence.
 #[test]
 fn a_condition_that_fails_beside_a_dead_owner_is_reported_as_failed_and_soon_unless_it_went_there() -> Checked

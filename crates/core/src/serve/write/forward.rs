@@ -380,8 +380,11 @@ impl Forward {
             && self.submit_len() <= SHORT_LEN_MAX
             && self.deadline - env.cx.pace.real_now() >= STANDBY_TIME_MIN
             && !self.is_too_late(env);
+        // A failed condition is told only once the heir has refused, which one that is gone never would.
+        let is_conditional = matches!(&self.command, Command::Write(write) if !write.conditions.is_empty());
         if is_worth_it
             && let Some(heir) = silent.heir(env, self.id).filter(|heir| heir.leaves_trails(env, self.id))
+            && (!is_conditional || self.search.answered().any(|it| it.id() == heir.id()))
             && self.resends.others.iter().all(|attempt| !attempt.owner.is_same_run(&heir))
             && let expiry @ Some(_) = heir.expiry(env, self.id, self.begin_by)
             && let Some(attempt) = self.next_attempt(env, heir, expiry, Some(silent.boot))
