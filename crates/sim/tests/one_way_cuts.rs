@@ -1,5 +1,7 @@
 //! Paths that are cut one way, or between some nodes only, while a quorum is still in reach.
 
+use std::time::Duration;
+
 use ringkeep_core::{Failure, is_excused};
 use ringkeep_sim::luck::{Measured, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
@@ -40,7 +42,11 @@ fn on_one_network_requests_with_no_quorum_leave_resends_for_those_with_one() -> 
 const WAIT_MAX: Micros = 2 * SECOND;
 
 fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
-    let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
+    settled(seed, Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() }, nodes)
+}
+
+fn settled(seed: u64, settings: Settings, nodes: usize) -> Checked<Ring> {
+    let latency = settings.latency;
     let mut ring = Ring::formed(seed, settings, 0..nodes)?;
     ring.run_for(40 * SECOND)?;
     ring.settle()?;
@@ -168,4 +174,36 @@ fn a_cut_through_the_middle_of_a_shrunken_roster_is_refused_until_it_ends() -> C
     assert_eq!(ring.range_at(0, "k0").unwrap().members.len(), 4);
     assert_eq!([ring.get(0, "k0")?, ring.get(2, "k0")?], [const { Err(Failure::Unavailable) }; 2]);
     ring.finish()
+}
+
+/// Owners on both sides order ranges that have their quorums, and others that don't.
+fn are_quorums_served_through_a_cut_and_its_end(seed: u64) -> Checked<bool> {
+    // The Redis port's.
+    let deadline = Duration::from_secs(4);
+    let settings =
+        Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, deadline, ..Settings::default() };
+    let mut ring = settled(seed, settings, 12)?;
+    let keys: Vec<String> = (0..200).map(|n| format!("k{n}")).collect();
+    let all = Stream { put_percent: 50, ..Stream::of_puts(&ring.running(), &keys, 5 * MS) };
+    ring.stream(&all, 2 * SECOND)?;
+    let side = random_half(&mut ring);
+    let (served, rest) =
+        all.targets.into_iter().partition(|(entry, key)| has_quorum_in_reach(&mut ring, key, *entry, &side));
+    let [served, rest] = [served, rest].map(|targets| Stream { targets, ..all });
+    let mut tags = Vec::new();
+    for (cuts, time) in [(vec![Cut::Apart(side)], 14 * SECOND), (vec![], 6 * SECOND)] {
+        ring.world.cuts = cuts;
+        for _ in 0..time / (2 * all.gap) {
+            tags.extend(ring.stream(&served, all.gap)?);
+            ring.stream(&rest, all.gap)?;
+        }
+    }
+    let has_failed = ring.waits(&tags)?.longest() == Micros::MAX;
+    ring.finish_quietly()?;
+    Ok(!has_failed)
+}
+
+#[test]
+fn a_range_with_no_quorum_holds_up_no_other() -> Checked {
+    demand_no_worse(8, Measured { misses: 0, seeds: 48 }, are_quorums_served_through_a_cut_and_its_end)
 }
