@@ -13,3 +13,13 @@ Only the run that was asked can refuse, as before. No message is new.
 **Cost.** A failed condition whose owner has died gets its 504 after 3 s, and after the whole deadline if that owner is heard but deaf. A condition that holds no longer waits the two timeouts.
 
 **Tests.** `a_condition_that_fails_beside_a_slow_leaver_*` and `a_condition_that_fails_beside_a_dead_owner_*` in crates/sim/tests/dead_owners.rs, and `a_failed_condition_is_told_only_once_*` in crates/core/src/serve/write/tests.rs.
+
+## Beside an heir that is gone
+
+In one run of `cut-one-way`, two conditional puts ended unknown 5.6 s after a node had gone deaf, at the same instant. Their range had had a new owner for four seconds.
+
+The logs had no trace of messages, so the cause is from reading. After one timeout, which is 55 ms on loopback, an entry node also gives its write to the owner's heir. That was the deaf node, which was still heard.
+The condition then failed at the owner, and "not applied" waits for every attempt to be refused. The heir never answered. A story in the simulator, `a_condition_that_fails_at_a_slow_owner_*`, ends unknown in just that way.
+
+A write with conditions now goes only to an heir that has answered its own canvass. That can cost it a timeout when the owner is truly dead. Giving it to no heir would cost more. An edit that is turned down,
+as for a wrong type, can still end so: edits are the writes of busy keys, which gain most from an heir, and they are seldom turned down.

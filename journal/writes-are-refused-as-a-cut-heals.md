@@ -38,3 +38,22 @@ so a change to either needs the campaigns on slow lines and floods. The scenario
 while a piece awaited its better place. The judge looked for copies with the whole range's bounds, and found none. Every other long wait of that kind was for the range across zero too.
 
 Promise 8 holds for each key there, and the simulator's judge and `check` have always allowed it. Across an internet the fault judge now asks the same of each piece, and that the pieces tile the range. On loopback it is unchanged.
+
+## One range's stall held up the rest
+
+The guess above was right. A story in the simulator has the same ring, cut and Redis deadline (`a_range_with_no_quorum_holds_up_no_other`). An owner's writes to a range whose quorum was
+cut off stayed overdue until it gave that range up, and meanwhile it put off the writes to all its others. With a central orderer, more owners have several ranges.
+A stall is now judged for each roster and ballot.
+
+| | one stall for the owner | one for each claim |
+| --- | --- | --- |
+| Seeds in which a request failed that had its quorum in reach | 10 of 16 | 0 of 48 |
+| Such requests that failed in the cut's first 4 s, worst seed | 24% | 0 |
+| Real runs of `internet-cut-half` that failed, on a busy machine | 1 of 2, by 9 requests; most, above | 2 of 8, by 1 and 2 |
+
+The simulator shows no failure at the healing, either way. A build that logged each deferral traced both real ones:
+
+- As the cut began, a claim stalled for 0.6 s or more though it kept its quorum. The entry node doubled its wait at each refusal, and its fourth, of 0.85 s, ended too near the deadline.
+- Two seconds after the healing, an owner's line had a queue of 200 ms, and its refusal took 0.6 s to arrive. The entry node's timeouts were 1.1 to 1.6 s, so it gave up with 3 s left.
+
+Both rules keep a flood's writes from ending unknown, so I left them, and the scenario stays a known issue. The first could shorten its last wait to fit. That was not tried.
