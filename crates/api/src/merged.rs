@@ -42,6 +42,11 @@ impl Merged {
 
     /// Comes to stand for the next commands too, or gives them back.
     pub fn absorb(&mut self, mut later: Merged) -> Option<Merged> {
+        // Or `revert` would undo one writer's change with the other's, and see no gap.
+        if matches!((&self.action, &later.action), (Action::Write(own), Action::Write(next)) if own.writer != next.writer)
+        {
+            return Some(later);
+        }
         match (plain(&self.action), plain(&later.action)) {
             _ if self.action.is_get() && matches!(later.action, Action::Measure(_)) => {}
             _ if self.action.is_get() && later.action.is_get() => self.action = later.action,
@@ -115,3 +120,15 @@ impl Merged {
 }
 
 const OVERFLOW: Edited = Edited::Refused(ringkeep_core::Misfit::Overflow);
+
+#[test]
+fn only_one_writers_changes_merge() {
+    for change in [Change::Put("v".into()), Change::Edit(Edit::Increment(1))] {
+        let by = |name: &str| {
+            let write =
+                Write { writer: Some(name.into()), ..Write::new("k".into(), change.clone(), Vec::new()) };
+            Merged::new((0, 0), Action::Write(write), Deadline::within(Default::default()))
+        };
+        assert_eq!(["a", "b"].map(|next| by("a").absorb(by(next)).is_none()), [true, false]);
+    }
+}
