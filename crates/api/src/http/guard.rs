@@ -120,6 +120,9 @@ async fn pass(
     // After the body, or the connection would close. Before any refusal that another copy of the write might not meet.
     first_copy?;
     let (body, arrived) = read_whole?;
+    if body.is_empty() {
+        refuse_put_with_no_length(&head)?;
+    }
     receipts::refuse_altered(&head, &body)?;
     // A read that is late undoes nothing, so its time starts now.
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
@@ -178,6 +181,17 @@ fn host_of(head: &Parts) -> Option<&[u8]> {
     authority.map(|it| it.as_str().as_bytes()).or_else(|| Some(head.headers.get(header::HOST)?.as_bytes()))
 }
 
+/// HTTP gives such a put an empty value, but its sender may only have forgotten the length, or the value.
+fn refuse_put_with_no_length(head: &Parts) -> Result<(), Refusal> {
+    let has_length =
+        [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
+    if head.method == Method::PUT && !has_length {
+        let detail = "send the value with its Content-Length, which is 0 for an empty one";
+        return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail));
+    }
+    Ok(())
+}
+
 /// What the node doesn't act on must not change a request's meaning unseen.
 fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> {
     if had_fragment {
@@ -197,12 +211,8 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
             "Idempotency-Key is for one key; give each item of a batch its idempotency_key",
         ));
     }
-    // HTTP gives such a put an empty value, but its sender may only have forgotten the length.
-    let has_length =
-        [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
-    if head.method == Method::PUT && !has_length && head.version < Version::HTTP_2 {
-        let detail = "send the value with its Content-Length, which is 0 for an empty one";
-        return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail));
+    if head.version < Version::HTTP_2 {
+        refuse_put_with_no_length(head)?;
     }
     // A request meant for the key `a?b` would reach `a`.
     if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with(keys::PATH)) {

@@ -160,6 +160,21 @@ async fn a_value_that_is_cut_off_is_not_saved() {
 }
 
 #[tokio::test]
+async fn a_put_empties_a_record_only_if_it_says_so() {
+    let ports = start(&[]);
+    let mut raw = Raw::open(&ports, &[]).await;
+    let stated = [(":authority", "localhost"), ("content-length", "0")];
+    raw.send([
+        head(1, END_STREAM, "PUT", "k"),
+        head(3, 0, "PUT", "k"),
+        frame(DATA, END_STREAM, 3, b""),
+        head_with(5, END_STREAM, "PUT", "empty", &stated),
+    ]);
+    assert_eq!(raw.outcomes(3).await, [411, 411, 201]);
+    assert_eq!(ports.archive.lock().unwrap().calls, 1);
+}
+
+#[tokio::test]
 async fn hosts_origins_fences_and_fragments_are_refused_as_in_http_1() {
     let ports = start(&[]);
     let (mut raw, local) = (Raw::open(&ports, &[]).await, (":authority", "localhost"));
