@@ -18,6 +18,20 @@ For a full trail, a member knows by its own clock when it saw the last tag that 
 The horizon is the exception. A merge takes the higher one, which may lie above the other span's young graves, so it must still be below the dates. A try that looks back over 40 s uses only the dates, as before.
 The model's `tags` scenarios run the rule for a trail's room. They have no members' memory.
 
+## In a young ring
+
+A recorded run of six real nodes had keys that refused every keyed write for 95 s. A second run got `cannot_tell` 15,088 times, and 195 of its 6,657 keyed writes had no answer in 28 s.
+A span with a grave raised its horizon as soon as it had a date, to three days ago. It then merged with a span whose owners had never lasted 47 s, and so took that one's past of zero.
+Every absent key was then above the dates, and again after each change of owner, as nothing stored a later past. The simulator's clocks begin in 1970, where three days ago is zero too.
+
+| option | verdict |
+| --- | --- |
+| Take a span's first closed tick as its past | It is a new rule of safety, for an owner that only believes itself the first. |
+| Store a past that has fallen under the horizon | Done. It ends the repeats, but not the first 47 s. |
+| **Raise no horizon until the dates reach back 330 s** | Done. No grave is due by then unless a disk is full, which shortens the wait as before. |
+
+A neighbour that has had no owner for 47 s in all that time would still cause one such spell. The first guess at a script saw nothing, as it stopped 6 s after the death, before the spans had merged.
+
 ## After all members restart
 
 Dropped notes were only in memory. Keeping 45 s of them in the record would add 400 KB to each write at 200 a second. Each member now saves a busy key's notes in a row of their own, once in 16 writes, and removes it a minute later.

@@ -96,6 +96,27 @@ fn keys_take_them_as_their_range_merges_with_one_whose_ticks_are_behind() -> Che
     })
 }
 
+/// One range has had its owner for a minute, and the other has no dates yet.
+#[test]
+fn new_keys_take_them_as_ranges_with_graves_merge_in_a_young_ring() -> Checked {
+    (0..3).try_for_each(|seed| {
+        let mut ring = ring(seed, 5)?;
+        // From 1970, a horizon would stay at zero for three days.
+        (0..5).for_each(|m| ring.world.set_wall_clock(m, 1_000_000 * SECOND));
+        let keys = Vec::from_iter(ring.keys_of(1).take(12));
+        assert!(ring.put(0, &keys[0])?.is_ok() && ring.delete(0, &keys[0])?.is_ok());
+        for _ in 0..3 {
+            ring.run_for(25 * SECOND)?;
+            ring.world.crash(2);
+            ring.world.start(2);
+        }
+        ring.settle()?;
+        ring.world.destroy(1);
+        keys[1..].iter().try_for_each(|key| put_for(&mut ring, key, 1, 3 * SECOND))?;
+        ring.finish()
+    })
+}
+
 #[test]
 fn busy_keys_take_them_straight_after_a_power_cut_and_know_a_second_try() -> Checked {
     for (seed, seconds) in [(0, 10), (1, 70), (2, 200)] {

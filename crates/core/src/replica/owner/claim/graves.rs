@@ -23,8 +23,12 @@ impl Claim {
         let (ticks, life) = (self.ticker.ticks, env.cx.config.trails.grave_life);
         let life = if self.lacks_room(env) { life.min(LIFE_WITHOUT_ROOM) } else { life };
         // The horizon is every absent key's floor, so one that leapt with the ticks would stop their tagged writes.
-        let rested =
-            self.ticker.dates.closed_before(Past::RECENT_AGE.min(life * 2 / 3), env.cx.pace.real_now());
+        let [rested, old] = [Past::RECENT_AGE, Past::OLD_AGE]
+            .map(|age| self.ticker.dates.closed_before(age.min(life * 2 / 3), env.cx.pace.real_now()));
+        // So would any, after a merge with a span that has no dates yet. In a young ring many have none.
+        if old == Tick::default() {
+            return None;
+        }
         // Ticks that are ahead run slow.
         let life = life - self.ticker.ahead_by().min(life / 2);
         let rise = (life / RISES_A_LIFE).max(RISE_MIN);

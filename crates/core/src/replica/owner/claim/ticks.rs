@@ -147,9 +147,9 @@ impl Claim {
             let is_low =
                 ticks.offered().ceiling - ticks.now() < if is_pass_due { lead * 3 / 4 } else { lead / 4 };
             let (real_now, told) = (env.cx.pace.real_now(), ticks.offered().past.recent);
-            // With no past, the next owner of a recovered range would take no tag.
-            let is_needed =
-                told < self.ticker.crowded_to || told == Tick::default() && self.roster.recovered_at != 0;
+            // With no past, the next owner of a recovered range would take no tag. Nor would one with a higher horizon.
+            let is_needed = told < self.ticker.crowded_to.max(ticks.offered().horizon)
+                || told == Tick::default() && self.roster.recovered_at != 0;
             let is_past_stale = is_needed && real_now - self.ticker.raised_at >= PAST_GAP;
             if is_low || is_past_stale || horizon.is_some() || !ticks.is_synced() {
                 let (horizon, past) = (horizon.unwrap_or_default(), self.ticker.dates.past(real_now));
