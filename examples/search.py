@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Keeps an SQLite full-text index in step with a ring. docs/changes.md explains it.
 
-    examples/search.py index.db follow --prefix books/ http://127.0.0.1:7400 http://127.0.0.1:7403
+    examples/search.py index.db follow --prefix /books/ http://127.0.0.1:7400 http://127.0.0.1:7403
     examples/search.py index.db find kokoro soseki
 
 The first run reads every record. A reply and its cursor are saved together, so a kill loses nothing.
