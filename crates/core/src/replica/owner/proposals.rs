@@ -16,7 +16,8 @@ use crate::replica::member;
 use crate::rules::Votes;
 use crate::rules::descent::{Unchosen, salt_of};
 use crate::types::{
-    Ballot, Features, Fitness, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs,
+    Ballot, Features, Fitness, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept,
+    majority, secs,
 };
 use crate::wire::{Accept, Class, Letter, Outcome, Passage, ToMember};
 
@@ -186,7 +187,9 @@ impl Proposal {
             (is_unfit(&member(seat)), env.cx.links.least_round_trip(&member(seat)))
         });
         let direct = seats.len().div_ceil(2);
-        let can_share = seats.iter().all(|seat| member(seat).supports(Features::OMISSIONS))
+        // A member whose line has just failed then takes another's vote with its own.
+        let can_share = seats.len() > majority(self.roster.seats.len())
+            && seats.iter().all(|seat| member(seat).supports(Features::OMISSIONS))
             && !seats[..direct].iter().any(|seat| is_unfit(&member(seat)));
         seats.drain(if can_share { direct } else { seats.len() }..).collect()
     }
