@@ -358,10 +358,11 @@ impl<'a> Driver<'a> {
         if std::mem::replace(&mut self.is_ring_lone, self.core.is_ring_lone()) != self.is_ring_lone {
             self.around.transport.set_ring_lone(self.is_ring_lone);
         }
-        self.around.inbox.set_ready(self.core.is_ready());
-        if self.core.is_ready() {
+        if self.core.is_ready() && self.core.can_date_writes() {
+            self.around.inbox.board.has_been_ready.store(true, std::sync::atomic::Ordering::Relaxed);
             self.around.inbox.release();
         }
+        self.around.inbox.set_ready(self.core.is_ready());
         outcome
     }
 

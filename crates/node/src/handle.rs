@@ -248,7 +248,7 @@ impl Handle {
         self.board.is_ready()
     }
 
-    /// Until it has, no peer could have shown it a pause.
+    /// For writes too. Until it has, no peer could have shown it a pause.
     pub fn has_been_ready(&self) -> bool {
         self.board.has_been_ready.load(Ordering::Relaxed)
     }

@@ -174,9 +174,7 @@ impl Board {
     }
 
     pub fn set_ready(&self, ready: bool) {
-        if self.ready.swap(ready, Ordering::Relaxed) != ready {
-            self.has_been_ready.store(true, Ordering::Relaxed);
-        }
+        self.ready.store(ready, Ordering::Relaxed);
     }
 
     pub fn report(&self) -> Report {

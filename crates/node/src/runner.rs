@@ -128,7 +128,10 @@ impl Runner {
                 Stop::Duplicate(_) => return Err(Error::Stopped(ended)),
                 Stop::LostTime => {
                     tracing::warn!("{ended}; it starts a new run");
-                    inbox.hold(RENEWAL_MAX);
+                    // Otherwise the next run could not tell how long these have waited.
+                    if life.ring_time.is_some() {
+                        inbox.hold(RENEWAL_MAX);
+                    }
                     let Some(next) =
                         while_down(inbox, &mut stop, Failure::Unavailable, life.renew(disk)).await
                     else {

@@ -1,8 +1,9 @@
 //! Writes are dated on a clock that peers keep, so a machine whose own stands still or is slewed begins none late.
 
+use ringkeep_core::wire::ring::OverlayMessage::{Part, Pulled};
 use ringkeep_core::wire::{self, Reply, ToOwner};
 use ringkeep_core::{Failure, Features, Message};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Clocks, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ENTRY: usize = 0;
 const OWNER: usize = 2;
@@ -229,6 +230,74 @@ fn members_of_0_3_0_that_restart_in_turn_refuse_no_later_write() -> Checked {
     Ok(())
 }
 
+/// Its table is slow to come, or on odd seeds the first readings of its peers' clocks.
+#[test]
+fn an_upgraded_member_refuses_no_write_once_it_is_ready() -> Checked {
+    for seed in 0..6 {
+        let (mut ring, _) = ring_with(seed, 0..12, Settings { trails_from: None, ..Settings::default() })?;
+        let keys: Vec<String> = (1..12).map(|owner| ring.keys_of(owner).next().unwrap()).collect();
+        go_back_to_0_3_0(&mut ring, 0..12 - seed as usize / 2)?;
+        ring.world.crash(ENTRY);
+        ring.world.machines[ENTRY].lacks = Features(0);
+        ring.world.start(ENTRY);
+        match seed % 2 {
+            0 => ring.world.screen([ENTRY], is!(Overlay(Part { .. } | Pulled(_)))),
+            _ => {
+                ring.world.screen([ENTRY], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })))
+            }
+        }
+        let mut puts = Vec::new();
+        for step in 0..1000 {
+            ring.run_for(10 * MS)?;
+            if ring.world.machines[ENTRY].is_ready() {
+                puts.extend(keys.iter().map(|key| ring.begin_write(ENTRY, key, true)));
+                break;
+            } else if step == 150 {
+                let held = ring.world.lift_snares();
+                ring.world.deliver(held);
+            }
+        }
+        ring.world.lift_snares();
+        let failures: Vec<_> = ring.wait_for(&puts)?.into_iter().map(Result::err).collect();
+        assert_eq!(failures, [None; 11], "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The answers to a poll that it has forgotten come only now, and tell the time that it has gone back to.
+#[test]
+fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
+    for seed in 0..4 {
+        let story = || {
+            let (mut ring, key) = ring_for_0_3_0(seed)?;
+            go_back_to_0_3_0(&mut ring, OWNER..OWNER + 1)?;
+            let gateway = add_gateway(&mut ring);
+            ring.run_for(30 * SECOND)?;
+            ring.begin_write(gateway, &key, true);
+            ring.run_for(MS)?;
+            Ok((ring, key, gateway))
+        };
+        let (mut ring, key, gateway) = story()?;
+        ring.world.snare([gateway], is!(Time(_)));
+        ring.run_for(500 * MS)?;
+        let forgotten = ring.world.lift_snares();
+        ring.world.pause(gateway);
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        let newer = ring.version(ENTRY, &key)?;
+        ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
+        ring.world.snare([gateway], is!(Time(_)));
+        ring.await_snared(gateway)?;
+        ring.world.deliver(forgotten);
+        ring.world.screen([gateway], is!(Time(_)));
+        ring.run_for(5 * SECOND)?;
+        ring.world.lift_snares();
+        ring.run_for(10 * SECOND)?;
+        assert_eq!(ring.version(ENTRY, &key)?, newer, "seed {seed}");
+    }
+    Ok(())
+}
+
 fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
     for m in machines {
         ring.world.crash(m);
@@ -308,6 +377,44 @@ fn a_write_that_waited_before_a_clock_was_set_is_refused() -> Checked {
         freeze_with_a_put(&mut ring, &[gateway], &key)?;
         ring.run_for(15 * SECOND)?;
         assert!(ring.version(OWNER, &key)?.is_none() && ring.put(gateway, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// It restarts behind a cut. On some seeds its wall clock is ahead of the ring's by more than the pause.
+#[test]
+fn a_restarted_member_dates_no_write_by_its_wall_clock() -> Checked {
+    for seed in 0..16 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        ring.world.crash(ENTRY);
+        ring.world.cuts.push(Cut::Apart(vec![ENTRY]));
+        ring.world.start(ENTRY);
+        ring.run_for([MS, 6 * SECOND][seed as usize % 2])?;
+        ring.world.freeze(ENTRY);
+        ring.begin_write(ENTRY, &key, true);
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.put(OWNER, &key)?.is_ok());
+        let newer = ring.version(OWNER, &key)?;
+        ring.world.cuts.clear();
+        ring.world.resume(ENTRY);
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert_eq!(ring.put(ENTRY, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stopped_ring_can_be_started_one_ready_node_after_another() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        (0..6).for_each(|m| ring.world.crash(m));
+        for m in 0..6 {
+            ring.world.start(m);
+            ring.run_for(6 * SECOND)?;
+            assert!(ring.world.machines[..=m].iter().all(|it| it.is_ready()), "seed {seed}, after {m}");
+        }
+        assert_eq!(ring.put(ENTRY, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
 }

@@ -32,7 +32,9 @@ pub(crate) struct Due {
 pub(crate) struct RingClock {
     /// The ring's time less the driver's, in microseconds. It wraps.
     offset: Option<u64>,
-    /// When it may first date a write, once it is set. Until then, its corrections are no sign that time was missed.
+    /// Until it is, its corrections are no sign that time was missed.
+    is_set: bool,
+    /// When it may first date a write.
     dates_from: Option<RealTime>,
     /// The latest time that two hosts have agreed on. One wild clock can't have made it up.
     seconded: Option<RingTime>,
@@ -68,18 +70,21 @@ impl RingClock {
     }
 
     pub fn is_set(&self) -> bool {
-        self.dates_from.is_some()
+        self.is_set
     }
 
-    pub fn set(&mut self, dates_from: RealTime) {
+    pub fn set(&mut self) {
+        self.is_set = true;
+    }
+
+    /// Lets it date writes from then on. Whatever is to show a pause for the first of them must be in place by now.
+    pub fn open(&mut self, dates_from: RealTime) {
+        self.set();
         self.dates_from.get_or_insert(dates_from);
     }
 
-    /// Returns false if it may have dated a write already.
-    pub fn put_off_dating(&mut self, now: RealTime, until: RealTime) -> bool {
-        let is_early = self.dates_from.is_none_or(|from| now < from);
-        self.dates_from = self.dates_from.map(|from| if is_early { from.max(until) } else { from });
-        is_early
+    pub fn is_open(&self) -> bool {
+        self.dates_from.is_some()
     }
 
     /// Whether any pause that a write now in hand has waited through could be seen.
@@ -148,7 +153,8 @@ impl RingClock {
     }
 
     pub fn resume(&mut self, time: RingTime, now: RealTime) {
-        (self.offset, self.dates_from) = (Some(time.0.wrapping_sub(now.as_micros())), Some(now));
+        self.offset = Some(time.0.wrapping_sub(now.as_micros()));
+        self.open(now);
     }
 
     /// Puts it forward by so many microseconds, or back.

@@ -159,7 +159,7 @@ impl Node {
                 self.follow(|feed, env| feed.handle_polled(env, from, tag, reply));
             }
             Message::Entry(message) => {
-                let Some(message) = self.timekeeper.screen(&mut self.cx, &self.ring, from, message) else {
+                let Some(message) = self.timekeeper.screen(&self.cx, &self.ring, from, message) else {
                     return;
                 };
                 if let ToEntry::Report(report) = &message {

@@ -160,9 +160,9 @@ impl Node {
         self.cx.set_wall_clock(Mark(since_1970.as_micros() as u64));
     }
 
-    /// The time on the ring's clock, once peers have set this node's.
+    /// The time on the ring's clock, once the node dates writes by it.
     pub fn ring_time(&self) -> Option<RingTime> {
-        self.cx.ring_clock.if_set(self.cx.pace.real_now())
+        self.can_date_writes().then(|| self.cx.ring_clock.at(self.cx.pace.real_now()))
     }
 
     /// Its readings of nodes of 0.3.0, by which the next run can tell what time this one missed.
@@ -393,10 +393,15 @@ impl Node {
         self.cx.modes
     }
 
-    /// Whether the node takes requests for any key.
+    /// Whether peers could show any pause that a write has waited through. Until then the node takes none.
+    pub fn can_date_writes(&self) -> bool {
+        self.cx.ring_clock.can_date(self.cx.pace.real_now())
+    }
+
+    /// Whether the node takes requests for any key, or lacks only a peer. A script may wait for that to start the next.
     pub fn is_ready(&self) -> bool {
         self.ring.is_joined()
-            && self.cx.ring_clock.can_date(self.cx.pace.real_now())
+            && (self.can_date_writes() || self.timekeeper.is_stranded(&self.cx, &self.ring))
             && self.replica.lineage().is_some()
             && self.replica.departure().is_none()
     }

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
 use crate::ring::Overlay;
-use crate::types::{Features, Id, Peer, Sender, kept, ms, secs};
+use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
 use crate::wire::{Outcome, RingTime, Submit, ToEntry, ToOwner};
 
 /// So many successors are read in each poll. With the node itself, two of them outvote one wild clock.
@@ -24,7 +24,7 @@ const SEARCHED: usize = 256;
 const SEARCHED_IDLY: usize = 8;
 const SEARCH_INTERVAL: Duration = ms(250);
 /// By then, a new run knows which nodes there are.
-const TABLE_TIME: Duration = secs(10);
+pub(super) const TABLE_TIME: Duration = secs(10);
 const HELD_MAX: usize = 4096;
 
 #[derive(Clone, Debug)]
@@ -34,6 +34,8 @@ pub struct Stopwatch {
     offset: u64,
     /// It has kept time with this node for the whole life of any write that arrives from then on.
     vouches_from: RealTime,
+    /// Its first reading was so long on its way that the next could find it off, so it is started once more.
+    is_rough: bool,
 }
 
 #[derive(Default)]
@@ -41,7 +43,7 @@ pub(super) struct Stopwatches {
     /// In ID order.
     pub all: Vec<Stopwatch>,
     /// The last poll's questions, by their serials.
-    asked: BTreeMap<u64, Peer>,
+    asked: BTreeMap<u64, (Peer, RealTime)>,
     /// When the youngest began to vouch, with the time missed added.
     pub all_vouch_from: RealTime,
     search_from: Id,
@@ -69,19 +71,31 @@ impl Stopwatches {
         Some(&self.all[self.place(peer.id()).ok()?]).filter(|it| it.peer.boot == peer.boot)
     }
 
+    fn running(&self, cx: &Context, peer: &Peer) -> Option<&Stopwatch> {
+        self.of(peer).filter(|it| !it.is_rough || cx.ring_clock.is_open())
+    }
+
+    fn is_needed_by(&self, cx: &Context, peer: &Peer) -> bool {
+        !peer.supports(Features::RING_CLOCK) && !cx.is_me(peer) && self.running(cx, peer).is_none()
+    }
+
+    /// Whether every live node of 0.3.0 that is known has one.
+    pub fn are_all_running(&self, cx: &Context, ring: &Overlay) -> bool {
+        !ring.listed_within(Span::ALL).chain(&ring.successors()).any(|peer| self.is_needed_by(cx, peer))
+    }
+
+    /// Keeps only those of some nodes. The others must be started again.
+    pub fn keep(&mut self, is_kept: impl Fn(Id) -> bool) {
+        self.all.retain(|it| is_kept(it.peer.id()));
+    }
+
     /// Some nodes of 0.3.0 that have none yet.
     pub fn unstarted(&mut self, cx: &Context, ring: &Overlay) -> Vec<Peer> {
-        let is_set = cx.ring_clock.is_set();
-        if !is_set && self.all.len() >= SEARCHED {
-            return Vec::new();
-        }
-        let count = if self.all.is_empty() && is_set { SEARCHED_IDLY } else { SEARCHED };
+        let count = if self.all.is_empty() && cx.ring_clock.is_open() { SEARCHED_IDLY } else { SEARCHED };
         let successors = ring.successors();
         let listed: Vec<&Peer> = ring.clockwise(self.search_from).take(count).collect();
         self.search_from = listed.last().map_or(cx.me.id(), |peer| peer.id()).next();
-        let needs_one =
-            |it: &&Peer| !it.supports(Features::RING_CLOCK) && !cx.is_me(it) && self.of(it).is_none();
-        listed.into_iter().chain(&successors).filter(needs_one).cloned().collect()
+        listed.into_iter().chain(&successors).filter(|peer| self.is_needed_by(cx, peer)).cloned().collect()
     }
 
     /// Whether a poll is wanted now, so that a newcomer's runs before a write needs it.
@@ -98,7 +112,7 @@ impl Stopwatches {
         is_found
     }
 
-    /// Those to read in any poll. Until the clock is set that is all of them, since its steps put every one out.
+    /// Those to read in any poll.
     pub fn due(&mut self, cx: &Context, ring: &Overlay) -> Vec<Peer> {
         let mut due: Vec<Peer> = Vec::new();
         for peer in ring.successors().into_iter().filter(|peer| self.of(peer).is_some()) {
@@ -106,14 +120,14 @@ impl Stopwatches {
                 due.push(peer);
             }
         }
-        let count = if cx.ring_clock.is_set() { REGULARS + IN_TURN - due.len() } else { usize::MAX };
+        let count = REGULARS + IN_TURN - due.len();
         let (last, next) = self.all.split_at(self.place(self.turn_from).unwrap_or_else(|at| at));
         for peer in next.iter().chain(last).take(count).map(|it| it.peer.clone()).collect::<Vec<_>>() {
             self.turn_from = peer.id().next();
             let is_there = ring.latest(cx, &peer).boot == peer.boot
                 && (ring.record(peer.id()).is_some() || cx.pace.real_now() < self.unknown_go_at);
             if !is_there {
-                self.all.retain(|it| it.peer.id() != peer.id());
+                self.keep(|id| id != peer.id());
             } else if ring.dead_since(peer.id()).is_none() {
                 due.push(peer);
             }
@@ -127,25 +141,23 @@ impl Stopwatches {
 
     pub fn ask(&mut self, cx: &mut Context, peer: &Peer) {
         let serial = cx.next_serial();
-        self.asked.insert(serial, peer.clone());
+        self.asked.insert(serial, (peer.clone(), cx.pace.real_now()));
         let question = Submit::clock_question(serial, (peer.boot, peer.incarnation), peer.id());
         cx.send(&peer.contact, ToOwner::Submit(question));
     }
 
     /// The time that a stopwatch shows, if this is its answer, and whether it was running already.
-    pub fn read(&mut self, cx: &mut Context, from: &Sender, message: &ToEntry) -> Option<(RingTime, bool)> {
+    pub fn read(&mut self, cx: &Context, from: &Sender, message: &ToEntry) -> Option<(RingTime, bool)> {
         let ToEntry::Outcome { serial, outcome: Outcome::Expired { clock } } = *message else { return None };
-        let peer = self.asked.remove(&serial).filter(|peer| peer.boot == from.boot)?;
-        if let Some(watch) = self.of(&peer) {
+        let (peer, asked_at) = self.asked.remove(&serial).filter(|(peer, _)| peer.boot == from.boot)?;
+        if let Some(watch) = self.running(cx, &peer) {
             return Some((RingTime(clock.wrapping_add(watch.offset)), true));
         }
         let time = cx.ring_clock.at(cx.pace.real_now());
-        let now = cx.pace.real_now();
-        let precedes_writes =
-            self.all.len() < SEARCHED && cx.ring_clock.put_off_dating(now, now + cx.config.drain_time);
-        cx.wake_after(cx.config.drain_time);
-        let vouches_from = if precedes_writes { RealTime::default() } else { first_unborn(cx) };
-        let watch = Stopwatch { peer, offset: time.0.wrapping_sub(clock), vouches_from };
+        let is_rough =
+            self.of(&peer).is_none() && time.lead_over(cx.ring_clock.at(asked_at)) > LEAD_UNHEEDED_MICROS / 2;
+        let watch =
+            Stopwatch { peer, offset: time.0.wrapping_sub(clock), vouches_from: first_unborn(cx), is_rough };
         self.all_vouch_from = watch.vouches_from;
         match self.place(from.id()) {
             Ok(at) => self.all[at] = watch,
@@ -205,5 +217,5 @@ impl Stopwatches {
 /// A write that arrives from then on has waited through no pause that is now over.
 fn first_unborn(cx: &Context) -> RealTime {
     let drained_at = cx.pace.real_now() + cx.ring_clock.missed + cx.config.drain_time;
-    if cx.ring_clock.is_set() { drained_at } else { RealTime::default() }
+    if cx.ring_clock.is_open() { drained_at } else { RealTime::default() }
 }

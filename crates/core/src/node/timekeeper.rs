@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::stopwatches::Stopwatches;
+use super::stopwatches::{Stopwatches, TABLE_TIME};
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
@@ -35,6 +35,8 @@ const PATIENCE: Duration = secs(1);
 const SETTING_TIME: Duration = secs(2);
 /// For so long after the table has grown, a peer with another time may speak for the other side of a cut.
 const MEETING_TIME: Duration = secs(10);
+/// A member that has met nobody for so long is the first of its ring to start, or is cut off.
+const STRANDED_TIME: Duration = secs(5);
 const HOSTS_ASKED: usize = 5;
 /// Clocks that may be this close agree.
 const TOLERANCE_MICROS: i64 = 100_000;
@@ -114,12 +116,15 @@ pub(super) struct Timekeeper {
     witnesses: Vec<Witness>,
     reach: Reach,
     pub stopwatches: Stopwatches,
-    /// This poll has started one. The clock is set after a poll that finds no more, so that they vouch for any write.
-    has_started_any: bool,
+    started: RealTime,
+    set_at: Option<RealTime>,
     nonce: u32,
     began: Option<RealTime>,
-    /// The size of the table then.
+    /// The size of the table then, and whether it was whole.
     ring_len: usize,
+    had_table: bool,
+    /// Whether the node held ranges then.
+    is_member: bool,
     meeting_ends: RealTime,
     random_due: RealTime,
     agreed_since: Option<RealTime>,
@@ -133,10 +138,13 @@ impl Timekeeper {
             witnesses: Vec::new(),
             reach: Reach::One,
             stopwatches: Stopwatches::default(),
-            has_started_any: false,
+            started: cx.pace.real_now(),
+            set_at: None,
             nonce: 0,
             began: None,
             ring_len: 0,
+            had_table: false,
+            is_member: false,
             meeting_ends: RealTime::default(),
             random_due: RealTime::default(),
             agreed_since: None,
@@ -170,8 +178,22 @@ impl Timekeeper {
         cx.ring_clock.follow(standing, cx.pace.real_now());
         if cx.ring_clock.missed != missed {
             self.witnesses.clear();
+            self.drop_upset_stopwatches(cx);
             cx.ring_clock.wants_check = true;
         }
+    }
+
+    /// After a step, those that the poll has not read may be off. Until the clock is open it costs no write to start again.
+    fn drop_upset_stopwatches(&mut self, cx: &Context) {
+        if !cx.ring_clock.is_open() {
+            self.stopwatches
+                .keep(|id| self.witnesses.iter().any(|it| it.peer.id() == id && it.answer.is_some()));
+        }
+    }
+
+    /// Whether the node has waited long enough for a peer to count as started without one.
+    pub fn is_stranded(&self, cx: &Context, ring: &Overlay) -> bool {
+        is_alone(cx, ring) && cx.pace.real_now() >= self.started + STRANDED_TIME
     }
 
     fn note_answer(&mut self, cx: &Context, from: &Sender, time: RingTime, is_set: bool) {
@@ -195,13 +217,12 @@ impl Timekeeper {
     /// Gives a message back, unless it is a reading of the clock of a node of 0.3.0.
     pub fn screen(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         ring: &Overlay,
         from: &Sender,
         message: ToEntry,
     ) -> Option<ToEntry> {
         if let Some((time, was_running)) = self.stopwatches.read(cx, from, &message) {
-            self.has_started_any |= !was_running;
             self.note_answer(cx, from, time, was_running && cx.ring_clock.is_set());
             return None;
         }
@@ -228,7 +249,8 @@ impl Timekeeper {
         }
         let Some(first_asked_at) = self.witnesses.first().map(|it| it.asked_at) else { return Vec::new() };
         let (answers, age) = (self.answers().count(), self.age(now));
-        let is_overdue = |it: &Witness| self.is_urgent(cx) && age >= cx.links.timeout_for(&it.peer);
+        let is_awaited = self.is_urgent(cx) || self.is_asking_fellows_to_set(cx);
+        let is_overdue = |it: &Witness| is_awaited && age >= cx.links.timeout_for(&it.peer);
         if age < PATIENCE && !self.witnesses.iter().all(|it| it.answer.is_some() || is_overdue(it)) {
             return Vec::new();
         }
@@ -244,6 +266,7 @@ impl Timekeeper {
             self.ask_fellows(cx, ring, slots);
         } else if answers > 0 {
             let vouched = self.conclude(cx);
+            self.open_if_due(cx, ring);
             let readings = self.stopwatches.release(first_asked_at);
             for (from, _) in &readings {
                 cx.clocks.vouch((from.id(), from.boot), |id| vouched.get(&id).copied());
@@ -264,9 +287,30 @@ impl Timekeeper {
         cx.ring_clock.is_set() && (cx.ring_clock.holds_writes() || self.stopwatches.holds_any())
     }
 
+    /// Such a member holds the writes to its own ranges meanwhile.
+    fn is_asking_fellows_to_set(&self, cx: &Context) -> bool {
+        !cx.ring_clock.is_set() && self.is_member
+    }
+
+    /// No stopwatch vouches for a write that is older than itself, so the first write waits until they all run.
+    fn open_if_due(&mut self, cx: &mut Context, ring: &Overlay) {
+        if !cx.ring_clock.is_set() || cx.ring_clock.is_open() {
+            return;
+        }
+        let now = cx.pace.real_now();
+        let may_be_mixed = !cx.config.begins_trails || !self.stopwatches.all.is_empty();
+        if now >= *self.set_at.get_or_insert(now) + TABLE_TIME
+            || (self.had_table || !may_be_mixed) && self.stopwatches.are_all_running(cx, ring)
+        {
+            cx.ring_clock.open(now + cx.config.drain_time);
+            cx.wake_after(cx.config.drain_time);
+        }
+    }
+
     fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
         let (now, is_urgent) = (cx.pace.real_now(), self.is_urgent(cx));
-        let (age, is_sure) = (self.age(now), cx.ring_clock.sure_error(now).is_some());
+        let age = self.age(now);
+        let is_sure = cx.ring_clock.is_open() && cx.ring_clock.sure_error(now).is_some();
         let is_joinable = |peer: &&Peer| {
             is_sure
                 && !is_urgent
@@ -279,34 +323,38 @@ impl Timekeeper {
         let neighbour = ring.successor().filter(is_joinable).cloned();
         let interval = match is_sure {
             _ if is_urgent => URGENT_INTERVAL,
-            _ if cx.ring_clock.wants_check || !cx.ring_clock.is_set() => WANTED_INTERVAL,
+            _ if cx.ring_clock.wants_check || !cx.ring_clock.is_open() => WANTED_INTERVAL,
             true if neighbour.is_some() => JOINED_INTERVAL,
             true => CHECK_INTERVAL,
             false => UNSURE_INTERVAL,
         };
+        // Only in the simulator.
+        let plays_0_3_0 = !cx.me.supports(Features::RING_CLOCK);
         if !ring.is_joined() {
             return;
-        } else if ring.successor().is_none_or(|peer| cx.is_me(peer)) || !cx.me.supports(Features::RING_CLOCK)
-        {
-            // Nobody could show it a pause, or it plays release 0.3.0 in the simulator.
-            if !cx.ring_clock.is_set() {
-                // A member that restarts is alone for a moment, and needs its stopwatches before its first write.
-                let mut seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
-                let is_mixed = seats.any(|seat| !cx.is_me(seat) && !seat.supports(Features::RING_CLOCK));
-                let wait = if is_mixed { cx.config.drain_time } else { Duration::ZERO };
-                cx.ring_clock.set(now + wait);
+        } else if is_alone(cx, ring) || plays_0_3_0 {
+            // A member that restarts is alone too, but its fellows may be saving writes, on a time that it doesn't know.
+            let is_whole_ring = || cx.is_lone() || slots.holds_all_alone() || !kept("a-member-asks-the-time");
+            if !cx.ring_clock.is_open() && (plays_0_3_0 || is_whole_ring()) {
+                cx.ring_clock.open(now);
             }
             return cx.ring_clock.note_poll(now, true);
         } else if age < interval {
             return;
         }
-        (self.began, self.nonce, self.ring_len) = (Some(now), self.rng.u32(..), ring.listed_peer_count());
+        // The generator goes back with the node's memory, and an answer from before would bear the old time out.
+        self.nonce = self.rng.u32(..) ^ if kept("a-poll-draws-on-noise") { cx.noise as u32 } else { 0 };
+        (self.began, self.ring_len) = (Some(now), ring.listed_peer_count());
         (self.reach, cx.ring_clock.wants_check) = (if is_sure { Reach::One } else { Reach::Several }, false);
-        self.has_started_any = false;
+        (self.had_table, self.is_member) = (ring.is_table_filled(), slots.holds_any());
         self.stopwatches.begin_poll();
         match neighbour {
             Some(peer) => self.ask(cx, peer),
             None => self.ask_at_random(cx, ring),
+        }
+        if self.is_asking_fellows_to_set(cx) {
+            self.reach = Reach::Fellows;
+            self.ask_fellows(cx, ring, slots);
         }
         let (vouchers, unstarted) =
             (self.stopwatches.vouchers(cx, ring), self.stopwatches.unstarted(cx, ring));
@@ -400,22 +448,25 @@ impl Timekeeper {
 
     /// Returns the earliest write that each witness vouches for.
     fn conclude(&mut self, cx: &mut Context) -> BTreeMap<Id, RealTime> {
+        // If most of its fellows have no time either, there is none to wait for.
+        let has_heard_most =
+            self.is_asking_fellows_to_set(cx) && 2 * self.answers().count() >= self.witnesses.len();
         let correction = if self.reach > Reach::One { self.correction(cx) } else { 0 };
         let agreeing = self.seconders(cx).filter(|it| it.lead.error_after(correction).is_some());
         let seconded = agreeing.min_by_key(|it| it.lead.most - it.lead.least).map(|it| it.time);
+        if correction.abs() > LEAD_UNHEEDED_MICROS / 2 {
+            self.drop_upset_stopwatches(cx);
+        }
         let (now, clock) = (cx.pace.real_now(), &mut cx.ring_clock);
         clock.correct(correction, now);
         let is_agreed =
             correction.abs() <= TOLERANCE_MICROS && self.voters().any(|it| it.lead.error_after(0).is_some());
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
-        let was_set = clock.is_set();
-        let is_settled = self.voters().any(|it| it.is_set)
-            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME);
-        let has_stopwatches = self.witnesses.iter().any(|it| !it.peer.supports(Features::RING_CLOCK));
-        let upsets_stopwatches =
-            self.has_started_any || has_stopwatches && correction.abs() > TOLERANCE_MICROS;
-        if is_settled && !upsets_stopwatches {
-            clock.set(now + cx.config.drain_time);
+        if has_heard_most
+            || self.voters().any(|it| it.is_set)
+            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME)
+        {
+            clock.set();
         }
         clock.note_poll(self.witnesses[0].asked_at, self.reach == Reach::Fellows);
         // Neither host's clock need be past the other's.
@@ -444,9 +495,10 @@ impl Timekeeper {
             };
             vouched.extend(earliest.map(|due| (peer.id(), due)));
         }
-        if !was_set && cx.ring_clock.is_set() {
-            cx.wake_after(cx.config.drain_time);
-        }
         vouched
     }
+}
+
+fn is_alone(cx: &Context, ring: &Overlay) -> bool {
+    ring.successor().is_none_or(|peer| cx.is_me(peer))
 }

@@ -85,9 +85,12 @@ impl Table {
 
     /// Takes in the next two shards, if they will fit with room to spare.
     pub fn widen(&mut self) {
-        let is_filled = !(0..=u8::MAX).any(|shard| self.is_filling(shard));
         let expected = self.len + 3 * self.len.div_ceil(self.reach.max(1));
-        self.reach += usize::from(self.reach < REACH_ALL && is_filled && expected < self.capacity);
+        self.reach += usize::from(self.reach < REACH_ALL && self.is_filled() && expected < self.capacity);
+    }
+
+    pub fn is_filled(&self) -> bool {
+        !(0..=u8::MAX).any(|shard| self.is_filling(shard))
     }
 
     /// News goes by others' tables, which past the cap may not list this node.

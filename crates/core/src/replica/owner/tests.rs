@@ -33,7 +33,7 @@ impl Case {
     fn bidding_under(roster: Roster) -> Case {
         let mut case = Case { bench: Bench::new(), owner: Owner::default(), sent: Vec::new() };
         let (env, holding) = (&mut case.bench.env(), Holding::new(roster, false));
-        env.cx.ring_clock.set(env.cx.pace.real_now());
+        env.cx.ring_clock.open(env.cx.pace.real_now());
         env.archive.join(env.disk, Lineage(1));
         env.disk.slots.set(Span::ALL, Slot::Held(holding.clone()));
         case.owner.claim(env, holding.route(Span::ALL));

@@ -102,8 +102,9 @@ fn has_sealed_an_earlier_run(env: &Env) -> bool {
     seals.any(|next| next.vote_of(&env.cx.me).is_some_and(|vote| !vote.fresh))
 }
 
+/// Only the noise does not go back with the node's memory.
 fn nonce(cx: &Context) -> u32 {
-    run_of(cx.me.boot) ^ cx.now.0 as u32
+    run_of(cx.me.boot) ^ (cx.now.0 ^ cx.noise.rotate_left(16)) as u32
 }
 
 impl Rollback {

@@ -89,6 +89,11 @@ impl View {
         self.table.within(span).flatten()
     }
 
+    /// Whether the table lists every live node that it is meant to.
+    pub fn is_table_filled(&self) -> bool {
+        self.table.is_filled()
+    }
+
     /// The table's peers. Cheap.
     pub fn listed_peer_count(&self) -> usize {
         self.table.len()
