@@ -98,7 +98,7 @@ impl Trial {
         }
         let mut broken = BTreeMap::<_, Vec<&Record>>::new();
         for record in &self.history.records {
-            if let Some(promise) = self.timeline.broken_by(record) {
+            if let Some(promise) = self.timeline.broken_by(record, &self.history.records) {
                 broken.entry(promise).or_default().push(record);
             }
         }
