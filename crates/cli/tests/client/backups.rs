@@ -478,6 +478,23 @@ fn an_export_over_a_slow_line_ends() {
 }
 
 #[test]
+fn a_count_resumes_from_its_checkpoint_and_from_no_other() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 900)).exits(0);
+    let (count, half) = ("count --retry-for 2 --checkpoint mark", Id(u128::MAX / 2));
+    node.world().lost_from = Some(half);
+    shell.run(count).exits(2);
+    shell.run(&format!("{count} --prefix k")).exits(2).says("another ring or prefix");
+    // Only a count that resumes does without the first IDs.
+    node.world().lost_from = Some(Id::MIN);
+    node.world().lost_to = Some(Id::MIN);
+    assert_eq!(shell.run(count).exits(0).text().trim(), "900");
+    assert!(!shell.path("mark").exists());
+    shell.write("mark", "some other file");
+    shell.run(&format!("{count} --restart")).exits(2).says("not a checkpoint");
+}
+
+#[test]
 fn count_gives_the_number_of_live_records() {
     let ring = Ring::start(3);
     let shell = &ring.shell;
