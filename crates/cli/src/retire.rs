@@ -129,5 +129,10 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
     }
     say!("If the key was stolen, retire any key that you don't know, and for any such invitation run");
     say!("  ringkeep revoke invitation ID --shut-out-nodes");
+    if id == signer.authority.ring().founder() {
+        say!(
+            "One that you never wrote is the founder's own, which `init` made. /v1/invitations lists each one's nodes."
+        );
+    }
     Ok(())
 }

@@ -113,7 +113,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             &json!({ "recovered": recovered, "still_lost": no_quorum, "awaiting_hosts": awaiting_hosts }),
         )?;
     } else {
-        print_lines(&outcome(recovered.len(), &check))?;
+        print_lines(&outcome(recovered.len(), &check, is_wanted))?;
     }
     Ok(if check.serves_every_range() { Exit::Done } else { Exit::Problems })
 }
@@ -266,7 +266,7 @@ async fn give(client: &Client, authority: &Authority, orders: Vec<RecoveryOrder>
     results.into_iter().collect()
 }
 
-fn outcome(recovered: usize, check: &Check) -> Vec<String> {
+fn outcome(recovered: usize, check: &Check, is_wanted: impl Fn(&&LostRange) -> bool) -> Vec<String> {
     let summary = format!("Recovered {}", count(recovered as u64, "range"));
     if check.serves_every_range() {
         return vec![match recovered {
@@ -288,7 +288,10 @@ fn outcome(recovered: usize, check: &Check) -> Vec<String> {
                 .into(),
         );
     }
-    if check.no_quorum.iter().any(|range| !can_be_seated(check, range)) {
+    if !check.no_quorum.iter().all(|range| is_wanted(&range)) {
+        lines.push("With --intact, a range that has no intact majority is left alone. Bring back the nodes that it waits for.".into());
+    }
+    if check.no_quorum.iter().filter(is_wanted).any(|range| !can_be_seated(check, range)) {
         lines.push("A range is recovered onto three hosts. Add nodes that have room, on other hosts, and run this again.".into());
     }
     if !check.awaiting_hosts.is_empty() {

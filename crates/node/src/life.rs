@@ -42,7 +42,6 @@ pub struct Link {
     pub transport: Transport,
     /// A seed that it has just greeted.
     pub seed: Option<Contact>,
-    replicas: u8,
     lineage: Option<Lineage>,
     machine: u64,
     is_read_only: bool,
@@ -93,7 +92,7 @@ impl Life {
         };
         let is_loopback = advertise.unwrap_or(listen).ip().is_loopback();
         let upload_cap = self.args.max_upload.or((!is_loopback).then_some(UPLOAD_DEFAULT));
-        let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
+        let machine = machine::fingerprint(identity.ring());
         let is_read_only = identity.is_read_only();
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
         let config = TransportConfig {
@@ -106,7 +105,7 @@ impl Life {
         };
         let transport = Transport::bind(config)
             .map_err(|cause| Error::Listen { addr: self.args.listen.clone(), cause })?;
-        Ok(Link { transport, seed: None, replicas, lineage, machine, is_read_only, upload_cap })
+        Ok(Link { transport, seed: None, lineage, machine, is_read_only, upload_cap })
     }
 
     fn config(&self, link: &Link) -> Config {
@@ -120,7 +119,7 @@ impl Life {
             intake: Intake::Open,
             profile: Some(Profile { zone: self.args.zone.as_deref().map(Into::into), ..Profile::default() }),
         };
-        let mut defaults = Config::new(me, link.replicas, fastrand::u64(..));
+        let mut defaults = Config::new(me, link.transport.replicas(), fastrand::u64(..));
         defaults.tuning.lanes = if self.args.gateway { crate::crew::lanes() } else { 0 };
         let table_capacity = self.args.table_capacity.unwrap_or(defaults.table_capacity);
         Config {

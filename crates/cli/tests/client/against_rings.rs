@@ -151,6 +151,22 @@ fn tls_needs_the_right_certificate_and_skips_the_proxy_on_loopback() {
 }
 
 #[test]
+fn a_node_whose_certificate_is_an_authoritys_is_named_as_the_cause() {
+    let http = free_address();
+    let shell = Shell::new(format!("https://{http}"));
+    let (key, mut params) =
+        (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap());
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    shell.write("cert", params.self_signed(&key).unwrap().pem());
+    shell.write("key", key.serialize_pem());
+    shell.run("init --data n0 --replicas 1").exits(0);
+    let ports = format!("--listen {} --http {http} --resp off", free_address());
+    let _node = shell.spawn(&format!("node --data n0 {ports} --tls-cert cert --tls-key key"));
+    wait_until("the node listened", || std::net::TcpStream::connect(&http).is_ok());
+    shell.run("status --ca-file cert").exits(2).says("CA:FALSE");
+}
+
+#[test]
 fn a_read_only_node_stores_and_serves_but_takes_no_write() {
     let mut ring = Ring::start(3);
     ring.shell.run("invite --data node0 --out invitation --read-only").exits(0).says("read-only");

@@ -146,6 +146,7 @@ fn a_replacement_key_governs_the_ring_and_the_retired_one_does_not() {
     assert!(outsider.terminate().success());
     let told = place.ok(&format!("authority retire {old} --data second {at}"));
     assert!(told.contains("  2 in the ring") && told.contains("  1 in the ring"), "{told}");
+    assert!(told.contains("the founder's own"), "{told}");
     let lapsed = place.spawn(&gateway, "lapsed");
     place.until("the gateway is refused", || place.read("lapsed.log").contains("this node was revoked"));
     let told = String::from_utf8(place.run(&format!("status {}", place.at(4))).stdout).unwrap();

@@ -35,6 +35,9 @@ fn a_lone_node_admits_members_once_it_is_raised_and_its_records_then_outlive_it(
     });
     ring.extend([1, 2].map(|node| place.node(node)));
     place.settle(0..3);
+    for log in ["node1.log", "node2.log"].map(|log| place.read(log)) {
+        assert!(!log.contains("once `ringkeep check` passes"), "a newcomer asks for the raise again: {log}");
+    }
     drop(ring.remove(0));
     assert_eq!(place.records(1), records);
 }

@@ -219,6 +219,8 @@ fn a_recovery_on_two_hosts_changes_nothing_and_asks_for_a_third() {
     }
     let recover = format!("recover --data node0 --yes {at}");
     assert!(String::from_utf8_lossy(&place.run(&recover).stdout).contains("recovered onto three hosts"));
+    let told = String::from_utf8(place.run(&format!("{recover} --intact")).stdout).unwrap();
+    assert!(told.contains("no intact majority") && !told.contains("Add nodes"), "{told}");
     let _third = place.node(5);
     place.until("it has joined", || check(&place).is_some_and(|check| check.nodes == 3));
     place.ok(&recover);

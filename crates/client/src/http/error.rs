@@ -75,7 +75,9 @@ fn describe_page(status: StatusCode) -> String {
 }
 
 fn cure(cause: &str) -> &'static str {
-    if cause.contains("certificate") {
+    if cause.contains("CaUsedAsEndEntity") {
+        "The node's certificate is marked as an authority's; make it anew with basicConstraints=CA:FALSE"
+    } else if cause.contains("certificate") {
         "Pass the certificate that signed the node's with --ca-file"
     } else if cause.contains("corrupt message") {
         "It does not speak TLS; try http://"

@@ -489,4 +489,9 @@ impl Transport {
     pub fn release_min(&self) -> Option<ringkeep_core::Release> {
         self.shared.state.lock().sessions.membership.identity().release_min()
     }
+
+    /// The ring's count of copies, which its welcome may have raised above the invitation's.
+    pub fn replicas(&self) -> u8 {
+        self.shared.state.lock().sessions.membership.identity().replicas()
+    }
 }
