@@ -202,6 +202,14 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("pedigree-heard-sweep", Bounds { sweeps: 1, bids: 0, forked_writes: 0, ..TRACED_AND_HEARD }),
     long("pedigree-heard-fork-and-bid", Bounds { restarts: 1, ..TRACED_AND_HEARD }),
     long("pedigree-heard-sweeps", Bounds { sweeps: 2, bids: 0, forked_writes: 0, ..TRACED_AND_HEARD }),
+    long(
+        "pedigree-heard-sweeps-and-bid",
+        Bounds { sweeps: 2, bids: 1, forked_writes: 0, ..TRACED_AND_HEARD },
+    ),
+    long(
+        "pedigree-heard-sweep-and-move",
+        Bounds { sweeps: 1, moves: 1, bids: 0, forked_writes: 0, ..TRACED_AND_HEARD },
+    ),
     long("pedigree-heard-fork-and-move", Bounds { moves: 1, ..TRACED_AND_HEARD }),
     long("pedigree-heard-fork-of-five", Bounds { replicas: 5, forked_writes: 0, ..TRACED_AND_HEARD }),
     long("pedigree-fork-and-sweep", Bounds { sweeps: 1, ..TRACED }),
