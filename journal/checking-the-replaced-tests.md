@@ -94,7 +94,7 @@ Paths are in crates/sim, unless they name another crate.
 
 The lateness judge follows resends, the audit demands that short-lived graves go, the stories of 0.3.0 run without trails, the feed's two stories end with `finish`, and the two reverted
 owners without trails are expected failures again. Filing a resend under its first attempt alone blamed a thawed owner for a late copy, so the judge goes by the machine that got it.
-It judges tagged writes again too, by their latest try, and a quarter of the seeds never have trails. The other rows of that table stand.
+It judges tagged writes again too, by their latest try, and a quarter of the seeds never have trails. The other rows were [taken up later](#the-rest-of-the-weaker-table).
 
 `a-write-names-the-owners-boot` had been caught only by a seed, and with trails none of the first 800 caught it. It has a script now.
 
@@ -102,3 +102,54 @@ It judges tagged writes again too, by their latest try, and a quarter of the see
 
 `internet-handoff-narrow` once failed with "the handoff never reached Seated", and the audit straight afterwards found every range in its place. The scenario asked only the sender whether the receiver had a seat.
 Across an internet the sender may be the member that the receiver replaces, and then never names it. The run's final statuses show just that. It now asks every other node, with the same limits and load.
+
+## The tests that changed with pedigrees, lanes and central orderers
+
+### The pedigree model was narrowed rightly (a79aac4e)
+
+In the counterexample, a reverted owner deletes a key and sweeps. A member that has the forgotten put answers the sweep, and the model told the client that the delete was done.
+A real owner answers a write in two places only: on votes for accepts (`Proposals::count`), and when a seal is installed (`note_sealed`). Its reads go by the same marks.
+
+So the worry was the seal, which is a sweep too. No scenario had a heard revert, a sweep and a move together. `pedigree-heard-sweep-and-move` has, and is safe in all 1.9 million states.
+The scenario that had failed, with two sweeps and a bid, had not been run again. It is now `pedigree-heard-sweeps-and-bid`; [pedigrees](pedigrees.md#what-is-left) has its result.
+
+### The others
+
+| test or judge | verdict |
+| --- | --- |
+| Unknown outcomes in the fault suite (a38058e6) | Too loose: it excused every conditional put. The design needs that only where the condition fails at the next owner. The record must now show a rival write, between the last sign that the condition held and the put's end. |
+| Any one orderer, while a better place is awaited (27c908e2) | Right, and kept. Every settling ends in `check_placement`, which demands the exact orderer by the same deadline. That is later only after a reboot or a new position, and then an orderer stays on by design. A stricter first check would catch nothing more, or fail a right ring. |
+| A count leaves out reserved keys (9fffbe03) | Right. It is still an equality, so a node that counts one fails. |
+| The export's cap (d50ce2ec) | Weaker. It bounds the sum of three equal caps, and lost the one capped node among uncapped owners. That is back, and goes by the bytes that the node sent. |
+| `senders_stay_busy` (e85e9a1e) | Stricter: four times the rings, under a lower limit. The measured 7.7 to 7.9 s leave only 0.2 s, so a change of the protocol may fail it by luck. |
+| The bad line goes to the orderer (407c3d18) | Right. Limits, loads and seeds are the same, and the fault is again on the path of the writes. |
+| Two pedigree clauses (04f86ba5) | Right. Each still needs a counterexample. Their scenarios are long ones, so only `ringkeep-model` shows that they pass with the clause. |
+| 34134bb6 | It changes no test. Its "no open bug loses data" has since been corrected. |
+| The pipelines (9348de6b) | Stricter. Both former known issues keep their loads, and now check each reply. |
+| The rig of `heat.rs` (53263346) | Right. Readers now come from the whole ring, as the figures always assumed, and no assertion changed. |
+| Purged graves in the ledger (cf99ef1e) | Right. It excuses only a minority that holds nothing but graves. |
+
+The restored test of the cap first allowed the old burst of 80 KB. In one run of 51, a node with a cap of 100 KB/s sent at least 245 KB in well under a second. By reading, an owner sizes a page by its own cap.
+A member takes one that is worth up to 1.2 s of its cap, and is charged once it has gone. That run was not traced. The test allows two such pages, and has twice the records. With a cap of 100 Mbit/s, the node sent up to 1 MB of the first 2.
+
+### The rest of the weaker table
+
+| row | now |
+| --- | --- |
+| Stories that take trails by default | `clauses`, `old_disks` and `scenarios` run again without trails. One story's put to a cut-off owner then ends unknown, which is a known issue, so it puts twice. |
+| Tags under promise 9 | It had been restored. |
+| dead_owners.rs | Writes to a dead owner without trails are an expected failure. The slow leaver passes both ways. |
+| `forked` | Both stories run with and without trails. |
+| lines.sh | Only the closed port may be mere advice. |
+| The long write | It demands that an owner took its line for slow. |
+| `no_write_to_a_busy_key_fails` | Its histories are still unchecked. With hundreds of puts to one key open at once, the search had not ended after four minutes. |
+| `a_ring_at_rest_sends_little`; a closed node in a ring of 0.3.0 | Not restored. |
+
+### Messages that misled
+
+| message | cause and mend |
+| --- | --- |
+| A newcomer asked for `raise-replicas 3` again | It read the count from its invitation, before its welcome had raised it, and so began as a lone node. It now reads it as it boots. |
+| `--ca-file` was advised though given | Every fault of a certificate got that advice. An authority's has its own. |
+| `recover --intact` advised adding hosts | It did so for ranges that `--intact` leaves alone anyway. It now says that. |
+| `authority retire` and the founder's invitation | Nothing marks that invitation, so the command says that there is one, and where to look. |

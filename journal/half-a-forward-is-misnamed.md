@@ -4,4 +4,4 @@
 - **How it shows:** A node behind a NAT loses only its TCP forward. It is told to forward UDP and TCP, and goes through [relays](relays.md) until it has. Before those, it handed its ranges over. The advice mends it.
 - **Cause:** Some NATs let in any port of an address that was called, so a peer's knock proves nothing of UDP. Only a stranger's datagram does (`hears_strangers`, in crates/net/src/transport/knock.rs), and a small ring has no strangers.
 - **Fix:** None was tried. The bug is open.
-- **Test:** None. It takes a router of its own, and a wait for a knock, which comes every 30 s.
+- **Test:** The last step behind the router in crates/net/tests/nat.sh, which fails once the bug is gone.

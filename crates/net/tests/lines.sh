@@ -12,8 +12,9 @@ tests=$(realpath "$(dirname "$0")")
 . "$tests/namespaces.sh"
 patience=180
 
-problems() { http "$1" /v1/status | grep -oE '"problems":\[[^]]*\]|"advice":"[^"]*"'; }
+problems() { http "$1" /v1/status | grep -oE '"problems":\[[^]]*\]'; }
 says() { problems "$1" | grep -F "$2"; }
+advises() { http "$1" /v1/status | grep -oE '"advice":"[^"]*"' | grep -F "$2"; }
 
 # Arguments: the machine, and the last byte of its router's address.
 home() {
@@ -114,7 +115,9 @@ wait "$node"
 
 declare -A faults=([blocked]="UDP is blocked" [throttled]="UDP is throttled" [lossy]="heavy packet loss" [queued]="long queue" [cone]="forward UDP and TCP")
 for name in "${!faults[@]}"; do
-    eventually "$name says: ${faults[$name]}" says "$name" "${faults[$name]}"
+    # Relays make up for a closed port, so that is no problem.
+    if [[ $name == cone ]]; then tells=advises; else tells=says; fi
+    eventually "$name says: ${faults[$name]}" "$tells" "$name" "${faults[$name]}"
 done
 for log in "${!faults[@]}" public{1..9}; do
     for words in "${faults[@]}" "line is slow" "cannot reach" MTU "drops long"; do

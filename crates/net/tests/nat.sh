@@ -102,6 +102,17 @@ eventually "the router serves UPnP" grep "HTTP listening" router.log
 start upnp "${seed[@]}" --listen 0.0.0.0:7502 --map-port
 eventually "a node that asks the router for its port joins" has_member_at 203.0.113.103:7502
 
+on router nft -f - <<'RULES'
+table inet half {
+    chain forward { type filter hook forward priority filter; ip daddr 192.168.1.2 tcp dport 7402 drop; }
+}
+RULES
+advice() { http "$1" /v1/status | grep -oE 'forward [A-Za-z ]+ port'; }
+patience=180
+eventually "a node that loses its TCP forward is told to forward a port" advice home
+[[ $(advice home) == *UDP* ]] || fail "a known issue is gone: a node that lacks only TCP is told just that"
+echo "known issue: it is told to forward UDP too"
+
 rm ring.invite
 "$ringkeep" init --data six1 --replicas 3 >/dev/null
 "$ringkeep" invite --data six1 --out ring.invite >/dev/null

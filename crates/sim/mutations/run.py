@@ -107,7 +107,10 @@ def build(profile: str) -> Simulator:
     listed = ((re.findall(r"^(\S+): test$", run([it, "--list"]).stdout, re.M), it) for it in tests)
     # The ring's own tests have no replicas in them.
     scripts = {
-        name: it for names, it in listed for name in names if not re.search("^ring::|known_issue_", name)
+        name: it
+        for names, it in listed
+        for name in names
+        if not re.search("^ring::|known_issue_|^every_story_", name)
     }
     return Simulator(program, scripts)
 

@@ -29,6 +29,7 @@ pub mod scale;
 mod script;
 mod stream;
 mod tuning;
+pub mod upgraded;
 mod uplink;
 mod violation;
 mod world;

@@ -155,6 +155,9 @@ fn a_deposed_owner_shows_no_page() -> Checked {
     for seed in 0..4 {
         let (mut ring, key, _) = ring_and_key(seed, 4)?;
         isolate(&mut ring, &[1]);
+        if ring.world.settings.trails_from.is_none() {
+            let _may_be_unknown = ring.put(2, &key)?;
+        }
         assert!(ring.put(2, &key)?.is_ok());
         let _unavailable = ring.ask(1, scan_of(&key))?;
         ring.finish()?;
@@ -475,4 +478,9 @@ fn an_owner_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() 
         ring.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn every_story_holds_without_trails() {
+    ringkeep_sim::upgraded::tell_every_story_again();
 }

@@ -31,8 +31,18 @@ fn a_write_is_finished_whenever_between_two_beats_an_idle_owner_dies() -> Checke
 
 #[test]
 fn puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next() -> Checked {
+    write_to_a_dead_owner(Settings::default())
+}
+
+#[test]
+#[should_panic(expected = "OutcomeUnknown")]
+fn known_issue_without_trails_a_write_that_goes_to_a_dead_owner_ends_unknown() {
+    write_to_a_dead_owner(Settings { trails_from: None, ..Settings::default() }).unwrap();
+}
+
+fn write_to_a_dead_owner(settings: Settings) -> Checked {
     for seed in 0..5 {
-        let (mut ring, key) = ring(seed, Settings::default())?;
+        let (mut ring, key) = ring(seed, settings.clone())?;
         let new_keys: Vec<String> = ring.keys_of(OWNER).skip(1).take(10).collect();
         ring.world.destroy(OWNER);
         ring.run_for(30 * MS)?;
@@ -243,8 +253,8 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
 }
 
 /// Gives a conditional put's tag, and its first attempt, which is held back while the owner hands over.
-fn put_beside_a_leaver() -> Checked<(Ring, u64, Vec<Snared>)> {
-    let (mut ring, key) = ring(0, Settings::default())?;
+fn put_beside_a_leaver(trails_from: Option<u64>) -> Checked<(Ring, u64, Vec<Snared>)> {
+    let (mut ring, key) = ring(0, Settings { trails_from, ..Settings::default() })?;
     ring.world.snare([OWNER], is!(Owner(Submit(_))));
     ring.world.leave(OWNER);
     let put = ring.begin_put_if_absent(ENTRY, &key);
@@ -255,8 +265,9 @@ fn put_beside_a_leaver() -> Checked<(Ring, u64, Vec<Snared>)> {
 /// The leaver hears of the write late, or never.
 #[test]
 fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checked {
-    for (delay, is_lost) in [(0, false), (1_500 * MS, false), (1_500 * MS, true), (0, true)] {
-        let (mut ring, put, attempt) = put_beside_a_leaver()?;
+    let ways = [(0, false), (1_500 * MS, false), (1_500 * MS, true), (0, true)];
+    for ((delay, is_lost), trails_from) in ways.into_iter().flat_map(|way| [(way, Some(0)), (way, None)]) {
+        let (mut ring, put, attempt) = put_beside_a_leaver(trails_from)?;
         ring.forbid_failures(true);
         ring.world.screen([OWNER], is!(Owner(Submit(_))));
         ring.world.screen([ENTRY], is!(Entry(Outcome { .. } | Receipt { .. })));

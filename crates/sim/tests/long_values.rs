@@ -1,6 +1,6 @@
 //! More long values than the lines can carry: the excess is refused before it is applied, and the trouble ends with it.
 
-use ringkeep_core::{Answer, Failure, Id, Request, Response, Span, Table};
+use ringkeep_core::{Answer, Failure, Fitness, Id, Request, Response, Span, Table};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream};
 
@@ -147,6 +147,7 @@ fn long_values_are_measured_without_crossing_a_line() -> Checked {
 /// The owner has ordered the write, and its members are still fetching the value when the verdict comes.
 #[test]
 fn a_long_write_is_finished_when_its_owner_takes_its_line_for_slow() -> Checked {
+    let mut was_slow = false;
     for seed in 0..5 {
         let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(100.0));
         let settings =
@@ -161,6 +162,8 @@ fn a_long_write_is_finished_when_its_owner_takes_its_line_for_slow() -> Checked 
         ring.world.set_line(0, Line::Bloated(700 * MS));
         keys[1..].iter().for_each(|key| _ = ring.begin_write(7, key, false));
         assert!(ring.wait_for(&[put])?[0].is_ok(), "seed {seed}");
+        was_slow |= ring.world.machines[0].status().unwrap().me.fitness() == Fitness::Slow;
     }
+    assert!(was_slow, "no owner took its line for slow");
     Ok(())
 }

@@ -337,3 +337,8 @@ fn a_recovery_that_looks_intact_sets_a_blank_members_last_copy_aside() -> Checke
     options.faults.retain(|kind| mix.contains(kind));
     ringkeep_sim::run(6845, &options).verdict
 }
+
+#[test]
+fn every_story_holds_without_trails() {
+    ringkeep_sim::upgraded::tell_every_story_again();
+}

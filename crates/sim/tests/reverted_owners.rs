@@ -58,21 +58,25 @@ fn bring_it_back(ring: &mut Ring) -> Checked {
 #[test]
 fn a_reverted_owner_does_not_outrank_a_quorum_of_the_others() -> Checked {
     for (laggards, rewrites_key) in [(&[][..], true), (&[2], true), (&[], false), (&[2], false)] {
-        let (mut ring, key, version) = forked(laggards, rewrites_key)?;
-        bring_it_back(&mut ring)?;
-        assert_eq!(ring.version(1, &key)?, version, "{laggards:?} behind");
-        ring.finish()?;
+        for has_trails in [false, true] {
+            let (mut ring, key, version) = forked_in(settings(7, has_trails), laggards, (10, rewrites_key))?;
+            bring_it_back(&mut ring)?;
+            assert_eq!(ring.version(1, &key)?, version, "{laggards:?} behind");
+            ring.finish()?;
+        }
     }
     Ok(())
 }
 
 #[test]
 fn a_reverted_owner_and_a_laggard_prove_no_stale_value() -> Checked {
-    [true, false].into_iter().try_for_each(read_beside_a_laggard)
+    [(false, true), (false, false), (true, true), (true, false)]
+        .into_iter()
+        .try_for_each(read_beside_a_laggard)
 }
 
-fn read_beside_a_laggard(rewrites_key: bool) -> Checked {
-    let (mut ring, key, version) = forked(&[2], rewrites_key)?;
+fn read_beside_a_laggard((has_trails, rewrites_key): (bool, bool)) -> Checked {
+    let (mut ring, key, version) = forked_in(settings(7, has_trails), &[2], (10, rewrites_key))?;
     ring.world.snare([0, 1, 2], is!(Member(Prepare { .. })));
     ring.world.start(0);
     ring.world.cuts.clear();

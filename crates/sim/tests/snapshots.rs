@@ -190,6 +190,15 @@ fn a_write_through_a_reverted_node_is_not_taken_for_one_that_it_forgot() -> Chec
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "OutcomeUnknown")]
+fn known_issue_a_write_through_a_reverted_node_ends_unknown() {
+    let (mut ring, key, snapshot) = ring_key_and_snapshot().expect("the set-up failed");
+    assert!((0..20).all(|_| ring.put(REVERTED, &key).is_ok_and(|answer| answer.is_ok())));
+    put_back_unnoticed(&mut ring, snapshot);
+    ring.put(REVERTED, &key).expect("a promise broke").unwrap();
+}
+
 /// The second time, the snapshot holds a round that has its tag and has yet to begin.
 #[test]
 fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_it_forgot() -> Checked {

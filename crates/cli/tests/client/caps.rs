@@ -1,5 +1,7 @@
 //! A volunteer's caps, on real rings.
 
+use std::io::{Write, read_to_string};
+use std::net::TcpStream;
 use std::time::Instant;
 
 use serde_json::Value;
@@ -30,6 +32,44 @@ fn an_export_draws_no_more_from_the_holders_than_their_upload_caps() {
     // A slow machine can only make this truer.
     let allowed = 3.0 * (100_000.0 * began.elapsed().as_secs_f64() + 80_000.0);
     assert!(1e6 < held && held <= allowed, "{held} bytes were sent where {allowed} were allowed");
+}
+
+/// A node samples its counters, so the first change may still be from before the call.
+fn bytes_sent_by_now(ring: &Ring, member: usize) -> f64 {
+    for _ in 0..2 {
+        let stale = bytes_sent(ring, member);
+        wait_until("the node counted again", || bytes_sent(ring, member) > stale);
+    }
+    bytes_sent(ring, member)
+}
+
+fn bytes_sent(ring: &Ring, member: usize) -> f64 {
+    let mut port = TcpStream::connect(ring.http(member).to_string().trim_start_matches("http://")).unwrap();
+    port.write_all(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+    let metrics = read_to_string(port).unwrap();
+    metrics
+        .lines()
+        .find_map(|line| line.strip_prefix("ringkeep_peer_sent_bytes_total ")?.parse().ok())
+        .unwrap()
+}
+
+/// The others judge by their own lines what it could send for them.
+#[test]
+fn an_export_draws_no_more_than_its_upload_cap_from_the_one_holder_that_has_one() {
+    let mut ring = Ring::start(3);
+    ring.add(&["--max-upload", "0.8"]);
+    ring.settle();
+    let input = records("k", 40_000);
+    ring.shell.run_with_input("import", &input).exits(0);
+    ring.settle();
+
+    let (before, began) = (bytes_sent_by_now(&ring, 3), Instant::now());
+    assert_eq!(sorted(&ring.shell.run("export").exits(0).text()), sorted(&input));
+    let (took, sent) = (began.elapsed(), bytes_sent_by_now(&ring, 3) - before);
+    let upkeep = 10_000.0 * began.elapsed().as_secs_f64();
+    // A page is charged once it has gone, and another owner's may take 1.2 s of this node's cap.
+    let allowed = 100_000.0 * (took.as_secs_f64() + 2.0 * 1.2) + 80_000.0 + upkeep;
+    assert!(0.0 < sent && sent <= allowed, "{sent} bytes were sent where {allowed} were allowed");
 }
 
 #[test]

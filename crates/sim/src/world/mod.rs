@@ -106,7 +106,7 @@ impl Default for Settings {
             hidden_share: 0.0,
             wrong_position_percent: 0,
             trails: TrailTuning::default(),
-            trails_from: Some(0),
+            trails_from: (!*crate::upgraded::IS_DEFAULT).then_some(0),
         }
     }
 }

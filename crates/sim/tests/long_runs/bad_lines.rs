@@ -391,6 +391,17 @@ fn known_issue_a_flooded_owner_takes_its_line_for_slow() {
 
 #[test]
 fn a_mended_line_takes_its_range_back_while_other_ranges_are_written() -> Checked {
+    mend_a_choked_line_beside_writes_to(4)
+}
+
+#[test]
+#[should_panic(expected = "a stand-in keeps the range")]
+fn known_issue_a_mended_line_waits_while_its_own_range_is_written() {
+    mend_a_choked_line_beside_writes_to(0).expect("the set-up failed");
+}
+
+/// Machine 0's line is choked and mended. Then a few puts a second go to the keys of `owner`.
+fn mend_a_choked_line_beside_writes_to(owner: usize) -> Checked {
     for seed in 0..5 {
         let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(10.0));
         let settings =
@@ -403,9 +414,9 @@ fn a_mended_line_takes_its_range_back_while_other_ranges_are_written() -> Checke
         ring.stream(&Stream::of_puts(&entries, &keys, 15 * MS), 20 * SECOND)?;
         assert!(!ring.range_at(0, &keys[0]).unwrap().owning);
         ring.world.set_uplink(0, 10.0);
-        let other_keys = Vec::from_iter(ring.keys_of(4).take(20));
-        ring.stream(&Stream::of_puts(&entries, &other_keys, 300 * MS), 60 * SECOND)?;
-        assert!(ring.range_at(0, &keys[0]).unwrap().owning, "seed {seed}");
+        let later_keys = Vec::from_iter(ring.keys_of(owner).take(20));
+        ring.stream(&Stream::of_puts(&entries, &later_keys, 300 * MS), 60 * SECOND)?;
+        assert!(ring.range_at(0, &keys[0]).unwrap().owning, "seed {seed}: a stand-in keeps the range");
     }
     Ok(())
 }
