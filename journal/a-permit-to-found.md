@@ -22,6 +22,10 @@ so founding needs an input that is used up.
 or a log-out under systemd's `RemoveIPC`. The founder's log and status name it, and `check` points to them.
 The packaged unit had `RemoveIPC=yes`, which would have taken the permit at each `systemctl restart` (by reading), and has lost it.
 
+**With no `/dev/shm`, no ring could be founded.** Three nodes in a BusyBox guest, where 0.3.0 formed a ring, refused every write, and `found` could only fail as `init` had.
+There the permit now goes in `/tmp` or else `/dev`, if that is a tmpfs. The first folder that takes the file would serve more systems, but root and the node's account
+could then each leave a permit, and founding would use up only one. So a `/dev/shm` that can't be written to is still an error, which says so.
+
 **What stays.** An operator can run `found` on a backup. A founder that was copied elsewhere and founded there leaves its first permit unused until the first machine restarts,
 so the original could found too, if it is started and two newcomers join it. A snapshot with memory brings the permit back. Lineages still keep such archives apart, which `founder-second-archive` now tests after a mistaken `found`.
 

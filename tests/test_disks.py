@@ -8,7 +8,7 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-from harness import dev_ring, run
+from harness import RINGKEEP, Node, dev_ring, free_ports, run, running, wait_for
 from known_issue import known_issue, the_bug
 from redis import RedisError
 
@@ -78,3 +78,15 @@ def delete_while_the_disk_fills(disk: Path) -> None:
                 assert client.delete(*keys) == len(keys)
         with the_bug(RedisError):
             assert client.get(batches[0][0]) == b"v"
+
+
+@pytest.mark.parametrize("tmp_kind", ["tmpfs", "proc"])
+def test_a_ring_is_founded_on_a_system_with_no_dev_shm(tmp_path: Path, tmp_kind: str) -> None:
+    """With no tmpfs at /tmp either, the permit can only go in /dev."""
+    node, log = Node(free_ports(9)), tmp_path / "dev.log"
+    small_system = f"""mount -t tmpfs tmpfs /dev; touch /dev/null; cp "$0" /dev/ringkeep
+        mount -t {tmp_kind} none /tmp
+        exec /dev/ringkeep dev --nodes=3 --dir=/dev/ring --base-port={node.http_port}"""
+    with running(["unshare", "--mount", "sh", "-ec", small_system, RINGKEEP], log) as process:
+        wait_for(lambda: "\nready" in log.read_text() or process.poll() is not None, f"`ready` in {log}")
+        assert node.http("PUT", "/v1/keys/k", b"v").status == 201

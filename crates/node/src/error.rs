@@ -35,7 +35,7 @@ pub enum Error {
     NotAGateway(PathBuf),
     #[error("the node in {} belongs to an archive already, and founds no other", .0.display())]
     Founded(PathBuf),
-    #[error("cannot leave the permit to found in /dev/shm: {0}")]
+    #[error("cannot leave the permit to found: {0}; it needs a /dev/shm that this account can write to")]
     Permit(io::Error),
     #[error("cannot listen for peers on {addr}: {cause}; choose another address with --listen")]
     Listen { addr: String, cause: io::Error },

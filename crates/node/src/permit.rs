@@ -9,8 +9,10 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use ringkeep_net::Identity;
+use rustix::fs::{FsWord, statfs};
 
-const MEMORY: &str = "/dev/shm";
+const SHARED_MEMORY: &str = "/dev/shm";
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// While one process holds it, no other can, as one that runs on a copy of the folder.
@@ -19,11 +21,20 @@ pub(crate) struct Permit {
     _lock: File,
 }
 
-/// It has the kernel's boot in it, in case `MEMORY` is on a disk after all.
+/// Small systems and some containers lack the usual folder. Every account must pick the same, or there could be two permits.
+fn memory() -> &'static str {
+    if Path::new(SHARED_MEMORY).is_dir() {
+        return SHARED_MEMORY;
+    }
+    let is_in_memory = |folder: &&str| statfs(*folder).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+    ["/tmp", "/dev"].into_iter().find(is_in_memory).unwrap_or(SHARED_MEMORY)
+}
+
+/// It has the kernel's boot in it, in case `SHARED_MEMORY` is on a disk after all.
 fn path_for(founder: &Identity) -> io::Result<PathBuf> {
     let name = hex::encode(founder.secret_name(&fs::read(BOOT_ID)?));
     let (folder, file) = name.split_at(name.len() / 2);
-    Ok(Path::new(MEMORY).join(format!("ringkeep-{folder}")).join(file))
+    Ok(Path::new(memory()).join(format!("ringkeep-{folder}")).join(file))
 }
 
 impl Permit {
