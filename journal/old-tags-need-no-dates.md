@@ -35,7 +35,8 @@ A neighbour that has had no owner for 47 s in all that time would still cause on
 ## After all members restart
 
 Dropped notes were only in memory. Keeping 45 s of them in the record would add 400 KB to each write at 200 a second. Each member now saves a busy key's notes in a row of their own, once in 16 writes, and removes it a minute later.
-A key with no fresh tags keeps one row. A node that is short of room saves none. The cost in throughput has not been measured.
+A key with no fresh tags keeps one row, until the stored past covers it. At first that went after two minutes, and a recorded run with short-lived owners then had 12 quiet keys refuse tags for 47 s after a power cut.
+A node that is short of room saves none. The cost in throughput has not been measured.
 
 ## After a burst that every member missed
 

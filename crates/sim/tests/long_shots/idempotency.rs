@@ -218,3 +218,25 @@ fn a_newcomer_that_sees_one_write_takes_them_once_the_older_members_have_left() 
 fn known_issue_a_key_refuses_them_once_all_its_members_are_replaced_while_it_rests() {
     replace_all_members_after_a_burst(false).unwrap();
 }
+
+/// No owner lasts long enough to store a past. So the trail stays full, and only a saved row shows that its floor is old.
+#[test]
+fn a_resting_key_takes_them_after_many_short_lived_owners_and_a_power_cut() -> Checked {
+    let mut ring = ring(0, 3)?;
+    let key = ring.keys_of(1).next().unwrap();
+    put_for(&mut ring, &key, 5, 200 * MS)?;
+    for _ in 0..8 {
+        ring.run_for(15 * SECOND)?;
+        ring.world.pause(1);
+        ring.run_for(5 * SECOND)?;
+        ring.world.resume(1);
+        ring.settle()?;
+    }
+    (0..3).for_each(|m| ring.world.crash(m));
+    (0..3).for_each(|m| ring.world.start(m));
+    ring.settle()?;
+    put_for(&mut ring, &key, 1, SECOND)?;
+    ring.run_for(200 * SECOND)?;
+    assert!(ring.world.machines.iter().all(|machine| machine.disk.ids(Table::Notes).is_empty()));
+    ring.finish()
+}

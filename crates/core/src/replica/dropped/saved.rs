@@ -73,10 +73,13 @@ impl Saved {
         self.count += 1;
     }
 
-    /// Of the rows that have grown old, the last stays with no notes, to say so.
+    /// Of the rows that have grown old, the last stays with no notes, to say so until the stored past does.
     pub fn tidy(&mut self, now: Time, disk: &mut Disk) {
         self.keys.retain(|&key, entries| {
-            let is_idle = entries.back().is_some_and(|last| now - last.saved_at >= 2 * LIFE);
+            let past = || Some(disk.slots.holding(key)?.1.ticks?.past.recent);
+            let is_idle = entries.back().is_some_and(|last| {
+                now - last.saved_at >= 2 * LIFE && past().is_none_or(|past| last.tick <= past)
+            });
             let old = entries.partition_point(|entry| now - entry.saved_at >= LIFE);
             for entry in entries.drain(..old.saturating_sub((!is_idle).into())) {
                 disk.remove_notes(entry.row);
