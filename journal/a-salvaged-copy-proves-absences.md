@@ -87,7 +87,7 @@ A deletion is lost only if its grave and tombstone are, and the damage could hav
 - **The digest is whole, and a record of its bucket is lost that nobody has.** In one world the key was deleted, and the lost row was a new key's. In another it was written again, and the lost row was its own.
 - **0.3.0 wrote the digest last,** so it has no stamp. A put whose batch was lost, and a put and a delete, leave the same digest beside the same floor.
 
-Where the two worlds do stand, dropping the key would destroy a live record in the other world, so it is kept. Any other scheme has the same limit, for whichever row holds its evidence.
+Where the two worlds do stand, dropping the key would destroy a live record in the other world, so [the operator is asked](a-recovery-names-its-doubts.md). Any other scheme has the same limit, for whichever row holds its evidence.
 
 *Two values are ordered* if each has a stamp, its source's stamp or a whole dated bucket, or if only one has a trail. What is left is a row that 0.2.0 copied, or that came from 0.3.0, with no date or only its copy's, outside a whole dated bucket.
 Swap the order of the two writes, and both disks are the same: even one entry node's writes may overlap, and then land in either order. The recovery guesses, and a seat sets aside the value that it loses.

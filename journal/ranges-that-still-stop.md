@@ -22,3 +22,8 @@ Nothing was built, as each of these needs a new rule or breaks another promise.
 
 These need a quorum that is complete only with a hollow member. Of seven seats, at least four must be dead, hollow or restarted at once.
 Rule 15 lets three be hollow, so the likeliest is the refused listing: three losses within one copy, and then the owner's death or restart.
+
+Steady churn all but never does that. With 5% of nodes lost an hour, and a minute for a copy, a seat is out 0.1% of the time, and four of seven are out 4 * 10^-11 of it (calculated, with independent losses and no restarts). It takes a large outage.
+
+A member that forgets its seated run is one more seat that is out, until it is swept. For a newcomer, the earlier boots could be kept for just the offered span, while that range is still in the epoch that made the offer.
+That was not built: the model checker has no forgetting of boots, and that forgetting is what keeps two old disks from reviving a roster.

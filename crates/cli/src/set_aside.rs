@@ -15,8 +15,8 @@ use crate::process::say;
   ringkeep set-aside --data ./node > set-aside.jsonl
   ringkeep set-aside --data ./node --discard       # once that file is safe
 
-These are the node's records of ranges that `ringkeep recover` rebuilt while it was away. They may be newer \
-or older than the ring's, so compare before you `ringkeep import` any.")]
+These are the node's records of ranges that `ringkeep recover` rebuilt while it was away, and those that \
+`--doubtful set-aside` left out. They may be newer or older than the ring's, so compare before you `ringkeep import` any.")]
 pub struct Args {
     /// The data folder of a node that is not running
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]

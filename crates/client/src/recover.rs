@@ -7,8 +7,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
-use ringkeep_core::{Boot, RecoveryOrder, RecoveryPlan, Span, codec, hosts_min};
-use ringkeep_json::{Blob, Bounds, Check, LostRange, Recover, RingId};
+use ringkeep_core::{Boot, Doubtful, RecoveryOrder, RecoveryPlan, Span, codec, hosts_min};
+use ringkeep_json::{Blob, Bounds, Check, Doubts, LostRange, Recover, RingId};
 use ringkeep_net::Authority;
 use serde_json::json;
 
@@ -44,6 +44,17 @@ pub struct Args {
     /// Don't ask first
     #[arg(long)]
     yes: bool,
+    /// What to do with keys that a damaged disk may have seen deleted [default: name them, and leave their ranges alone]
+    #[arg(long, value_name = "CHOICE", conflicts_with = "intact")]
+    doubtful: Option<Choice>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Choice {
+    /// Serve them all, though some may have been deleted
+    Keep,
+    /// Serve none, and keep their records for `ringkeep set-aside`
+    SetAside,
 }
 
 /// The leading hex digits of a range's bounds.
@@ -83,7 +94,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         );
     }
     listed.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
-    let mut tasks = Vec::new();
+    let doubtful = args.doubtful.map(|choice| match choice {
+        Choice::Keep => Doubtful::Keep,
+        Choice::SetAside => Doubtful::SetAside,
+    });
+    let (mut tasks, mut doubts) = (Vec::new(), Doubts::default());
     let is_wanted = |range: &&LostRange| is_intact(range) || !args.intact;
     for range in listed
         .iter()
@@ -100,7 +115,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         if tasks.iter().any(|task| task.agreed.members.is_empty()) {
             tokio::time::sleep(SECOND_LOOK.saturating_sub(seen_at.elapsed())).await;
         }
-        check = carry_out(&client, &authority, &mut tasks).await?;
+        (check, doubts) = carry_out(&client, &authority, &mut tasks, doubtful).await?;
     }
 
     let is_of_concern = |bounds| args.range.is_empty() || listed.iter().any(|it| overlaps(it, bounds));
@@ -109,11 +124,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let recovered: Vec<_> = listed.iter().filter(|range| serves(&check, range)).collect();
     if json {
         let Check { no_quorum, awaiting_hosts, .. } = &check;
-        print_json(
-            &json!({ "recovered": recovered, "still_lost": no_quorum, "awaiting_hosts": awaiting_hosts }),
-        )?;
+        print_json(&json!({
+            "recovered": recovered, "still_lost": no_quorum, "awaiting_hosts": awaiting_hosts, "doubtful": doubts,
+        }))?;
     } else {
-        print_lines(&outcome(recovered.len(), &check, is_wanted))?;
+        print_lines(&[outcome(recovered.len(), &check, is_wanted), describe_doubts(&doubts)].concat())?;
     }
     Ok(if check.serves_every_range() { Exit::Done } else { Exit::Problems })
 }
@@ -185,6 +200,7 @@ fn warning(tasks: &[Task]) -> Vec<String> {
             "Recovery keeps the newest state of each key that the copies above hold. So:",
             "  - writes that only the missing nodes have are lost, even acknowledged ones;",
             "  - keys whose deletion only they have come back;",
+            "  - the same goes for what was only on a disk's damaged pages;",
             "  - a range with no copy starts empty.",
             "If the missing nodes return later, they set their records of these ranges aside.",
             "If they can be brought back now, do that instead: it loses nothing.",
@@ -206,8 +222,15 @@ fn confirm() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Walks the ring and gives orders, until every range serves or nothing has moved for a while. Returns the last walk.
-async fn carry_out(client: &Client, authority: &Authority, tasks: &mut [Task<'_>]) -> anyhow::Result<Check> {
+/// Walks the ring and gives orders, until every range serves or nothing has moved for a while. Returns the last walk,
+/// and the keys in doubt for which spans were left alone.
+async fn carry_out(
+    client: &Client,
+    authority: &Authority,
+    tasks: &mut [Task<'_>],
+    doubtful: Option<Doubtful>,
+) -> anyhow::Result<(Check, Doubts)> {
+    let (mut doubts, mut left_alone) = (Doubts::default(), Vec::<Span>::new());
     let mut progress = Progress::spinner();
     let (began, mut moved_at) = (Instant::now(), Instant::now());
     loop {
@@ -225,7 +248,11 @@ async fn carry_out(client: &Client, authority: &Authority, tasks: &mut [Task<'_>
             let is_filling =
                 has_hosts(&check) && check.awaiting_hosts.iter().any(|it| overlaps(task.range, *it));
             task.is_over |= lost.is_empty();
-            left += u64::from(is_filling || !lost.is_empty());
+            let open_spans = |range| {
+                let spans = shared(task.range, bounds_of(range)).into_iter();
+                spans.filter(|span| left_alone.iter().all(|it| it.overlap(*span).is_none()))
+            };
+            left += u64::from(is_filling || lost.iter().any(|range| open_spans(range).next().is_some()));
             if is_filling || lost.iter().any(|range| range.is_recovering) {
                 moved_at = Instant::now();
             }
@@ -234,36 +261,82 @@ async fn carry_out(client: &Client, authority: &Authority, tasks: &mut [Task<'_>
                 .filter(|range| !task.is_over && !range.is_recovering && range.outdated.is_empty())
             {
                 let (plan, now) = (plan_of(range)?, UNIX_EPOCH.elapsed().unwrap_or_default());
-                let spans = shared(task.range, bounds_of(range)).into_iter();
-                orders.extend(spans.filter_map(|span| plan.order(span, &task.agreed, now)));
+                let agreed = open_spans(range).filter_map(|span| plan.order(span, &task.agreed, now));
+                orders.extend(agreed.map(|order| RecoveryOrder { doubtful, ..order }));
             }
         }
         if left == 0 || moved_at.elapsed() > PATIENCE || began.elapsed() > RECOVERY_TIME_MAX {
-            return Ok(check);
+            return Ok((check, doubts));
         }
         progress.update(None, format!("recovering {}", count(left, "range")));
-        give(client, authority, orders).await?;
+        for (span, found) in give(client, authority, orders).await? {
+            left_alone.push(span);
+            doubts.count = doubts.count.saturating_add(found.count);
+            doubts.deleted = doubts.deleted.saturating_add(found.deleted);
+            doubts.keys.extend(found.keys);
+        }
         tokio::time::sleep(WALK_PAUSE).await;
     }
 }
 
 /// An order that is lost or declined is made anew after the next walk, if the operator's word still covers it.
-async fn give(client: &Client, authority: &Authority, orders: Vec<RecoveryOrder>) -> anyhow::Result<()> {
+/// Returns the spans that have keys in doubt.
+async fn give(
+    client: &Client,
+    authority: &Authority,
+    orders: Vec<RecoveryOrder>,
+) -> anyhow::Result<Vec<(Span, Doubts)>> {
     let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
-    let give = async |order: RecoveryOrder| {
-        let (first, last) = (RingId(order.span.first), RingId(order.span.last));
-        let signed = Blob(authority.sign_order(Boot(boot), &codec::encode(&order)).into());
-        let body = Recover { first, last, intact: order.is_intact, order: signed };
-        match client.send(&Request::post("/v1/recover", &body)).await {
-            Err(error) if !error.is_passing() && !error.has_code("range_changed") => {
-                Err(error).with_context(|| format!("can't recover {}", words::arc(first, last)))
+    let give = async |mut order: RecoveryOrder| {
+        let (first, last, mut keys) = (RingId(order.span.first), RingId(order.span.last), Vec::new());
+        loop {
+            let signed = Blob(authority.sign_order(Boot(boot), &codec::encode(&order)).into());
+            let body = Recover { first, last, intact: order.is_intact, order: signed };
+            let page: Doubts = match client.send(&Request::post("/v1/recover", &body)).await {
+                Err(error) if !error.is_passing() && !error.has_code("range_changed") => {
+                    return Err(error).with_context(|| format!("can't recover {}", words::arc(first, last)));
+                }
+                Ok(reply) if !reply.body.is_empty() => reply.json()?,
+                _ => return Ok(None),
+            };
+            if page.keys.is_empty() || keys.len() as u64 >= page.count {
+                return Ok(Some((order.span, Doubts { keys, ..page })));
             }
-            _ => Ok(()),
+            keys.extend(page.keys);
+            order.names_had = keys.len().try_into()?;
         }
     };
     // One range that fails must not keep the rest down.
     let results: Vec<_> = stream::iter(orders).map(give).buffer_unordered(ORDERS_AT_ONCE).collect().await;
-    results.into_iter().collect()
+    results.into_iter().filter_map(Result::transpose).collect()
+}
+
+fn describe_doubts(doubts: &Doubts) -> Vec<String> {
+    if doubts.count == 0 {
+        return Vec::new();
+    }
+    let mut lines =
+        Vec::from_iter(doubts.keys.iter().map(|key| format!("in doubt: {}", words::quoted(&key.0))));
+    lines.sort();
+    let unnamed = doubts.count.saturating_sub(lines.len() as u64);
+    lines.extend((unnamed > 0).then(|| format!("and {unnamed} more")));
+    lines.push(format!(
+        "A damaged disk can't tell whether it lost {} or saw them deleted. {}",
+        count(doubts.count, "key"),
+        match doubts.deleted {
+            0 => "Nothing shows that any was deleted.".into(),
+            deleted => format!("By its counts, about {deleted} had been deleted."),
+        }
+    ));
+    lines.extend(
+        [
+            "Nothing was changed in their ranges. Run this again with one of:",
+            "  --doubtful keep       to serve them all, so that any that were deleted come back;",
+            "  --doubtful set-aside  to serve none. `ringkeep set-aside` then reads them on the new members.",
+        ]
+        .map(String::from),
+    );
+    lines
 }
 
 fn outcome(recovered: usize, check: &Check, is_wanted: impl Fn(&&LostRange) -> bool) -> Vec<String> {
@@ -278,7 +351,7 @@ fn outcome(recovered: usize, check: &Check, is_wanted: impl Fn(&&LostRange) -> b
     if !check.no_quorum.is_empty() {
         lines.push(format!(
             "{summary}, but not the {} above. It leaves a range alone if more is at risk than was agreed to, a \
-             listed copy has gone, too few hosts have room, or a node must be upgraded first.",
+             listed copy has gone, too few hosts have room, keys are in doubt, or a node must be upgraded first.",
             check.no_quorum.len()
         ));
     }

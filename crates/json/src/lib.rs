@@ -18,7 +18,7 @@
 //! | `GET /v1/ring` | | [`Ring`], likewise |
 //! | `GET /v1/invitations` | | an array of [`Invitees`], likewise |
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
-//! | `POST /v1/recover` | [`Recover`] | 202 |
+//! | `POST /v1/recover` | [`Recover`] | 202, or 200 with [`Doubts`] |
 //! | `GET /v1/notices` | | an array of the signed orders in force |
 //! | `POST /v1/announce` | [`Order`] | [`Announced`] |
 
@@ -89,6 +89,16 @@ pub struct Recover {
     pub intact: bool,
     /// The authority's signed order, which repeats the fields above and names the copies to use.
     pub order: Blob,
+}
+
+/// The keys for which a recovery stopped: a damaged disk may have seen them deleted, or may merely have lost them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Doubts {
+    pub count: u64,
+    /// How many of them had been deleted, as far as that disk's counts show.
+    pub deleted: u64,
+    /// The next of their names, after as many as the order says that it has.
+    pub keys: Vec<Blob>,
 }
 
 /// An order to spread through the ring, such as a revocation.

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, CannotLeave, Contact, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec,
+    Answer, CannotLeave, Contact, Doubts, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec,
     is_reserved,
 };
 use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Unauthorized};
@@ -284,7 +284,13 @@ impl Handle {
     }
 
     /// Sets a recovery going, if the authority signed an encoded [`RecoveryOrder`] that has this span and `is_intact`.
-    pub async fn recover(&self, span: Span, is_intact: bool, signed: Vec<u8>) -> Result<(), OrderError> {
+    /// Or else it returns the keys in doubt that keep it from being carried out.
+    pub async fn recover(
+        &self,
+        span: Span,
+        is_intact: bool,
+        signed: Vec<u8>,
+    ) -> Result<Option<Doubts>, OrderError> {
         let opened = self.ask(|reply| Command::OpenOrder(signed, reply), LOCAL_DEADLINE);
         let opened = opened.await.ok_or(Failure::Unavailable)??;
         let refusal = |why: &str| OrderError::Unauthorized(why.to_owned());
@@ -294,7 +300,8 @@ impl Handle {
             return Err(refusal("it is for another range, or another kind of recovery"));
         }
         match self.call(Request::Recover(Box::new(order))).await? {
-            Response::Ordered { is_taken: true } => Ok(()),
+            Response::Ordered { is_taken: true } => Ok(None),
+            Response::Doubts(doubts) => Ok(Some(doubts)),
             _ => Err(OrderError::RangeChanged),
         }
     }

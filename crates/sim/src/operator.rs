@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringkeep_core::census::{Census, Service};
-use ringkeep_core::{RecoveryOrder, RecoveryPlan, Request, Response, Risk, Span, Status};
+use ringkeep_core::{Doubtful, Doubts, RecoveryOrder, RecoveryPlan, Request, Response, Risk, Span, Status};
 
 use crate::{Checked, Machine, Micros, Ring, SECOND};
 
@@ -41,7 +41,8 @@ impl Ring {
         Ok(answers.into_iter().flatten().collect())
     }
 
-    /// The orders that the operator is asked to agree to, once the members can say what is at risk.
+    /// The orders that the operator is asked to agree to, once the members can say what is at risk. They keep
+    /// any keys in doubt.
     pub fn draft_orders(&mut self, entry: usize, spans: &[Span]) -> Checked<Vec<RecoveryOrder>> {
         let give_up = self.world.now + PATIENCE;
         loop {
@@ -50,7 +51,8 @@ impl Ring {
             if !census.with(Service::Lost).any(|it| it.is_newly_lost()) || self.world.now > give_up {
                 let order =
                     |(span, plan): (Span, RecoveryPlan)| plan.order(span, &plan, self.operators_clock());
-                return Ok(plans(&census, spans).into_iter().filter_map(order).collect());
+                let keep = |order| RecoveryOrder { doubtful: Some(Doubtful::Keep), ..order };
+                return Ok(plans(&census, spans).into_iter().filter_map(order).map(keep).collect());
             }
             self.run_for(SECOND)?;
         }
@@ -65,6 +67,19 @@ impl Ring {
         let requests = orders.iter().map(|order| Request::Recover(Box::new(order.clone()))).collect();
         let is_taken = |response: &Response| *response == Response::Ordered { is_taken: true };
         Ok(self.try_all(entry, requests)?.into_iter().filter(is_taken).count())
+    }
+
+    /// Gives an order, and returns the keys in doubt that it is answered with, from all pages.
+    pub fn doubts_about(&mut self, entry: usize, order: &RecoveryOrder) -> Checked<Doubts> {
+        let mut keys = Vec::new();
+        loop {
+            let order = Box::new(RecoveryOrder { names_had: keys.len() as u32, ..order.clone() });
+            match self.try_all(entry, vec![Request::Recover(order)])?.pop() {
+                Some(Response::Doubts(page)) if page.keys.is_empty() => return Ok(Doubts { keys, ..page }),
+                Some(Response::Doubts(page)) => keys.extend(page.keys),
+                _ => return Ok(Doubts::default()),
+            }
+        }
     }
 
     /// Gives orders within those agreed to, until their spans serve or nothing has moved for a while. Then it gives
@@ -95,7 +110,8 @@ impl Ring {
             let now = self.operators_clock();
             let follow = |agreed: &RecoveryOrder| {
                 let plans = plans(&census, &[agreed.span]).into_iter();
-                Vec::from_iter(plans.filter_map(|(span, plan)| plan.order(span, &agreed.plan, now)))
+                let orders = plans.filter_map(|(span, plan)| plan.order(span, &agreed.plan, now));
+                Vec::from_iter(orders.map(|order| RecoveryOrder { doubtful: agreed.doubtful, ..order }))
             };
             let orders: Vec<RecoveryOrder> = open.iter().flat_map(follow).collect();
             self.give_orders(entry, &orders)?;

@@ -6,13 +6,14 @@ use std::time::Duration;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Uri, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::rules::succession::count_hosts;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
 use ringkeep_json::{
-    Announced, Check, Invitees, Location, Order, Outage, Peer, Peers, Process, Recover, Ring, RingId, Status,
+    Announced, Blob, Check, Doubts, Invitees, Location, Order, Outage, Peer, Peers, Process, Recover, Ring,
+    RingId, Status,
 };
 use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
@@ -261,14 +262,20 @@ pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<St
 
 /// Recover a span that has lost its quorum
 #[utoipa::path(post, path = "/v1/recover", tag = "operations", request_body = Recover,
-    responses((status = 202, description = "The order was taken. `/v1/check` shows what comes of it.")))]
-pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<StatusCode, Refusal> {
+    responses((status = 202, description = "The order was taken. `/v1/check` shows what comes of it."),
+        (status = 200, description = "Nothing was changed, as these keys are in doubt.", body = Doubts)))]
+pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<Response, Refusal> {
     let Recover { first, last, intact, order } = parse_json(&body)?;
     if first > last {
         return Err(Refusal::bad_request("`first` is after `last`; recover a range that wraps as two spans"));
     }
-    service.node.recover(Span::new(first.0, last.0), intact, order.0.into()).await?;
-    Ok(StatusCode::ACCEPTED)
+    Ok(match service.node.recover(Span::new(first.0, last.0), intact, order.0.into()).await? {
+        None => StatusCode::ACCEPTED.into_response(),
+        Some(core::Doubts { count, deleted, keys }) => {
+            let keys = keys.into_iter().map(|key| Blob(Vec::from(key).into())).collect();
+            Json(Doubts { count, deleted, keys }).into_response()
+        }
+    })
 }
 
 /// Spread an order that the authority signed

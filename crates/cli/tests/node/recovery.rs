@@ -157,6 +157,45 @@ fn the_only_node_of_a_ring_is_recovered_from_what_its_damaged_store_still_yields
 }
 
 #[test]
+fn keys_that_a_damaged_disk_may_have_seen_deleted_are_named_and_can_be_set_aside() {
+    let place = Place::founded(3);
+    let (mut ring, at) = (place.ring(3), place.at(0));
+    let records = place.load(0, 100);
+    place.ok(&format!("put withdrawn value {at}"));
+    place.settle(0..3);
+    ring.pop();
+    place.until("it is deleted", || {
+        place.run(&format!("delete withdrawn {at}"));
+        place.http_status(0, "/v1/keys/withdrawn") == 404
+    });
+    ring.clear();
+    std::fs::remove_dir_all(place.path("node1/store")).unwrap();
+    for file in std::fs::read_dir(place.path("node0/store")).unwrap().map(|it| it.unwrap().path()) {
+        let mut bytes = std::fs::read(&file).unwrap();
+        let hits = Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"withdrawn")));
+        hits.iter().for_each(|at| bytes[*at] ^= 1);
+        hits.first().inspect(|_| std::fs::write(&file, &bytes).unwrap());
+    }
+    let mut ring = [0, 1, 2].map(|node| place.node(node));
+    place.until("all are back", || check(&place).is_some_and(|check| check.nodes == 3));
+
+    let asked = place.run(&format!("recover --data node0 --yes {at}"));
+    let said = String::from_utf8_lossy(&asked.stdout);
+    assert_eq!(asked.status.code(), Some(4), "{said}");
+    assert!(said.contains("in doubt: \"withdrawn\"") && said.contains("about 1 had been deleted"), "{said}");
+    assert_eq!(place.http_status(0, "/v1/keys/withdrawn"), 503);
+
+    place.ok(&format!("recover --data node0 --yes --doubtful set-aside {at}"));
+    place.settle(0..3);
+    assert_eq!(place.http_status(0, "/v1/keys/withdrawn"), 404);
+    let served = place.records(0);
+    assert!(ring[1].terminate().success());
+    let aside = place.ok("set-aside --data node1");
+    assert!(aside.contains("withdrawn") && aside.lines().count() == said.matches("in doubt: ").count());
+    assert!(records.iter().all(|record| served.contains(record) != aside.contains(record)));
+}
+
+#[test]
 fn after_a_power_cut_the_ranges_with_an_intact_majority_are_explained_and_recovered_apart_from_the_rest() {
     let place = Place::founded(3);
     let ring = place.ring(4);

@@ -33,11 +33,15 @@ pub(super) fn keep_if_unproven(
     if let Some(old) = old.filter(|old| !old.is_grave() && new.is_none_or(|new| new.version != old.version))
         && is_unproven(env, unproven, id, stamp)
     {
-        if !env.disk.has_set_aside {
-            env.cx.notify(Notice::SetAside(Span::point(id)));
-        }
-        env.disk.set_aside(id, stamp, old.clone());
+        keep(env, (id, stamp), old.clone());
     }
+}
+
+pub(super) fn keep(env: &mut Env, (id, stamp): (Id, Stamp), record: Record) {
+    if !env.disk.has_set_aside {
+        env.cx.notify(Notice::SetAside(Span::point(id)));
+    }
+    env.disk.set_aside(id, stamp, record);
 }
 
 /// Sets the unproven ones of a span's first records aside, a batch's worth at a time. Returns the part that is done.

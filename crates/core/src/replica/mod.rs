@@ -120,8 +120,9 @@ impl Replica {
                 member::handle(env, &from.contact, message);
             }
             Message::Election(ToElection::Recover { tag, order }) => {
-                let is_taken = self.recovery.obey(env, *order);
-                env.cx.send(&from.contact, ToEntry::Ordered { tag, is_taken });
+                let doubts = self.recovery.doubts_about(env, &order);
+                let is_taken = doubts.is_none() && self.recovery.obey(env, *order);
+                env.cx.send(&from.contact, ToEntry::Ordered { tag, is_taken, doubts });
             }
             Message::Recovery(message) => self.recovery.handle(env, &mut self.owner, from, message),
             Message::Election(message) => self.election.handle(env, &mut self.owner, from, message),

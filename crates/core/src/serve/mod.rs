@@ -355,9 +355,9 @@ impl Entry {
             }
             ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
-            ToEntry::Ordered { tag, is_taken } => {
-                self.inquiries.finish(tag, Ok(Response::Ordered { is_taken }))
-            }
+            ToEntry::Ordered { tag, is_taken, doubts } => self
+                .inquiries
+                .finish(tag, Ok(doubts.map_or(Response::Ordered { is_taken }, Response::Doubts))),
             ToEntry::Ask { tag, id, have, want, .. } => {
                 let mut asker = Asker { contact: from.contact, tag, have, want };
                 let has_room = self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined();

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
+use crate::types::codec::is_zero;
 use crate::types::{Boot, Contact, Id, PeerInfo, Span, Tick, kept};
 
 /// Far more epochs than the missing members can go through by themselves.
@@ -74,6 +76,35 @@ pub struct RecoveryOrder {
     /// The least epoch of the recovered roster.
     #[n(3)]
     pub epoch_min: u64,
+    /// Without it, a recovery that finds keys in doubt changes nothing, and the next such order is answered with them.
+    #[n(4)]
+    pub doubtful: Option<Doubtful>,
+    /// How many of their names that answer is to skip.
+    #[cbor(n(5), default, skip_if = "is_zero")]
+    pub names_had: u32,
+}
+
+/// What to do with a key that a damaged disk may have seen deleted, or may merely have lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Doubtful {
+    #[n(0)]
+    Keep,
+    #[n(1)]
+    SetAside,
+}
+
+/// A span's keys of that kind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Doubts {
+    #[n(0)]
+    pub count: u64,
+    /// How many of them had been deleted, as far as the counts in the disk's digests show.
+    #[n(1)]
+    pub deleted: u64,
+    /// Some of their names.
+    #[n(2)]
+    pub keys: Vec<ByteVec>,
 }
 
 impl RecoveryOrder {
@@ -120,6 +151,8 @@ impl RecoveryPlan {
             plan,
             is_intact: agreed.risk == Risk::NoneUnlessRestored,
             epoch_min: by_clock.max(self.epoch_max.saturating_add(RECOVERY_LEAP)),
+            doubtful: None,
+            names_had: 0,
         })
     }
 }

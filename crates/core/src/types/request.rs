@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Changes, Contact, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
+    Changes, Contact, Doubts, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
     RecoveryOrder, Span, Status, Tag, TagRefusal, Tick, Version,
 };
 
@@ -167,7 +167,7 @@ pub enum Request {
     /// This node's status, or another's. Answered by [`Response::Status`].
     Inspect(Option<Contact>),
     /// Passes an operator's order on to the node that it names. The caller must have checked the operator's authority.
-    /// Answered by [`Response::Ordered`].
+    /// Answered by [`Response::Ordered`] or [`Response::Doubts`].
     Recover(Box<RecoveryOrder>),
 }
 
@@ -202,6 +202,8 @@ pub enum Response {
     Ordered {
         is_taken: bool,
     },
+    /// An order like this one was given up, as it did not say what to do with these keys.
+    Doubts(Doubts),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -63,7 +63,7 @@ impl Message {
             | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
             Message::Recovery(
-                ToRecovery::Errand { errand: Errand::Draft(_), .. }
+                ToRecovery::Errand { errand: Errand::Draft(..), .. }
                 | ToRecovery::Done { done: Done::Listed(..) | Done::Lent(_), .. },
             ) => Kind::Copy,
             Message::Transfer(ToTransfer::Fill(_))

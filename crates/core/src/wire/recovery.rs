@@ -28,8 +28,8 @@ pub enum Errand {
     #[n(1)] Hold(#[n(0)] Box<Hold>),
     #[n(2)] List,
     #[n(3)] Lend(#[n(0)] Vec<Id>),
-    /// The keys in which the draft differs from the receiver's own records.
-    #[n(4)] Draft(#[n(0)] Vec<(Id, Option<Record>)>),
+    /// The keys in which the draft differs from the receiver's own records, and the records in doubt to set aside.
+    #[n(4)] Draft(#[n(0)] Vec<(Id, Option<Record>)>, #[cbor(n(1), default, skip_if = "Vec::is_empty")] Vec<Record>),
     /// Asks a party to stand still until the seats have decided, through restarts too.
     #[n(5)] Pledge,
     /// The agent has not sealed, and never will.
@@ -78,4 +78,6 @@ pub struct Presence {
     #[n(3)] pub summary: Summary,
     /// The latest epoch that its records there are known to be of. Salvage leaves no slot to show it.
     #[cbor(n(4), default)] pub epoch_as_of: u64,
+    /// The latest stamp, likewise.
+    #[n(5)] pub as_of: Option<Stamp>,
 }

@@ -6,8 +6,9 @@ use minicbor::{Decode, Encode};
 
 use super::RingTime;
 use crate::types::{
-    Absences, Ballot, Birth, Boot, Contact, Filter, Id, Mark, Page, Pedigree, Peer, Record, RecoveryOrder,
-    Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write, Written, codec,
+    Absences, Ballot, Birth, Boot, Contact, Doubts, Filter, Id, Mark, Page, Pedigree, Peer, Record,
+    RecoveryOrder, Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write,
+    Written, codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -114,7 +115,7 @@ pub enum ToEntry {
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
     /// The answer to a [`ToElection::Recover`].
-    #[n(27)] Ordered { #[n(0)] tag: u64, #[n(1)] is_taken: bool },
+    #[n(27)] Ordered { #[n(0)] tag: u64, #[n(1)] is_taken: bool, #[n(2)] doubts: Option<Doubts> },
     /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds.
     /// `want` is a version that the hub has named, whose bytes were lost. Release 0.3.0 can't read a gap in place of `unused`.
     #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] unused: bool, #[n(4)] want: Option<Version> },

@@ -220,7 +220,7 @@ fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
 #[test]
 fn members_that_return_during_the_draft_call_it_off() -> Checked {
     let mut it = Outage::of(5, 1)?;
-    it.ring.world.snare([5], is!(Recovery(ToRecovery::Errand { errand: Errand::Draft(_), .. })));
+    it.ring.world.snare([5], is!(Recovery(ToRecovery::Errand { errand: Errand::Draft(..), .. })));
     it.begin()?;
     it.ring.run_for(5 * SECOND)?;
     assert_eq!(it.rows(Table::Drafts), 4);

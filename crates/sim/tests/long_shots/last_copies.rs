@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Id, Intake, Row, Span, Table, TrailTuning, Version};
+use ringkeep_core::{Doubtful, Id, Intake, RecoveryOrder, Row, Span, Table, TrailTuning, Tuning, Version};
 use ringkeep_sim::{Checked, Cut, Fate, Micros, Ring, Rows, SECOND, Settings};
 
 /// Six machines, and twenty keys of the range that machines 1 to 3 hold.
@@ -415,5 +415,94 @@ fn records_that_a_salvaged_copy_of_a_later_recovery_denies_are_set_aside() -> Ch
     ring.run_for(20 * SECOND)?;
     assert!(ring.recover(4, span)?);
     assert_eq!(count(&ring, 1, Table::SetAside), keys.len());
+    Ok(())
+}
+
+/// Machine 3 alone saw every other one of 120 keys deleted, and has lost the rows of them all, which is more than any
+/// search makes up for. A recovery must name them, and wait for a choice. Returns them too.
+fn recover_in_doubt(has_digests: bool, choice: Doubtful) -> Checked<(Ring, Vec<String>)> {
+    let (mut ring, span, spared) =
+        filled_with(Settings { tuning: Tuning::default(), ..Settings::default() })?;
+    // Their names take two pages.
+    let names = (0..).map(|number| format!("{number:0>400}"));
+    let keys = Vec::from_iter(names.filter(|key| span.contains(Id::of_key(key.as_bytes()))).take(120));
+    write(&mut ring, &keys)?;
+    ring.world.crash(1);
+    for key in keys.iter().step_by(2) {
+        assert!(ring.delete(0, key)?.is_ok() || ring.delete(0, key)?.is_ok());
+    }
+    ring.run_for(8 * SECOND)?;
+    [2, 4, 5].into_iter().for_each(|m| ring.world.destroy(m));
+    ring.world.crash(3);
+    let mut rows = ring.world.machines[3].disk.salvage();
+    rows.retain(|row, _| keys.iter().all(|key| row.id != Id::of_key(key.as_bytes())));
+    rows.retain(|row, _| has_digests || row.table != Table::SalvagedBuckets);
+    let found =
+        Vec::from_iter(rows.keys().filter(|row| row.table == Table::Records).map(|row| row.id.0..=row.id.0));
+    rows.extend([Row::of_unharmed(|table| {
+        if table == Table::Records { found.clone() } else { vec![0..=u128::MAX] }
+    })]);
+    ring.world.replace_disk(3, rows);
+    [1, 3].into_iter().for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(3, 0);
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+
+    let order = RecoveryOrder { doubtful: None, ..ring.draft_orders(0, &[span])?.remove(0) };
+    assert!(!ring.carry_out(0, std::slice::from_ref(&order))?, "deleted keys are back");
+    let doubts = ring.doubts_about(0, &order)?;
+    let mut named = Vec::from_iter(doubts.keys.iter().map(|key| String::from_utf8_lossy(key)));
+    named.sort();
+    assert_eq!((doubts.count, doubts.deleted), (120, if has_digests { 60 } else { 0 }));
+    assert!(named == keys);
+    assert_eq!([Table::Records, Table::SetAside].map(|table| count(&ring, 1, table)), [140, 0]);
+
+    assert!(ring.carry_out(0, &[RecoveryOrder { doubtful: Some(choice), ..order }])?);
+    assert!(versions(&mut ring, &spared)?.iter().all(Option::is_some));
+    Ok((ring, keys))
+}
+
+#[test]
+fn keys_in_doubt_are_named_and_served_only_on_the_operators_word() -> Checked {
+    for has_digests in [true, false] {
+        let (mut ring, keys) = recover_in_doubt(has_digests, Doubtful::Keep)?;
+        assert!(versions(&mut ring, &keys)?.iter().all(Option::is_some));
+    }
+    Ok(())
+}
+
+#[test]
+fn keys_in_doubt_can_be_set_aside_at_every_seat() -> Checked {
+    let (mut ring, keys) = recover_in_doubt(true, Doubtful::SetAside)?;
+    assert!(versions(&mut ring, &keys)?.iter().all(Option::is_none));
+    assert_eq!([0, 1, 3].map(|m| count(&ring, m, Table::SetAside)), [keys.len(); 3]);
+    Ok(())
+}
+
+/// A page of the journal had a grave and a new key, so the count of live keys is right. The grave's key has its old row.
+#[test]
+fn a_key_whose_grave_was_lost_with_a_batch_is_named_though_its_old_row_is_unharmed() -> Checked {
+    let settings = Settings { tuning: Tuning::default(), trails_from: Some(0), ..Settings::default() };
+    let (mut ring, span, keys) = filled_with(settings)?;
+    let (before, new) = (ring.world.machines[3].disk.salvage(), ring.keys_of(1).nth(keys.len()).unwrap());
+    assert!(ring.delete(0, &keys[0])?.is_ok());
+    write(&mut ring, std::slice::from_ref(&new))?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    ring.world.crash(3);
+    let mut rows = ring.world.machines[3].disk.salvage();
+    rows.retain(|row, _| row.table != Table::Records);
+    rows.extend(before.into_iter().filter(|(row, _)| row.table == Table::Records));
+    rows.extend([Row::of_unharmed(|table| {
+        Vec::from_iter((table != Table::Buckets).then_some(0..=u128::MAX))
+    })]);
+    ring.world.replace_disk(3, rows);
+    ring.world.start(3);
+    ring.world.offer_seed(3, 0);
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    let order = RecoveryOrder { doubtful: None, ..ring.draft_orders(0, &[span])?.remove(0) };
+    assert!(!ring.carry_out(0, std::slice::from_ref(&order))?, "the deleted key is back");
+    let doubts = ring.doubts_about(0, &order)?;
+    assert!(doubts.deleted == 1 && doubts.keys.iter().any(|key| key[..] == *keys[0].as_bytes()));
     Ok(())
 }

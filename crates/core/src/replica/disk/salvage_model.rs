@@ -7,6 +7,7 @@ use rangemap::RangeInclusiveSet;
 use super::tests::Shared;
 use super::*;
 use crate::rules::Slot;
+use crate::rules::recovery::doubts::{Headcount, suspected_absence};
 use crate::rules::recovery::shortfall::{Guesses, Search, Shortfall};
 use crate::rules::recovery::{Survivors, Trace};
 use crate::types::{Boot, Roster, RosterInfo, Row, Version, test_peer};
@@ -63,6 +64,7 @@ struct History {
     /// Whether the member has written each key's last state, and still has it.
     has_seen: [bool; 2],
     is_full: bool,
+    swept_at: usize,
 }
 
 impl History {
@@ -75,6 +77,7 @@ impl History {
             batches: Vec::new(),
             has_seen: [true; 2],
             is_full: false,
+            swept_at: 0,
         };
         for &step in [Step::Write(0, true, true), Step::Sweep].iter().chain(steps) {
             it.take(&mut disk, step);
@@ -113,6 +116,7 @@ impl History {
                 }
                 disk.remove_tombstones(Span::ALL, |_| true);
                 disk.slots.set(Span::ALL, holding(now, false));
+                self.swept_at = now;
             }
             Step::Cut => _ = disk.summary(Span::new(Id::MIN, KEYS[1])),
             Step::Purge => {
@@ -151,6 +155,7 @@ impl History {
             Vec::from_iter(versions().filter(|((_, all), at)| *at + 1 < all.len()).map(|((row, _), _)| *row));
         let (cells, other) = (disk.dated_cells(Span::ALL).unwrap(), test_peer(2, "b"));
         let shortfalls = disk.shortfalls(Span::ALL, usize::MAX).unwrap();
+        let latest = disk.provable(Span::ALL).into_iter().map(|(_, stamp)| stamp).max();
         let own = KEYS.map(|id| {
             let (cell, date) = cells.get(&id).cloned().unwrap_or_default();
             Trace {
@@ -175,7 +180,7 @@ impl History {
             for (key, id) in KEYS.into_iter().enumerate() {
                 let proven = Vec::from_iter(filled.iter().filter_map(|it| it.trace(id, &own[key])));
                 let survivors = Survivors(vec![(&config.me, None), (&other, Some(&slot))]);
-                let taken = survivors.newest_record(&[own[key], stale[key]], &proven, false);
+                let taken = survivors.clone().newest_record(&[own[key], stale[key]], &proven, false);
                 // The neighbour's row may be lost if the damage is known to end there, or the full member has it.
                 let is_made_up_for = match batch {
                     Some(batch) => batch + 1 == self.batches.len(),
@@ -185,7 +190,32 @@ impl History {
                     |row: &Row| is_made_up_for && *row == Row { table: Table::Records, id: KEYS[1 - key] };
                 let has_evidence = self.rows.keys().any(|row| row.table == Table::SalvagedBuckets)
                     || (is_made_up_for && self.is_full);
-                if truth[stopped..].iter().all(|states| states[key].record != taken) {
+                let is_named = || {
+                    let digest = shortfalls.iter().find(|it| it.bucket.contains(id) && proven.is_empty());
+                    let unfilled = digest.map(|digest| {
+                        let mut count = Headcount::new(digest);
+                        for key in (0..2).filter(|key| digest.bucket.contains(KEYS[*key])) {
+                            count.add(&survivors, &[own[key], stale[key]], latest);
+                        }
+                        count
+                    });
+                    suspected_absence(proven.first().unwrap_or(&own[key]), unfilled.as_ref(), latest)
+                        .is_some_and(|at| survivors.is_in_doubt(&[own[key], stale[key]], &proven, at))
+                };
+                // Or else a lost row makes up, in the count, for one whose removal is lost.
+                let is_count_off =
+                    own[key].record.is_none() || harmed.iter().all(|row| row.id != KEYS[1 - key]);
+                let has_digest = self.rows.keys().any(|row| row.table == Table::SalvagedBuckets)
+                    && harmed.iter().all(|row| row.table != Table::SalvagedBuckets);
+                let is_revived = self.has_seen[key] && last[key].record.is_none() && taken.is_some();
+                // A put since the last sweep may be later than the digest, for all that the disks show.
+                let had_the_key = stopped <= self.swept_at
+                    && own[key].date.max(Some(own[key].stamp)) <= Some(stamp(self.swept_at));
+                if is_revived && had_the_key && self.is_full && has_digest && is_count_off && !is_named() {
+                    return Err("a deleted key comes back unnamed, though its digest is there");
+                } else if harmed.is_empty() && self.is_full && is_named() {
+                    return Err("a key of a whole disk is in doubt");
+                } else if truth[stopped..].iter().all(|states| states[key].record != taken) {
                     return Err("a recovery undoes what the full member has");
                 } else if has_evidence
                     && harmed.iter().all(is_harmless)

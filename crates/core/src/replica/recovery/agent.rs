@@ -11,7 +11,7 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::rules::recovery::Motion;
-use crate::types::{Contact, Id, RecoveryOrder, Sender, Span, Time, kept, ms, secs};
+use crate::types::{Contact, Doubts, Id, RecoveryOrder, Sender, Span, Time, kept, ms, secs};
 use crate::wire::{Done, Errand, Hold, ToRecovery};
 
 /// From when this node was seen. A span that nobody held may have come back since, and left no trace here.
@@ -41,7 +41,7 @@ pub(super) struct Agent {
 enum Stage {
     FirstCall,
     Holding(Motion),
-    Merging(Merge),
+    Merging(Box<Merge>),
     LastCall,
     Pledging,
     Sealed,
@@ -85,6 +85,12 @@ impl Agent {
 
     pub fn span(&self) -> Span {
         self.order.span
+    }
+
+    /// Why it gave up, if that was for keys in doubt.
+    pub fn take_doubts(&mut self) -> Option<(RecoveryOrder, Doubts)> {
+        let Stage::Merging(merge) = &mut self.stage else { return None };
+        merge.take_doubts().map(|doubts| (self.order.clone(), doubts))
     }
 
     pub fn handle(&mut self, env: &mut Env, from: &Sender, span: Span, done: Done) {
@@ -149,9 +155,9 @@ impl Agent {
             Stage::Holding(motion) if self.awaited.is_empty() => {
                 let stands =
                     self.parties.permits(&self.order) && self.parties.epoch_max() <= motion.epoch_read;
-                stands.then(|| Stage::Merging(Merge::new(&self.order, motion.roster.clone())))?
+                stands.then(|| Stage::Merging(Merge::new(&self.order, motion.roster.clone()).into()))?
             }
-            Stage::Merging(merge) if merge.is_done() => Stage::LastCall,
+            Stage::Merging(merge) if merge.is_done() => (!merge.has_doubts()).then_some(Stage::LastCall)?,
             Stage::LastCall if has_called(LAST_CALLS) => Stage::Pledging,
             Stage::Pledging if self.awaited.is_empty() => {
                 decision::seal(env, self.span(), self.nonce).then_some(Stage::Sealed)?

@@ -10,9 +10,13 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
+use crate::rules::recovery::doubts::suspected_absence;
 use crate::rules::recovery::shortfall::Shortfall;
-use crate::types::{BUCKET_LEN_MAX, Id, Record, RecoveryOrder, Roster, Span, Stamp, Summary, Time, ms, secs};
-use crate::wire::{Done, Errand, ToRecovery};
+use crate::types::{
+    BUCKET_LEN_MAX, Doubtful, Doubts, Id, RESERVED_KEYS, Record, RecoveryOrder, Roster, Span, Stamp, Summary,
+    Time, kept, ms, reserved_key, secs,
+};
+use crate::wire::{Done, Errand, Presence, ToRecovery};
 
 const PAGES_AT_ONCE: usize = 16;
 /// Unless it has only one key.
@@ -24,11 +28,18 @@ const RATE_MIN: u64 = 64 << 10;
 const UNANSWERED_MAX: usize = 30;
 /// Between long searches, during which the node does nothing else.
 const SEARCH_REST: Duration = ms(50);
+/// The memory for the names of keys in doubt. Any more are only counted.
+const NAMES_LEN_MAX: usize = 32 << 20;
+const NAME_OVERHEAD: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Merge {
     roster: Roster,
     intact_only: bool,
+    doubtful: Option<Doubtful>,
+    /// Those that the operator has yet to rule on.
+    doubts: Doubts,
+    names_len: usize,
     span: Span,
     /// The next is last. Some are read only for a survey.
     unread: Vec<(Span, Option<SurveyId>)>,
@@ -83,11 +94,17 @@ fn shortfalls(listings: &Listings) -> impl Iterator<Item = (SurveyId, &Shortfall
         .flat_map(|(node, listing)| listing.shortfalls.iter().map(|it| ((*node, it.bucket.first), it)))
 }
 
+/// No client can have deleted such a record, and revocations are among them.
+fn is_the_rings_own(id: Id) -> bool {
+    (0..RESERVED_KEYS).any(|index| Id::of_key(&reserved_key(index)) == id)
+}
+
 #[derive(Debug)]
 enum Step {
     Listing(Listings, Option<SurveyId>),
-    /// With the keys in which each seat differs from the draft.
+    /// With the keys in which each seat differs from the draft, and those in doubt.
     Borrowing {
+        doubted: Vec<Id>,
         differences: BTreeMap<Id, Vec<Id>>,
         records: BTreeMap<Id, Record>,
     },
@@ -107,6 +124,9 @@ impl Merge {
         Merge {
             roster,
             intact_only,
+            doubtful: order.doubtful,
+            doubts: Doubts::default(),
+            names_len: 0,
             span,
             unread: vec![(span, None)],
             surveys,
@@ -118,6 +138,18 @@ impl Merge {
 
     pub fn is_done(&self) -> bool {
         self.unread.is_empty() && self.pages.is_empty() && !self.surveys.has_searches()
+    }
+
+    /// Once it is done, what keeps the draft from being used.
+    pub fn take_doubts(&mut self) -> Option<Doubts> {
+        (self.is_done() && self.has_doubts()).then(|| {
+            let deleted = self.surveys.deleted().min(self.doubts.count);
+            Doubts { deleted, ..std::mem::take(&mut self.doubts) }
+        })
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        self.doubts.count > 0
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -147,7 +179,7 @@ impl Merge {
                 parties.peers().filter_map(|it| Some((it, page.errands.get(&it.id())?.clone())))
             {
                 timeout = timeout.max(env.cx.links.timeout(to.id()));
-                let has_records = matches!(errand, Errand::Draft(_));
+                let has_records = matches!(errand, Errand::Draft(..));
                 let message = ToRecovery::Errand { span: page.span, nonce, errand };
                 if has_records {
                     super::party::send_long(env, &to.contact, message)
@@ -201,10 +233,9 @@ impl Merge {
                 match (traces(&nodes, &listings), survey) {
                     (None, _) => {}
                     (Some(traces), Some(survey)) => {
-                        let holder = nodes.iter().position(|node| *node == survey.0)?;
                         traces
                             .iter()
-                            .for_each(|(key, all)| self.surveys.note_key(survey, *key, &all[holder], all));
+                            .for_each(|(key, all)| self.surveys.note_key(survey, parties, *key, all));
                         parts.clear();
                     }
                     (Some(_), None) if self.awaits_survey(span, &listings) => return None,
@@ -219,14 +250,42 @@ impl Merge {
                 self.unread.extend(parts.into_iter().rev().map(|part| (part, survey)));
                 None
             }
-            Step::Borrowing { differences, records } => {
+            Step::Borrowing { doubted, differences, mut records } => {
+                let aside = Vec::from_iter(doubted.iter().filter_map(|id| records.remove(id)));
+                if self.doubtful.is_none() {
+                    self.doubts.count += doubted.len() as u64;
+                    aside.iter().for_each(|record| self.name(record));
+                }
                 let draft =
                     |keys: Vec<Id>| keys.into_iter().map(|id| (id, records.get(&id).cloned())).collect();
-                let errands = differences.into_iter().map(|(seat, keys)| (seat, Errand::Draft(draft(keys))));
-                Some(Page::new(span, Step::Drafting, errands, len))
+                let errands = differences
+                    .into_iter()
+                    .map(|(seat, keys)| (seat, Errand::Draft(draft(keys), aside.clone())));
+                (!self.has_doubts()).then(|| Page::new(span, Step::Drafting, errands, len))
             }
             Step::Drafting => None,
         }
+    }
+
+    fn name(&mut self, doubted: &Record) {
+        self.names_len += doubted.key.len() + NAME_OVERHEAD;
+        if self.names_len <= NAMES_LEN_MAX {
+            self.doubts.keys.push(doubted.key.to_vec().into());
+        }
+    }
+
+    /// The latest stamp at which any copy may have seen a key absent, unless the order keeps such keys.
+    fn suspects(&self, parties: &Roll, listings: &Listings, id: Id, traces: &[Trace]) -> Option<Stamp> {
+        let suspects = |(party, own): (&Presence, &Trace)| {
+            let node = party.peer.id();
+            let digest = listings[&node].shortfalls.iter().find(|it| it.bucket.contains(id));
+            let survey = digest.map(|it| (node, it.bucket.first));
+            let own = survey.and_then(|it| self.surveys.filled(it)?.trace(id, own)).unwrap_or(*own);
+            suspected_absence(&own, survey.and_then(|it| self.surveys.unfilled(it)), party.as_of)
+        };
+        let is_asked =
+            !self.intact_only && self.doubtful != Some(Doubtful::Keep) && kept("a-recovery-names-its-doubts");
+        is_asked.then(|| parties.iter().zip(traces).filter_map(suspects).max())?
     }
 
     /// Begins the surveys that a span needs. If one has yet to end, the span is read again after it.
@@ -251,12 +310,20 @@ impl Merge {
             |(id, _): (SurveyId, _)| nodes.iter().position(|node| *node == id.0).zip(self.surveys.filled(id));
         let filled = Vec::from_iter(shortfalls(listings).filter_map(filled));
         let [mut differences, mut loans]: [BTreeMap<Id, Vec<Id>>; 2] = Default::default();
+        let mut doubted = Vec::new();
         for (&id, traces) in keys {
             let proven =
                 Vec::from_iter(filled.iter().filter_map(|(holder, it)| it.trace(id, &traces[*holder])));
             let newest = parties.survivors_at(id).newest_record(traces, &proven, self.intact_only);
+            let is_in_doubt = self.suspects(parties, listings, id, traces).is_some_and(|at| {
+                parties.survivors_at(id).is_in_doubt(traces, &proven, at) && !is_the_rings_own(id)
+            });
             let (have, mut lack): (Vec<_>, Vec<_>) =
                 nodes.iter().zip(traces).partition(|(_, it)| it.record == newest);
+            if is_in_doubt {
+                doubted.push(id);
+                lack.extend(&have);
+            }
             lack.retain(|(node, _)| self.roster.seat_of(**node).is_some());
             lack.iter().for_each(|(node, _)| differences.entry(**node).or_default().push(id));
             if newest.is_some() && !lack.is_empty() {
@@ -265,7 +332,7 @@ impl Merge {
         }
         let len = loans.keys().map(|lender| listings[lender].summary.bytes).fold(0, u64::saturating_add);
         let errands = loans.into_iter().map(|(lender, keys)| (lender, Errand::Lend(keys)));
-        let step = Step::Borrowing { differences, records: BTreeMap::new() };
+        let step = Step::Borrowing { doubted, differences, records: BTreeMap::new() };
         (len <= PAGE_LEN_MAX || keys.len() <= 1).then(|| Page::new(span, step, errands, len))
     }
 }

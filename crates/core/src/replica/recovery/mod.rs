@@ -5,6 +5,7 @@
 //! | `agent` | Takes one order through its stages. |
 //! | `roll` | Finds who is left, and draws up the new roster. |
 //! | `merge` | Reads the survivors, and sends each seat its draft. |
+//! | `question` | Tells the operator which keys a merge found in doubt. |
 //! | `party` | Runs the agent's errands. Nothing that counts is changed. |
 //! | `decision` | Counts the seals, and adopts the draft or drops it. |
 //!
@@ -14,25 +15,32 @@ mod agent;
 mod decision;
 mod merge;
 mod party;
+mod question;
 mod roll;
 mod surveys;
 
 use self::agent::Agent;
 pub(super) use self::decision::{note_return, parts_open_to};
 pub(super) use self::party::{is_under_way, warm_up};
+use self::question::Question;
 use crate::replica::disk::Disk;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{RecoveryOrder, Sender};
+use crate::types::{Doubts, RecoveryOrder, Sender};
 use crate::wire::ToRecovery;
 
 #[derive(Default)]
 pub(super) struct Recovery {
     agents: Vec<Agent>,
+    questions: Vec<Question>,
     is_stirred: bool,
 }
 
 impl Recovery {
+    pub fn doubts_about(&mut self, env: &mut Env, order: &RecoveryOrder) -> Option<Doubts> {
+        self.questions.iter_mut().find_map(|question| question.page_for(env, order))
+    }
+
     /// Returns whether it took the order.
     pub fn obey(&mut self, env: &mut Env, order: RecoveryOrder) -> bool {
         let is_taken = agent::may_begin(env, &order);
@@ -69,7 +77,10 @@ impl Recovery {
         let is_stirred = std::mem::take(&mut self.is_stirred);
         if is_stirred {
             decision::end_overtaken(env);
-            self.agents.retain_mut(|agent| agent.pursue(env));
+            self.questions.retain(|question| !env.cx.is_due(question.ends_at));
+            for mut ended in Vec::from_iter(self.agents.extract_if(.., |agent| !agent.pursue(env))) {
+                self.questions.extend(ended.take_doubts().map(|it| Question::new(env, it)));
+            }
             decision::pursue(env);
         }
         is_stirred

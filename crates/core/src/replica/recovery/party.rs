@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::pace::RealTime;
+use crate::replica::aside;
 use crate::replica::disk::{Disk, Draft};
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
@@ -48,14 +49,22 @@ pub(super) fn run(
             let may_send = agent.id() == env.cx.me.id() || env.pacer.permits(env.cx, Lead::Repair);
             if may_send { lend(env, span, &keys) } else { None }
         }
-        (Errand::Draft(rows), _) => {
+        (Errand::Draft(rows, doubted), _) => {
             let has_room = env.cx.me.intake != Intake::Spent || env.disk.slots.held(span).next().is_some();
             // The records that it would replace stay until it is adopted.
-            let len = rows.iter().flat_map(|(_, record)| record).map(|record| record.len() as u64).sum();
+            let len = rows
+                .iter()
+                .flat_map(|(_, record)| record)
+                .chain(&doubted)
+                .map(|record| record.len() as u64)
+                .sum();
             let has_room = has_room && env.disk.room.may_grow_by(len);
             (has_room && !env.disk.is_congested()).then(|| {
                 let rows = rows.into_iter().filter(|(id, _)| span.contains(*id));
                 rows.for_each(|(id, record)| env.disk.put_draft_row(id, &(nonce, record)));
+                for record in doubted {
+                    aside::keep(env, (Id::of_key(&record.key), Stamp::default()), record);
+                }
                 Done::Drafted
             })
         }
@@ -106,13 +115,14 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
     };
     let slots = env.disk.slots.parts(span).into_iter().filter_map(shown).collect();
     let summary = env.disk.rough_summary(span);
-    let epoch_as_of = env.disk.provable(span).iter().map(|(_, stamp)| stamp.ballot.epoch).max().unwrap_or(0);
+    let as_of = env.disk.provable(span).iter().map(|(_, stamp)| *stamp).max();
     Presence {
         peer: env.cx.me.clone(),
         clock: env.cx.pace.real_now().as_micros(),
         slots,
         summary,
-        epoch_as_of,
+        epoch_as_of: as_of.map_or(0, |stamp| stamp.ballot.epoch),
+        as_of,
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::roll::Roll;
 use crate::rules::recovery::Trace;
+use crate::rules::recovery::doubts::Headcount;
 use crate::rules::recovery::shortfall::{Filled, Guesses, Search, Shortfall};
 use crate::types::{Id, Span};
 
@@ -16,12 +18,13 @@ pub(super) type SurveyId = (Id, Id);
 enum Survey {
     /// With how many of its spans are unread, and the spans that wait to be merged.
     Open {
-        shortfall: Shortfall,
         guesses: Guesses,
+        headcount: Headcount,
         unread: usize,
         waiting: Vec<Span>,
     },
-    Ended(Option<Filled>),
+    Filled(Filled),
+    Unfilled(Headcount),
 }
 
 #[derive(Debug, Default)]
@@ -37,8 +40,8 @@ impl Surveys {
     /// Returns whether it is new. The caller then has one span of it to read.
     pub fn open(&mut self, id: SurveyId, shortfall: &Shortfall) -> bool {
         let is_new = !self.all.contains_key(&id);
-        let (shortfall, (guesses, waiting)) = (shortfall.clone(), Default::default());
-        self.all.entry(id).or_insert(Survey::Open { shortfall, guesses, unread: 1, waiting });
+        let (headcount, (guesses, waiting)) = (Headcount::new(shortfall), Default::default());
+        self.all.entry(id).or_insert(Survey::Open { guesses, headcount, unread: 1, waiting });
         is_new
     }
 
@@ -49,8 +52,11 @@ impl Surveys {
         true
     }
 
-    pub fn note_key(&mut self, id: SurveyId, key: Id, own: &Trace, all: &[Trace]) {
-        if let Some(Survey::Open { guesses, .. }) = self.all.get_mut(&id) {
+    pub fn note_key(&mut self, id: SurveyId, parties: &Roll, key: Id, all: &[Trace]) {
+        if let Some(Survey::Open { guesses, headcount, .. }) = self.all.get_mut(&id)
+            && let Some((holder, own)) = parties.iter().zip(all).find(|(party, _)| party.peer.id() == id.0)
+        {
+            headcount.add(&parties.survivors_at(key), all, holder.as_of);
             guesses.add(key, own, all);
         }
     }
@@ -77,11 +83,12 @@ impl Surveys {
     }
 
     fn search(&mut self, id: SurveyId, search: Search) -> Vec<Span> {
-        let Some(Survey::Open { shortfall, guesses, waiting, .. }) = self.all.get_mut(&id) else {
+        let Some(Survey::Open { guesses, headcount, waiting, .. }) = self.all.get_mut(&id) else {
             return Vec::new();
         };
-        let (is_quick, has_hope) =
-            (search == Search::Quick, self.failures < FAILURES_MAX && !shortfall.is_hopeless(guesses));
+        let shortfall = &headcount.digest;
+        let is_hopeless = headcount.lost_graves() > 0 || shortfall.is_hopeless(guesses);
+        let (is_quick, has_hope) = (search == Search::Quick, self.failures < FAILURES_MAX && !is_hopeless);
         let filled = (is_quick || has_hope).then(|| shortfall.fill(guesses, search)).flatten();
         if !is_quick {
             self.failures = if filled.is_some() { 0 } else { self.failures + 1 };
@@ -90,13 +97,22 @@ impl Surveys {
             self.searches.extend(Search::LONG.into_iter().filter(|_| is_quick).map(|search| (id, search)));
             return Vec::new();
         }
-        let freed = std::mem::take(waiting);
-        self.all.insert(id, Survey::Ended(filled));
+        let (freed, unfilled) = (std::mem::take(waiting), Survey::Unfilled(headcount.clone()));
+        self.all.insert(id, filled.map_or(unfilled, Survey::Filled));
         freed
     }
 
     pub fn filled(&self, id: SurveyId) -> Option<&Filled> {
-        if let Survey::Ended(filled) = self.all.get(&id)? { filled.as_ref() } else { None }
+        if let Survey::Filled(filled) = self.all.get(&id)? { Some(filled) } else { None }
+    }
+
+    pub fn unfilled(&self, id: SurveyId) -> Option<&Headcount> {
+        if let Survey::Unfilled(headcount) = self.all.get(&id)? { Some(headcount) } else { None }
+    }
+
+    /// How many deleted keys the unfilled digests count, and can't name.
+    pub fn deleted(&self) -> u64 {
+        self.all.keys().filter_map(|id| self.unfilled(*id)).map(Headcount::deleted).sum()
     }
 }
 
@@ -105,8 +121,18 @@ fn digests_that_nothing_fills_take_few_long_searches_and_none_while_a_listing_is
     let (mut surveys, mut freed) = (Surveys::default(), 0);
     for bucket in 0..1000 {
         let (id, span) = ((Id(1), Id(bucket)), Span::point(Id(bucket)));
-        surveys
-            .open(id, &Shortfall { bucket: span, missing: 1, stamps: Vec::new(), count: bucket as u64 % 2 });
+        surveys.open(
+            id,
+            &Shortfall {
+                bucket: span,
+                missing: 1,
+                stamps: Vec::new(),
+                count: bucket as u64 % 2,
+                live: 1,
+                graves: 0,
+                is_unharmed: true,
+            },
+        );
         assert!(surveys.holds_up(id, span));
         freed += surveys.note_read(id, 0).len();
     }

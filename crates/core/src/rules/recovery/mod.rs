@@ -3,11 +3,13 @@
 //! Each copy stands still from before it is read until the recovery is decided: it takes no write, and gives no vote.
 //! The rules are numbered as in docs/internals/recovery.md.
 
+pub(crate) mod doubts;
 pub(crate) mod shortfall;
 
 use minicbor::{Decode, Encode};
 
 use super::{Cell, Holding, Slot, Votes};
+use crate::types::codec::is_false;
 use crate::types::{
     Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, Summary, TickBounds, Vote, is_excused, kept,
     majority,
@@ -25,6 +27,7 @@ pub struct Trace {
     #[cbor(n(3), default)] pub has_trail: bool,
     /// The upper half of that digest.
     #[cbor(n(4), default)] pub record_high: u64,
+    #[cbor(n(5), default, skip_if = "is_false")] pub is_grave: bool,
     /// A stamp that it is known to be as new as, present or not. It is sent for a whole stretch.
     #[cbor(skip)] pub as_of: Option<Stamp>,
 }
@@ -32,9 +35,10 @@ pub struct Trace {
 impl Trace {
     pub(crate) fn of(id: Id, Cell { stamp, record }: &Cell, date: Option<Stamp>) -> Trace {
         let has_trail = record.as_ref().is_some_and(|record| record.trail.is_some());
+        let is_grave = record.as_ref().is_some_and(|record| record.is_grave());
         let digest = record.as_ref().map(|record| Summary::of(id, record).digest);
         let (record, record_high) = (digest.map(|it| it as u64), (digest.unwrap_or(0) >> 64) as u64);
-        Trace { stamp: *stamp, date, record, record_high, has_trail, as_of: None }
+        Trace { stamp: *stamp, date, record, record_high, has_trail, is_grave, as_of: None }
     }
 
     /// What it adds to its bucket's digest.
@@ -54,6 +58,7 @@ pub enum Verdict {
 }
 
 /// The nodes that a recovery reads, and what each holds at one point of the ring.
+#[derive(Clone)]
 pub struct Survivors<'a>(pub Vec<(&'a PeerInfo, Option<&'a Slot>)>);
 
 impl<'a> Survivors<'a> {

@@ -24,6 +24,11 @@ pub struct Shortfall {
     #[n(2)] pub stamps: Vec<(Span, Stamp)>,
     /// At least so many records are missing.
     #[cbor(n(3), default)] pub count: u64,
+    /// How many records of each kind the digest has in all.
+    #[cbor(n(4), default)] pub live: u64,
+    #[cbor(n(5), default)] pub graves: u64,
+    /// Whether it is of the same batch as its copy's unharmed records.
+    #[cbor(n(6), default)] pub is_unharmed: bool,
 }
 
 /// That a key had another state than the salvaged copy shows.
@@ -178,8 +183,15 @@ mod tests {
             missing = missing.wrapping_add(if was_lost(key) { other.digest() } else { 0 });
         }
         let lost = (0..count).filter(|key| was_lost(*key)).count() as u64;
-        let shortfall =
-            Shortfall { bucket: Span::ALL, missing, count: lost, stamps: vec![(Span::ALL, Stamp::first(2))] };
+        let shortfall = Shortfall {
+            bucket: Span::ALL,
+            missing,
+            count: lost,
+            live: lost,
+            graves: 0,
+            is_unharmed: true,
+            stamps: vec![(Span::ALL, Stamp::first(2))],
+        };
         let mut searches = Search::LONG.into_iter().filter(|_| !shortfall.is_hopeless(&guesses));
         let Some(filled) = searches.find_map(|search| shortfall.fill(&guesses, search)) else { return false };
         assert!((0..count).all(|key| filled.trace(Id(key), &own).unwrap().record.is_some() == was_lost(key)));

@@ -32,11 +32,14 @@ pub(super) struct BucketRow {
     pub summary: Summary,
     /// The last ID of each part, up to the bucket's own, since the next bucket's row may be lost. Empty if none has a stamp.
     parts: Vec<(Id, Option<Stamp>)>,
+    /// For an unmatched row, whether salvage found it of the same batch as the unharmed records.
+    is_unharmed: bool,
 }
 
 impl<C> Encode<C> for BucketRow {
     fn encode<W: encode::Write>(&self, e: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
-        e.encode(self.summary)?.encode(&self.parts)?.ok()
+        e.encode(self.summary)?.encode(&self.parts)?;
+        if self.is_unharmed { e.bool(true)?.ok() } else { Ok(()) }
     }
 }
 
@@ -46,6 +49,7 @@ impl<'b, C> Decode<'b, C> for BucketRow {
         Ok(BucketRow {
             summary,
             parts: if d.position() < d.input().len() { d.decode()? } else { Vec::new() },
+            is_unharmed: d.position() < d.input().len() && d.bool()?,
         })
     }
 }
@@ -126,6 +130,6 @@ impl AsOf {
             parts.extend(self.stamps.gaps(&bucket.range()).map(|gap| (*gap.end(), None)));
             parts.sort();
         }
-        BucketRow { summary, parts }
+        BucketRow { summary, parts, is_unharmed: false }
     }
 }

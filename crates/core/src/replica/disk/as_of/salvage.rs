@@ -21,7 +21,8 @@ fn drain<T: for<'a> Decode<'a, ()>>(rows: &mut Rows, table: Table) -> BTreeMap<I
 }
 
 /// The floors and the buckets' stamps that are unharmed, wherever the records are too. The latest come last.
-fn spared_stamps(rows: &mut Rows, buckets: &BTreeMap<Id, BucketRow>) -> Vec<(Span, Stamp)> {
+/// It marks those buckets.
+fn spared_stamps(rows: &mut Rows, buckets: &mut BTreeMap<Id, BucketRow>) -> Vec<(Span, Stamp)> {
     let Unharmed { meta, slots, buckets: digests, records } =
         drain(rows, Table::Unharmed).into_values().next().unwrap_or_default();
     let [meta, slots, digests, mut records] = [meta, slots, digests, records]
@@ -37,7 +38,8 @@ fn spared_stamps(rows: &mut Rows, buckets: &BTreeMap<Id, BucketRow>) -> Vec<(Spa
         Some((span, full_floor(span, slot.holding()?, drafts.as_ref()?)?))
     };
     let mut stamps = Vec::from_iter(drain(rows, Table::SalvagedSlots).into_iter().filter_map(floor));
-    let buckets = buckets.iter().filter(|(first, _)| is_spared(&digests, **first));
+    buckets.iter_mut().for_each(|(first, row)| row.is_unharmed = is_spared(&digests, *first));
+    let buckets = buckets.iter().filter(|(_, row)| row.is_unharmed);
     stamps.extend(buckets.flat_map(|(first, row)| row.stamps(*first)));
     stamps.sort_by_key(|(_, stamp)| *stamp);
     let spared = |(span, stamp): (Span, Stamp)| {
@@ -48,8 +50,8 @@ fn spared_stamps(rows: &mut Rows, buckets: &BTreeMap<Id, BucketRow>) -> Vec<(Spa
 
 impl AsOf {
     pub fn salvage(rows: &mut Rows) -> AsOf {
-        let buckets = drain(rows, Table::SalvagedBuckets);
-        let mut proven = spared_stamps(rows, &buckets);
+        let mut buckets = drain(rows, Table::SalvagedBuckets);
+        let mut proven = spared_stamps(rows, &mut buckets);
         let spared = RangeInclusiveMap::from_iter(proven.iter().map(|(span, stamp)| (span.range(), *stamp)));
         for (id, deleted) in drain::<Stamp>(rows, Table::SalvagedTombstones) {
             let date = rows.get(Table::Records, id).map(|stored: Stored| stored.date());
@@ -96,6 +98,9 @@ impl Disk {
             bucket,
             missing: row.summary.digest,
             count: row.summary.count,
+            live: row.summary.live(),
+            graves: row.summary.graves,
+            is_unharmed: row.is_unharmed,
             stamps: row.stamps(bucket.first).collect(),
         };
         let mut all = Vec::from_iter(self.buckets.as_of.unmatched(span).take(limit).map(whole));

@@ -1,0 +1,74 @@
+//! Rule R5: a record is in doubt if a damaged copy that is newer may have seen it deleted, and can't prove either.
+
+use super::shortfall::Shortfall;
+use super::{Survivors, Trace};
+use crate::types::{Stamp, kept};
+
+/// What a salvaged digest still tells if it is never filled: its counts, against those of a merge of its bucket.
+#[derive(Clone, Debug)]
+pub struct Headcount {
+    pub digest: Shortfall,
+    live: u64,
+    graves: u64,
+    /// The live records that its copy may have outlived.
+    older: u64,
+}
+
+impl Headcount {
+    pub fn new(digest: &Shortfall) -> Headcount {
+        Headcount { digest: digest.clone(), live: 0, graves: 0, older: 0 }
+    }
+
+    /// `latest` is the latest stamp that the digest's copy proves of any key.
+    pub fn add(&mut self, survivors: &Survivors, all: &[Trace], latest: Option<Stamp>) {
+        self.live += u64::from(survivors.is_live(all, &[]));
+        self.graves += u64::from(all.iter().any(|it| it.is_grave));
+        self.older +=
+            u64::from(latest.is_some_and(|at| survivors.is_in_doubt(all, &[], after(at, u64::MAX))));
+    }
+
+    /// With any, no search can fill the digest.
+    pub fn lost_graves(&self) -> u64 {
+        self.digest.graves.saturating_sub(self.graves)
+    }
+
+    /// About how many of the live records were deleted.
+    pub fn deleted(&self) -> u64 {
+        self.live.saturating_sub(self.digest.live).max(self.lost_graves()).min(self.older)
+    }
+}
+
+/// A copy that was full at a stamp also has later writes, so what it shows to be gone may have gone after that.
+fn after(stamp: Stamp, writes: u64) -> Stamp {
+    if kept("a-deletion-may-follow-its-floor") {
+        Stamp { seq: stamp.seq.saturating_add(writes), ..stamp }
+    } else {
+        stamp
+    }
+}
+
+/// A stamp at which a copy may have seen a key absent. `latest` is the latest that it proves of any key.
+pub fn suspected_absence(own: &Trace, unfilled: Option<&Headcount>, latest: Option<Stamp>) -> Option<Stamp> {
+    let is_certain = own.as_of.is_some() && unfilled.is_none_or(|it| it.digest.is_unharmed);
+    let has_deletions = unfilled.is_some_and(|it| it.deleted() > 0) && kept("a-lost-removal-is-suspected");
+    match (is_certain, own.record) {
+        (true, None) => own.as_of.map(|at| after(at, 1)),
+        // Even a row that it has may be there only because the row that removed it is lost.
+        (false, _) if has_deletions => latest.map(|at| after(at, u64::MAX)),
+        (false, None) => latest.map(|at| after(at, 1)),
+        (_, Some(_)) => None,
+    }
+}
+
+impl Survivors<'_> {
+    fn is_live(&self, traces: &[Trace], proven: &[Trace]) -> bool {
+        let newest = self.clone().newest_record(traces, proven, false);
+        newest.is_some() && traces.iter().any(|it| it.record == newest && !it.is_grave)
+    }
+
+    /// Whether a merge keeps a key that it would delete, were the key known to be absent at that stamp.
+    pub fn is_in_doubt(&self, traces: &[Trace], proven: &[Trace], at: Stamp) -> bool {
+        let absence = Trace { as_of: Some(at), ..Trace::default() };
+        self.is_live(traces, proven) && !self.is_live(traces, &[proven, &[absence]].concat())
+    }
+}
