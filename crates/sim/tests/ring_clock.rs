@@ -381,27 +381,37 @@ fn a_write_that_waited_before_a_clock_was_set_is_refused() -> Checked {
     Ok(())
 }
 
-/// It restarts behind a cut. On some seeds its wall clock is ahead of the ring's by more than the pause.
-#[test]
-fn a_restarted_member_dates_no_write_by_its_wall_clock() -> Checked {
-    for seed in 0..16 {
+/// The machines restart behind a cut. On some seeds their wall clocks are ahead of the ring's by more than the pause.
+fn restart_and_pause_behind_a_cut(side: &[usize]) -> Checked {
+    for seed in 0..24 {
         let (mut ring, key) = ring(seed, 0..6)?;
-        ring.world.crash(ENTRY);
-        ring.world.cuts.push(Cut::Apart(vec![ENTRY]));
-        ring.world.start(ENTRY);
-        ring.run_for([MS, 6 * SECOND][seed as usize % 2])?;
-        ring.world.freeze(ENTRY);
+        side.iter().for_each(|&m| ring.world.crash(m));
+        ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        side.iter().for_each(|&m| ring.world.start(m));
+        ring.run_for(if seed % 4 == 0 { MS } else { 10 * SECOND })?;
+        side.iter().for_each(|&m| ring.world.freeze(m));
         ring.begin_write(ENTRY, &key, true);
         ring.run_for(15 * SECOND)?;
         assert!(ring.put(OWNER, &key)?.is_ok());
         let newer = ring.version(OWNER, &key)?;
         ring.world.cuts.clear();
-        ring.world.resume(ENTRY);
+        side.iter().for_each(|&m| ring.world.resume(m));
         ring.run_for(20 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert_eq!(ring.version(OWNER, &key)?, newer, "a write began after its deadline, on seed {seed}");
         assert_eq!(ring.put(ENTRY, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
+}
+
+#[test]
+fn a_restarted_member_dates_no_write_by_its_wall_clock() -> Checked {
+    restart_and_pause_behind_a_cut(&[ENTRY])
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_side_of_a_cut_that_restarts_whole_can_miss_its_pause() {
+    restart_and_pause_behind_a_cut(&[ENTRY, ENTRY + 1]).unwrap();
 }
 
 #[test]
