@@ -298,6 +298,29 @@ fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
     Ok(())
 }
 
+/// The owner's reading comes at once, and is held for over half of the write's time.
+#[test]
+fn a_slow_poll_counts_only_once_against_a_write() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring_for_0_3_0(seed)?;
+        go_back_to_0_3_0(&mut ring, 0..6)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(30 * SECOND)?;
+        let reading = is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. }));
+        let put = ring.begin_write(gateway, &key, true);
+        ring.run_for(120 * MS)?;
+        ring.world.snare([gateway], reading);
+        ring.run_for(5 * SECOND)?;
+        ring.world.lift_snares();
+        ring.world.snare([OWNER], is!(Owner(Submit(it)) if matches!(it.command, wire::Command::Write(_))));
+        let first_attempt = ring.await_snared(OWNER)?;
+        ring.world.deliver(first_attempt);
+        ring.world.screen([gateway], reading);
+        assert_eq!(ring.wait_for(&[put])?.remove(0).err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
 fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
     for m in machines {
         ring.world.crash(m);

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
 use crate::ring::Overlay;
-use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
+use crate::types::{Features, Id, Peer, Sender, Span, kept, least_elsewhere, ms, secs};
 use crate::wire::{Outcome, RingTime, Submit, ToEntry, ToOwner};
 
 /// So many successors are read in each poll. With the node itself, two of them outvote one wild clock.
@@ -208,9 +208,15 @@ impl Stopwatches {
         peers.into_values().map(|peer| ring.latest(cx, peer)).collect()
     }
 
-    /// The readings that had come when a poll began.
-    pub fn release(&mut self, began: RealTime) -> Vec<(Sender, ToEntry)> {
-        self.held.extract_if(.., |(at, ..)| *at <= began).map(|(_, from, message)| (from, message)).collect()
+    /// The readings that had come when a poll began. They are carried on to now, or a write would lose its wait twice.
+    pub fn release(&mut self, began: RealTime, now: RealTime) -> Vec<(Sender, ToEntry)> {
+        let carry_on = |(at, from, mut message)| {
+            if let ToEntry::Outcome { outcome: Outcome::Expired { clock }, .. } = &mut message {
+                *clock = clock.saturating_add(least_elsewhere(now - at).as_micros() as u64);
+            }
+            (from, message)
+        };
+        self.held.extract_if(.., |(at, ..)| *at <= began).map(carry_on).collect()
     }
 }
 

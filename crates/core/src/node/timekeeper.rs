@@ -267,7 +267,7 @@ impl Timekeeper {
         } else if answers > 0 {
             let vouched = self.conclude(cx);
             self.open_if_due(cx, ring);
-            let readings = self.stopwatches.release(first_asked_at);
+            let readings = self.stopwatches.release(first_asked_at, now);
             for (from, _) in &readings {
                 cx.clocks.vouch((from.id(), from.boot), |id| vouched.get(&id).copied());
             }
