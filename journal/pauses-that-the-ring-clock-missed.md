@@ -91,4 +91,4 @@ So when a stopwatch begins, the port's clock leaps a day. A fence then shows whi
 **Test.** `a_node_that_thaws_with_its_successors_undoes_no_write_at_an_owner_of_0_3_0` fails on the earlier code, and without the clause `members-vouch-for-a-reading`. The model checker has no clocks, so it was not used.
 
 **First writes after a restart.** The three `upgrade` scenarios then refused 4 to 11 writes each, all within 0.4 s of their entry node's start. A member that restarts has no successor for a moment, so it set its clock as a lone node does,
-and took writes that were older than its stopwatches. In a mixed ring it now takes none until those run.
+and took writes that were older than its stopwatches. A wait of 0.25 s only made that rarer, and was [replaced](first-writes-after-a-restart.md).

@@ -32,6 +32,6 @@ A round drew its tag when its first reader came. A reader that joined after the 
 
 - It is a matter of chance. A new serial equals a given forgotten one once in 2^32 on a quiet node, and once in 2^16 after minutes at 68,000 requests a second. It must then also be of the same kind, and meet the same owner or key.
 - A write whose serial is below the forgotten ones is dropped by their owner and ends as unknown, as before. That lasts until the node has taken about as many requests as it forgot, or is found out.
-- The nonces of pulses and time checks come from the core's own generator, and still repeat.
+- The nonces of pulses and time checks still repeated, and were [mended later](first-writes-after-a-restart.md#repeated-nonces).
 
 The model (`crates/model/src/serials.rs`) has four requests and two reverts, and fails without the leap. The core gains about 100 lines and loses none. It has not been shown on real processes.
