@@ -70,3 +70,15 @@ for 25 s in five rings of six. So a copy does not step aside where 0.2% is lost 
 clean gave the upload 30 to 65% where the copy came first, and often nothing where it came second. It also held a lone copy to half of its link, and failed the test of 3% random loss.
 
 **A server 250 ms away** keeps as little as 32% behind CoDel, where it gets 60 to 92% alone.
+
+**Several nodes on one line** make far less room than one. That showed when a test with a ring of two copies had to be given more nodes. These are real processes
+and a CUBIC upload, behind an emulated PIE queue of 5 Mbit/s with a round trip of 40 ms, one run each on a busy machine. Alone, the upload got 4.7 to 4.8 Mbit/s.
+
+| nodes that send | the upload beside 0.3.0, in Mbit/s | beside 0.4.0 | bytes dropped |
+| --- | --- | --- | --- |
+| 1 | 4.08 | 4.07 | 0.5% |
+| 2 | not run | 1.10 | 4% |
+| 3 | 0.31 | 0.31 | 28% |
+
+The model is kinder. Over nine ways to stagger the starts, the upload keeps 80 to 90% beside one node, 35 to 82% beside two, 55 to 81% beside three, and 16 to 72% beside six.
+The cause is not traced, nor why real nodes do worse. Each node keeps a quarter of its own best rate, and one that starts late may take the others' queue for the line's delay.

@@ -2,9 +2,10 @@
 
 use super::MISS;
 use super::link::{Link, MBIT, Management};
-use super::net::Net;
+use super::net::{CHUNK, Net};
 use super::upload::Upload;
 use crate::flow::Seconds;
+use crate::wire::Lane;
 
 type Kind = (&'static str, fn(f64) -> Link);
 
@@ -66,6 +67,31 @@ fn a_household_keeps_half_of_its_uplink_behind_short_and_deep_queues() {
 #[test]
 pub fn a_household_keeps_the_half_that_a_queue_of_its_own_gives_it() {
     assert_an_upload_keeps(0.45, PER_FLOW);
+}
+
+/// As under `ringkeep host`.
+#[test]
+#[should_panic(expected = "a flow misses its figure")]
+fn known_issue_a_household_keeps_half_of_its_uplink_beside_six_nodes() {
+    let link = PIE.1(5.0);
+    let mut net = Net::new(link, 0.0, &[0.04]);
+    let mut others = [0.3, 0.6, 0.9, 1.2, 1.5].map(|lag| (Net::new(link, 0.0, &[0.04]), net.now + lag, 0));
+    let mut copy_beside = |net: &mut Net| {
+        for (other, begins, ordered) in &mut others {
+            if net.now > *begins && *ordered < other.peers[0].got.len() + 2 {
+                *ordered += 1;
+                other.send(0, Lane::Bulk, CHUNK);
+            }
+            other.uplink = net.uplink;
+            other.step();
+            net.uplink = other.uplink;
+        }
+    };
+    net.copy(3.0, &mut copy_beside);
+    net.upload = Some(Upload::new(0.04));
+    net.copy(40.0, &mut copy_beside);
+    let share = net.upload.unwrap().delivered / 40.0 / link.rate;
+    assert!(share >= 0.5, "{MISS}: {share:.2}");
 }
 
 #[test]
