@@ -15,6 +15,8 @@ Twenty real nodes with 10,000 keys a range of random values, on the emulated `wa
 
 Of the second crash's 1.5 MB, 1.2 went to one node at the pace of a gentle move. Most likely the absence had shifted that range's candidates.
 
+A second run, at `a91052c1` and with other node IDs, gave 1.2, under 0.02 and **2.3**. No request failed in it.
+
 ## Modelled
 
 A model of 600 nodes scaled to 20,000, with ranges of 53 MB. It is not in this repository. Figures are GB copied by a node in a month, and the mean of three seeds where three columns are filled.
