@@ -77,7 +77,8 @@ impl Fleet {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards, world.ledger) = (number, count, None);
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
-            world.processors = options.cores.map(|cores| Processors::new(cores, &mut rng));
+            world.processors =
+                options.cores.map(|cores| Processors::new(cores, number < options.weak_hosts, &mut rng));
             if let Some(prefix) = options.trace {
                 (world.trace_from, world.trace_only) = (0, Some(prefix));
             }

@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 
 use super::World;
 use super::drive::Happening;
-use crate::Micros;
 use crate::machine::Input;
+use crate::uplink::PAYLOAD_MAX;
+use crate::{Machine, Micros};
 
 /// Fitted to the total load of virtual machines that ran over a hundred nodes each.
 const WAKEUP: Micros = 120;
@@ -35,17 +36,25 @@ pub(crate) struct Processors {
 
 impl Processors {
     /// Hosts differ, so that some are overloaded while others have time to pester them.
-    pub fn new(cores: u64, rng: &mut fastrand::Rng) -> Processors {
+    pub fn new(cores: u64, is_weak: bool, rng: &mut fastrand::Rng) -> Processors {
         Processors {
             cores,
             strains: FxHashMap::default(),
-            speed: cores * rng.u64(75..=125),
+            speed: cores * (rng.u64(75..=125) >> u8::from(is_weak)),
             waiting: VecDeque::new(),
             is_busy: false,
             busy: 0,
             wait: 0,
         }
     }
+}
+
+fn datagrams_sent(machine: &Machine) -> u64 {
+    machine.uplink.as_ref().map_or(0, |uplink| uplink.datagrams)
+}
+
+fn datagrams_in(input: &Input) -> u64 {
+    if let Input::Packet(_, packet) = input { packet.encoded_len().div_ceil(PAYLOAD_MAX) as u64 } else { 0 }
 }
 
 impl World {
@@ -72,7 +81,7 @@ impl World {
         processors.is_busy = next.is_some();
         let Some((m, since)) = next else { return };
         processors.wait = self.now - since;
-        let (speed, sent_before) = (processors.speed, self.totals.packets);
+        let (speed, sent_before) = (processors.speed, datagrams_sent(&self.machines[m]));
         let (now, mut inputs) = (self.machines[m].clock.read(self.now), Vec::new());
         if let Some(process) = &mut self.machines[m].process {
             process.excuse_lateness(now);
@@ -81,12 +90,13 @@ impl World {
             *busy += processors.wait;
             process.node.set_strain(meter.note_round(now, inputs.len() > 1, || Duration::from_micros(*busy)));
         }
-        let received = inputs.iter().filter(|input| matches!(input, Input::Packet(..))).count() as u64;
+        let received = inputs.iter().map(datagrams_in).sum::<u64>();
         // As the real driver does, it looks at the clock last.
         inputs.sort_by_key(|input| matches!(input, Input::Timer));
         inputs.into_iter().for_each(|input| self.apply(m, input));
         self.flush(m);
-        let takes = (WAKEUP + DATAGRAM * (received + self.totals.packets - sent_before)) * 100 / speed;
+        let takes =
+            (WAKEUP + DATAGRAM * (received + datagrams_sent(&self.machines[m]) - sent_before)) * 100 / speed;
         if let Some(processors) = &mut self.processors {
             processors.busy += takes;
             processors.strains.entry(m).or_default().1 += takes * processors.cores;
