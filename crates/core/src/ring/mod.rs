@@ -98,6 +98,12 @@ impl Overlay {
         self.view.chord.flush(cx, &mut self.view.signals, None);
     }
 
+    #[cfg(test)]
+    pub fn stage_upheaval(&mut self, cx: &mut Context) {
+        cx.config.tuning.large_ring_min = 0;
+        self.view.weather.begin_reunion();
+    }
+
     /// Whether the table shows signs of having missed news of a node.
     pub fn is_in_dispute(&self, id: Id) -> bool {
         self.parts.sync.disputes(id)

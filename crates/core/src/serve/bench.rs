@@ -78,6 +78,12 @@ impl Bench {
         }
     }
 
+    pub fn in_upheaval() -> Bench {
+        let mut bench = Bench::new();
+        bench.ring.stage_upheaval(&mut bench.cx);
+        bench
+    }
+
     pub fn env(&mut self) -> Env<'_> {
         let Bench { cx, ring, hints, grants } = self;
         Env { cx, ring: crate::ring::Access::Own(ring), hints, grants, replica: &NoReplica }

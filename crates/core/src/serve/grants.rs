@@ -104,11 +104,12 @@ impl Grants {
         self.0.peek(&key).and_then(turn).unwrap_or_default()
     }
 
-    /// How many of each 255 gets most of the members can take without hubs, if they have said.
-    pub(super) fn direct(&self, key: Id) -> Option<u8> {
+    /// How many of each 255 gets most of the members can take without hubs, if they have said. Of a bare quorum, all must.
+    pub(super) fn direct(&self, key: Id, replicas: u8) -> Option<u8> {
         let mut shares: Vec<u8> =
             self.0.peek(&key)?.members.iter().map(|member| member.grant.direct).collect();
         shares.sort_unstable();
-        shares.get(shares.len() / 3).copied()
+        let spares = shares.len().saturating_sub(majority(replicas.into()));
+        shares.get(spares.min(shares.len() / 3)).copied()
     }
 }

@@ -83,6 +83,17 @@ fn validate(request: &Request) -> Result<(), Failure> {
     }
 }
 
+/// In an upheaval many quorums need every member that they have left, and one that is seconds behind stops them all.
+/// Its own clients are a third of its work, and would wait for as long. So it refuses more of them the longer its
+/// rounds are, and all at twice the limit.
+fn must_catch_up(env: &mut Env) -> bool {
+    const ROUND_MAX: Duration = Duration::from_secs(1);
+    let excess = env.cx.links.strain.saturating_sub(ROUND_MAX);
+    env.ring.must_shed(env.cx)
+        && !env.cx.config.gateway
+        && env.cx.rng.f32() < excess.div_duration_f32(ROUND_MAX)
+}
+
 impl Queued {
     /// Dates a request as it arrives, so that any time which the node is later found to have missed counts against it.
     pub fn new(
@@ -141,7 +152,10 @@ impl Entry {
             return Err(Failure::NotJoined);
         } else if request.is_for_records() && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);
-        } else if self.clients >= env.cx.config.requests_in_hand_max() || held_len > held_len_max {
+        } else if self.clients >= env.cx.config.requests_in_hand_max()
+            || held_len > held_len_max
+            || request.is_for_records() && must_catch_up(env)
+        {
             return Err(Failure::Overloaded);
         }
         if matches!(&queued.request, Request::Get { key } | Request::Measure { key } if self.rounds.is_pacing(env, key, self.clients))
@@ -429,5 +443,21 @@ impl Entry {
             Forwarder::Round(tag) => self.rounds.get(*tag).is_some(),
         });
         self.inquiries.expire(env);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::bench::Bench;
+    use super::*;
+
+    #[test]
+    fn only_a_member_that_is_over_a_second_behind_in_an_upheaval_refuses_its_clients() {
+        let refused = |mut bench: Bench, strain_ms, gateway| {
+            (bench.cx.links.strain, bench.cx.config.gateway) = (Duration::from_millis(strain_ms), gateway);
+            (0..100).filter(|_| must_catch_up(&mut bench.env())).count()
+        };
+        assert_eq!([900, 2000].map(|strain| refused(Bench::in_upheaval(), strain, false)), [0, 100]);
+        assert_eq!(refused(Bench::in_upheaval(), 2000, true) + refused(Bench::new(), 2000, false), 0);
     }
 }

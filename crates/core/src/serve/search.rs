@@ -12,6 +12,8 @@ use crate::wire::{Read, Route};
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
 const DIG_FREELY_FOR: Duration = secs(1);
+/// A request that asks only those that may count still asks all so often, as it may be wrong about who they are.
+pub(super) const TRIES_PER_FULL_ROUND: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -21,11 +23,18 @@ pub(super) struct Candidate {
     pub is_awaited: bool,
     pub has_answered: bool,
     pub first_asked_at: Option<Time>,
+    /// Whether the latest likely roster has it.
+    is_seated: bool,
 }
 
 impl Candidate {
     pub fn id(&self) -> Id {
         self.contact.id()
+    }
+
+    /// Whether its answer could count toward a quorum.
+    pub fn may_count(&self, env: &Env) -> bool {
+        self.is_seated && (self.has_answered || !env.ring.is_absent(self.id()))
     }
 
     pub fn is_unasked(&self) -> bool {
@@ -56,6 +65,8 @@ pub(super) struct Search {
     pub assumed: u32,
     /// Its size.
     members: usize,
+    /// Whether a holder has named the members.
+    has_route: bool,
     /// The tag of the lookup under way.
     pub lookup: Option<u64>,
     /// When the request first dug, and when it next may.
@@ -95,10 +106,23 @@ fn remember_members(env: &mut Env, around: &Neighbourhood, members: Vec<Peer>) {
 
 impl Search {
     pub fn add(&mut self, env: &Env, members: &[Peer]) {
-        self.assumed = fingerprint(members.iter().map(|member| member.id()));
-        self.members = members.len();
         self.nodes.reserve(members.len().saturating_sub(self.nodes.len()));
         members.iter().for_each(|member| self.add_one(env, member.contact, member));
+        if !self.keeps_to_route(env) {
+            self.assume(members);
+        }
+    }
+
+    /// In an upheaval, a range that is slow to answer is likely one that has yet to move to where it would be guessed.
+    fn keeps_to_route(&self, env: &Env) -> bool {
+        self.has_route && env.ring.is_in_upheaval(env.cx)
+    }
+
+    fn assume(&mut self, members: &[Peer]) {
+        (self.assumed, self.members) = (fingerprint(members.iter().map(|it| it.id())), members.len());
+        for node in &mut self.nodes {
+            node.is_seated = members.iter().any(|member| member.id() == node.id());
+        }
     }
 
     fn add_one(&mut self, env: &Env, contact: Contact, peer: &Peer) {
@@ -110,18 +134,19 @@ impl Search {
                 is_awaited: false,
                 has_answered: false,
                 first_asked_at: None,
+                is_seated: false,
             });
         }
     }
 
     pub fn add_route(&mut self, env: &Env, route: &Route) {
-        self.assumed = fingerprint(route.roster.seats.iter().map(|seat| seat.id()));
-        self.members = route.roster.seats.len();
         route
             .roster
             .seats
             .iter()
             .for_each(|seat| self.add_one(env, env.latest_contact(seat), &env.latest(seat)));
+        self.assume(&route.roster.seats);
+        self.has_route = true;
     }
 
     pub fn add_found(&mut self, env: &Env, found: &Option<Neighbourhood>) {
@@ -161,6 +186,12 @@ impl Search {
 
     pub fn has_majority_answered(&self) -> bool {
         self.answered().count() >= majority(self.members)
+    }
+
+    /// How many more than a quorum such members are.
+    pub fn surplus(&self, env: &Env, is_such: impl Fn(&Candidate) -> bool) -> isize {
+        let such = self.nodes.iter().filter(|node| is_such(node) && node.may_count(env));
+        such.count() as isize - majority(self.members) as isize
     }
 
     /// Whether a request that has timed out so often should be refused. On the smaller side of a cut nearly every
@@ -206,11 +237,18 @@ impl Search {
     }
 
     /// The nearest node, and each of the others in turn. Every third time, all are to be asked.
-    pub fn guides(&self, key: Id, round: u32) -> Option<[Id; 2]> {
-        let mut nodes = Vec::from_iter(&self.nodes);
+    pub fn guides(&self, key: Id, round: u32, needless: &[Id]) -> Option<[Id; 2]> {
+        let mut nodes = Vec::from_iter(self.nodes.iter().filter(|node| !needless.contains(&node.id())));
         nodes.sort_by_cached_key(|node| node.path.rank(node.id(), key));
         let (nearest, rest) = nodes.split_first().filter(|_| !round.is_multiple_of(3))?;
         Some([nearest.id(), rest.iter().cycle().nth(round as usize - 1)?.id()])
+    }
+
+    /// The nodes that a round of canvassing can leave out.
+    pub fn needless(&self, env: &Env, round: u32) -> Vec<Id> {
+        let is_thrifty = self.keeps_to_route(env) && !round.is_multiple_of(TRIES_PER_FULL_ROUND);
+        let is_needless = |node: &&Candidate| is_thrifty && !node.is_unasked() && !node.may_count(env);
+        self.nodes.iter().filter(is_needless).map(Candidate::id).collect()
     }
 
     /// Asks the chosen nodes for their routes.

@@ -196,6 +196,8 @@ pub struct Read {
     #[n(10)] pub owner: Option<Boot>,
     /// The seats, as a bit set, that a stuck get has found behind the others. A member that is ahead passes its write on.
     #[n(11)] pub behind: Option<u32>,
+    /// The asker has other members to turn to, and will ask again if it needs this one. So one that is behind need not reply.
+    #[cbor(n(12), default, skip_if = "crate::types::codec::is_false")] pub is_spare: bool,
 }
 
 impl Read {
@@ -215,6 +217,7 @@ impl Read {
             is_far,
             owner,
             behind,
+            is_spare: false,
         }
     }
 }

@@ -46,6 +46,7 @@ fn a_get() {
         is_far: false,
         owner: None,
         behind: None,
+        is_spare: false,
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });

@@ -61,6 +61,12 @@ pub(super) struct Heat {
     tidy_at: Time,
 }
 
+/// For a member that lacks processor time, whatever room its line has. A hub gains nothing by two reads in one of its rounds.
+pub(super) fn cut_back(cx: &Context, grant: Grant) -> Grant {
+    let round_ms = cx.links.strain.as_millis().min(GAP_MAX_MS.into()) as u16;
+    Grant { gap_ms: grant.gap_ms.max(round_ms), direct: 0 }
+}
+
 impl Heat {
     /// Counts a read, unless it `is_repeat` of one that was answered. A grant comes with the answer if its key is hot.
     pub fn admit(

@@ -40,7 +40,9 @@ impl Reads {
     }
 
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
-        self.answer(env, from, read, false);
+        if !(read.is_spare && env.ring.must_shed(env.cx)) {
+            self.answer(env, from, read, false);
+        }
     }
 
     fn answer(&mut self, env: &mut Env, from: &Contact, read: Read, is_repeat: bool) {
@@ -49,6 +51,7 @@ impl Reads {
             true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count(), is_repeat),
             false => (Treatment::Answer, None),
         };
+        let grant = grant.map(|it| if env.ring.must_shed(env.cx) { heat::cut_back(env.cx, it) } else { it });
         if is_repeat && !matches!(treatment, Treatment::AnswerOften { .. }) {
             return;
         }
@@ -123,4 +126,40 @@ fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
     report.route =
         env.known_route(read.id).filter(|route| !is_assumed(&route.roster) || !route.roster.serving);
     Some(barrier)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::ms;
+    use crate::wire::Message;
+
+    /// The last reply to many such reads of one key.
+    fn reply(is_upheaval: bool, strain_ms: u64, is_spare: bool) -> Option<Report> {
+        let (mut bench, mut reads) = (Bench::new(), Reads::default());
+        is_upheaval.then(|| bench.ring.stage_upheaval(&mut bench.cx));
+        bench.cx.links.strain = ms(strain_ms);
+        let tuning = &mut bench.cx.config.tuning;
+        (tuning.crowded_ring_min, tuning.crowd_reads, tuning.hot_key_reads) = (0, 0, 0);
+        let read = Read { is_spare, ..Read::of_route(1, Id(1), false) };
+        (0..20).for_each(|_| reads.read(&mut bench.env(), &Bench::contact(2), read));
+        match bench.cx.outbox.drain().next()?.1.pop()? {
+            Message::Entry(ToEntry::Report(report)) => Some(report),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn only_a_member_that_is_behind_in_an_upheaval_ignores_reads_and_only_spare_ones() {
+        let cases = [(true, 300, true), (true, 300, false), (true, 20, true), (false, 300, true)];
+        assert_eq!(cases.map(|(a, b, c)| reply(a, b, c).is_some()), [false, true, true, true]);
+    }
+
+    #[test]
+    fn such_a_member_grants_a_hub_one_read_a_round_and_others_none() {
+        let [prompt, behind] = [0, 300].map(|strain| reply(true, strain, false).unwrap().grant.unwrap());
+        assert!(prompt.gap_ms < 300 && prompt.direct > 0, "{prompt:?}");
+        assert_eq!((behind.gap_ms, behind.direct), (300, 0));
+    }
 }

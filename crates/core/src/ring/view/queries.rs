@@ -1,14 +1,18 @@
 //! What the layers above the ring may ask of it.
 
+use std::time::Duration;
+
 use super::{SAMPLE_LEN, View};
 use crate::context::Context;
 use crate::ring::members::Evidence;
 use crate::ring::table::Directory;
 use crate::ring::weather::Weather;
-use crate::types::{Contact, Id, Intake, Lost, Neighbourhood, Peer, Span, Time};
+use crate::types::{Contact, Id, Intake, Lost, Neighbourhood, Peer, Span, Time, ms};
 
 /// So that a status stays short.
 const LOST_SHOWN: usize = 32;
+/// With rounds this long, a node's replies come after their askers have turned to others.
+const SHEDDING_STRAIN: Duration = ms(100);
 
 /// A run may start below an earlier one's incarnation. The one that was heard last is the one that is there.
 fn is_of_a_past_run(cx: &Context, known: &Peer, seat: &Peer) -> bool {
@@ -164,6 +168,19 @@ impl View {
 
     pub fn is_absent(&self, id: Id) -> bool {
         self.table.absent.get(id).is_some()
+    }
+
+    /// Whether a large ring across an internet has lately lost or regained a region. Nearly every range is then on the
+    /// move, so a silent node is likelier to be swamped than to have missed a message, and asking more would keep it so.
+    pub fn is_in_upheaval(&self, cx: &Context) -> bool {
+        (self.weather.is_unsettled() || self.weather.is_cut_off)
+            && self.is_ring_large(cx)
+            && cx.links.policy().asks_sparingly
+    }
+
+    /// Whether this node has fallen so far behind in an upheaval that it leaves undone what others can do without.
+    pub fn must_shed(&self, cx: &Context) -> bool {
+        cx.links.strain >= SHEDDING_STRAIN && self.is_in_upheaval(cx)
     }
 
     pub fn weather(&self) -> &Weather {

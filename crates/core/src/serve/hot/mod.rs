@@ -143,7 +143,7 @@ impl Gets {
         let is_refusal = report.state.is_none() && report.sealed_state.is_none();
         self.reads.handle_report(env, from, report);
         let Some(Read { tag, id, may_be_shed, .. }) = hot else { return };
-        let direct = env.grants.direct(id).unwrap_or_default();
+        let direct = env.grants.direct(id, env.cx.config.replicas).unwrap_or_default();
         if self.note_hot(env, id, direct) && may_be_shed {
             word::maybe_start(env, id, direct);
         }

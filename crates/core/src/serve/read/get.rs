@@ -13,9 +13,9 @@ use crate::context::links::backoff;
 use crate::serve::agenda::Timed;
 use crate::serve::grants::Turn;
 use crate::serve::paths::{Fanout, Path};
-use crate::serve::search::{Candidate, Search};
+use crate::serve::search::{Candidate, Search, TRIES_PER_FULL_ROUND};
 use crate::serve::{Env, paths};
-use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, Version, majority, ms, secs};
+use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, Version, ms, secs};
 use crate::wire::{Class, Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
@@ -25,6 +25,8 @@ const SOURCES_MAX: usize = 3;
 /// How long members that have left a record out get to make room for it.
 const ROOM_WAIT: Duration = ms(200);
 const RETRY_MAX: Duration = secs(1);
+/// In an upheaval, a member is taken to be only slow for so many retries.
+const THRIFTY_RETRIES: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum State {
@@ -127,7 +129,7 @@ impl Get {
     fn ask_first(&mut self, env: &mut Env) {
         let doubtful = mending::widen(env, &mut self.search, self.read.id);
         self.is_mending = doubtful.is_some();
-        let doubtful = doubtful.unwrap_or_default();
+        let (doubtful, asks_all) = (doubtful.unwrap_or_default(), self.asks_all(env));
         let (members, id) = (&mut self.search.nodes, self.read.id);
         let is_resting = |member: &Candidate| !env.grants.allows(id, member.id(), Turn::First, env.cx.now);
         members.sort_by_key(|member| {
@@ -141,8 +143,7 @@ impl Get {
         let paths: Vec<Path> = members.iter().map(|member| member.path).collect();
         env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
         let mut fanout = Fanout::over(&paths, self.read.is_far);
-        // Its spares may be dead or lack the records, and to find that out would take a round trip for each.
-        if self.is_mending {
+        if asks_all {
             (fanout.asked, fanout.sources) = (paths.len(), fanout.sources.max(2));
         }
         // A record is five reports long, so it is left to the members whose lines have room.
@@ -163,7 +164,18 @@ impl Get {
         self.hedge(env);
     }
 
+    /// A mending range's spares may be dead or lack the records, and to find that out would take a round trip for each.
+    /// But the ring can't afford it when all ranges are mending.
+    fn asks_all(&self, env: &Env) -> bool {
+        self.is_mending && !env.ring.is_in_upheaval(env.cx)
+    }
+
     fn ask(&mut self, env: &mut Env, is_chosen: impl Fn(usize, &Candidate) -> bool) {
+        // A node whose clock is slowed would be long in asking again.
+        let is_spare = env.ring.is_in_upheaval(env.cx)
+            && matches!(self.state, State::Asking(_))
+            && !env.cx.pace.is_slowed()
+            && self.search.surplus(env, |it| !it.is_late(env.cx.now)) > 0;
         let mut has_asked = false;
         for index in 0..self.search.nodes.len() {
             let member = self.search.nodes[index];
@@ -176,7 +188,7 @@ impl Get {
                     None if !env.grants.strain(self.read.id, member.id()).is_zero() => 0,
                     _ => env.cx.config.tuning.short_record_max,
                 };
-                let read = self.read(len_max);
+                let read = Read { is_spare, ..self.read(len_max) };
                 self.search.nodes[index].ask(env, read);
                 has_asked = true;
             }
@@ -221,7 +233,7 @@ impl Get {
         let late = self.search.nodes.iter().filter(|member| member.is_late(now)).count();
         let asked = if self.evidence.is_unanimous() { fanout.asked + late } else { usize::MAX };
         self.ask(env, |rank, member| rank < asked && member.is_unasked());
-        if self.is_mending || self.search.nodes.len() - late <= majority(env.cx.config.replicas.into()) {
+        if late > 0 && self.search.surplus(env, |it| !it.is_late(now)) < 0 {
             let is_due = |it: &&Candidate| it.is_late(now) && !it.path.is_unresponsive;
             let due = Vec::from_iter(self.search.nodes.iter().filter(is_due).map(|it| it.contact));
             due.into_iter().for_each(|member| self.prompt(env, member));
@@ -313,7 +325,7 @@ impl Get {
                 self.search
                     .nodes
                     .sort_by_key(|it| (!is_seated(it.id()), it.path.rank(it.id(), self.read.id)));
-                let asked = if self.is_mending { route.roster.seats.len() } else { fanout.asked };
+                let asked = if self.asks_all(env) { route.roster.seats.len() } else { fanout.asked };
                 self.ask(env, |rank, member| rank < asked && member.is_unasked());
             }
             _ => self.ask_the_rest(env),
@@ -435,9 +447,13 @@ impl Get {
         env.cx.counters.slow_gets += u64::from(self.retries == 0);
         (self.state, self.retries) = (State::Retrying, self.retries + 1);
         let may_dig = is_afforded && self.search.may_dig(env.cx.now);
+        let has_met_no_member = self.evidence.reporters().is_empty() && !self.evidence.is_sealed();
+        let is_thrifty = env.ring.is_in_upheaval(env.cx) && !has_met_no_member;
         for silent in self.search.nodes.iter().filter(|member| member.is_awaited) {
             env.cx.links.note_unanswered(silent.id(), env.cx.now);
-            if may_dig && self.retries >= 2 {
+            let is_worth_it = !is_thrifty
+                || silent.may_count(env) && (self.retries == 2 || self.retries >= THRIFTY_RETRIES);
+            if may_dig && self.retries >= 2 && is_worth_it {
                 paths::send_by_relay(
                     env,
                     self.search.answered(),
@@ -452,11 +468,14 @@ impl Get {
         let is_lost = (!self.search.recall(env, self.read.id) || is_misled && self.retries >= 2)
             && self.evidence.reporters().is_empty();
         // A lookup seldom finds more than a holder can tell, and a crowd's would all go to one node.
-        let is_crowd = env.grants.direct(self.read.id).is_some() && !self.evidence.reporters().is_empty();
-        if may_dig && (is_lost || self.retries >= 3 && !is_crowd) {
+        let is_crowd = env.grants.direct(self.read.id, env.cx.config.replicas).is_some()
+            && !self.evidence.reporters().is_empty();
+        // Those that have answered can add nothing, and the owner lacks the same members.
+        let awaits_quorum = is_thrifty && self.search.surplus(env, |it| it.has_answered) < 0;
+        let is_overdue = self.retries >= if awaits_quorum { THRIFTY_RETRIES } else { 3 };
+        if may_dig && (is_lost || is_overdue && !is_crowd) {
             self.search.look_up(env, self.read.tag, self.read.id);
         }
-        let has_met_no_member = self.evidence.reporters().is_empty() && !self.evidence.is_sealed();
         if may_dig && self.retries >= 2 && has_met_no_member && self.search.has_majority_answered() {
             self.search.widen(env, self.read.id);
         }
@@ -464,11 +483,29 @@ impl Get {
         let source = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id);
         let source = source.or_else(|| env.cx.rng.choice(&self.search.nodes).map(Candidate::id));
         self.sources = source.into_iter().collect();
-        self.ask(env, |_, _| true);
+        if is_thrifty && !self.retries.is_multiple_of(TRIES_PER_FULL_ROUND) {
+            self.ask_those_needed(env, awaits_quorum);
+        } else {
+            self.ask(env, |_, _| true);
+        }
         self.start_timeout(env);
         // One retry nearly always settles a disagreement, as its reports are all at or above the first ones.
-        let needs_owner = self.evidence.is_contested() && self.retries >= 2 && !self.has_asked_owner;
+        let needs_owner = self.evidence.is_contested()
+            && self.retries >= 2
+            && !self.has_asked_owner
+            && (!awaits_quorum || is_overdue);
         self.has_asked_owner |= needs_owner;
         if needs_owner { Step::NeedsOwner } else { Step::Waiting }
+    }
+
+    /// The source tells of a new roster. A silent member likely has the earlier reads in its queue, and is asked every other time.
+    fn ask_those_needed(&mut self, env: &mut Env, awaits_quorum: bool) {
+        let asks_silent = self.retries == 1 || self.retries.is_multiple_of(2);
+        let is_needed = |it: &&Candidate| {
+            self.sources.contains(&it.id())
+                || it.may_count(env) && if it.has_answered { !awaits_quorum } else { asks_silent }
+        };
+        let needed = Vec::from_iter(self.search.nodes.iter().filter(is_needed).map(Candidate::id));
+        self.ask(env, |_, member| needed.contains(&member.id()));
     }
 }

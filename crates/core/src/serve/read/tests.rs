@@ -255,3 +255,44 @@ fn sealed_members_prove_an_answer_only_as_a_majority_of_the_next_roster() {
     });
     assert_eq!(steps, [Step::Waiting, Step::Waiting, Step::Waiting, Step::Done(Some(record(1)))]);
 }
+
+#[test]
+fn a_late_member_is_asked_again_only_once_a_quorum_needs_it() {
+    for (prompt, repeats) in [(&[0, 1, 2, 3][..], 0), (&[0, 1, 2], 4)] {
+        let (mut bench, mut get) = begin_with_distances();
+        let mut asked = vec![0, 1, 2, 3, 4];
+        for &seat in prompt {
+            // The fourth has restarted, so they prove nothing.
+            let mut report = Report { record: Some(record(1)), ..report(seat, 1) };
+            report.state.as_mut().unwrap().vote.fresh = seat < 3;
+            get.handle_report(&mut bench.env(), &node(seat), report);
+        }
+        while get.wake_at() < get.timeout_at {
+            time_out(&mut bench, &mut get);
+        }
+        asked.extend(reads(&mut bench).into_iter().map(|(seat, _)| seat));
+        assert_eq!(asked.len(), 7 + repeats, "{asked:?}");
+    }
+}
+
+#[test]
+fn in_an_upheaval_a_get_that_lacks_a_quorum_asks_less_and_still_finds_one() {
+    let messages = |mut bench: Bench| {
+        let (mut get, mut sent) = (Get::begin(&mut bench.env(), read(TAG), Some(record(1)), None), 0);
+        loop {
+            assert!(bench.cx.now < Time(0) + ms(9_500));
+            bench.go_to(bench.cx.now + ms(100));
+            let awake = if bench.cx.now < Time(0) + ms(7_000) { 3 } else { 4 };
+            for (seat, message) in bench.sent() {
+                sent += 1;
+                let is_read = seat < awake && matches!(message, Message::Member(_));
+                if is_read && hear(&mut bench, &mut get, &[seat], 1) != Step::Waiting {
+                    return sent;
+                }
+            }
+            time_out(&mut bench, &mut get);
+        }
+    };
+    let (thrifty, usual) = (messages(Bench::in_upheaval()), messages(Bench::new()));
+    assert!(4 * thrifty < 3 * usual, "{thrifty} against {usual}");
+}

@@ -186,7 +186,9 @@ impl Forward {
             State::Sent(attempt) => attempt.sent_at,
             _ => self.began,
         };
-        env.cx.now + wait.max((env.cx.now - began).saturating_sub(2 * RETRY_MAX) / 3)
+        let overdue = (env.cx.now - began).saturating_sub(2 * RETRY_MAX);
+        let least = if env.ring.is_in_upheaval(env.cx) { overdue.min(4 * RETRY_MAX) } else { Duration::ZERO };
+        env.cx.now + wait.max(overdue / 3).max(least)
     }
 
     fn is_too_late(&self, env: &Env) -> bool {
@@ -339,10 +341,14 @@ impl Forward {
         };
         // All must hear of a silence, but a route from each would fill a busy key's members' lines.
         let read = Read { owner, ..Read::of_route(self.tag, self.id, owner_silent) };
-        let guides = self.search.guides(self.id, self.canvasses).filter(|_| has_hint && self.is_write());
+        let needless = self.search.needless(env, self.canvasses);
+        let guides =
+            self.search.guides(self.id, self.canvasses, &needless).filter(|_| has_hint && self.is_write());
         let is_guide = |node: &Candidate| guides.is_none_or(|guides| guides.contains(&node.id()));
-        self.search.canvass(env, read, is_guide);
-        self.search.canvass(env, Read { assumed: ANY_MEMBERS, ..read }, |node| !is_guide(node));
+        let is_needed = |node: &Candidate| !needless.contains(&node.id());
+        self.search.canvass(env, read, |node| is_needed(node) && is_guide(node));
+        self.search
+            .canvass(env, Read { assumed: ANY_MEMBERS, ..read }, |node| is_needed(node) && !is_guide(node));
     }
 
     fn canvass_the_rest(&mut self, env: &mut Env) {
