@@ -47,7 +47,5 @@ Where every node lacks pedigrees, each script fails again without its clause. So
 ## What is left
 
 - Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.
-- Two sweeps and a bid together are unproven. With `bids: 1`, `pedigree-heard-sweeps` stopped after 21 million states: a reverted owner deletes the key and sweeps, and a member that is ahead votes for the sweep.
-  That is the model's error described above. The search has not been run again since it was put right.
 - Two histories that both delete a key can't be told apart afterwards. The key is absent in both.
 - A record rests with the pedigree of its last write. That is about 35 bytes, and 7 more for each write that was then under way.

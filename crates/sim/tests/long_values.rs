@@ -2,7 +2,7 @@
 
 use ringkeep_core::{Answer, Failure, Fitness, Id, Request, Response, Span, Table};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
-use ringkeep_sim::{Checked, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const NODES: usize = 10;
 
@@ -118,6 +118,23 @@ fn a_listing_draws_on_the_caps_of_all_of_a_ranges_members() -> Checked {
     let rate = list_each(&mut ring, &keys)?;
     assert!((200_000..450_000).contains(&rate), "{rate} bytes a second from three caps of 100,000");
     Ok(())
+}
+
+/// Only machine 3 reaches both the entry node and the members.
+#[test]
+#[should_panic(expected = "pass through a cap")]
+fn known_issue_pages_on_a_detour_keep_to_no_cap() {
+    let story = || {
+        let (mut ring, keys) = capped_range()?;
+        ring.world.cuts = (0..3).map(|m| Cut::Pair(m, 4)).collect();
+        for key in &keys {
+            let _may_fail = ring.get(4, key)?;
+            ring.run_for(200 * MS)?;
+        }
+        list_each(&mut ring, &keys)
+    };
+    let rate = story().expect("the set-up failed");
+    assert!(rate < 130_000, "{rate} bytes a second pass through a cap of 100,000");
 }
 
 #[test]
