@@ -23,3 +23,12 @@ The condition then failed at the owner, and "not applied" waits for every attemp
 
 A write with conditions now goes only to an heir that has answered its own canvass. That can cost it a timeout when the owner is truly dead. Giving it to no heir would cost more. An edit that is turned down,
 as for a wrong type, can still end so: edits are the writes of busy keys, which gain most from an heir, and they are seldom turned down.
+
+**That was a real bug, and most likely not this failure's.** With it mended, the scenario failed again in the same way. All three puts had been sent 5.0 to 5.5 s after the cut, which a chance hiccup doesn't explain.
+An entry node believes a route for 3 s, and had learned of the takeover at about 2 s. It then went by its table again, which names the deaf owner until the overlay drops it, at about 5.5 s.
+
+| mend | `no_write_goes_back_to_a_deaf_owner` |
+| --- | --- |
+| Remember a route's takeover for 10 s | Fails. A write that the heir finished had taught its entry node no route, so the very next ones went to the old owner. |
+| Also turn the route to an heir that has finished a write | Fails. There was no route to turn: members send none while they agree with the guess. |
+| **Mark an owner whose write another has finished** | Passes. For 10 s, or until it replies to something, it gets a write only after answering a canvass. |

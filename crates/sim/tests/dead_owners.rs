@@ -310,6 +310,25 @@ fn a_condition_that_fails_at_a_slow_owner_is_reported_as_failed_though_its_heir_
     ring.finish()
 }
 
+/// It is still heard, so tables go on naming it after the entry node's route has lapsed.
+#[test]
+fn no_write_goes_back_to_a_deaf_owner() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring(seed, Settings::default())?;
+        ring.world.cuts.push(Cut::Deaf(vec![OWNER]));
+        ring.begin_write(OWNER, &key, true);
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        let mut puts = Vec::new();
+        for _ in 0..60 {
+            puts.push(ring.begin_put_if_absent(ENTRY, &key));
+            ring.run_for(100 * MS)?;
+        }
+        assert!(ring.waits(&puts)?.longest() < 2 * SECOND, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
 /// Nobody can tell what the dead owner made of the first. The second is sent once the first has met its silence.
 #[test]
 fn a_condition_that_fails_beside_a_dead_owner_is_reported_as_failed_and_soon_unless_it_went_there() -> Checked

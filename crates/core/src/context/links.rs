@@ -98,6 +98,8 @@ struct Link {
     heard_directly: Option<Time>,
     /// When it last left a request unanswered, if it has not been heard since.
     unanswered: Option<Time>,
+    /// When another node finished a write that it had left unanswered, if it has replied to nothing since.
+    passed_over: Option<Time>,
 }
 
 /// What this node and another have told each other of the direct path between them.
@@ -217,6 +219,15 @@ impl Links {
         self.get(id).unanswered.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
     }
 
+    pub fn note_passed_over(&mut self, id: Id, now: Time) {
+        self.touch(id).passed_over = Some(now);
+    }
+
+    /// Whether it may be deaf, though it is heard.
+    pub fn was_passed_over(&self, id: Id, now: Time) -> bool {
+        self.get(id).passed_over.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
+    }
+
     pub fn is_heavily_strained(&self) -> bool {
         self.strain >= HEAVY_STRAIN
     }
@@ -249,6 +260,7 @@ impl Links {
         Estimate::update(&mut self.overall, sample);
         let link = self.touch(id);
         Estimate::update(&mut link.estimate, sample);
+        link.passed_over = None;
         // The reply has just been heard.
         let (now, mut least) = (link.heard.unwrap_or_default(), link.least);
         let (period, is_explained) = (self.least_period(now), took <= ROUNDS_A_TRIP * self.strain);

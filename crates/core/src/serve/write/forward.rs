@@ -480,7 +480,14 @@ impl Forward {
     }
 
     /// A quorum of receipts is as good as the owner's word, and comes half a round trip sooner.
-    pub fn handle_receipt(&mut self, env: &Env, serial: u64, size: u8, vote: Vote, written: Written) -> Step {
+    pub fn handle_receipt(
+        &mut self,
+        env: &mut Env,
+        serial: u64,
+        size: u8,
+        vote: Vote,
+        written: Written,
+    ) -> Step {
         let Some(attempt) = self.open_attempt(serial) else { return Step::Waiting };
         attempt.receipts.add(vote);
         attempt.is_rejected = written.is_rejection();
@@ -493,7 +500,10 @@ impl Forward {
 
     /// Takes an attempt's result, which a quorum backs. A rejection says "not applied" too, and an owner that has said
     /// nothing may have applied the write to its own disk, for a recovery to find.
-    fn conclude(&mut self, env: &Env, serial: u64, written: Written) -> Step {
+    fn conclude(&mut self, env: &mut Env, serial: u64, written: Written) -> Step {
+        for silent in self.open_attempts().filter(|it| it.serial != serial && it.stands_by_for().is_none()) {
+            env.cx.links.note_passed_over(silent.owner.id(), env.cx.now);
+        }
         if !written.is_rejection() || !kept("a-rejection-speaks-for-every-attempt") {
             return Step::Done(Ok(Response::Written(written)));
         }
@@ -505,8 +515,12 @@ impl Forward {
     }
 
     fn open_attempt(&mut self, serial: u64) -> Option<&mut Attempt> {
+        self.open_attempts().find(|attempt| attempt.serial == serial)
+    }
+
+    fn open_attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
         let latest = if let State::Sent(attempt) = &mut self.state { Some(attempt) } else { None };
-        latest.into_iter().chain(&mut self.resends.others).find(|attempt| attempt.serial == serial)
+        latest.into_iter().chain(&mut self.resends.others)
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, serial: u64, from: &Sender, outcome: Outcome) -> Step {

@@ -157,6 +157,7 @@ impl Target {
             || heard_within(RUN_MEMORY) == Some(false)
             || links.has_changed_run_within(id, now, FAR_TRUST)
             || links.is_unresponsive(id, now)
+            || links.was_passed_over(id, now)
             || env.ring.dead_since(id).is_some()
         {
             false
