@@ -114,6 +114,11 @@ impl<C> Encode<C> for Record {
 }
 
 /// The key and the value share one buffer, so that a copy of a cached record touches less memory.
+fn copy_together(key: &[u8], value: &[u8]) -> (Bytes, Bytes) {
+    let mut both = Bytes::from([key, value].concat());
+    (both.split_to(key.len()), both)
+}
+
 impl<'b, C> Decode<'b, C> for Record {
     fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Record, minicbor::decode::Error> {
         let Encoded { key, value, version, trail, kind, members, pedigree } = decoder.decode()?;
@@ -121,8 +126,8 @@ impl<'b, C> Decode<'b, C> for Record {
             return Err(minicbor::decode::Error::message("a record's value does not fit its kind"));
         }
         let (value, trail) = (value.or(members), trail.map(|held| held.0));
-        let mut both = Bytes::from([&key[..], value.map_or(&[], |value| value)].concat());
-        Ok(Record { key: both.split_to(key.len()), value: both, version, kind, trail, pedigree })
+        let (key, value) = copy_together(key, value.map_or(&[], |value| value));
+        Ok(Record { key, value, version, kind, trail, pedigree })
     }
 }
 
@@ -133,6 +138,11 @@ impl Record {
 
     pub(crate) fn grave(key: Bytes, version: Version) -> Record {
         Record { kind: RecordKind::Grave, ..Record::new(key, Bytes::new(), version) }
+    }
+
+    pub(crate) fn in_own_buffer(&self) -> Record {
+        let (key, value) = copy_together(&self.key, &self.value);
+        Record { key, value, trail: self.trail.clone(), pedigree: self.pedigree.clone(), ..*self }
     }
 
     pub fn is_grave(&self) -> bool {

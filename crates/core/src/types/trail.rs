@@ -12,6 +12,7 @@ use crate::types::{Edited, Tick, Version, WriteTag, codec, kept};
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
 /// The longest name that fits beside the rest.
 pub const WRITER_LEN_MAX: usize = 20;
+const NOTES_MAX: usize = 16;
 
 /// How much is remembered, and for how long. No answer's rightness depends on these, if all nodes have the same.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,7 +34,7 @@ pub struct TrailTuning {
 impl Default for TrailTuning {
     fn default() -> TrailTuning {
         TrailTuning {
-            notes_max: 16,
+            notes_max: NOTES_MAX,
             note_life: Duration::from_secs(60),
             dropped_life: Duration::from_secs(75),
             dropped_max: 1 << 15,
@@ -89,6 +90,16 @@ struct BriefNote {
     #[n(5)] edited: Option<Edited>,
 }
 
+/// Most trails have one, and a list that grew would take room for four.
+fn decode_notes<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<BriefNote>, decode::Error> {
+    let count = decoder.probe().array()?.unwrap_or(0);
+    let mut notes = Vec::with_capacity(count.min(NOTES_MAX as u64) as usize);
+    for note in decoder.array_iter()? {
+        notes.push(note?);
+    }
+    Ok(notes)
+}
+
 /// Microseconds. The ten minutes that ticks may leap then take three bytes.
 const LEAD_UNIT: i64 = 10_000;
 const APPLIED: u32 = 1;
@@ -119,7 +130,7 @@ pub struct Trail {
     /// Unless it is the tick, as it mostly is once the notes have gone.
     #[n(2)] floor: Option<Tick>,
     /// The oldest first.
-    #[n(3)] notes: Vec<BriefNote>,
+    #[cbor(n(3), decode_with = "decode_notes")] notes: Vec<BriefNote>,
     /// The name of the token that made the last change.
     #[n(4)] pub writer: Option<Box<str>>,
     /// Since the key was last absent with no grave.

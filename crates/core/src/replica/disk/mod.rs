@@ -235,10 +235,12 @@ impl Disk {
     pub fn put_cell_with(&mut self, id: Id, old: Option<&Record>, cell: Cell, pedigree: Option<Pedigree>) {
         match cell.record {
             Some(record) => {
-                self.replace_record(id, old, Some((cell.stamp, record.with_pedigree(pedigree))));
-                if old.is_some() {
-                    // An updated key stays cached. Its row is read back, as `record` may pin a client's buffer.
-                    self.cell(id);
+                let record = record.with_pedigree(pedigree);
+                // An updated key stays cached, but must not pin a client's buffer.
+                let cached = old.map(|_| self.row(cell.stamp, record.in_own_buffer()));
+                self.replace_record(id, old, Some((cell.stamp, record)));
+                if cached.is_some() {
+                    self.cache.touch(id, self.tuning.disk_cache_budget, || cached, cache_cost);
                 }
             }
             None => {
