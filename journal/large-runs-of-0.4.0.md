@@ -65,3 +65,12 @@ No thread was over half busy. Requests waited for the send budget, whose rate st
 The machine had 19% of its time stolen, and its kernel dropped 155,000 datagrams for want of buffer, beside 772,000 that it delivered. Which socket dropped them is not known.
 
 So there are two things to trace. The first cut shows that only about 7 MB/s was getting through while the rate allowed 56. And once a limit is set, any three late pings cut it again, so a stall every few seconds keeps it falling.
+
+## A second run: the questions
+
+Both failures have since been traced and changed, on one machine. The cut's mend has run only in the simulator, at 1,600 nodes, and its rules apply only to rings of 1,500 or more, which one machine can't carry as processes.
+The gateway's has run only into 42 nodes, with merging turned off.
+
+1. Does a region's cut still send the rest's processors up by half, and fail requests?
+2. Do the waits hold at this size when no machine is full? 400 real nodes on one machine now agree with the simulator. The first run's 800 cores left three machines full when calm, so this takes 1,000. That also eases the cut, so the first question goes by the rise in load and packets.
+3. What does one gateway carry into 20,000 peers, and what stops it?
