@@ -56,3 +56,15 @@ So do the nonces of inquiries by pulse, which came from the driver's clock. Ther
 
 Two hosts that restart behind a cut set a time of their own. They must, since they may be a quorum, and the rest may be gone for good. If that time is ahead and both are paused, nobody on their side shows the pause.
 After the cut their dates look like those of one wild clock, whose writes an owner takes by a reading. To refuse those would narrow it, but not for a pause as long as the lead. It has a known issue's test.
+
+None of these was built.
+
+| option | what it leaves |
+| --- | --- |
+| No clock opens until a quorum of one of its node's ranges has answered | The story itself: two neighbours are a quorum of three copies. |
+| The same for every one of its ranges | After a power cut from which some hosts never return, ranges with a quorum would take no write. |
+| Save the offset from the wall clock | Wall clocks that step during the restart, and a side that gains time during a long cut |
+| A clock that sets itself starts far behind | Both sides may have restarted, and then the first to start is ahead. |
+| Each time that is set anew has a name, which dates carry. Where two names meet, both sides take a third, and void the writes in hand. | Only a side that gains time, as far as I can see. But it needs a new field, and after a whole ring's restart hundreds of names must merge, while each merger refuses writes. |
+
+So this is a bug, and not a limit.
