@@ -69,4 +69,26 @@ and it hid the race that `a_higher_ballot_does_not_vouch_for_a_write_that_it_pas
 ## What it costs
 
 The test of a flash crowd has every line at 2 Mbit/s, and kills three members. Over its seeds 0 to 3, gets that took over a second from 10 s on went from 0.1, 5, 22 and 8% to 7, 17, 21 and 16%.
-Failed gets went from 0, 0, 4,246 and 0 to 0, 21, 525 and 0. The likely cause is that asking all, and asking again, adds reads to lines that are full. That has not been shown.
+Failed gets went from 0, 0, 4,246 and 0 to 0, 21, 525 and 0. That looked like twice as many, and more seeds did not bear it out.
+
+These are means of the share of gets that took over 1 s: from 10 s on, and in the whole run. One seed's figure may be anywhere from 0 to 23%, so a difference under about 3 points says little.
+
+| build | seeds 0, 1 and 3 to 8, which were tuned to | seeds 20 to 27 |
+| --- | --- | --- |
+| `4672ea5` | 5.5; 9.1% | 9.0; 10.0% |
+| With the changes above | 10.1; 14.7% | 8.1; 12.1% |
+| No late member is asked again | 4.9; 8.5% | |
+| Only if it is the one late member | 8.0; 9.8% | |
+| Only in a mending range, or if a quorum needs it | 8.9; 13.4% | |
+| **Only if a quorum needs it** (`c876121c`) | 4.1; 10.8% | 7.9; 12.3% |
+
+So the last rule's gain did not hold on fresh seeds. It stays as the simplest, being what [an upheaval](a-cut-swamped-three-hosts.md) needs anyway. Over a whole run about a fifth more gets are slow than at `4672ea5`, in both sets, and that is not traced.
+On three seeds, it did not help to spare only hot keys, only members that grant little, or only readers whose replies are mostly late.
+
+## The longest gets after deaths
+
+With `--kill 20` and seeds 1 to 5, the longest get of a run took 571 to 661 ms in four runs, and 1,009 in one. Two of those seeds had 437 and 500 when any three late members were asked again, so that rule may have been worth 100 ms here.
+
+- Most had asked five members, of which two were dead or lost a packet, or had met a new owner's ballot. Either takes a second round trip.
+- The longest was of an absent key, just after a new owner's sweeps. Six members reported it absent, again and again, and proved nothing. An absence can come back, so each of its stamps stands alone, and the sweeps had likely left all six different.
+  Mending that needs a new rule of proof, or an owner that evens the stamps out sooner. Neither was built.

@@ -50,7 +50,7 @@ The load ran for 430 s: `rough` churn from 45 to 90 s, the joins from 105 to 165
 
 **The waits don't hold.** When calm, three full machines carry 3% of the nodes, which is enough to set a p99. So this run neither confirms nor refutes the simulator's 149 and 317 ms for writes.
 The cut is the product's own: it sends the larger side from 60% to 90% busy, with a quarter fewer requests. Failures then fell only from 9.8% to 6.8% in 80 s. Release 0.2.0 served 96.5% there, against 92.3% now,
-but on another day's machines. That is not traced. The suspects are the central orderer, which puts more ranges' orderers in eu-west, and gets that now ask every member of a range that is mending.
+but on another day's machines. [Three machines were swamped, and retries kept them so](a-cut-swamped-three-hosts.md).
 
 After the healing, failed or slow requests fell from 19% to 4% within 50 s, and were at 1% when the load ended.
 
