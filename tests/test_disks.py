@@ -8,8 +8,9 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-from harness import RINGKEEP, Node, dev_ring, free_ports, run, running, wait_for
+from harness import RINGKEEP, ROOT, Node, dev_ring, free_ports, run, running, wait_for
 from known_issue import known_issue, the_bug
+from lab import is_listening
 from redis import RedisError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
@@ -80,7 +81,7 @@ def delete_while_the_disk_fills(disk: Path) -> None:
             assert client.get(batches[0][0]) == b"v"
 
 
-@pytest.mark.parametrize("tmp_kind", ["tmpfs", "proc"])
+@pytest.mark.parametrize("tmp_kind", ["tmpfs", "ramfs"])
 def test_a_ring_is_founded_on_a_system_with_no_dev_shm(tmp_path: Path, tmp_kind: str) -> None:
     """With no tmpfs at /tmp either, the permit can only go in /dev."""
     node, log = Node(free_ports(9)), tmp_path / "dev.log"
@@ -90,3 +91,28 @@ def test_a_ring_is_founded_on_a_system_with_no_dev_shm(tmp_path: Path, tmp_kind:
     with running(["unshare", "--mount", "sh", "-ec", small_system, RINGKEEP], log) as process:
         wait_for(lambda: "\nready" in log.read_text() or process.poll() is not None, f"`ready` in {log}")
         assert node.http("PUT", "/v1/keys/k", b"v").status == 201
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "size=2M", "tmpfs", disk)
+    yield disk
+    run("umount", "--lazy", disk)
+
+
+def test_a_store_with_no_room_to_be_converted_says_so_and_waits(small_disk: Path) -> None:
+    run("tar", "-xzf", ROOT / "crates/cli/tests/fixtures/format-1.tar.gz", "-C", small_disk)
+    node, data = Node(free_ports(3)), small_disk / "node0"
+    flags = [f"--data={data}", f"--listen={node.peer_addr}", f"--http=127.0.0.1:{node.http_port}"]
+
+    def names_the_conversion() -> bool:
+        return is_listening(node) and b"to convert its store" in node.http("GET", "/v1/status").body
+
+    with running([RINGKEEP, "node", "--resp=off", *flags], small_disk.with_name("node.log")):
+        wait_for(names_the_conversion, "the reason in the status")
+        assert [path.name for path in data.glob("store*")] == ["store"]
+        run("mount", "-o", "remount,size=3G", small_disk)
+        wait_for(node.is_ready, "the converted node")
+        assert run(RINGKEEP, "export", "--node", node.url) == (small_disk / "export.jsonl").read_bytes()
