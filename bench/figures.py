@@ -44,8 +44,9 @@ COSTS: Figures = {
     "met": "addresses_met_in_window.p50,max",
 }
 KILLS: Figures = {"get": "after_kill.probe_gets.ms.max", "resume": "after_kill.writes_resume_ms.p50,max"}
+LOST_WRITES: Figures = {"unknown": "writes.unknown", "failed": "writes.failed"}
 
-WAN = "wan --nodes {nodes} --keys 30000 --seconds 60"
+WAN = "wan --nodes {nodes} --keys 20000 --seconds 46"
 T7 = "throughput --seconds 3"
 LOAD = {
     "wan": (WAN, REAL),
@@ -63,8 +64,9 @@ LOAD = {
     "memory": ("memory --seconds 20", {"MiB": "rss_mib.median", "peak": "rss_peak_mib.median,max"}),
 }
 RING = "--nodes 3000 --records 30000 --warm-up 8 --seconds 20"
-SMALL = "--nodes {nodes} --keys 30000 --records 30000 --seconds 60"
+SMALL = "--nodes {nodes} --keys 20000 --records 20000 --seconds 46"
 FULL = "--nodes 20000 --keys 5000000 --records 200000 --ramp 5 --warm-up 10 --seconds 30"
+HOTTEST = "--nodes 1000 --records 10000 --rate 500 --warm-up 5 --seconds 6 --churn none"
 SIM = {
     "sim-wan": (SMALL, SIMULATED | COSTS),
     "sim-gateways": (f"{SMALL} --gateways 2", SIMULATED | COSTS),
@@ -74,6 +76,17 @@ SIM = {
     "sim-cities": (RING + " --network {cities}", SIMULATED),
     "sim-hidden": (f"{RING} --hidden 0.6", SIMULATED | {"open": "open_bytes_sent_per_s_copying_aside.mean"}),
     "sim-kills": ("--nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none", KILLS),
+    "sim-flash": (f"{FULL} --workload flash", SIMULATED),
+    "sim-contended": (f"{FULL} --workload contended", SIMULATED),
+    "sim-rough": (
+        "--nodes 5000 --records 50000 --rate 3000 --seconds 120 --warm-up 5 --churn rough",
+        SIMULATED,
+    ),
+    **{
+        f"sim-{fate}-{puts}": (f"{HOTTEST} --hottest {fate} --hottest-puts {puts}", LOST_WRITES)
+        for fate in ("die", "restart", "leave")
+        for puts in (200, 470)
+    },
 }
 
 
