@@ -28,6 +28,13 @@ REAL: Figures = {
 PEAK: Figures = {"rate": "requests_per_second", "us": "best.step.server_cpu_us_per_request"}
 FIXED: Figures = {"ms": "steps.0.p50_ms,p99_ms", "failed": "steps.0.failed"}
 FIXED["us"] = "steps.0.server_cpu_us_per_request"
+LINKS: Figures = {
+    "get": "calm.gets.p50_ms,p99_ms",
+    "write": "calm.writes.p50_ms,p99_ms",
+    "64KiB": "long.64_kib.puts.max_ms,failed,count",
+    "1MiB": "long.1_mib.puts.max_ms,failed,count",
+    "handoff": "handoff.range_keys,range_s,range_failed,range_longest_wait_ms",
+}
 IDLE: Figures = {
     "B/s": "sent_bytes_per_second.median",
     "cpu%": "cpu_percent.median",
@@ -60,6 +67,7 @@ LOAD = {
         "rivals --measure etcd --rate 20000",
         {"rate": "etcd.requests_per_second.0", "us": "etcd.server_cpu_us_per_request.0"},
     ),
+    "links": ("links --measure calm,long,handoff --seconds 45", LINKS),
     "idle": ("idle --nodes 100", IDLE),
     "memory": ("memory --seconds 20", {"MiB": "rss_mib.median", "peak": "rss_peak_mib.median,max"}),
 }
