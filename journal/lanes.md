@@ -61,6 +61,7 @@ The rows above allow 1,024 for each of the load's four threads. The ring's size 
   - The machine's sockets dropped 155,000 datagrams for want of buffer in 14 s, beside 772,000 that were read. Which socket is not known. The node asks for only 4 MiB.
 
   I had blamed the delay line, which sends one receiver's datagrams from one thread. It was never late.
+  [These were traced later](a-datagram-for-each-message.md).
 - **The socket's path at full size.** The runs above sent 0.5 datagrams a request, not 3.7. Sealing and opening still share one lock. Keeping every busy peer's key, and boxing the agenda's machines, were not timed by themselves.
 - **40 µs.** No tuning followed the split. Next would be a hash map for the agenda, a cache of each range's placement, and fewer copies of a report on its way to a lane.
 - The round trips that lanes measure don't reach the node's review of its own position.
