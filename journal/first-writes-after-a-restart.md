@@ -43,7 +43,10 @@ I nearly put it all down to that. But several refusals came through nodes that h
 My guess was that a poll waits for one silent witness again at each of its stages. It does, but only 24 of 13,755 polls took over 1.1 s, and a change made no difference to a simulated muted member. I dropped it.
 
 The log showed owners of 0.3.0 refusing writes that had half of their time left. A held reading was dated by its release, so the write lost the poll's time once by waiting and once more in its deadline.
-A reading is now carried on from when it came.
+A reading is now carried on from when it came. Six at a time was not run again, so only a story shows what that gains.
+
+With both changes, `upgrade` and `upgrade-three-copies` passed 15 of 15 runs each, and `internet-upgrade` 8 of 8. The seven other scenarios with 0.3.0 passed 15 of 15 each with the first change alone.
+All were run with `--short`, four or five at a time on four cores.
 
 ## Repeated nonces
 
