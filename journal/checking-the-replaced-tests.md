@@ -155,3 +155,12 @@ Dropping pages there would fail exports across a real cut, and holding them need
 | `--ca-file` was advised though given | Every fault of a certificate got that advice. An authority's has its own. |
 | `recover --intact` advised adding hosts | It did so for ranges that `--intact` leaves alone anyway. It now says that. |
 | `authority retire` and the founder's invitation | Nothing marks that invitation, so the command says that there is one, and where to look. |
+
+### Three clauses have lost their scripts
+
+`a-late-write-keeps-the-higher-stamp`, `an-absent-key-has-the-floor` and `fetch-takes-the-highest-stamp` were listed as caught by scripts. None of those fails without its clause now, in 40 reshuffles.
+The model checker catches all three, and the list says so. Why the scripts stopped was not traced.
+
+### From a91052c1 to b18b0dc3
+
+The changes to existing tests were read, and none is weaker. The simulator's operator always keeps keys in doubt, so only scripts reach a recovery that asks, or that sets them aside.
