@@ -39,7 +39,7 @@ All 842,054 operations were linearizable, a read of every key included, and `che
 
 ## 20,000 processes: right answers, and waits that miss
 
-At 22925762, one run, on 828 virtual cores for 20 minutes. [Scale](../docs/scale.md#20000-real-processes) has the figures. Forming took two and a half minutes, and the preload 100 s. No node crashed.
+At 22925762, one run, on 828 virtual cores for 20 minutes. [Its figures](#the-answers) stand beside the second run's. Forming took two and a half minutes, and the preload 100 s. No node crashed.
 The load ran for 430 s: `rough` churn from 45 to 90 s, the joins from 105 to 165, three machines destroyed at 200, and the cut from 231 to 321.
 
 | | calm | the cut, on the larger side | the 45 s after it | the next minute |
@@ -74,3 +74,32 @@ The gateway's has run only into 42 nodes, with merging turned off.
 1. Does a region's cut still send the rest's processors up by half, and fail requests?
 2. Do the waits hold at this size when no machine is full? 400 real nodes on one machine now agree with the simulator. The first run's 800 cores left three machines full when calm, so this takes 1,000. That also eases the cut, so the first question goes by the rise in load and packets.
 3. What does one gateway carry into 20,000 peers, and what stops it?
+
+### The answers
+
+At 72c1a8df, one run, of 21 minutes. [Scale](../docs/scale.md#20000-real-processes) has its figures, and this table the first run's beside them. The load ran for 400 s: `rough` churn from 40 to 80 s, the joins from 95 to 155,
+three machines destroyed at 160, and the cut from 190 to 280.
+
+| | 22925762, on 800 cores | 72c1a8df, on 1,000 |
+| --- | --- | --- |
+| Gets; cold keys; writes, p50 / p99 | 165 / 446; 139 / 364; 185 / 521 | 167 / 368; 140 / 306; 190 / 376 |
+| Failed or over 1 s: `steady`; `rough` | 0.17%; 0.41% | 0.088%; 0.14% |
+| The joins: failed; p99 of gets | 331; 944 | 0; 497 |
+| Failed as three machines were destroyed | 128 | 2 |
+| Served in the cut, from 10 s on | 92.3% | 99.94% |
+| The median machine was busy: calm; in the cut; after it | 60; 90; 88% | 44; 50; 58% |
+| Packets that a node sent a second: calm; in the cut | about 60; 180 | 59; 60 |
+| Failed or over 1 s in the 45 s after it; later | 15%; 1.7% | 1.8%; 0.012% |
+| Bytes that a node sent a second: median, mean, busiest | 9,800, 12,800, 367,000 | 10,000, 12,900, 494,000 |
+| Two gateways served; one | 27,000; 13,000 | 68,000; 43,000 |
+
+1. **A cut no longer feeds on itself.** Packets stay at their calm rate. The extra cores will have helped too, but two machines were again nearly full, as the three that [set off the first collapse](a-cut-swamped-three-hosts.md) were.
+   Its first 11 s are still bad: 0.46% failed, and 17% failed or took over 1 s.
+2. **The waits don't hold, and the question is only half answered,** since those two machines were full. The best stretch was the last 75 s, with none over 84%: gets took 166 / 325, and writes 187 / 351.
+   The medians did not move with a quarter more cores, which counts against [busy machines](real-medians-at-20000.md) as their only cause. So real processes confirm the simulator at 400 nodes, and not at this size.
+3. **One gateway serves 28,000 to 65,000 in any one second.** Its rate stayed at 89 MB/s or more, and no socket dropped a datagram, so both [traced limits](a-datagram-for-each-message.md) are gone. At 34,000 a second it took 3.1 cores, or 91 µs a request,
+   beside one for its load and the emulator. Offered 68,000, it refused while two cores were idle and no thread was full. What stops it there is not traced.
+
+Before the two gateways' run, that one was offered 19,000, 34,000 and 49,000 a second for 10 s each, while its host took up to half of its time. It refused 8, 12 and 28%. The first were all in two seconds, as its rate rose from 20 MB/s.
+
+**Slips.** That gateway's read-back had too small a window, and the collectors had no entry node of their own. Those held the machines for three more minutes.
