@@ -32,3 +32,18 @@ The cause has not been traced.
 **A flaw in the method.** To save time, the simulator ran beside each search, and so did the 24 nodes of [the editors](sets-and-counters.md#speed), from 18 s on. 0.3.0 has no editors, so only
 the later commit had that neighbour, on other CPUs but the same disk. By the steps' lengths, those at 100,000 and 200,000 had ended by then, and the ones that settle the peak had not.
 So the fall of the peak may be overstated. The search should be run again alone.
+
+## Where the time goes
+
+Six nodes on six cores, at a91052c1 and 0.3.0, with one run at each rate. The machine's other cores were full, so only the processor time is worth comparing.
+
+| thousands of requests a second | 60 | 130 | 150 | 200 | 260 |
+| --- | --- | --- | --- | --- | --- |
+| Microseconds a request: 0.3.0 | 49.0 | 27.2 | 26.3 | 21.9 | 20.3 |
+| a91052c1 | 44.4 | 30.7 | 27.5 | 23.9 | 22.3, and 12% were refused |
+
+At 150,000 the protocol threads took 14% more samples, and the ports none. About half of that rise is in encoding and decoding notes, of which a hot key's record has sixteen.
+Each write decoded them once more than it had to, as an updated record was read back from its row to be cached. It is now copied into the cache, and a list of notes takes only the room that it needs.
+Reading rows was 8% of all samples, cache misses included, which bounds the gain. It was not timed alone.
+
+Not tried: combining a key's writes on one network as an internet's owners do, and keeping notes encoded until they are needed.
