@@ -66,6 +66,9 @@ The run of 19,000 had a fifth of its time stolen. An earlier comparison ran in t
 That one led to a last change: the socket's threads stay out of the lock's queue, where a sleeper can be handed it. By itself it took the lock's share from 69 to 84% down to 57 to 73%, and did not measurably raise the rate.
 Apart from that and the gauge, **the changes were not timed one by one.**
 
+In one further run of 20,000 real processes, two gateways carried 68,000 a second, and one served 43,000 on average. Its rate stayed at 89 to 115 MB/s, and no socket dropped a datagram.
+Often a quarter of that machine's time was stolen. But it also refused requests in a second with little stolen and two cores idle. **That limit is not traced.** The suspect is admission's window, which shrinks as replies slow.
+
 ## What is missed
 
 - **68,000 on eight cores that the rig shares.** Lanes take 21 µs a request, readers 18, ports 16, senders 14 and the node's thread 8. At the full rate that is 5.2 cores, and the load and the line would take 2.6 more.
