@@ -58,7 +58,7 @@ On `homes.json`, with [four keys](gets-while-a-range-mends.md#figures) and seeds
 | Packets a node, 25 to 44 s into the cut | 124 and 69 | 55 and 55 |
 | Failed or over 1 s after the healing | 4.5 and 2.5% | **1.6** and 0.5% |
 
-These are simulated. The change adds about 130 lines to the core, tests aside, and deletes one rule. Its rules hold only in [an upheaval](../docs/internals/ring.md#upheavals) of a large ring, as smaller ones were not measured.
+These are simulated. [The next real run](large-runs-of-0.4.0.md) served 99.94%, but had a quarter more cores, so it does not show what the change gains alone. The change adds about 130 lines to the core, tests aside, and deletes one rule. Its rules hold only in [an upheaval](../docs/internals/ring.md#upheavals) of a large ring, as smaller ones were not measured.
 
 ## Left
 

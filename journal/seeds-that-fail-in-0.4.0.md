@@ -24,3 +24,10 @@ Each unanswered lookup now doubles the wait for the next. On 8eb7120 with that c
 A node shut down cleanly, started again behind a cut, and was destroyed 1.3 s later. The owner heard its farewell and nothing of the new run. It replaced that member with the nearest node in reach, so the range had seven copies.
 By reading, it then put off the move to the best place for three minutes, since the node's return would change that place (`with_rebooting_candidates`). The copy cap played no part.
 The simulator knows of the second run, and allows no such wait. To that owner it is a reboot that takes long, which promise 8 allows. It has the cause of `a_member_that_dies_just_after_its_reboot`, and nothing was changed.
+
+## 910645: a write ends unknown through a node with a full line
+
+At `c876121c`, this was the one failure of seeds 910000 to 911000, and it replays at `72c1a8df`. It breaks promise 9. Most of the ring is hidden, and the entry node was putting other writes off for want of room.
+It sent the write after 6.6 s, was told that its deadline had passed, and had no other answer in time. Why it stayed so full was not traced.
+
+With `RINGKEEP_RESHUFFLE` from 1 to 20, one run fails there and none at `a91052c1`. The seed takes eight nodes for a large ring, so [the rules for upheavals](a-cut-swamped-three-hosts.md) may play a part.

@@ -42,3 +42,14 @@ One run each, of a cut of eu-west on `homes.json`.
 | A limit that was found only once is tried again soon (`27390a4`) | 650 | 820 | Out. Slow members overshoot sooner. |
 | A line of 3 Mbit/s can be found choked | | 751; 8 writes | Kept |
 | Also, hubs wait 40 ms at most for a slow spare | 505 | 886; none | Kept, for what follows the repair. From 16 s on, the share over 400 ms was about half. |
+
+## At `c876121c`
+
+No run of the matrix was made, for want of processor time. One smaller ordeal was, of its worst row with the top four keys alone. Two more were stopped unread.
+
+```sh
+ringkeep-sim scale --nodes 4100 --keys 4 --rate 8200 --records 1000 --workload contended --ramp 3 --warm-up 5 --network homes.json \
+  --ordeal die,leave,displaced,cut --hottest-members 3 --cut-region eu-west --seed 44
+```
+
+It got over the deaths, leaves, displacement and return in time. In the cut it served 99.99%, and **missed with a p99 of gets of 541 ms**, which was not traced. Every get there is of a hot key, so that figure is harsher than the matrix's.
