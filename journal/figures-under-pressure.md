@@ -1,6 +1,6 @@
 # Where the figures since 0.2.0 come from
 
-| figures in [scale](../docs/scale.md) | commit |
+| [figures](figures-before-0.4.0.md) | commit |
 | --- | --- |
 | 4,200 processes | `5998e0e` |
 | Simulated at 20,000 nodes under load | `ff18f6f` with the changes of `a0d1d0b` |

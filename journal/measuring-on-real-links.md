@@ -35,7 +35,7 @@ and no request fails.
 
 ## 48 machines
 
-[The figures](../docs/scale.md#real-links-on-48-machines) are of `8a24d78`. The ring formed and learned its positions under the delays, and was preloaded before loss and caps began. That took eight minutes on one core a node.
+[The figures](figures-before-0.4.0.md#real-links-on-48-machines) are of `8a24d78`. The ring formed and learned its positions under the delays, and was preloaded before loss and caps began. That took eight minutes on one core a node.
 
 **A mistake in the run.** The timetable was fixed before the preload had ended. Nine preloads ran on under the caps, one of them for 260 s, so the calm phase was thrown away and the long puts were not alone. The check found 43 keys that were not linearizable. In 39, a get
 found nothing before that key's preloader had ended. In 4, a delete came before it, and the preload then made the key. Wait for every preload.

@@ -2,7 +2,7 @@
 
 [Trails](one-record-format.md) add notes to every record, and let an entry node [resend a write](resending-writes.md), which removed [0.3.0's extra round trip](what-the-fixes-cost.md).
 This compares `1b829de9` with 0.3.0 (`2b071f9`), so it measures all that lies between them, [relays](relays.md) too, and no change alone. No node needed a relay.
-The commits ran in turn, three times, on a virtual machine with 32 AMD EPYC cores. Every history was linearizable. [Performance](../docs/performance.md#beside-030) has the commands.
+The commits ran in turn, three times, on a virtual machine with 32 AMD EPYC cores. Every history was linearizable. The commands were `ringkeep-sim scale --nodes 2000 --records 20000 --warm-up 8 --seconds 20` and `ringkeep-load bench throughput --seconds 3 --rate 100000`.
 
 | 2,000 simulated nodes, seeds 1 to 3 | 0.3.0 | `1b829de9` |
 | --- | --- | --- |
