@@ -86,6 +86,7 @@ A lone increment had read 236 ms, against a target of 160. That was one key thro
 
 Three runs of `links` for each release went on beside those imports. I gave them 300 s, which was too little: all of 0.4.0's and two of 0.3.0's were cut off with no figures.
 The one that ended had gets of 129 / 226, writes of 179 / 516, slowest puts of 0.5 s for 64 KiB and 1.8 s for 1 MiB, and a handoff of 14 s with a longest wait of 0.73 s.
+A later run of `72c1a8d`, alone but on a busy machine, ended in 248 s, and is the manual's. So the limit was near, but what held up the other five is not known.
 
 ## Throughput
 
@@ -100,3 +101,40 @@ A first comparison, of `a91052c`, had the trials of 400 and 600 nodes on other C
 
 So waits had doubled at equal processor time. On four cores of a busy machine, at 40,000 a second, that showed only with hot keys. Medians were 9 and 17 ms against 0.3.0's 6.6 and 8.3, and with even keys 6.6 and 9.1 against 7.7 and 15.
 [A profile](what-trails-cost.md#where-the-time-goes) points at a hot key's notes.
+
+The published comparison is of `2f0aa1c`. `r3` and `fixed` had only an idle ring and the simulator beside them. `http` and `r7` then shared the disk with `many-keys` and `memory`. etcd ran alone, after each turn of 0.3.0, with steps of 5 s where the others had 3.
+
+| | 0.4.0 | 0.3.0 |
+| --- | --- | --- |
+| `r3`: thousands a second; µs a request | 200, 218, 183; 26, 25, 28 | 308, 308, 238; 17, 18, 22 |
+| `http` | 73, 73, 52; 74, 74, 101 | 104, 95, 87; 57, 60, 62 |
+| `many-keys` | 160, 160, 160; 33, 32, 33 | 207, 207, 269; 24, 25, 20 |
+| `r7` | 78, 93, 101; 67, 58, 52 | 202, 202, 170; 27, 27, 31 |
+| `fixed`: waits | 12 / 25, 11 / 26, 11 / 24 | 4.0 / 11, 4.5 / 11, 7.3 / 17 |
+| Its µs a request | 47, 46, 46 | 50, 50, 45 |
+| `idle`: bytes a second; % of a core; MiB | 644, 652, 655; 0.21, 0.21, 0.20; 24.9, 24.8, 24.7 | 554, 557, 555; 0.17, 0.17, 0.18; 21.0, 21.1, 21.0 |
+| `memory`: MiB; the median peak; the highest | 55, 58, 62; 118, 113, 123; 122, 114, 141 | 46, 42, 45; 80, 86, 80; 83, 92, 96 |
+
+etcd served 40, 40 and 48 thousand, at 116, 116 and 99 µs.
+
+**Two losses are not traced:** the halved rate at R = 7, and the peak of memory. That peak had been [given as 50 MiB](figures-before-0.4.0.md#a-quiet-node) for a build before 0.3.0.
+
+## Smaller simulated rings
+
+| seeds 1, 2, 3 | `2f0aa1c` | 0.3.0 |
+| --- | --- | --- |
+| `sim-wan`: gets; writes | 128 / 247, 128 / 247, 129 / 245; 149 / 317, 148 / 318, 151 / 318 | |
+| Its median node's bytes a second; the mean | 7317, 7259, 7446; 9459, 9473, 9423 | |
+| `sim-gateways` | 105 / 164, 104 / 166, 105 / 165; 126 / 239, 125 / 188, 126 / 202 | |
+| `sim-open` | 128 / 245, 128 / 244, 128 / 245; 150 / 318, 149 / 318, 149 / 318 | 128 / 245; 339 / 674, on seed 1 |
+| `sim-homes` | 130 / 279, 129 / 246, 128 / 246; 152 / 319, 151 / 320, 150 / 319 | 130 / 250, 128 / 245, 128 / 245; 340 / 674, 333 / 673, 342 / 675 |
+| `sim-cities` | 139 / 313, 142 / 319, 141 / 312; 172 / 358, 174 / 357, 174 / 358 | 140 / 312, 142 / 318, 140 / 313; 344 / 810, 356 / 816, 352 / 800 |
+| `sim-hidden` | 134 / 275, 134 / 275, 138 / 274; 166 / 336, 166 / 339, 179 / 339 | |
+| Its open nodes' KB a second | 22.9, 23.7, 23.5 | |
+| `sim-kills`: the longest get | 537, 424, 536 | 693, 476, 607 |
+| Writes resume: median; worst | 811, 860, 905; 1067, 973, 1324 | 978, 842, 957; 1310, 1197, 1323 |
+| `sim-die-200` and `sim-die-470`: failed | 0, 0, 0 | |
+
+On the main job, real waits are within 4 ms of the simulator's at the median run. Real nodes send more: 14% for the median one, and 9% for the mean. So the simulated median meets its 8 KB/s, and the real one does not.
+
+At `1c333ce`, seed 1 also had no failed write for `restart` or `leave` at either rate, and 0.007% failed or slow in `sim-rough`.

@@ -126,7 +126,7 @@ Other shapes, one run each at `2bef31e`. Most ran beside another benchmark, on s
 | 1 million keys | `--keys 1000000` | 73,000 | 4; 37 ms |
 | 3 nodes | `--nodes 3` | 80,000 | 3; 36 ms |
 
-The 1 MiB run reached a time limit before its history was checked. [The archivist's guide](figures-before-0.4.0.md#import-and-export) times import, export and scans.
+The 1 MiB run reached a time limit before its history was checked. [Another entry](figures-before-0.4.0.md#import-and-export) times import, export and scans.
 
 ### Many nodes on one machine
 

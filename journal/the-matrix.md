@@ -1,7 +1,7 @@
 # The matrix
 
 One seed of one fault had been passing for evidence. `ringkeep-sim matrix` puts ten seeds of three workloads on each network through four faults, and can fail.
-[Scale](figures-before-0.4.0.md#the-matrix) has its figures, which are of `b9c30fb` with the changes of `1418b00` and `ef5d460`. Everything here is simulated.
+[Another entry](figures-before-0.4.0.md#the-matrix) has its figures, which are of `b9c30fb` with the changes of `1418b00` and `ef5d460`. Everything here is simulated.
 To save time, those runs had stages of 18 s, which left 2 s in which to judge promise 11. They have 20 and 4 again.
 
 ## Its shape and cost
