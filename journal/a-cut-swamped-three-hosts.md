@@ -64,3 +64,5 @@ These are simulated. [The next real run](large-runs-of-0.4.0.md) served 99.94%, 
 
 - The first ten seconds of a cut, and the twenty after it, still cost twice a calm ring's packets. A host that is over half busy falls behind for that long.
 - A node that refuses its clients fails requests that a longer deadline might have seen served.
+
+Commit 54b602ab has the variants that were dropped, behind switches.

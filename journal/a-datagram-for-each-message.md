@@ -11,7 +11,7 @@ Three stand-ins showed the limits on one machine:
 | --- | --- |
 | The modelled line of `context/budget/tests.rs` | The gauge, with stalls and a full socket |
 | `crates/net/src/transport/crowded.rs` | The real socket and sessions, against 20,000 peers that four threads play |
-| Real processes, in a trial build whose `poll_transmits` gives each read, write and reply a packet | One gateway into 42 members. It shares 8 cores with the load and its delay line, as in the large run. |
+| Real processes, in a trial build (b6756c42 has its scripts) whose `poll_transmits` gives each read, write and reply a packet | One gateway into 42 members. It shares 8 cores with the load and its delay line, as in the large run. |
 
 ## The limits
 
@@ -77,3 +77,5 @@ Often a quarter of that machine's time was stolen. But it also refused requests 
 - Opening is still under the lock. The lanes' and the table's gains at 20,000 are by reasoning, since the trial ring had 42 members.
 
 The core gains about 100 lines, and loses none.
+
+A reader may now take 8 MB of long datagrams in one turn, where it took 0.75. Commit c3f52419 bounds that again. It came after the checks of the release, and is not applied.
