@@ -40,3 +40,8 @@ pub use serve::Line;
 pub use types::*;
 pub use wire::ring::OverlayMessage;
 pub use wire::{Malformed, Message, Packet, Transmit};
+
+pub(crate) fn off(c: char) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
+    OFF.contains(c)
+}

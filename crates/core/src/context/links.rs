@@ -119,7 +119,7 @@ pub(crate) struct Links {
     /// By how much round trips exceed what positions allow for, as they do under load.
     unpredicted: Option<Estimate>,
     /// See [`Links::usual_lateness`].
-    lateness: Duration,
+    pub lateness: Duration,
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
     /// See [`crate::Node::set_strain`]. Round trips hold queues for as long as it lasts.
@@ -219,6 +219,11 @@ impl Links {
 
     pub fn is_heavily_strained(&self) -> bool {
         self.strain >= HEAVY_STRAIN
+    }
+
+    /// Whether this node's replies come after their askers have timed out.
+    pub fn is_far_behind(&self) -> bool {
+        self.strain >= if crate::off('1') { ms(40) } else { ms(100) }
     }
 
     /// Whether a node that has not replied is most likely only waiting for a processor, as this one does.

@@ -104,6 +104,10 @@ impl Node {
     /// Only the receiver can tell whether a direct path works, so it tells the sender.
     fn handle_relayed(&mut self, origin: &Sender, via: Contact, message: &[u8]) {
         let (cx, message) = (&mut self.cx, minicbor::decode(message));
+        // It was relayed because this node is late, and a detour would double the replies.
+        if self.ring.is_in_upheaval(cx) && !crate::off('b') && cx.links.seems_only_slow(origin.id(), cx.now) {
+            cx.links.note_path_works(origin.id(), cx.now);
+        }
         cx.links.note_relayed(origin, via, cx.now);
         if let Ok(Message::DirectPathFails) = message {
             return cx.links.set_detour(origin.id(), via, cx.now);

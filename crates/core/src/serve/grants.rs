@@ -109,6 +109,6 @@ impl Grants {
         let mut shares: Vec<u8> =
             self.0.peek(&key)?.members.iter().map(|member| member.grant.direct).collect();
         shares.sort_unstable();
-        shares.get(shares.len() / 3).copied()
+        shares.get((shares.len() / 3).min(if crate::off('k') { 9 } else { shares.len().saturating_sub(4) })).copied()
     }
 }

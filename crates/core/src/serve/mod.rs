@@ -83,6 +83,17 @@ fn validate(request: &Request) -> Result<(), Failure> {
     }
 }
 
+/// In an upheaval many quorums need every member that they have left, and one that is seconds behind stops them all.
+/// Its own clients are a third of its work, and would wait for as long, so it refuses ever more of them.
+fn must_spare_itself(env: &mut Env) -> bool {
+    let t = Duration::from_millis(if crate::off('u') { 500 } else { 1000 });
+    let excess = env.cx.links.strain.saturating_sub(t);
+    !excess.is_zero() && !crate::off('v')
+        && env.ring.is_in_upheaval(env.cx)
+        && env.ring.peer(env.cx.me.id()).is_some()
+        && env.cx.rng.f32() < excess.div_duration_f32(t)
+}
+
 impl Queued {
     /// Dates a request as it arrives, so that any time which the node is later found to have missed counts against it.
     pub fn new(
@@ -141,7 +152,7 @@ impl Entry {
             return Err(Failure::NotJoined);
         } else if request.is_for_records() && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);
-        } else if self.clients >= env.cx.config.requests_in_hand_max() || held_len > held_len_max {
+        } else if self.clients >= env.cx.config.requests_in_hand_max() || held_len > held_len_max || request.is_for_records() && must_spare_itself(env) {
             return Err(Failure::Overloaded);
         }
         if matches!(&queued.request, Request::Get { key } | Request::Measure { key } if self.rounds.is_pacing(env, key, self.clients))

@@ -141,7 +141,8 @@ pub(super) fn send_by_relay(
     message: impl Into<Message>,
 ) {
     // A relayed message starts a detour, which doubles all that two nodes exchange.
-    if env.cx.links.seems_only_slow(to.id(), env.cx.now) {
+    let is_futile = env.ring.is_in_upheaval(env.cx) && !crate::off('b') && (env.cx.links.is_far_behind() || env.ring.is_absent(to.id()));
+    if is_futile || env.cx.links.seems_only_slow(to.id(), env.cx.now) {
         return;
     }
     let me = env.cx.me.id();

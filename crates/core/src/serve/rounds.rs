@@ -132,7 +132,7 @@ impl Rounds {
 
     pub fn join(&mut self, env: &mut Env, id: Id, reader: Reader, deadline: RealTime) {
         let may_be_stale = !kept("a-hub-reads-after-the-question") && matches!(reader, Reader::Peer { .. });
-        let latest = if reader.has_come_far(env) { granted_turn(env, id) } else { Time::NEVER };
+        let latest = if !crate::off('G') && reader.has_come_far(env) { granted_turn(env, id) } else { Time::NEVER };
         if let Some((tag, _)) = self.last(id).filter(|(_, round)| !round.has_begun || may_be_stale) {
             self.rounds.update(tag, |round| {
                 round.begin_at = round.begin_at.min(latest);
@@ -189,6 +189,7 @@ impl Rounds {
     /// Ends a round and the earlier ones of its key, whose readers also came before it began.
     pub fn finish(&mut self, env: &Env, tag: u64, record: Option<&Record>) -> SmallVec<[(u64, Round); 1]> {
         let Some(&Round { id, .. }) = self.rounds.get(tag) else { return SmallVec::new() };
+        if let Some(it) = self.rounds.get(tag).filter(|it| crate::off('S') && env.cx.now - it.begin_at > std::time::Duration::from_millis(450)) { eprintln!("ROUND {:?} {:?} {id:?}", env.cx.now - it.begin_at, it.begin_at); }
         let tags: SmallVec<[u64; 2]> = self.of_key[&id].iter().copied().take_while(|it| *it <= tag).collect();
         let finished: SmallVec<[(u64, Round); 1]> =
             tags.into_iter().filter_map(|tag| Some((tag, self.remove(tag)?))).collect();

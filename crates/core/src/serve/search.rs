@@ -20,11 +20,18 @@ pub(super) struct Candidate {
     pub is_awaited: bool,
     pub has_answered: bool,
     pub first_asked_at: Option<Time>,
+    /// Whether the latest likely roster has it.
+    is_seated: bool,
 }
 
 impl Candidate {
     pub fn id(&self) -> Id {
         self.contact.id()
+    }
+
+    /// Whether its answer could count toward a quorum.
+    pub fn may_count(&self, env: &Env) -> bool {
+        self.is_seated && (self.has_answered || !env.ring.is_absent(self.id()))
     }
 
     pub fn is_unasked(&self) -> bool {
@@ -55,6 +62,8 @@ pub(super) struct Search {
     pub assumed: u32,
     /// Its size.
     members: usize,
+    /// Whether a holder has named the members.
+    has_route: bool,
     /// The tag of the lookup under way.
     pub lookup: Option<u64>,
     /// When the request first dug, and when it next may.
@@ -76,10 +85,18 @@ pub(super) fn likely_orderers(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
 
 impl Search {
     pub fn add(&mut self, env: &Env, members: &[Peer]) {
-        self.assumed = fingerprint(members.iter().map(|member| member.id()));
-        self.members = members.len();
         self.nodes.reserve(members.len().saturating_sub(self.nodes.len()));
         members.iter().for_each(|member| self.add_one(env, member.contact, member));
+        if !(self.has_route && env.ring.is_in_upheaval(env.cx) && !crate::off('a')) {
+            self.assume(members);
+        }
+    }
+
+    fn assume(&mut self, members: &[Peer]) {
+        (self.assumed, self.members) = (fingerprint(members.iter().map(|it| it.id())), members.len());
+        for node in &mut self.nodes {
+            node.is_seated = members.iter().any(|member| member.id() == node.id());
+        }
     }
 
     fn add_one(&mut self, env: &Env, contact: Contact, peer: &Peer) {
@@ -91,18 +108,19 @@ impl Search {
                 is_awaited: false,
                 has_answered: false,
                 first_asked_at: None,
+                is_seated: false,
             });
         }
     }
 
     pub fn add_route(&mut self, env: &Env, route: &Route) {
-        self.assumed = fingerprint(route.roster.seats.iter().map(|seat| seat.id()));
-        self.members = route.roster.seats.len();
         route
             .roster
             .seats
             .iter()
             .for_each(|seat| self.add_one(env, env.latest_contact(seat), &env.latest(seat)));
+        self.assume(&route.roster.seats);
+        self.has_route = true;
     }
 
     pub fn add_found(&mut self, env: &Env, found: &Option<Neighbourhood>) {
@@ -193,6 +211,7 @@ impl Search {
     /// Asks the chosen nodes for their routes.
     pub fn canvass(&mut self, env: &mut Env, read: Read, is_chosen: impl Fn(&Candidate) -> bool) {
         for node in self.nodes.iter_mut().filter(|node| is_chosen(node)) {
+            if self.has_route && env.ring.is_in_upheaval(env.cx) && !crate::off('c') && !node.may_count(env) && !node.is_unasked() { continue; }
             node.is_awaited = true;
             env.cx.send(&node.contact, read);
         }

@@ -195,6 +195,8 @@ pub struct Read {
     #[n(10)] pub owner: Option<Boot>,
     /// The seats, as a bit set, that a stuck get has found behind the others. A member that is ahead passes its write on.
     #[n(11)] pub behind: Option<u32>,
+    /// The asker has asked more members than it needs, and will soon ask again if it needs this one.
+    #[cbor(n(12), default, skip_if = "crate::types::codec::is_false")] pub is_spare: bool,
 }
 
 impl Read {
@@ -214,6 +216,7 @@ impl Read {
             is_far,
             owner,
             behind,
+            is_spare: false,
         }
     }
 }

@@ -60,7 +60,7 @@ impl Fleet {
         let settings = Settings {
             replicas: options.replicas,
             table_capacity: options.table,
-            tuning: Tuning::default(),
+            tuning: Tuning { crowded_ring_min: if std::env::var("HW").is_ok() { 1000 } else { 4000 }, ..Tuning::default() },
             latency: options.flat.map_or(Latency::Wan, Latency::Flat),
             wan: wan.clone(),
             sync: 2 * MS,
@@ -77,7 +77,7 @@ impl Fleet {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards, world.ledger) = (number, count, None);
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
-            world.processors = options.cores.map(|cores| Processors::new(cores, &mut rng));
+            world.processors = options.cores.map(|cores| Processors::new(cores, number < options.weak_hosts, &mut rng));
             if let Some(prefix) = options.trace {
                 (world.trace_from, world.trace_only) = (0, Some(prefix));
             }

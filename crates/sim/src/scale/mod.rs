@@ -118,6 +118,9 @@ pub struct Options {
     /// The cores that each host's nodes share [default: work takes no time]
     #[arg(long, requires = "hosts", value_parser = value_parser!(u64).range(1..=64))]
     pub cores: Option<u64>,
+    /// So many of the hosts have cores of half the speed
+    #[arg(long, requires = "cores", default_value_t = 0)]
+    pub weak_hosts: u32,
     /// Cut this many hosts off from the rest as the measured time begins. Their own clients are left out
     #[arg(long, requires = "hosts", default_value_t = 0)]
     pub cut: u32,

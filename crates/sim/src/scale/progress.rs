@@ -45,6 +45,19 @@ impl Progress {
                 eprintln!("{second} s{label}: {}", describe(&present));
             }
         }
+        let mut heard = Vec::new();
+        let mut own = Vec::new();
+        for (shard, t) in shards.iter_mut().zip(&tallies) {
+            if let Some(p) = shard.world.processors.as_mut().filter(|it| it.is_weak) {
+                let census = take(&mut p.heard);
+                if t[0].nodes > 0 { own.push(&t[0]); heard.push(Tally { census, ..t[0] }); }
+            }
+        }
+        if !own.is_empty() {
+            eprintln!("{second} s, in: {}", describe(&heard.iter().collect::<Vec<_>>()));
+            eprintln!("{second} s, out: {}", describe(&own));
+            eprintln!("{second} waits {:?}", own.iter().map(|it| it.wait / 1000).collect::<Vec<_>>());
+        }
         let worst = tallies.iter().flatten().max_by_key(|tally| (tally.wait, tally.nodes));
         if let Some(worst) = worst.filter(|it| it.wait > 100 * MS) {
             eprintln!("{second} s, the worst host: {}", describe(&[worst]));
@@ -65,6 +78,7 @@ impl Progress {
         }
         for record in new {
             let side = &mut sides[usize::from(record.generator == CUT_OFF)];
+            if record.generator != CUT_OFF && record.failure().is_some() { eprintln!("FAIL {} {} {} {record:?}", world.now / SECOND, world.shard, record.wait() / MS); }
             side.answered += 1;
             side.failed += usize::from(record.failure().is_some());
             side.slow += usize::from(record.failure().is_none() && record.wait() > SECOND);

@@ -41,6 +41,17 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
     let (ids, records): (Vec<Id>, Vec<Record>) = preloaded(fleet.dataset).into_iter().unzip();
     let shared = SharedRing::new(peers.clone());
     let (count, replicas) = (peers.len(), usize::from(options.replicas));
+    if std::env::var("HW").is_ok() {
+        let top = Id::of_key(fleet.dataset.name(0).as_bytes());
+        let at = peers.partition_point(|it| it.id() < top);
+        let members = placement::replicas((at..at + count).map(|n| &peers[n % count]), replicas, |_| true);
+        let region = |it: &Peer| crate::network::region_of(it.contact.addr);
+        eprintln!("TOP {:?}", Vec::from_iter(members.iter().map(region)));
+        if members.iter().filter(|it| region(it) == 0).count() != 3 || std::env::var("HW").unwrap() == "0" { std::process::exit(0); }
+        let weak = members.iter().rev().find(|it| region(it) != 0).unwrap();
+        let shard = crate::network::serial_of(weak.contact.addr) as usize % fleet.shards.len();
+        fleet.shards[shard].world.processors = Some(crate::world::Processors::new(options.cores.unwrap(), true, &mut fastrand::Rng::with_seed(1)));
+    }
     // By holder: where each of its ranges starts, and its members.
     let mut held: FxHashMap<Id, Vec<(Id, Vec<Peer>)>> = FxHashMap::default();
     for owner in count..2 * count {

@@ -27,6 +27,7 @@ pub(crate) struct Processors {
     /// In the order of their turns, with when each began to wait.
     waiting: VecDeque<(usize, Micros)>,
     is_busy: bool,
+ pub is_weak: bool, pub heard: super::Census,
     /// How long all of the cores have been in use, since this was last cleared.
     pub busy: Micros,
     /// How long the last turn was waited for.
@@ -35,11 +36,12 @@ pub(crate) struct Processors {
 
 impl Processors {
     /// Hosts differ, so that some are overloaded while others have time to pester them.
-    pub fn new(cores: u64, rng: &mut fastrand::Rng) -> Processors {
+    pub fn new(cores: u64, is_weak: bool, rng: &mut fastrand::Rng) -> Processors {
         Processors {
             cores,
             strains: FxHashMap::default(),
-            speed: cores * rng.u64(75..=125),
+            speed: cores * if is_weak { rng.u64(75..=125) * std::env::var("SP").map_or(50, |it| it.parse().unwrap()) / 100 } else { rng.u64(75..=125) },
+ is_weak, heard: Default::default(),
             waiting: VecDeque::new(),
             is_busy: false,
             busy: 0,
@@ -72,7 +74,8 @@ impl World {
         processors.is_busy = next.is_some();
         let Some((m, since)) = next else { return };
         processors.wait = self.now - since;
-        let (speed, sent_before) = (processors.speed, self.totals.packets);
+        let sent = |it: &crate::Machine| it.uplink.as_ref().map_or(0, |it| it.datagrams);
+ let (speed, sent_before) = (processors.speed, sent(&self.machines[m]));
         let (now, mut inputs) = (self.machines[m].clock.read(self.now), Vec::new());
         if let Some(process) = &mut self.machines[m].process {
             process.excuse_lateness(now);
@@ -81,12 +84,13 @@ impl World {
             *busy += processors.wait;
             process.node.set_strain(meter.note_round(now, inputs.len() > 1, || Duration::from_micros(*busy)));
         }
-        let received = inputs.iter().filter(|input| matches!(input, Input::Packet(..))).count() as u64;
+        let mut received = 0;
+ for input in &inputs { if let Input::Packet(_, packet) = input { received += packet.encoded_len().div_ceil(1198) as u64; if processors.is_weak { processors.heard.count(packet); } } }
         // As the real driver does, it looks at the clock last.
         inputs.sort_by_key(|input| matches!(input, Input::Timer));
         inputs.into_iter().for_each(|input| self.apply(m, input));
         self.flush(m);
-        let takes = (WAKEUP + DATAGRAM * (received + self.totals.packets - sent_before)) * 100 / speed;
+        let takes = (WAKEUP + DATAGRAM * (received + sent(&self.machines[m]) - sent_before)) * 100 / speed;
         if let Some(processors) = &mut self.processors {
             processors.busy += takes;
             processors.strains.entry(m).or_default().1 += takes * processors.cores;

@@ -51,6 +51,7 @@ impl Claim {
                 if !self.beat.votes.has(seat) {
                     self.followers[usize::from(seat)].unanswered_since.get_or_insert(now);
                     let follower = &self.followers[usize::from(seat)];
+                    if self.beat.tries > 1 && follower.has_gone_with_many(env) && !crate::off('h') { continue; }
                     self.beat_to(env, &follower.peer.contact, follower, self.beat.tag, self.is_adrift(env));
                     self.remind_lookout(env, &follower.peer.contact);
                 }
@@ -60,6 +61,7 @@ impl Claim {
         self.beat.is_confirmed()
             || !is_complete && self.beat.tries < 4
             || now - self.beat.started < QUORUM_WAIT_MAX
+ || env.ring.is_in_upheaval(env.cx) && !crate::off('f') && !self.is_adrift(env)
     }
 
     fn is_round_complete(&self) -> bool {

@@ -72,6 +72,11 @@ impl Follower {
         self.unanswered_since.is_some_and(|since| env.cx.now - since > self.patience(env))
     }
 
+    pub fn has_gone_with_many(&self, env: &Env) -> bool {
+        env.ring.is_in_upheaval(env.cx) && env.ring.is_absent(self.peer.id()) && !env.cx.is_me(&self.peer)
+            && !env.cx.links.heard_directly_within(self.peer.id(), env.cx.now, self.patience(env))
+    }
+
     /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
     pub fn update(&mut self, peer: Peer, span: Span, now: Time) {
         if peer.boot != self.peer.boot {
@@ -213,8 +218,9 @@ impl Claim {
 
     /// How long to wait for a quorum.
     pub fn timeout(&self, env: &Env) -> Duration {
+        let is_there = |it: &&Follower| crate::off('f') || !it.has_gone_with_many(env);
         let mut timeouts: Vec<_> =
-            self.followers.iter().map(|member| env.cx.links.timeout(member.peer.id())).collect();
+            self.followers.iter().filter(is_there).map(|member| env.cx.links.timeout(member.peer.id())).collect();
         let quorum_last = (timeouts.len() / 2 + 1).min(timeouts.len() - 1);
         *timeouts.select_nth_unstable(quorum_last).1
     }

@@ -53,7 +53,16 @@ impl Claim {
     }
 
     /// Does all that can be done for a claim now.
-    pub fn advance(&mut self, env: &mut Env, mut common: Common) -> Fate {
+    pub fn advance(&mut self, env: &mut Env, common: Common) -> Fate {
+        let t = env.cx.pace.real_now().as_micros() / 1000;
+        let fate = self.advance2(env, common);
+        if crate::off('T') && t > 26_000 && !env.ring.weather().is_cut_off() && self.followers.iter().filter(|it| env.ring.is_absent(it.peer.id())).count() >= 3 && (matches!(fate, Fate::GivenUp) || self.bearings.shown != t / 2000) {
+            self.bearings.shown = t / 2000;
+            eprintln!("OWN {:?} {t} me={:?} strain={} {:?} {} gaveup={} caught={} adrift={} {:?}", self.span.last, env.cx.me.id(), env.cx.links.strain.as_millis(), self.ballot, &format!("{:?}", self.phase)[..6], matches!(fate, Fate::GivenUp), self.catch_up.is_done(), self.is_out_of_touch(env), Vec::from_iter(self.followers.iter().map(|it| format!("{}{}{}{}{} {}", if env.ring.is_absent(it.peer.id()) {"X"} else {""}, if env.ring.dead_since(it.peer.id()).is_some() {"D"} else {""}, if it.in_step {"I"} else {""}, if it.is_silent(env) {"S"} else {""}, if it.sweeps.is_far_behind() {"B"} else {""}, env.cx.links.timeout(it.peer.id()).as_millis()))));
+        }
+        fate
+    }
+    pub fn advance2(&mut self, env: &mut Env, mut common: Common) -> Fate {
         if matches!(self.phase, Phase::Preparing(_)) {
             // The survey goes out with the request for promises, and so costs no round trip of its own.
             let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
@@ -148,7 +157,8 @@ impl Claim {
 
     /// Starts to hand over to the first of `heirs` that could take over at once, unless that is this node.
     pub fn offer_to(&mut self, env: &mut Env, heirs: &[Peer]) -> bool {
-        let is_fit = |follower: &&Follower| self.could_own(env, follower) && env.cx.now >= follower.offer_at;
+        let is_swamped = |it: &Follower| env.ring.is_in_upheaval(env.cx) && !crate::off('g') && !env.cx.is_me(&it.peer) && env.cx.links.timeout(it.peer.id()) > ms(700);
+        let is_fit = |follower: &&Follower| self.could_own(env, follower) && !is_swamped(follower) && env.cx.now >= follower.offer_at;
         let heir = heirs.iter().filter_map(|heir| self.follower_of(heir)).find(is_fit);
         let Some(heir) = heir.filter(|heir| !env.cx.is_me(&heir.peer)) else { return false };
         if !env.cx.is_due(self.bearings.handover_at) {

@@ -49,6 +49,10 @@ impl Follower {
         let (is_digest, was_long) = (matches!(means, Means::Digest | Means::Recheck), self.sweeps.is_long());
         self.sweeps.sent_len += if is_digest { SHORT_MESSAGE_LEN } else { len };
         let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), self.sweeps.timeouts);
+        if env.ring.is_in_upheaval(env.cx) && !crate::off('f') {
+            // A reply counts only while its sweep is in flight.
+            timeout = timeout.max(env.cx.links.timeout(to.id()) * (1 << self.sweeps.timeouts.min(2)));
+        }
         if !is_digest {
             env.pacer.charge(env.cx, len);
             timeout = 2 * timeout + env.cx.budget.transfer_time(len);

@@ -164,7 +164,7 @@ impl Key {
         let reply_len = self.paced_len.per_second / self.paced_reads.per_second.max(f32::MIN_POSITIVE);
         let readers = self.paced.len().max(self.paced_earlier) as f32;
         let stamps_len = readers * SHORT_MESSAGE_LEN as f32 / Grant::EASY_GAP.as_secs_f32();
-        let for_direct = (share - stamps_len).clamp(0.0, share / 2.0);
+        let for_direct = (share - if crate::off('F') { 0.0 } else { stamps_len }).clamp(0.0, share / 2.0);
         let direct = for_router.min(for_direct / direct_len);
         Grant {
             gap_ms: GAP_MAX_MS.min((1000.0 * readers * reply_len / for_paced) as u16),

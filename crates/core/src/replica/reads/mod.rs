@@ -40,7 +40,9 @@ impl Reads {
     }
 
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
-        self.answer(env, from, read, false);
+        if !(read.is_spare && env.cx.links.is_far_behind() && !crate::off('e')) {
+            self.answer(env, from, read, false);
+        }
     }
 
     fn answer(&mut self, env: &mut Env, from: &Contact, read: Read, is_repeat: bool) {
@@ -49,6 +51,8 @@ impl Reads {
             true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count(), is_repeat),
             false => (Treatment::Answer, None),
         };
+        let is_behind = env.cx.links.is_far_behind() && env.ring.is_in_upheaval(env.cx) && !crate::off('k');
+        let grant = grant.map(|it| if is_behind { crate::wire::Grant { gap_ms: it.gap_ms.max(env.cx.links.strain.as_millis().min(400) as u16), direct: 0 } } else { it });
         if is_repeat && !matches!(treatment, Treatment::AnswerOften { .. }) {
             return;
         }
@@ -115,7 +119,7 @@ fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
         } else if holding.seal_state.seal.is_some() && holding.superseded.is_none() {
             report.sealed = Some(holding.roster.epoch);
             if let Some((sealed, cell)) = holding.report_under_seal(&env.cx.me, own) {
-                report.record = record_unless_had(cell, sealed.state.content, None);
+                report.record = record_unless_had(cell, sealed.state.content, None).filter(|_| !crate::off('D'));
                 report.sealed_state = Some(sealed.into());
             }
         }

@@ -156,6 +156,12 @@ impl View {
         self.table.absent.get(id).is_some()
     }
 
+    /// Whether a large ring has lately lost or regained a region. Nearly every range is then being moved, so hosts have
+    /// little time to spare, and a silent node is likelier to be swamped than to have missed a message.
+    pub fn is_in_upheaval(&self, cx: &Context) -> bool {
+        self.is_ring_large(cx) && (self.weather.is_unsettled() || self.weather.is_cut_off)
+    }
+
     pub fn weather(&self) -> &Weather {
         &self.weather
     }

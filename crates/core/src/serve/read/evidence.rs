@@ -40,6 +40,7 @@ pub(super) enum Finding {
 }
 
 impl Evidence {
+ pub fn show(&self) -> String { format!("sealed={} {} {:?}", self.is_sealed, self.sealed.len(), Vec::from_iter(self.states.iter().map(|it| format!("s{} f{} {:?} {}", it.vote.seat, it.vote.fresh as u8, it.stamp.ballot, &format!("{:?}", it.content)[..1])))) }
     pub fn add_record(&mut self, record: Record) {
         if self.record(record.version).is_none() {
             self.records.push(record);

@@ -77,7 +77,9 @@ pub(super) struct Get {
     /// Whether the range has lost a member lately.
     is_mending: bool,
     has_asked_owner: bool,
+    pub log: Vec<(Time, String)>,
 }
+impl Drop for Get { fn drop(&mut self) { if let (Some(a), Some(b)) = (self.log.first(), self.log.last()) && b.0 - a.0 > ms(450) { eprintln!("SLOW {} {:?} {:?} mend={} {}", (b.0 - a.0).as_millis(), a.0, self.read.id, self.is_mending, Vec::from_iter(self.log.iter().map(|it| format!("{} {}", (it.0 - a.0).as_millis(), it.1))).join("; ")); } } }
 
 impl Timed for Get {
     fn wake_at(&self) -> Time {
@@ -103,8 +105,9 @@ impl Get {
             asked_at: env.cx.now,
             retries: 0,
             is_mending: false,
-            has_asked_owner: false,
+            has_asked_owner: false, log: Vec::new(),
         };
+        if crate::off('S') { get.log.push((env.cx.now, String::new())); }
         cached.into_iter().for_each(|record| get.evidence.add_record(record));
         if get.search.recall(env, read.id) {
             get.ask_first(env);
@@ -125,9 +128,10 @@ impl Get {
     }
 
     fn ask_first(&mut self, env: &mut Env) {
-        let doubtful = mending::widen(env, &mut self.search, self.read.id);
+        let hot = env.grants.direct(self.read.id).is_some();
+ let doubtful = if crate::off('A') || crate::off('B') && hot { None } else { mending::widen(env, &mut self.search, self.read.id) };
         self.is_mending = doubtful.is_some();
-        let doubtful = doubtful.unwrap_or_default();
+        let (doubtful, asks_all) = (doubtful.unwrap_or_default(), self.asks_all(env));
         let (members, id) = (&mut self.search.nodes, self.read.id);
         let is_resting = |member: &Candidate| !env.grants.allows(id, member.id(), Turn::First, env.cx.now);
         members.sort_by_key(|member| {
@@ -142,13 +146,13 @@ impl Get {
         env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
         let mut fanout = Fanout::over(&paths, self.read.is_far);
         // Its spares may be dead or lack the records, and to find that out would take a round trip for each.
-        if self.is_mending {
+        if asks_all {
             (fanout.asked, fanout.sources) = (paths.len(), fanout.sources.max(2));
         }
         // A record is five reports long, so it is left to the members whose lines have room.
         let mut ranks = Vec::from_iter(fanout.pick_sources(paths.len(), &mut env.cx.rng));
         let (count, strain) = (ranks.len(), |rank: &usize| env.grants.strain(id, members[*rank].id()));
-        if ranks.iter().any(|rank| !strain(rank).is_zero()) {
+        if !crate::off('E') && ranks.iter().any(|rank| !strain(rank).is_zero()) {
             let is_fit = |it: &Candidate| !is_resting(it) && !it.path.is_unresponsive;
             let others =
                 Vec::from_iter((0..fanout.asked).filter(|it| !ranks.contains(it) && is_fit(&members[*it])));
@@ -163,7 +167,21 @@ impl Get {
         self.hedge(env);
     }
 
+    fn asks_all(&self, env: &Env) -> bool {
+        self.is_mending && !(env.ring.is_in_upheaval(env.cx) && !crate::off('d'))
+    }
+
+    /// How many members a quorum could do without, besides those that are late.
+    fn spares(&self, env: &Env) -> isize {
+        let hopes = self.search.nodes.iter().filter(|it| it.may_count(env) && !it.is_late(env.cx.now));
+        hopes.count() as isize - majority(env.cx.config.replicas.into()) as isize
+    }
+
     fn ask(&mut self, env: &mut Env, is_chosen: impl Fn(usize, &Candidate) -> bool) {
+        let is_spare = matches!(self.state, State::Asking(_))
+            && env.ring.is_in_upheaval(env.cx)
+            && !env.cx.pace.is_slowed()
+            && self.spares(env) > 0;
         let mut has_asked = false;
         for index in 0..self.search.nodes.len() {
             let member = self.search.nodes[index];
@@ -176,8 +194,9 @@ impl Get {
                     None if !env.grants.strain(self.read.id, member.id()).is_zero() => 0,
                     _ => env.cx.config.tuning.short_record_max,
                 };
-                let read = self.read(len_max);
+                let read = Read { is_spare, ..self.read(len_max) };
                 self.search.nodes[index].ask(env, read);
+                if crate::off('S') { self.log.push((env.cx.now, format!(">{:.4}{}({})", format!("{:?}", member.id()), if len_max > 0 {"*"} else {""}, member.path.round_trip.unwrap_or_default().as_millis()))); }
                 has_asked = true;
             }
         }
@@ -221,10 +240,17 @@ impl Get {
         let late = self.search.nodes.iter().filter(|member| member.is_late(now)).count();
         let asked = if self.evidence.is_unanimous() { fanout.asked + late } else { usize::MAX };
         self.ask(env, |rank, member| rank < asked && member.is_unasked());
-        if self.is_mending || self.search.nodes.len() - late <= majority(env.cx.config.replicas.into()) {
-            let is_due = |it: &&Candidate| it.is_late(now) && !it.path.is_unresponsive;
+        let is_short = match env.ring.is_in_upheaval(env.cx) && !crate::off('d') {
+            true => self.spares(env) < 0,
+            false if crate::off('R') => self.is_mending || self.spares(env) < 0,
+ false if crate::off('N') => self.spares(env) < 0,
+ false => self.is_mending && !crate::off('M') || !crate::off('L') && self.search.nodes.len() - late <= majority(env.cx.config.replicas.into()),
+        };
+        if is_short {
+            let is_due = |it: &&Candidate| it.is_late(now) && !it.path.is_unresponsive && !(crate::off('H') && !env.grants.strain(self.read.id, it.id()).is_zero()) && !(crate::off('I') && env.grants.direct(self.read.id).is_some()) && !(crate::off('J') && !self.read.may_be_shed);
             let due = Vec::from_iter(self.search.nodes.iter().filter(is_due).map(|it| it.contact));
-            due.into_iter().for_each(|member| self.prompt(env, member));
+            let many = due.len() > 1 && crate::off('Q');
+ due.into_iter().filter(|_| !crate::off('C') && !many).for_each(|member| self.prompt(env, member));
         }
         let times = self.search.nodes.iter().filter_map(Candidate::late_at);
         self.hedge_at = times.filter(|at| *at > now).min().unwrap_or(Time::NEVER);
@@ -236,6 +262,7 @@ impl Get {
             && env.grants.take(self.read.id, member.id(), Turn::Again, env.cx.now)
         {
             self.prompted.push(member.id());
+ if crate::off('S') { self.log.push((env.cx.now, format!(">>{:.4}", format!("{:?}", member.id())))); }
             let is_lacking = self.evidence.lacks_record() || self.evidence.want().is_some();
             let len_max = if is_lacking { env.cx.config.tuning.short_record_max } else { 0 };
             env.cx.send(&member, self.read(len_max));
@@ -252,6 +279,7 @@ impl Get {
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> Step {
+        if crate::off('S') { self.log.push((env.cx.now, format!("<{:.4}{}{}{} {}", format!("{:?}", from.id()), if report.record.is_some() {"*"} else {""}, if report.route.is_some() {"R"} else {""}, if report.sealed.is_some() {"SEAL"} else {""}, report.state.map_or(String::new(), |it| format!("{:?}{:.1}", it.stamp.ballot, format!("{:?}", it.content)))))); }
         self.search.note_answer(env, from);
         report.sealed.iter().for_each(|epoch| self.evidence.note_seal(*epoch));
         if report.is_from_outsider(from.id()) {
@@ -305,7 +333,7 @@ impl Get {
     /// A member sends its roster when the get assumed other members.
     fn follow_route(&mut self, env: &mut Env, route: &Route) {
         self.search.add_route(env, route);
-        self.is_mending |= route.roster.seats.iter().any(|seat| env.ring.is_absent(seat.id()));
+        self.is_mending |= !crate::off('A') && !(crate::off('B') && env.grants.direct(self.read.id).is_some()) && route.roster.seats.iter().any(|seat| env.ring.is_absent(seat.id()));
         match self.state {
             // After an outage nearly every guess is a little off, so only the nearest of the true members are added.
             State::Asking(fanout) if env.cx.links.policy().asks_sparingly => {
@@ -313,7 +341,7 @@ impl Get {
                 self.search
                     .nodes
                     .sort_by_key(|it| (!is_seated(it.id()), it.path.rank(it.id(), self.read.id)));
-                let asked = if self.is_mending { route.roster.seats.len() } else { fanout.asked };
+                let asked = if self.asks_all(env) { route.roster.seats.len() } else { fanout.asked };
                 self.ask(env, |rank, member| rank < asked && member.is_unasked());
             }
             _ => self.ask_the_rest(env),
@@ -434,10 +462,14 @@ impl Get {
     fn retry(&mut self, env: &mut Env, is_afforded: bool) -> Step {
         env.cx.counters.slow_gets += u64::from(self.retries == 0);
         (self.state, self.retries) = (State::Retrying, self.retries + 1);
+        if self.retries == 7 && !env.ring.weather().is_cut_off() && crate::off('T') {
+            eprintln!("GET {} {:?} {:?} {}", env.cx.pace.real_now().as_micros() / 1000, self.read.id, Vec::from_iter(self.search.nodes.iter().map(|it| format!("{:?}{}{}{}", it.id(), if it.has_answered {"+"} else {"-"}, if it.may_count(env) {"C"} else {""}, if env.ring.is_absent(it.id()) {"X"} else {""}))), self.evidence.show());
+        }
         let may_dig = is_afforded && self.search.may_dig(env.cx.now);
         for silent in self.search.nodes.iter().filter(|member| member.is_awaited) {
             env.cx.links.note_unanswered(silent.id(), env.cx.now);
-            if may_dig && self.retries >= 2 {
+            let is_worth_it = !env.ring.is_in_upheaval(env.cx) || crate::off('b') || self.retries == 2 && silent.may_count(env);
+            if may_dig && self.retries >= 2 && is_worth_it {
                 paths::send_by_relay(
                     env,
                     self.search.answered(),
@@ -453,7 +485,11 @@ impl Get {
             && self.evidence.reporters().is_empty();
         // A lookup seldom finds more than a holder can tell, and a crowd's would all go to one node.
         let is_crowd = env.grants.direct(self.read.id).is_some() && !self.evidence.reporters().is_empty();
-        if may_dig && (is_lost || self.retries >= 3 && !is_crowd) {
+        let awaits_quorum = env.ring.is_in_upheaval(env.cx) && !crate::off('a')
+            && (!self.evidence.reporters().is_empty() || self.evidence.is_sealed())
+            && self.search.nodes.iter().filter(|it| it.has_answered && it.may_count(env)).count()
+                < majority(env.cx.config.replicas.into());
+        if may_dig && (is_lost || self.retries >= if awaits_quorum { 6 } else { 3 } && !is_crowd) {
             self.search.look_up(env, self.read.tag, self.read.id);
         }
         let has_met_no_member = self.evidence.reporters().is_empty() && !self.evidence.is_sealed();
@@ -464,10 +500,17 @@ impl Get {
         let source = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id);
         let source = source.or_else(|| env.cx.rng.choice(&self.search.nodes).map(Candidate::id));
         self.sources = source.into_iter().collect();
-        self.ask(env, |_, _| true);
+        let is_thrifty = env.ring.is_in_upheaval(env.cx) && !crate::off('a') && !has_met_no_member;
+        let is_due = |it: &&Candidate| match () {
+            _ if !is_thrifty || source == Some(it.id()) => true,
+            _ if it.has_answered => it.may_count(env) && !awaits_quorum,
+            _ => self.retries.is_power_of_two() && (it.may_count(env) || self.retries > 1),
+        };
+        let due = Vec::from_iter(self.search.nodes.iter().filter(is_due).map(Candidate::id));
+        self.ask(env, |_, member| due.contains(&member.id()));
         self.start_timeout(env);
         // One retry nearly always settles a disagreement, as its reports are all at or above the first ones.
-        let needs_owner = self.evidence.is_contested() && self.retries >= 2 && !self.has_asked_owner;
+        let needs_owner = self.evidence.is_contested() && self.retries >= 2 && !self.has_asked_owner && !awaits_quorum;
         self.has_asked_owner |= needs_owner;
         if needs_owner { Step::NeedsOwner } else { Step::Waiting }
     }

@@ -187,7 +187,9 @@ impl Forward {
             State::Sent(attempt) => attempt.sent_at,
             _ => self.began,
         };
-        env.cx.now + wait.max((env.cx.now - began).saturating_sub(2 * RETRY_MAX) / 3)
+        let parts = if env.ring.is_in_upheaval(env.cx) && !crate::off('c') { 1 } else { 3 };
+        let grown = (env.cx.now - began).saturating_sub(2 * RETRY_MAX);
+        env.cx.now + wait.max((grown / parts).min(4 * RETRY_MAX)).max(grown / 3)
     }
 
     fn is_too_late(&self, env: &Env) -> bool {

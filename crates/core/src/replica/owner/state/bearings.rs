@@ -22,7 +22,7 @@ pub struct Reboot {
 #[derive(Clone, Debug)]
 pub struct Bearings {
     pub lookup: Option<u64>,
-    pub lookup_at: Time,
+    pub lookup_at: Time, pub shown: u64,
     pub neighbourhood: Option<(Neighbourhood, Time)>,
     /// Keeps two nodes that disagree about the ring from passing a claim back and forth at full speed.
     pub handover_at: Time,
@@ -46,7 +46,7 @@ impl Bearings {
     pub fn new(now: Time) -> Bearings {
         Bearings {
             lookup: None,
-            lookup_at: now,
+            lookup_at: now, shown: 0,
             neighbourhood: None,
             handover_at: now + ms(100),
             is_at_rest: false,
