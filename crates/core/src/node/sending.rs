@@ -41,6 +41,7 @@ impl Node {
         self.trace.note_outbox(&self.cx);
         self.cx.uplink.note_taken();
         let crosses_uplink = self.cx.links.policy().meters_uplink;
+        self.cx.budget.set_has_lanes(self.has_lanes());
         self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
         // A node that hears nothing is cut off. Its lost pings would pass for a slow line, long after the cut has ended.
         let is_due = crosses_uplink && self.cx.budget.wants_ping();

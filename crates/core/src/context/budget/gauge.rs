@@ -16,6 +16,13 @@ const RATE_MIN: f64 = 32_000.0;
 const HEADROOM: f64 = 3.0;
 /// In this much time at full use, the rate grows to twice the limit that was found, and ever faster after that.
 const REGROWTH: f64 = 3.0;
+/// The same for a limit that may have been a long stall.
+const REGROWTH_IN_DOUBT: f64 = 0.75;
+/// No shortage of processors holds a node with lanes to less than this.
+const STALLED_RATE_MIN: f64 = 2_000_000.0;
+/// A longer queue is soon more than a modem holds.
+const STALLED_QUEUE_MAX: Duration = ms(300);
+const PEAK_LIFE: Duration = secs(10);
 const LIMIT_LIFE: Duration = secs(60);
 /// A node that sends too little to ping for this long would never find out that its line has mended.
 const QUIET: Duration = secs(1);
@@ -77,6 +84,8 @@ struct Limit {
     queue: f64,
     /// Seconds of calm since, weighted by how much of the rate was used.
     calm: f64,
+    /// Whether a node with lanes had just been sending over twice as much.
+    is_in_doubt: bool,
 }
 
 pub(super) struct Gauge {
@@ -85,6 +94,10 @@ pub(super) struct Gauge {
     pub total: u64,
     /// Pings wait about so long for a processor at each step, which says nothing of the line.
     pub strain: Duration,
+    /// Pings and their answers then pass other threads and a crowded socket, whose stalls no strain shows.
+    pub has_lanes: bool,
+    /// About the most that has lately got through with no queue, and when.
+    peak: (f64, Time),
     limit: Option<Limit>,
     pings: VecDeque<Ping>,
     last_ping: (Time, u64),
@@ -105,6 +118,8 @@ impl Default for Gauge {
         Gauge {
             rate: RATE_FIRST,
             strain: Duration::ZERO,
+            has_lanes: false,
+            peak: (0.0, Time(0)),
             total,
             limit,
             pings,
@@ -215,7 +230,7 @@ impl Gauge {
             return;
         }
         let queue_max = QUEUE_MAX + ROUNDS_A_PING * self.strain;
-        if queue <= queue_max {
+        if queue <= queue_max && !(self.has_lanes && self.loss > LOSS_MAX) {
             self.clear_at = self.clear_at.max(ping.sent_at);
         }
         self.queues.truncate(NEIGHBOURS - 1);
@@ -232,7 +247,7 @@ impl Gauge {
         let sent = bytes / (ping.sent_at - start.ping.sent_at).as_secs_f64();
         let is_draining = delivered > 1.1 * sent;
         if shared_queue <= queue_max && self.loss <= LOSS_MAX {
-            self.grow(delivered, span);
+            self.grow(now, delivered, span);
         } else if sent > RATE_MIN
             && (!is_draining || self.limit.is_none())
             && !self.is_unmoved(shared_queue)
@@ -245,12 +260,18 @@ impl Gauge {
     }
 
     /// Whether late pings must go on for longer before they set a limit unlike any that is known. What got through
-    /// beside a stall or jitter is only what was sent, and would leave less than the node needs.
+    /// beside a stall or jitter is only what was sent, and would leave less than the node needs. A fast node with
+    /// lanes meets stalls all the time, and loses answers in them, so it waits before every cut.
     fn may_be_chance(&self, ping: Ping, queue: Duration, delivered: f64) -> bool {
-        self.limit.as_ref().is_none_or(|limit| delivered < limit.rate / 2.0)
+        let is_unlikely = self.limit.as_ref().is_none_or(|limit| delivered < limit.rate / 2.0)
             && self.loss <= LOSS_MAX
-            && (queue < JITTER_MAX || !self.strain.is_zero())
+            && (queue < JITTER_MAX || !self.strain.is_zero());
+        (is_unlikely || self.is_prone_to_stalls(ping.sent_at) && queue < STALLED_QUEUE_MAX)
             && ping.sent_at - self.clear_at < STALL_MAX
+    }
+
+    fn is_prone_to_stalls(&self, now: Time) -> bool {
+        self.has_lanes && self.peak.0 > STALLED_RATE_MIN && now - self.peak.1 < PEAK_LIFE
     }
 
     /// Whether a queue has neither grown nor overflowed since the last cut. It is then draining, or is not this node's.
@@ -259,12 +280,16 @@ impl Gauge {
         last_cut.is_some_and(|limit| queue.as_secs_f64() < limit.queue + QUEUE_MAX.as_secs_f64())
     }
 
-    fn grow(&mut self, delivered: f64, span: Duration) {
+    fn grow(&mut self, now: Time, delivered: f64, span: Duration) {
         let mut ceiling = HEADROOM * delivered;
+        if delivered > 0.75 * self.peak.0 || now - self.peak.1 > PEAK_LIFE {
+            self.peak = (delivered, now);
+        }
         if let Some(limit) = &mut self.limit {
             limit.calm += span.as_secs_f64() * (delivered / self.rate).min(1.0).powi(2);
             limit.cuts = 0;
-            ceiling = ceiling.min(0.9 * limit.rate * (limit.calm / REGROWTH).powi(2).exp2());
+            let regrowth = if limit.is_in_doubt { REGROWTH_IN_DOUBT } else { REGROWTH };
+            ceiling = ceiling.min(0.9 * limit.rate * (limit.calm / regrowth).powi(2).exp2());
         }
         self.rate = self.rate.max(ceiling);
     }
@@ -275,7 +300,8 @@ impl Gauge {
         let cuts = self.limit.as_ref().map_or(0, |limit| limit.cuts) + 1;
         let rate = (delivered * (1.0 - self.loss)).min(self.rate);
         self.rate = (rate * (1.0 - queue).min(0.9f64.powi(cuts)).max(0.5)).max(RATE_MIN);
-        self.limit = Some(Limit { rate, found_at: now, cuts, queue, calm: 0.0 });
+        let is_in_doubt = self.is_prone_to_stalls(now) && self.peak.0 > 2.0 * rate;
+        self.limit = Some(Limit { rate, found_at: now, cuts, queue, calm: 0.0, is_in_doubt });
         (self.queues, self.span_start, self.loss) = Default::default();
     }
 }

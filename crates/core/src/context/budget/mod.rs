@@ -162,6 +162,10 @@ impl Budget {
         self.gauge.strain = round;
     }
 
+    pub fn set_has_lanes(&mut self, has_lanes: bool) {
+        self.gauge.has_lanes = has_lanes;
+    }
+
     pub fn note_pause(&mut self) {
         self.gauge.forget_samples();
     }

@@ -16,6 +16,8 @@ struct Line {
     pongs: BTreeMap<Time, (Id, u32)>,
     /// A neighbour that hears no ping.
     deaf: u8,
+    /// This node's own socket drops all that comes.
+    is_socket_full: bool,
     /// What each neighbour's own line adds to its answers.
     delays: [Duration; NEIGHBOURS],
     rng: fastrand::Rng,
@@ -41,9 +43,16 @@ impl Line {
             free_at,
             pongs,
             deaf: 0,
+            is_socket_full: false,
             delays: Default::default(),
             rng: fastrand::Rng::with_seed(1),
         }
+    }
+
+    fn of_gateway(mbit_s: f64, buffer: Duration) -> Line {
+        let mut line = Line::new(mbit_s, buffer);
+        line.budget.set_has_lanes(true);
+        line
     }
 
     /// When the bytes have left, unless the modem drops them.
@@ -63,7 +72,7 @@ impl Line {
             self.budget.set_time(self.now);
             while let Some(pong) = self.pongs.first_entry().filter(|pong| *pong.key() <= self.now) {
                 let (from, echo) = pong.remove();
-                assert!(self.budget.handle_pong(from, echo));
+                assert!(self.is_socket_full || self.budget.handle_pong(from, echo));
             }
             let (mut messages, to) = (Vec::new(), test_peer(1, "").contact);
             owed += rate / 1000.0;
@@ -166,6 +175,48 @@ fn a_stall_of_busy_processors_is_no_limit_but_a_line_that_shrinks_is() {
     line.offer(150_000.0, secs(4));
     let tally = line.offer(150_000.0, secs(10));
     assert!(tally.longest_queue < line.buffer && tally.vital_lost == 0, "{tally:?}");
+}
+
+#[test]
+fn stalls_of_a_busy_gateway_and_drops_in_its_socket_set_no_limit() {
+    let mut line = Line::of_gateway(1000.0, ms(500));
+    line.offer(20e6, secs(3));
+    for (delay, is_socket_full) in [(80, false), (250, false), (0, true)].repeat(2) {
+        (line.delays, line.is_socket_full) = ([ms(delay); NEIGHBOURS], is_socket_full);
+        line.offer(20e6, ms(500));
+        (line.delays, line.is_socket_full) = Default::default();
+        line.offer(20e6, ms(700));
+        assert!(line.budget.rate() > 40_000_000, "{delay}: {}", line.budget.rate());
+    }
+}
+
+#[test]
+fn a_gateway_soon_climbs_back_from_a_long_stall_though_short_ones_go_on() {
+    let mut line = Line::of_gateway(1000.0, ms(500));
+    line.offer(20e6, secs(3));
+    line.rate /= 30.0;
+    line.offer(20e6, secs(4));
+    assert!(line.budget.rate() < 8_000_000, "{}", line.budget.rate());
+    line.rate *= 30.0;
+    for (delay, time) in [(0, 700), (90, 300)].repeat(4) {
+        line.delays = [ms(delay); NEIGHBOURS];
+        line.offer(20e6, ms(time));
+    }
+    assert!(line.budget.rate() > 20_000_000, "{}", line.budget.rate());
+}
+
+#[test]
+fn a_gateway_does_not_flood_a_home_line() {
+    for (mbit_s, queue_max) in [(1.0, ms(250)), (10.0, ms(250)), (50.0, ms(450))] {
+        for buffer in [ms(500), secs(2)] {
+            let mut line = Line::of_gateway(mbit_s, buffer);
+            line.offer(10_000.0, secs(10));
+            line.offer(4.0 * line.rate, secs(8));
+            let tally = line.offer(4.0 * line.rate, secs(20));
+            assert!(tally.used > 0.8 && tally.longest_queue < queue_max, "{mbit_s}, {buffer:?}: {tally:?}");
+            assert_eq!(tally.vital_lost, 0, "{mbit_s}, {buffer:?}");
+        }
+    }
 }
 
 #[test]
