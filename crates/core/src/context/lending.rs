@@ -9,6 +9,7 @@ impl Context {
         let mut cx = Context::new(self.config.clone(), self.now);
         (cx.rng, cx.serials) = (self.rng.fork(), self.serials.for_lane(lane));
         (cx.links, cx.clocks, cx.birth_skew) = (self.links.clone(), Clocks::for_lane(), self.birth_skew);
+        cx.placements = Some(Default::default());
         cx
     }
 

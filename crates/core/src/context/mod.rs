@@ -9,6 +9,7 @@ mod lending;
 pub(crate) mod links;
 pub(crate) mod pace;
 pub(crate) mod parcels;
+pub(crate) mod placements;
 mod policy;
 pub(crate) mod ring_clock;
 pub(crate) mod routes;
@@ -61,6 +62,8 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub budget: Budget,
     pub parcels: Parcels,
+    /// Only a lane keeps them.
+    pub placements: Option<placements::Placements>,
     /// The bytes of values in answers that the driver has yet to pass on.
     pub undelivered_len: usize,
     pub uplink: uplink::Uplink,
@@ -106,6 +109,7 @@ impl Context {
             outbox: FxHashMap::default(),
             budget: Budget::default(),
             parcels: Parcels::default(),
+            placements: None,
             undelivered_len: 0,
             uplink: uplink::Uplink::default(),
             has_tenants: false,

@@ -26,8 +26,13 @@ impl Directory {
 
     /// The member whose key begins with these eight bytes.
     pub fn find(&self, prefix: u64) -> Option<&Peer> {
-        let peers = &self.shards.get(usize::from(prefix.to_be_bytes()[0]))?.peers;
-        peers.binary_search_by_key(&prefix, |peer| (peer.id().0 >> 64) as u64).ok().map(|at| &peers[at])
+        let lowest = Id(u128::from(prefix) << 64);
+        let shard = self.shards.get(usize::from(shard_of(lowest)))?;
+        shard.peers.get(shard.place_of(lowest)).filter(|peer| (peer.id().0 >> 64) as u64 == prefix)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Peer> {
+        self.shards.iter().flat_map(|shard| &shard.peers)
     }
 }
 
@@ -137,6 +142,12 @@ impl Table {
         self.shards[usize::from(shard)].sum
     }
 
+    /// Of the shards clockwise from one ID's to another's.
+    pub fn sum_between(&self, first: Id, last: Id) -> u64 {
+        let steps = 0..=shard_of(last).wrapping_sub(shard_of(first));
+        steps.fold(0, |sum, step| sum ^ self.sum(shard_of(first).wrapping_add(step)))
+    }
+
     pub fn directory(&self, lists_this_node: bool) -> Directory {
         Directory { shards: self.shards.clone(), lists_this_node }
     }
@@ -146,7 +157,8 @@ impl Table {
     }
 
     fn search(&self, id: Id) -> Result<usize, usize> {
-        self.shard(shard_of(id)).binary_search_by_key(&id, |peer| peer.id())
+        let (before, rest) = self.split(id);
+        if rest.first().is_some_and(|peer| peer.id() == id) { Ok(before.len()) } else { Err(before.len()) }
     }
 
     pub fn get(&self, id: Id) -> Option<&Peer> {
@@ -193,7 +205,8 @@ impl Table {
 
     /// The peers of an ID's shard that are before it, and the rest.
     fn split(&self, id: Id) -> (&[Peer], &[Peer]) {
-        self.shard(shard_of(id)).split_at(self.search(id).unwrap_or_else(|index| index))
+        let shard = &self.shards[usize::from(shard_of(id))];
+        shard.peers.split_at(shard.place_of(id))
     }
 
     /// From an ID, once round or until a shard that isn't trusted.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::context::placements::Placement;
 use crate::placement;
 use crate::serve::Env;
 use crate::serve::paths::Path;
@@ -74,6 +75,24 @@ pub(super) fn likely_orderers(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
         .collect()
 }
 
+fn remembered_members<'a>(env: &'a Env, id: Id) -> Option<&'a [Peer]> {
+    let (placements, first) = (env.cx.placements.as_ref()?, env.ring.clockwise(id).next()?.id());
+    let Placement { members, last, sum } = placements.get(&first)?;
+    let is_full = members.len() == usize::from(env.cx.config.replicas);
+    (is_full && *sum == env.ring.sum_between(first, *last)).then_some(members)
+}
+
+fn remember_members(env: &mut Env, around: &Neighbourhood, members: Vec<Peer>) {
+    // A shorter list has gone right round the ring, so a node that joins beyond its end may get a seat.
+    if let Some(placements) = &mut env.cx.placements
+        && around.successors.len() > placement::window(env.cx.config.replicas.into())
+        && let [first, .., last] = &around.successors[..]
+    {
+        let (first, last) = (first.id(), last.id());
+        placements.insert(first, Placement { members, last, sum: env.ring.sum_between(first, last) });
+    }
+}
+
 impl Search {
     pub fn add(&mut self, env: &Env, members: &[Peer]) {
         self.assumed = fingerprint(members.iter().map(|member| member.id()));
@@ -115,11 +134,15 @@ impl Search {
     }
 
     /// Adds the members that this node's memory suggests, and returns whether there were any.
-    pub fn recall(&mut self, env: &Env, id: Id) -> bool {
+    pub fn recall(&mut self, env: &mut Env, id: Id) -> bool {
         if let Some(route) = env.likely_route(id) {
             self.add_route(env, &route);
+        } else if let Some(members) = remembered_members(env, id) {
+            self.add(env, members);
         } else if let Some(around) = env.ring.guess(env.cx, id) {
-            self.add(env, &likely_members(env, &around));
+            let members = likely_members(env, &around);
+            self.add(env, &members);
+            remember_members(env, &around, members);
         } else {
             return false;
         }

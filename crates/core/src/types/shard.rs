@@ -20,22 +20,36 @@ pub(crate) fn record_hash(peer: &Peer) -> u64 {
     xxh3_64_with_seed(&peer.contact.key.0, FxBuildHasher.hash_one((peer.boot, peer.incarnation)))
 }
 
+fn mark_of(id: Id) -> u16 {
+    (id.0 >> (u128::BITS - u8::BITS - u16::BITS)) as u16
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shard {
     /// In ID order.
     pub peers: Vec<Peer>,
+    /// The next bytes of their IDs, so that a search need not read each record that it passes.
+    marks: Vec<u16>,
     /// Of the records' hashes, by exclusive or.
     pub sum: u64,
 }
 
 impl Shard {
+    /// How many records come before an ID of this shard.
+    pub fn place_of(&self, id: Id) -> usize {
+        let start = self.marks.partition_point(|mark| *mark < mark_of(id));
+        let alike = self.marks[start..].partition_point(|mark| *mark == mark_of(id));
+        start + self.peers[start..start + alike].partition_point(|peer| peer.id() < id)
+    }
+
     /// This shard with `new` in place of the records at `old`.
     pub fn splice(&self, old: Range<usize>, new: Option<&Peer>, shared: Option<&SharedRing>) -> Arc<Shard> {
         let sum =
             self.peers[old.clone()].iter().chain(new).fold(self.sum, |sum, peer| sum ^ record_hash(peer));
         let make = || {
             let peers = self.peers[..old.start].iter().chain(new).chain(&self.peers[old.end..]);
-            Shard { peers: peers.cloned().collect(), sum }
+            let marks = peers.clone().map(|peer| mark_of(peer.id())).collect();
+            Shard { peers: peers.cloned().collect(), marks, sum }
         };
         match shared {
             Some(shared) => shared.intern(sum, make),
@@ -49,6 +63,7 @@ impl Shard {
         for peer in peers {
             let shard = &mut shards[usize::from(shard_of(peer.id()))];
             shard.sum ^= record_hash(&peer);
+            shard.marks.push(mark_of(peer.id()));
             shard.peers.push(peer);
         }
         shards.into_iter().map(Arc::new).collect()

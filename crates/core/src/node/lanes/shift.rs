@@ -80,6 +80,7 @@ impl Shift {
         if now >= *tidy_at {
             *tidy_at = now + TIDY_INTERVAL;
             hints.tidy(now);
+            cx.placements = Some(Default::default());
         }
         let ring = Access::Copy(&self.ring, errands);
         let env = &mut Env { cx, ring, hints, grants, replica: &OutOfReach };

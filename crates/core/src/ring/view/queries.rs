@@ -89,6 +89,11 @@ impl View {
         self.table.within(span).flatten()
     }
 
+    /// Changes with any of the table's records clockwise from one ID to another.
+    pub fn sum_between(&self, first: Id, last: Id) -> u64 {
+        self.table.sum_between(first, last)
+    }
+
     /// The table's peers. Cheap.
     pub fn listed_peer_count(&self) -> usize {
         self.table.len()
