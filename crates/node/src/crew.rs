@@ -1,9 +1,9 @@
 //! The threads that a gateway has while its lanes are open: one for each lane, and a few that read and send datagrams.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Once};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use ringkeep_net::Transport;
 
 /// With fewer, the ports and the driver need them all.
 const CORES_MIN: usize = 4;
-const LANES_A_SOCKET_THREAD: usize = 2;
+const LANES_A_READER: usize = 2;
 /// Past so many batches, datagrams wait in the socket, and the driver for the senders.
 const QUEUED_MAX: usize = 64;
 /// Lets datagrams gather.
@@ -76,19 +76,28 @@ impl Drop for Threads {
 
 impl Crew {
     pub fn start(transport: &Transport, driver: Waker) -> io::Result<Crew> {
+        static ADVICE: Once = Once::new();
+        if let Some(len) = transport.missing_receive_buffer_len() {
+            ADVICE.call_once(|| {
+                tracing::info!(
+                    "this gateway is busy, and in a large ring its socket may drop replies; \
+                     run `sysctl -w net.core.rmem_max={len}` and restart it"
+                )
+            });
+        }
         let mut threads = Threads::default();
         let ((results, done), mut lanes, mut senders) = (sync_channel(QUEUED_MAX), Vec::new(), Vec::new());
         let report = move |done| results.send(done).into_iter().for_each(|()| driver.wake_by_ref());
         for _ in 0..self::lanes().max(1) {
-            let report = report.clone();
+            let (report, transport) = (report.clone(), transport.clone());
+            senders.push(threads.serve("sender", move |transmits| transport.send_all(transmits))?);
             lanes.push(threads.serve("lane", move |mut shift: Shift| {
                 shift.run();
                 report(Done::Shift(shift));
             })?);
         }
-        for _ in 0..(lanes.len() / LANES_A_SOCKET_THREAD).max(1) {
-            let (mut reader, transport) = (transport.reader(), transport.clone());
-            senders.push(threads.serve("sender", move |transmits| transport.send_all(transmits))?);
+        for _ in 0..(lanes.len() / LANES_A_READER).max(1) {
+            let mut reader = transport.reader();
             let (report, should_stop) = (report.clone(), Arc::clone(&threads.should_stop));
             threads.start("reader", move || {
                 while !should_stop.load(Relaxed) {

@@ -10,8 +10,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use line::Inlet;
 pub use line::{DELAY_LINE_ENV, DelayLine, unlabel};
+use line::{Inlet, Letters};
 use parking_lot::{Mutex, MutexGuard};
 pub use plan::{BadLine, EMULATE_ENV, Emulation, Ports, RegionBy};
 use ringkeep_wan::Queue;
@@ -131,30 +131,31 @@ impl Emulator {
             || self.state.lock().mappings.get(&source).is_some_and(|at| at.elapsed() < MAPPING_LIFE)
     }
 
-    /// Drops or keeps a datagram. Returns true if it should be sent at once instead.
-    pub fn passes(&self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn sack(&self) -> Sack<'_> {
+        Sack { emulator: self, letters: Letters::default() }
+    }
+
+    /// How long a datagram takes, unless it is lost.
+    fn delay(&self, from: SocketAddr, to: SocketAddr, len: usize) -> Option<Duration> {
         let (mut state, now) = (self.current(), Instant::now());
         if state.plan.hidden.contains(&from.port()) {
             state.mappings.insert(to, now);
         }
         if state.plan.is_blocked(from, to) || state.uplink.wait(now - state.origin) > Queue::BUFFER {
-            return false;
+            return None;
         }
-        let due = state.occupy_uplink(from, datagram.len(), now) + state.one_way(from, to);
-        if state.is_lost(from) || state.delayed.len() >= DELAYED_MAX {
-            return false;
+        let due = state.occupy_uplink(from, len, now) + state.one_way(from, to);
+        (!state.is_lost(from) && state.delayed.len() < DELAYED_MAX).then(|| due - now)
+    }
+
+    fn keep(&self, to: SocketAddr, delay: Duration, datagram: &[u8]) {
+        let (mut state, due) = (self.state.lock(), Instant::now() + delay);
+        if state.delayed.first_key_value().is_none_or(|((first, _), _)| due < *first) {
+            self.sooner.notify_one();
         }
-        drop(state);
-        if due > now && !self.line.as_ref().is_some_and(|line| line.post(from, to, due - now, datagram)) {
-            let mut state = self.state.lock();
-            if state.delayed.first_key_value().is_none_or(|((first, _), _)| due < *first) {
-                self.sooner.notify_one();
-            }
-            state.serial += 1;
-            let place = (due, state.serial);
-            state.delayed.insert(place, (to, datagram.to_vec()));
-        }
-        due <= now
+        state.serial += 1;
+        let place = (due, state.serial);
+        state.delayed.insert(place, (to, datagram.to_vec()));
     }
 
     /// Waits for a kept datagram to fall due.
@@ -180,5 +181,42 @@ impl Emulator {
         let is_blocked = state.plan.is_blocked(from, to) || state.plan.is_blocked(to, from);
         let is_hidden = to.ip() == from.ip() && state.plan.hidden.contains(&to.port());
         (!is_blocked && !is_hidden).then(|| state.one_way(from, to) + state.one_way(to, from))
+    }
+}
+
+/// Gathers datagrams for the delay line, until it is full or dropped.
+pub struct Sack<'a> {
+    emulator: &'a Emulator,
+    letters: Letters,
+}
+
+impl Sack<'_> {
+    /// Drops or keeps a datagram. Returns true if it should be sent at once instead.
+    pub fn passes(&mut self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(delay) = self.emulator.delay(from, to, datagram.len()) else { return false };
+        if delay.is_zero() {
+            return true;
+        }
+        if !self.letters.has_room_for(datagram) {
+            self.post();
+        }
+        if self.emulator.line.is_some() && self.letters.has_room_for(datagram) {
+            self.letters.add(from, to, delay, datagram);
+        } else {
+            self.emulator.keep(to, delay, datagram);
+        }
+        false
+    }
+
+    fn post(&mut self) {
+        if let Some(line) = &self.emulator.line {
+            line.post(&mut self.letters, |to, delay, datagram| self.emulator.keep(to, delay, datagram));
+        }
+    }
+}
+
+impl Drop for Sack<'_> {
+    fn drop(&mut self) {
+        self.post();
     }
 }

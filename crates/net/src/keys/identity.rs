@@ -42,7 +42,7 @@ pub struct Identity {
     pub(super) secret: Secret,
     pub(super) credential: Credential,
     /// Known to every member, and given to a newcomer by the seed that admits it.
-    pub(super) ring_secret: Option<Secret>,
+    pub(crate) ring_secret: Option<Secret>,
     pub(crate) ledger: Ledger,
 }
 

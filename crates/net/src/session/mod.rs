@@ -21,13 +21,16 @@ mod tests;
 mod width;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use ciphers::Ciphers;
-use datagram::{Form, Header, Opening, name_of};
+pub use datagram::name_of;
+use datagram::{Form, Header, Opening};
 pub use envelope::{Unwrapped, is_wrapped, sender_of, unwrap, wrap};
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments, Parked};
 pub use open::Output;
-use peers::{PEER_LIFE, PEERS_MAX, Peer};
+pub use peers::PEERS_MAX;
+use peers::{PEER_LIFE, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
 use ringkeep_core::{Boot, Contact, Directory};
@@ -35,7 +38,7 @@ use sounding::Soundings;
 pub use stream_keys::PREFACE_LEN;
 use width::{NARROW_LEN_MAX, OwnLink};
 
-use crate::crypto::{Mac, MacKey, Purpose, Secret};
+use crate::crypto::{Cipher, Mac, MacKey, Nonce, Purpose, Secret};
 use crate::keys::Membership;
 use crate::wire::{addr_bytes, frame};
 
@@ -66,6 +69,8 @@ pub struct Sessions {
     pub stranger_called_at: Option<Tick>,
     soundings: Soundings,
     directory: Directory,
+    /// See [`Sessions::expect`].
+    expects_members: bool,
     /// Since when this node has been a member at that address.
     listed: Option<(SocketAddr, Tick)>,
     boot: Boot,
@@ -78,6 +83,25 @@ pub struct Sessions {
     fragments: Fragments,
     scratch: Vec<u8>,
     opened: Vec<u8>,
+}
+
+/// A datagram that lacks only its encryption, which needs no access to the sessions.
+pub struct Draft {
+    bytes: Vec<u8>,
+    header_len: usize,
+    nonce: Nonce,
+    cipher: Arc<Cipher>,
+}
+
+impl Draft {
+    pub fn sealed_len(&self) -> usize {
+        self.bytes.len() + crate::crypto::TAG_LEN
+    }
+
+    pub fn seal(mut self) -> Vec<u8> {
+        self.cipher.seal(self.nonce, &mut self.bytes, self.header_len);
+        self.bytes
+    }
 }
 
 impl Sessions {
@@ -93,6 +117,7 @@ impl Sessions {
             stranger_called_at: None,
             soundings: Soundings::default(),
             directory: Directory::default(),
+            expects_members: false,
             listed: None,
             boot,
             cookies: MacKey::new(&Secret::random()),
@@ -182,6 +207,19 @@ impl Sessions {
         body: &[u8],
         now: Tick,
     ) -> Option<&[u8]> {
+        self.scratch = self.draft(to, cookie, head, body, now)?.seal();
+        Some(&self.scratch)
+    }
+
+    /// For a frame's kind and a payload that fit the room which the peer has just been prepared with.
+    pub fn draft(
+        &mut self,
+        to: &Contact,
+        cookie: Option<Mac>,
+        head: &[u8],
+        body: &[u8],
+        now: Tick,
+    ) -> Option<Draft> {
         let form = if cookie.is_some() { Form::Proof } else { self.form(self.known(&to.key)?, now) };
         let peer = self.peers.touch(name_of(&to.key), now)?;
         let (session, counter) = (peer.session, peer.counter);
@@ -195,26 +233,28 @@ impl Sessions {
         let credential = (opens && form != Form::Brief).then(|| (self.membership.credential(), self.me.addr));
         let header = Header { form, counter, sender: name_of(&self.me.key), opening, credential, cookie };
 
-        let out = &mut self.scratch;
+        let (mut bytes, len) =
+            (std::mem::take(&mut self.scratch), form.overhead() + head.len() - 1 + body.len());
+        let out = &mut bytes;
         out.clear();
+        out.reserve(len);
         header.write(out);
         if credential.is_some() {
             let mac = self.membership.ring_mac()?.mac(Purpose::Datagrams, &[&to.key.0, out]);
             out.extend(mac);
         }
-        let len = form.overhead() + head.len() - 1 + body.len();
         out.extend(self.membership.digest().to_be_bytes());
         out.push(head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now));
         out.extend_from_slice(&head[1..]);
         out.extend_from_slice(body);
-        self.ciphers.shared_with(&self.me.key, peer, now).seal((session, counter), out, header.len());
-        Some(out)
+        let cipher = Arc::clone(self.ciphers.shared_with(&self.me.key, peer, now));
+        Some(Draft { bytes, header_len: header.len(), nonce: (session, counter), cipher })
     }
 
     /// Forgets what has long been unused.
     pub fn tidy(&mut self, now: Tick) {
         self.peers.keep_since(now.saturating_sub(PEER_LIFE));
-        self.ciphers.tidy(now);
+        self.ciphers.tidy(&mut self.peers, now);
     }
 
     /// Has every peer show its credential again.

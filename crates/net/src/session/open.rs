@@ -130,6 +130,10 @@ impl Sessions {
         let is_plausible = |this: &Sessions, addr: SocketAddr| {
             addr.ip() == source.ip() && this.retired.peek(session).is_none()
         };
+        let listed = |this: &Sessions| {
+            let listed = this.directory.find(subject)?.contact;
+            (may_vouch && listed.key != this.me.key && is_plausible(this, listed.addr)).then_some(listed)
+        };
         let mut announced = None;
         let key = if let (Some((credential, addr)), Some(opening)) = (&header.credential, header.opening) {
             self.check_addressee(clear, credential, opening.boot)?;
@@ -141,7 +145,13 @@ impl Sessions {
                 return Some(doubt(self));
             }
             announced = Some(*addr);
-            let Some(peer) = self.admit(credential, now) else {
+            // It is then trusted no more than if it had left the credential out.
+            let is_spared = self.expects_members
+                && !credential.is_read_only()
+                && listed(self).is_some_and(|listed| listed.key == credential.node());
+            let peer =
+                if is_spared { self.peer(&credential.node(), now) } else { self.admit(credential, now) };
+            let Some(peer) = peer else {
                 self.unverified = Some(SocketAddr::new(source.ip(), addr.port()));
                 return self.membership.puts_out(credential).then_some(Unsealed::Unwelcome { subject });
             };
@@ -151,8 +161,7 @@ impl Sessions {
             let key = peer.key;
             self.peer(&key, now)?.key
         } else if header.form == Form::Brief
-            && let Some(listed) = self.directory.find(subject).map(|record| record.contact)
-            && (may_vouch && listed.key != self.me.key && is_plausible(self, listed.addr))
+            && let Some(listed) = listed(self)
         {
             announced = Some(listed.addr);
             self.peer(&listed.key, now)?.key
@@ -229,7 +238,7 @@ impl Sessions {
                 self.tell(&from.contact, &Control::Seen(source.ip()), now, out)?;
             }
         }
-        self.peers.touch(name_of(&from.contact.key), now)?.digest = Some(digest);
+        self.peers.touch(name_of(&from.contact.key), now)?.digest = Some(digest.to_be_bytes());
         if kind == frame::ACK {
             self.hear_sounding(&from.contact, plain, now);
         }

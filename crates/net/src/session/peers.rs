@@ -2,13 +2,14 @@
 //! agreement, signature checks and introductions once.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use ringkeep_core::{Boot, Contact, NodeKey};
 
 use super::datagram::{SessionId, name_of};
 use super::width::Width;
 use super::{ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
-use crate::crypto::{Secret, random};
+use crate::crypto::{Cipher, Secret, random};
 use crate::keys::{Acquaintance, Credential, InvitationId};
 use crate::wire::{AddrBytes, addr_from};
 
@@ -25,6 +26,7 @@ pub const MAPPING_LIFE_MAX: Tick = 300 * TICKS_A_SECOND;
 pub struct Peer {
     pub key: NodeKey,
     pub secret: Secret,
+    pub cipher: Option<Arc<Cipher>>,
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
     pub is_read_only: bool,
@@ -53,7 +55,7 @@ pub struct Peer {
     pub boot: Boot,
     pub heard: Tick,
     /// Of its notices, as last heard.
-    pub digest: Option<u32>,
+    pub digest: Option<[u8; 4]>,
     /// Its IP address is one that the peer named itself, or proved.
     pub heard_from: AddrBytes,
     pub listen_port: u16,
@@ -83,6 +85,7 @@ impl Sessions {
             let mut peer = Peer {
                 key: *key,
                 secret: self.membership.pair_secret(key)?,
+                cipher: None,
                 invitation: None,
                 is_read_only: false,
                 is_done_scouting: false,
@@ -124,6 +127,21 @@ impl Sessions {
             peer.is_acknowledged &= record.boot == peer.boot;
         }
         Some(peer)
+    }
+
+    /// See [`Recent::warm`]. The fields are chosen only to lie all over a peer.
+    pub fn warm(&self, names: impl Iterator<Item = u64>) {
+        self.peers.warm(names, |peer| {
+            let cipher = peer.cipher.as_ref().map(Arc::strong_count);
+            (cipher, peer.key.0[0], peer.counter, peer.sent_to[0], peer.heard_from[0], peer.is_acknowledged)
+        });
+    }
+
+    /// Makes the first contact with a member cheap: the key is agreed now, and its credential is not checked where
+    /// its place in the table would do without one. Returns whether the member was new.
+    pub fn expect(&mut self, key: &NodeKey, now: Tick) -> bool {
+        self.expects_members = true;
+        self.known(key).is_none() && self.peer(key, now).is_some()
     }
 
     /// The member that a credential names. Its signatures are checked once.
@@ -194,7 +212,7 @@ impl Sessions {
     }
 
     pub fn has_same_notices(&self, key: &NodeKey) -> bool {
-        self.known(key).is_some_and(|peer| peer.digest == Some(self.membership.digest()))
+        self.known(key).is_some_and(|peer| peer.digest == Some(self.membership.digest().to_be_bytes()))
     }
 
     pub fn invitation_of(&self, key: &NodeKey) -> Option<InvitationId> {

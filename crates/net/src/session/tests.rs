@@ -314,6 +314,22 @@ fn members_in_each_others_tables_show_no_credentials() {
 }
 
 #[test]
+fn only_a_place_in_the_table_spares_an_expected_peer_the_check_of_its_credential() {
+    let ring = Ring::new();
+    let (mut a, mut b) = listed_pair(&ring);
+    assert!(b.expect(&a.me.key, 1) && !b.expect(&a.me.key, 1));
+    assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"x")).payloads(), [b"x"]);
+    assert_eq!(b.invitation_of(&a.me.key), None);
+    b.require_credential(&a.me.key, 1);
+    assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"y")).payloads(), [b"y"]);
+    assert!(b.invitation_of(&a.me.key).is_some());
+
+    let mut uninvited = Ring { secret: ring.secret, ..Ring::new() }.start(3);
+    assert!(b.expect(&uninvited.me.key, 1));
+    assert!(b.hear(uninvited.me.addr, &uninvited.one(b.me, b"x")).is_ignored());
+}
+
+#[test]
 fn a_credential_is_asked_of_whoever_is_not_listed() {
     let ring = Ring::new();
     let (mut a, mut b) = listed_pair(&ring);

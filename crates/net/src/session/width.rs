@@ -47,7 +47,9 @@ enum Reason {
     Proved,
 }
 
+/// Packed, since every peer has one.
 #[derive(Default)]
+#[repr(Rust, packed)]
 pub struct Width {
     /// The longest received in this epoch, and in the one before.
     received: [u8; 2],
@@ -79,11 +81,12 @@ impl Width {
 
     fn turn_epoch(&mut self, now: Tick) {
         let epoch = self.epoch.max(now / EPOCH);
-        match epoch - std::mem::replace(&mut self.epoch, epoch) {
+        match epoch - self.epoch {
             0 => {}
             1 => self.received = [0, self.received[0]],
             _ => self.received = [0; 2],
         }
+        self.epoch = epoch;
     }
 
     /// The bits to put beside the kind of a datagram of `len` bytes.

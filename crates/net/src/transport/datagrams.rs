@@ -15,7 +15,7 @@ use super::udp::{Batch, Received, Route, Run};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{
-    DATAGRAM_LEN_MAX, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, sender_of, unwrap,
+    DATAGRAM_LEN_MAX, Draft, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, sender_of, unwrap,
 };
 use crate::wire::{Control, Lane, canonical, frame};
 
@@ -36,7 +36,7 @@ pub struct Prepared {
     to: Contact,
     paths: Paths,
     /// In one datagram.
-    pub room: usize,
+    room: usize,
 }
 
 /// How a datagram came.
@@ -69,15 +69,29 @@ impl Shared {
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
         let Some(prepared) = self.prepare(state, to, Cargo::Short) else { return };
         if Sessions::fits(payload.len(), prepared.room) {
-            self.send_short(state, &prepared, kind, &payload);
+            state.flows.sender.note_datagram(payload.len(), self.seconds());
+            self.seal(state, &prepared, kind, &payload);
         } else {
             self.send_long(state, to, Lane::Requests, kind, payload);
         }
     }
 
-    pub fn send_short(self: &Arc<Self>, state: &mut State, prepared: &Prepared, kind: u8, payload: &[u8]) {
+    /// For a caller that seals and sends a packet itself. `None` unless it goes directly, and in one datagram.
+    pub fn draft(
+        self: &Arc<Self>,
+        state: &mut State,
+        to: Contact,
+        payload: &[u8],
+        now: Tick,
+    ) -> Option<(Route, Draft)> {
+        let Prepared { to, paths, room } = self.prepare(state, to, Cargo::Short)?;
+        (matches!(paths[..], [Path { relay: None, .. }]) && payload.len() <= room).then_some(())?;
+        let draft = state.sessions.draft(&to, None, &[frame::PACKET], payload, now)?;
+        self.watch_for_silence(state, now);
         state.flows.sender.note_datagram(payload.len(), self.seconds());
-        self.seal(state, prepared, kind, payload);
+        state.meter.count_datagram(draft.sealed_len());
+        let from = state.meter.meet(to.addr, None, now).or(state.source_for(to.addr));
+        Some((Route { to: to.addr, from }, draft))
     }
 
     pub fn prepare(&self, state: &mut State, to: Contact, cargo: Cargo) -> Option<Prepared> {
@@ -129,8 +143,7 @@ impl Shared {
     }
 
     pub fn emit(&self, meter: &mut Meter, run: &mut Run, me: SocketAddr, route: Route, datagram: &[u8]) {
-        meter.counts.datagrams_sent += 1;
-        meter.counts.bytes_sent += datagram.len() as u64;
+        meter.count_datagram(datagram.len());
         if let Some(put_off) = run.put_off.as_mut().filter(|_| !run.is_open) {
             put_off.push((route, datagram.to_vec()));
         } else if self.passes(me, route, datagram) {
@@ -138,8 +151,8 @@ impl Shared {
         }
     }
 
-    pub fn passes(&self, me: SocketAddr, route: Route, datagram: &[u8]) -> bool {
-        self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, route.to, datagram))
+    fn passes(&self, me: SocketAddr, route: Route, datagram: &[u8]) -> bool {
+        self.emulator.as_ref().is_none_or(|emulator| emulator.sack().passes(me, route.to, datagram))
     }
 
     pub async fn send_delayed(self: Arc<Self>) {
@@ -199,7 +212,12 @@ impl Shared {
 
     pub fn open_batch(self: &Arc<Self>, state: &mut State, batch: &mut Batch) {
         let (now, mut has_acks) = (self.now(), false);
-        for received in batch.datagrams() {
+        let nat = self.emulator.as_ref().filter(|_| self.has_emulated_nat());
+        for mut received in batch.datagrams() {
+            (received.source, received.bytes) = self.unlabel(received.source, received.bytes);
+            if nat.is_some_and(|nat| !nat.lets_in(self.sockets.local, received.source)) {
+                continue;
+            }
             for deferred in self.open(state, received, now) {
                 match deferred {
                     Deferred::Control(_, Control::Probe(nonce)) => {
@@ -225,12 +243,12 @@ impl Shared {
         }
     }
 
+    pub fn unlabel<'a>(&self, source: SocketAddr, bytes: &'a mut [u8]) -> (SocketAddr, &'a mut [u8]) {
+        if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) }
+    }
+
     fn open(self: &Arc<Self>, state: &mut State, received: Received, now: Tick) -> Vec<Deferred> {
         let Received { source, local_ip, age, bytes } = received;
-        let (source, bytes) = if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
-        if self.emulator.as_ref().is_some_and(|emulator| !emulator.lets_in(self.sockets.local, source)) {
-            return Vec::new();
-        }
         if let Some(number) = knock::number_in(bytes) {
             state.probes.note(number, |it| it.reached.udp = true);
             return Vec::new();

@@ -4,6 +4,9 @@
 //! timer of flows run in background tasks, and nothing wakes while the node is idle.
 
 mod address;
+mod agreeing;
+#[cfg(test)]
+mod crowded;
 mod datagrams;
 mod flows;
 mod framing;
@@ -21,7 +24,7 @@ mod router;
 mod sockets;
 mod streams;
 mod traffic;
-mod udp;
+pub(crate) mod udp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -192,7 +195,7 @@ impl Transport {
     pub fn bind(config: TransportConfig) -> io::Result<Transport> {
         let emulator =
             config.emulate.map(|path| Emulator::load(path, config.delay_line.as_deref())).transpose()?;
-        let (sockets, listener) = Sockets::bind(config.listen)?;
+        let (sockets, listener) = Sockets::bind(config.listen, config.is_gateway)?;
         let mut inbox = Inbox::default();
         if config.identity.is_revoked() {
             inbox.push(Incoming::Revoked);
@@ -411,6 +414,9 @@ impl Transport {
 
     /// Members that it lists need show no credential. It should be replaced every few seconds.
     pub fn set_directory(&self, directory: Directory) {
+        if self.shared.is_gateway {
+            self.shared.spawn(self.shared.clone().agree_on_keys(directory.clone()));
+        }
         self.shared.state.lock().sessions.set_directory(directory, self.shared.now());
     }
 

@@ -1,31 +1,40 @@
-//! Sending and reading on several threads. Only sealing and opening need the lock: system calls and codecs do without.
+//! Sending and reading on several threads. Only numbering and opening need the lock: system calls, codecs and
+//! encryption do without.
 
 use std::time::Duration;
 
-use ringkeep_core::wire::Cargo;
 use ringkeep_core::{Contact, Packet, Sender, Transmit};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::Transport;
 use super::datagrams::Frame;
+use super::sockets::GATEWAY_RECEIVE_BUFFER_LEN;
 use super::udp::Batch;
-use crate::session::{DATAGRAM_LEN_MAX, ROOM_MAX};
+use crate::emulation::Emulator;
+use crate::session::{DATAGRAM_LEN_MAX, ROOM_MAX, name_of, sender_of};
 use crate::wire::{canonical, frame};
 
 /// So that no thread waits long for the lock.
-const SEALED_A_TURN: usize = 16;
-const READ_BATCHES_MAX: usize = 32;
+const SEALED_A_TURN: usize = 64;
+const BATCHES_A_TURN: usize = 16;
+const READ_TURNS_MAX: usize = 2;
 const READ_LEN_MAX: usize = 256 << 10;
 
 /// One thread's way to the socket.
 pub struct Reader {
     transport: Transport,
-    batch: Batch,
+    batches: [Batch; BATCHES_A_TURN],
 }
 
 impl Transport {
     pub fn reader(&self) -> Reader {
-        Reader { transport: self.clone(), batch: Batch::default() }
+        Reader { transport: self.clone(), batches: Default::default() }
+    }
+
+    /// What a busy gateway's socket should be able to hold, if the system has granted it much less.
+    pub fn missing_receive_buffer_len(&self) -> Option<usize> {
+        let granted = socket2::SockRef::from(&self.shared.sockets.udp.socket).recv_buffer_size().ok()?;
+        (granted < GATEWAY_RECEIVE_BUFFER_LEN).then_some(GATEWAY_RECEIVE_BUFFER_LEN)
     }
 
     /// As [`Transport::send`] for each.
@@ -40,22 +49,34 @@ impl Transport {
         };
         for transmits in transmits.chunks_mut(SEALED_A_TURN) {
             let encoded: Vec<_> = transmits.iter_mut().map(encode).collect();
-            let mut state = shared.state.lock();
-            state.run.put_off = Some(Vec::with_capacity(SEALED_A_TURN));
+            let (mut drafts, mut state, now) =
+                (Vec::with_capacity(SEALED_A_TURN), shared.state.lock(), shared.now());
+            state.sessions.warm(transmits.iter().map(|it| name_of(&it.to.key)));
+            state.meter.warm(transmits.iter().map(|it| it.to.addr));
+            state.run.put_off = Some(Vec::new());
             for (transmit, payloads) in transmits.iter().zip(&encoded) {
                 let to = Contact { addr: canonical(transmit.to.addr), ..transmit.to };
-                let Some(prepared) = shared.prepare(&mut state, to, Cargo::Short) else { continue };
-                match payloads.as_ref().filter(|it| it.iter().all(|payload| payload.len() <= prepared.room)) {
-                    Some(payloads) => payloads
+                let Some(payloads) = payloads else {
+                    shared.send(&mut state, transmit);
+                    continue;
+                };
+                // The rest must not overtake one that has gone the slow way.
+                let earlier = drafts.len();
+                drafts.extend(payloads.iter().map_while(|it| shared.draft(&mut state, to, it, now)));
+                match drafts.len() - earlier {
+                    0 => shared.send(&mut state, transmit),
+                    drafted => payloads[drafted..]
                         .iter()
-                        .for_each(|it| shared.send_short(&mut state, &prepared, frame::PACKET, it)),
-                    None => shared.send(&mut state, transmit),
+                        .for_each(|it| shared.send_frame(&mut state, to, frame::PACKET, it.clone())),
                 }
             }
-            let (me, datagrams) = (state.sessions.me.addr, state.run.put_off.take());
+            let (me, others) = (state.sessions.me.addr, state.run.put_off.take().unwrap_or_default());
             drop(state);
-            for (route, datagram) in datagrams.into_iter().flatten() {
-                if shared.passes(me, route, &datagram)
+            let mut sack = shared.emulator.as_ref().map(Emulator::sack);
+            for (route, datagram) in
+                drafts.into_iter().map(|(route, draft)| (route, draft.seal())).chain(others)
+            {
+                if sack.as_mut().is_none_or(|sack| sack.passes(me, route.to, &datagram))
                     && let failure @ Err(_) = shared.sockets.udp.send(route, &datagram, datagram.len())
                 {
                     shared.state.lock().meter.count_failure(failure);
@@ -74,19 +95,28 @@ impl Reader {
     /// Some of the packets in the socket, and whether it has more. All else goes to [`Transport::take_or_wake`].
     pub fn read(&mut self) -> (Vec<(Sender, Packet)>, bool) {
         let (shared, mut frames, mut has_more) = (&self.transport.shared, Vec::new(), false);
-        // Datagrams are opened in their order, or flows would take some for lost.
-        let turn = shared.reading.lock();
-        for _ in 0..READ_BATCHES_MAX {
-            has_more = shared.sockets.udp.read(&mut self.batch).is_ok() && self.batch.is_full();
+        for _ in 0..READ_TURNS_MAX {
+            let (turn, mut filled) = (shared.reading.lock(), 0);
+            has_more = self.batches.iter_mut().all(|batch| {
+                filled += 1;
+                shared.sockets.udp.read(batch).is_ok() && batch.is_full()
+            });
+            let datagrams = self.batches[..filled].iter_mut().flat_map(Batch::datagrams);
+            let unlabelled = datagrams.map(|it| shared.unlabel(it.source, it.bytes));
+            let senders =
+                Vec::from_iter(unlabelled.filter_map(|(source, bytes)| Some((sender_of(bytes)?, source))));
+            // Datagrams are opened in their order, or flows would take some for lost.
             let state = &mut *shared.state.lock();
+            drop(turn);
+            state.sessions.warm(senders.iter().map(|(name, _)| *name));
+            state.meter.warm(senders.iter().map(|(_, source)| *source));
             state.inbox.undecoded = Some(frames);
-            shared.open_batch(state, &mut self.batch);
+            self.batches[..filled].iter_mut().for_each(|batch| shared.open_batch(state, batch));
             frames = state.inbox.undecoded.take().unwrap_or_default();
             if !has_more || frames.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > READ_LEN_MAX {
                 break;
             }
         }
-        drop(turn);
         let decode = |(from, bytes): (Sender, Vec<u8>)| match Frame::decode(frame::PACKET, &bytes)? {
             Frame::Packet(packet) => Some((from, packet)),
             Frame::Control(_) => None,

@@ -13,6 +13,8 @@ use crate::wire::canonical;
 
 /// The system may grant less.
 const UDP_BUFFER_LEN: usize = 4 << 20;
+/// Holds a fifth of a second of a busy gateway's replies, since the kernel counts about a kilobyte for each.
+pub const GATEWAY_RECEIVE_BUFFER_LEN: usize = 32 << 20;
 /// Fits 1,280 bytes under IPv6, so that a narrow path needs no ICMP.
 const SEGMENT_LEN_MAX: u32 = 1220;
 /// macOS refuses longer ones by default.
@@ -58,24 +60,24 @@ fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
 }
 
 impl Sockets {
-    pub fn bind(listen: SocketAddr) -> io::Result<(Sockets, TcpListener)> {
+    pub fn bind(listen: SocketAddr, is_gateway: bool) -> io::Result<(Sockets, TcpListener)> {
         // A port that is free for TCP may be taken for UDP.
         let mut tries_left = if listen.port() == 0 { 32 } else { 0 };
         loop {
-            match Sockets::bind_once(listen) {
+            match Sockets::bind_once(listen, is_gateway) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse && tries_left > 0 => tries_left -= 1,
                 result => return result,
             }
         }
     }
 
-    fn bind_once(listen: SocketAddr) -> io::Result<(Sockets, TcpListener)> {
+    fn bind_once(listen: SocketAddr, is_gateway: bool) -> io::Result<(Sockets, TcpListener)> {
         let tcp = bound(listen, Type::STREAM)?;
         tcp.listen(1024)?;
         let listener = TcpListener::from_std(tcp.into())?;
         let local = listener.local_addr()?;
         let udp = bound(local, Type::DGRAM)?;
-        udp.set_recv_buffer_size(UDP_BUFFER_LEN)?;
+        udp.set_recv_buffer_size(if is_gateway { GATEWAY_RECEIVE_BUFFER_LEN } else { UDP_BUFFER_LEN })?;
         udp.set_send_buffer_size(UDP_BUFFER_LEN)?;
         // Peers on this machine get the same buffer, and it should hold a burst of the longest datagrams.
         let loopback_datagram_len_max =

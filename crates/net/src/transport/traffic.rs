@@ -8,7 +8,7 @@ use crate::session::{Recent, TICKS_A_SECOND, Tick};
 use crate::wire::addr_bytes;
 
 const MET_WITHIN: Tick = 30 * TICKS_A_SECOND;
-const MET_MAX: usize = 14_000;
+const MET_MAX: usize = 28_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Traffic {
@@ -33,7 +33,7 @@ pub struct Traffic {
     pub shed_bytes: u64,
     /// Whether this node has found that its own link drops long datagrams.
     pub is_link_narrow: bool,
-    /// Distinct remote addresses in the last 30 s, up to 14,000.
+    /// Distinct remote addresses in the last 30 s, up to 28,000.
     pub addresses_met: u64,
 }
 
@@ -43,6 +43,10 @@ pub struct Meter {
     met: Recent<Option<IpAddr>>,
 }
 
+fn name_of(addr: SocketAddr) -> u64 {
+    xxh3_64(&addr_bytes(addr))
+}
+
 impl Meter {
     pub fn new() -> Meter {
         Meter { counts: Traffic::default(), met: Recent::new(MET_MAX) }
@@ -50,7 +54,7 @@ impl Meter {
 
     /// Returns the local address that the peer last used, from which its NAT expects the answer.
     pub fn meet(&mut self, addr: SocketAddr, local_ip: Option<IpAddr>, now: Tick) -> Option<IpAddr> {
-        let name = xxh3_64(&addr_bytes(addr));
+        let name = name_of(addr);
         let Some(known) = self.met.touch(name, now) else {
             self.met.insert(name, local_ip, now);
             return local_ip;
@@ -59,8 +63,17 @@ impl Meter {
         *known
     }
 
+    pub fn warm(&self, addrs: impl Iterator<Item = SocketAddr>) {
+        self.met.warm(addrs.map(name_of), Option::is_some);
+    }
+
     pub fn tidy(&mut self, now: Tick) {
         self.met.keep_since(now.saturating_sub(MET_WITHIN));
+    }
+
+    pub fn count_datagram(&mut self, len: usize) {
+        self.counts.datagrams_sent += 1;
+        self.counts.bytes_sent += len as u64;
     }
 
     pub fn count_failure(&mut self, sent: std::io::Result<()>) {
