@@ -1,0 +1,1 @@
+for c in "$@"; do echo "== $c"; perf report -i ${D:-perf.data} --comm "$c" --percentage relative --sort sym --stdio 2>/dev/null | grep -v '^#' | grep . | head -${N:-22} | cut -c1-170 | sed 's/  */ /g;s/ringkeep_//g'; done
