@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use ringkeep_core::{Contact, Packet, Sender, Transmit};
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -19,6 +20,19 @@ const SEALED_A_TURN: usize = 64;
 const BATCHES_A_TURN: usize = 16;
 const READ_TURNS_MAX: usize = 2;
 const READ_LEN_MAX: usize = 256 << 10;
+const LOCK_TRIES: usize = 50;
+const LOCK_TRY_GAP: Duration = Duration::from_micros(50);
+
+/// Stays out of the lock's queue. A thread in it may be handed the lock while asleep, and a virtual core is slow to wake.
+fn lock_unfairly<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    for _ in 0..LOCK_TRIES {
+        match mutex.try_lock() {
+            Some(guard) => return guard,
+            None => std::thread::sleep(LOCK_TRY_GAP),
+        }
+    }
+    mutex.lock()
+}
 
 /// One thread's way to the socket.
 pub struct Reader {
@@ -50,7 +64,7 @@ impl Transport {
         for transmits in transmits.chunks_mut(SEALED_A_TURN) {
             let encoded: Vec<_> = transmits.iter_mut().map(encode).collect();
             let (mut drafts, mut state, now) =
-                (Vec::with_capacity(SEALED_A_TURN), shared.state.lock(), shared.now());
+                (Vec::with_capacity(SEALED_A_TURN), lock_unfairly(&shared.state), shared.now());
             state.sessions.warm(transmits.iter().map(|it| name_of(&it.to.key)));
             state.meter.warm(transmits.iter().map(|it| it.to.addr));
             state.run.put_off = Some(Vec::new());
@@ -96,7 +110,7 @@ impl Reader {
     pub fn read(&mut self) -> (Vec<(Sender, Packet)>, bool) {
         let (shared, mut frames, mut has_more) = (&self.transport.shared, Vec::new(), false);
         for _ in 0..READ_TURNS_MAX {
-            let (turn, mut filled) = (shared.reading.lock(), 0);
+            let (turn, mut filled) = (lock_unfairly(&shared.reading), 0);
             has_more = self.batches.iter_mut().all(|batch| {
                 filled += 1;
                 shared.sockets.udp.read(batch).is_ok() && batch.is_full()
@@ -106,7 +120,7 @@ impl Reader {
             let senders =
                 Vec::from_iter(unlabelled.filter_map(|(source, bytes)| Some((sender_of(bytes)?, source))));
             // Datagrams are opened in their order, or flows would take some for lost.
-            let state = &mut *shared.state.lock();
+            let state = &mut *lock_unfairly(&shared.state);
             drop(turn);
             state.sessions.warm(senders.iter().map(|(name, _)| *name));
             state.meter.warm(senders.iter().map(|(_, source)| *source));
