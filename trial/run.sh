@@ -1,3 +1,4 @@
+[ -d target ] || exit 0
 B=$PWD/target/release; S=$PWD/../candidate/trial; N=$(cat n 2>/dev/null || echo 0); echo $((N+1)) >n; T=$(ls target/t/release/deps/ringkeep_net-* | grep -v '\.'); c() { $T crowded --ignored --nocapture | grep locked; }; c; grep -q FAIR crates/net/src/transport/parallel.rs && { echo fair; FAIR=1 c; }; N=0
 rm -rf w; mkdir w; cd w; ulimit -n $(ulimit -Hn)
 H="--machines 127.44.0.1=eu-west,127.44.0.2=us-east,127.44.0.3=eu-east,127.44.0.9=eu-west --bundle-port 7044 --network $S/wide.json --start-over 1"; J="--invite r1/invitation --join 127.44.0.1:21002"
