@@ -1,11 +1,11 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ringkeep_core::Transmit;
-use ringkeep_net::{DelayLine, Emulation, HelloError, Ports, RegionBy, Wan};
+use ringkeep_core::{Packet, Transmit};
+use ringkeep_net::{DelayLine, Emulation, HelloError, Incoming, Ports, RegionBy, Wan};
 use tokio::time::sleep;
 
-use crate::ring::{Node, Ring, packet};
+use crate::ring::{Node, Ring, message, packet};
 
 pub fn flat(round_trip_ms: f64, uplink_mbit_s: f64) -> Option<Wan> {
     Some(Wan { share: vec![1.0], round_trip_ms: vec![vec![round_trip_ms]], uplink_mbit_s, ..Wan::default() })
@@ -73,6 +73,35 @@ async fn a_delay_line_delivers_in_its_senders_name_even_after_the_sender_has_gon
     let (from, arrived) = ring.founder.next_packet().await;
     assert_eq!((from.contact, arrived), (sender, sent));
     assert!(start.elapsed() >= Duration::from_millis(199));
+}
+
+#[tokio::test]
+async fn a_gateways_threads_pass_messages_of_every_length_through_a_delay_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let (plan, pipe) = (folder.path().join("net.json"), folder.path().join("line"));
+    Emulation { wan: flat(10.0, 0.0), ..Emulation::default() }.write(&plan).unwrap();
+    let _line = DelayLine::start(&pipe, [127, 0, 0, 1].into(), None).unwrap();
+    let ring = Ring::found_with(|config| config.emulate = Some(plan.clone()));
+    let node = ring.join_with(|config| (config.emulate, config.delay_line) = (Some(plan), Some(pipe))).await;
+    let mut reader = ring.founder.reader();
+    for lens in [&[10][..], &[1100], &[700; 12], &[700, 700, 3000, 10, 20_000], &[3000, 10]] {
+        let (mut missing, start) = (Vec::from_iter(lens.iter().copied().map(message)), Instant::now());
+        let packet = Packet { lineage: None, messages: missing.clone() };
+        node.send_all(vec![Transmit { to: ring.founder.contact(), packet, bulk: false }]);
+        while !missing.is_empty() {
+            assert!(start.elapsed() < Duration::from_secs(20), "{lens:?}: {} did not come", missing.len());
+            sleep(Duration::from_millis(1)).await;
+            node.try_recv();
+            let mut packets = Vec::from_iter(reader.read().0.into_iter().map(|(_, packet)| packet));
+            if let Some(Incoming::Packet(_, long)) = ring.founder.take_or_wake(std::task::Waker::noop()) {
+                packets.push(long);
+            }
+            for arrived in packets.into_iter().flat_map(|packet| packet.messages) {
+                missing.remove(missing.iter().position(|it| *it == arrived).expect("it comes once"));
+            }
+        }
+    }
+    assert_eq!(ring.founder.traffic().rejected, 0);
 }
 
 #[tokio::test]
