@@ -41,9 +41,19 @@ class Reply:
     takes_keys: bool
 
 
+class Patience:
+    """The monotonic clock stands still while the machine sleeps, and the wall clock can be set back."""
+
+    def __init__(self) -> None:
+        self.steady, self.wall = time.monotonic(), time.time()
+
+    def lasts(self) -> bool:
+        return max(time.monotonic() - self.steady, time.time() - self.wall) < PATIENCE_SECONDS
+
+
 def attempts() -> Iterator[None]:
-    give_up = time.monotonic() + PATIENCE_SECONDS
-    while time.monotonic() < give_up:
+    patience = Patience()
+    while patience.lasts():
         yield
         time.sleep(random.uniform(0, 0.1))
     raise UnavailableError
@@ -110,17 +120,15 @@ class Archive:
 
     def write_once(self, method: str, key: str, body: bytes, **guards: str) -> Reply | None:
         """Sends it again, if it has an idempotency key, until some node answers."""
+        patience, tries = Patience(), attempts()
         reply = self.send(method, path_of(key), body, **guards)
-        tries = attempts()
         while reply is None and "Idempotency-Key" in guards:
             next(tries)
             # The next node may run 0.3.0, which would take the write for a new one.
-            if (
-                probe := self.send("GET", path_of(key + "/none"), None, **ASK_ABOUT_KEYS)
-            ) and probe.takes_keys:
+            if probe := self.send("GET", path_of(key + "/none"), None, **ASK_ABOUT_KEYS):
+                if not (probe.takes_keys and patience.lasts()):
+                    break
                 reply = self.send(method, path_of(key), body, **guards)
-            elif probe:
-                break
         return reply
 
     def patch(self, key: str, change: dict[str, Any]) -> dict[str, Any]:

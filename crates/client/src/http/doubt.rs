@@ -9,13 +9,13 @@ use serde::Deserialize;
 use tokio::sync::watch;
 
 use super::error::leaves_doubt;
-use super::{Client, HttpError, Reply, Request};
+use super::{Client, HttpError, Reply, Request, Since};
 
 #[derive(Default)]
 pub struct Doubts {
     writes: Mutex<Writes>,
-    /// If set, no write is sent that could be begun later.
-    allowed_until: watch::Sender<Option<Instant>>,
+    /// If set, no write is sent that could be begun longer than this after that moment.
+    allowed: watch::Sender<Option<(Since, Duration)>>,
 }
 
 #[derive(Default)]
@@ -49,7 +49,8 @@ impl Sent<'_> {
             let writes = &mut *doubts.lock();
             writes.longest = writes.longest.max(fence - Instant::now());
         }
-        let _ = doubts.allowed_until.subscribe().wait_for(|limit| limit.is_none_or(|it| fence <= it)).await;
+        let is_within = |(since, time): (Since, Duration)| since.age_at(fence) <= time;
+        let _ = doubts.allowed.subscribe().wait_for(|limit| limit.is_none_or(is_within)).await;
         let writes = &mut *doubts.lock();
         writes.under_way += 1;
         writes.sent = writes.sent.max(Some(fence));
@@ -113,9 +114,9 @@ impl Client {
         writes.unanswered.max(writes.sent.filter(|_| writes.under_way > 0))
     }
 
-    /// Holds back each write that could be begun after `until`, until a later call allows it.
-    pub fn allow_writes(&self, until: Instant) {
-        self.doubts.allowed_until.send_replace(Some(until));
+    /// Holds back each write that could be begun over `time` after `since`, until a later call allows it.
+    pub fn allow_writes(&self, since: Since, time: Duration) {
+        self.doubts.allowed.send_replace(Some((since, time)));
     }
 
     /// The longest that any write so far, sent or held back, could stay in doubt.

@@ -159,8 +159,10 @@ impl Client {
                     headers.insert(WRITE_ID_HEADER, value(&format!("{:x}", fence.write_id)));
                 }
                 if let Some(first_try) = request.first_try {
-                    headers
-                        .insert(FIRST_TRY_HEADER, ((fence.until - first_try).as_millis() as u64 + 1).into());
+                    headers.insert(
+                        FIRST_TRY_HEADER,
+                        (first_try.age_at(fence.until).as_millis() as u64 + 1).into(),
+                    );
                 }
             }
         }

@@ -7,6 +7,7 @@ mod fence;
 mod liveness;
 mod proof;
 mod rings;
+mod since;
 mod transport;
 mod tries;
 mod writes;
@@ -29,6 +30,7 @@ pub use error::{Foreign, HttpError};
 use exchange::Fencing;
 use liveness::{Liveness, SILENCE_MAX};
 pub use rings::Reach;
+pub use since::Since;
 use transport::Transport;
 
 const TIMEOUT_SECONDS: u32 = 30;
@@ -68,7 +70,7 @@ pub struct Request {
     /// Whether any node behind a balancer may take it, and not only the one that was greeted.
     pub may_repeat: bool,
     /// For a write with idempotency keys: no try that may have been applied was sent before this.
-    pub first_try: Option<Instant>,
+    pub first_try: Option<Since>,
     /// Time allowed beyond `--timeout`.
     pub patience: Duration,
 }

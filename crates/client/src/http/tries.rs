@@ -6,7 +6,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use ringkeep_json::tries::{CANNOT_TELL, IDEMPOTENCY_KEY_HEADER};
 use tokio::time::sleep;
 
-use super::{Client, HttpError, Reply, Request};
+use super::{Client, HttpError, Reply, Request, Since};
 use crate::retry::backoff;
 
 impl Client {
@@ -19,7 +19,7 @@ impl Client {
         let (give_up, mut tries) = (Instant::now() + self.timeout, 0);
         loop {
             let was_in_doubt = self.doubt().is_some();
-            keyed.first_try = keyed.first_try.filter(|_| was_in_doubt).or(Some(Instant::now()));
+            keyed.first_try = keyed.first_try.filter(|_| was_in_doubt).or(Some(Since::now()));
             let error = match self.send_from(tries as usize, &keyed).await {
                 Err(error) if error.status() != Some(412) => error,
                 answer => {

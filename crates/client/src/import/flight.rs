@@ -14,7 +14,7 @@ use ringkeep_json::{
 use super::Mode;
 use super::ledger::Entry;
 use crate::backup::Seen;
-use crate::http::{Client, HttpError, Request};
+use crate::http::{Client, HttpError, Request, Since};
 
 pub const CONDITION_FAILED: u16 = 412;
 /// No record has it.
@@ -37,7 +37,7 @@ pub struct Flight {
     pub entries: Vec<Entry>,
     pub sent: Timing,
     /// From when the entries' keys may have reached a node, if they went with any.
-    pub keyed_from: Option<Instant>,
+    pub keyed_from: Option<Since>,
     pub reply: Result<Vec<Outcome>, HttpError>,
 }
 
@@ -58,12 +58,12 @@ impl Sender {
 
     /// The entries are [alike](Entry::kind).
     pub async fn store(self, entries: Vec<Entry>) -> Flight {
-        let (began, earlier) = (Instant::now(), entries.iter().filter_map(|it| it.trouble.first_try).min());
+        let (began, earlier) = (Since::now(), entries.iter().filter_map(|it| it.trouble.first_try).min());
         let (mut sent, mut keyed_from) =
             (Timing::now(), (!entries[0].trouble.goes_without_key).then_some(began));
         let mut reply =
             self.write(&entries, keyed_from.map(|began| earlier.unwrap_or(began)), &mut sent).await;
-        let is_untried = earlier.is_none() && !self.client.has_doubt_after(began);
+        let is_untried = earlier.is_none() && !self.client.has_doubt_after(began.instant);
         if is_untried && reply.as_ref().is_err_and(HttpError::is_for_lack_of_keys) {
             (keyed_from, reply) = (None, self.write(&entries, None, &mut sent).await);
         }
@@ -79,7 +79,7 @@ impl Sender {
     async fn write(
         &self,
         entries: &[Entry],
-        first_try: Option<Instant>,
+        first_try: Option<Since>,
         sent: &mut Timing,
     ) -> Result<Vec<Outcome>, HttpError> {
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));

@@ -12,6 +12,7 @@ use ringkeep_json::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Seen;
+use crate::http::Since;
 use crate::retry::backoff;
 
 const HELD_BYTES_MAX: usize = 48 << 20;
@@ -46,7 +47,7 @@ pub struct Trouble {
     failures: u32,
     since: Option<Instant>,
     /// When the first try that may have stored it was sent. That had its idempotency key.
-    pub first_try: Option<Instant>,
+    pub first_try: Option<Since>,
     /// Its range keeps no trails.
     pub goes_without_key: bool,
 }

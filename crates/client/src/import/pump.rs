@@ -14,7 +14,7 @@ use super::brake::Brake;
 use super::flight::{CONDITION_FAILED, Flight, Sender, Timing, is_held};
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
-use crate::http::{Client, Foreign, HttpError};
+use crate::http::{Client, Foreign, HttpError, Since};
 
 const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -155,7 +155,7 @@ impl Pump {
         entries: Vec<Entry>,
         error: &HttpError,
         sent: Instant,
-        keyed_from: Option<Instant>,
+        keyed_from: Option<Since>,
     ) -> anyhow::Result<()> {
         let now = Instant::now();
         self.brake.handle_refused(now);
@@ -177,7 +177,7 @@ impl Pump {
         &mut self,
         entry: Entry,
         outcome: Outcome,
-        keyed_from: Option<Instant>,
+        keyed_from: Option<Since>,
     ) -> anyhow::Result<()> {
         let is_refused = outcome.status == CONDITION_FAILED;
         let is_altered = match outcome.problem {
@@ -210,7 +210,7 @@ impl Pump {
         &mut self,
         mut entry: Entry,
         error: &HttpError,
-        keyed_from: Option<Instant>,
+        keyed_from: Option<Since>,
     ) -> anyhow::Result<()> {
         let (line, trouble) = (entry.line, &mut entry.trouble);
         let why_last = match keyed_from {
@@ -230,7 +230,7 @@ impl Pump {
         }
         // Behind a balancer, even a clear refusal says nothing of the copy that another node may have had.
         trouble.first_try =
-            trouble.first_try.or(keyed_from.filter(|from| self.client.has_doubt_after(*from)));
+            trouble.first_try.or(keyed_from.filter(|from| self.client.has_doubt_after(from.instant)));
         trouble.goes_without_key |= error.has_code(NO_TRAILS) && trouble.first_try.is_none();
         let failing_for = self.ledger.handle_failed(entry, Instant::now());
         ensure!(

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::ledger::Mark;
 use super::{Job, Mode, SAVE_INTERVAL};
 use crate::backup::dependents::files_in;
-use crate::http::Client;
+use crate::http::{Client, Since};
 use crate::progress::Progress;
 use crate::{checkpoint, words};
 
@@ -151,10 +151,10 @@ impl Resume {
     pub fn save_running(&self, done: Done, client: &Client) -> anyhow::Result<()> {
         // With time to spare, so that writes need not wait for the next save.
         let doubt = client.longest_doubt().max(DOUBT_TIME) + 2 * SAVE_INTERVAL + self.save_time.get();
-        let began = Instant::now();
+        let began = Since::now();
         self.save(done, doubt)?;
-        self.save_time.set(began.elapsed().min(SAVE_TIME_MAX));
-        client.allow_writes(began + doubt);
+        self.save_time.set(began.instant.elapsed().min(SAVE_TIME_MAX));
+        client.allow_writes(began, doubt);
         Ok(())
     }
 
