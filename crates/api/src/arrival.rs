@@ -24,6 +24,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::Instant;
 
+use crate::tls::Records;
+
 /// The connections that may wait to be accepted. The kernel allows one more.
 pub(crate) const BACKLOG: u16 = 4096;
 /// A socket that holds less than this, or than half of the room that it still offers, has not held its sender back.
@@ -139,6 +141,7 @@ impl Entrance {
             woke_at: connected,
             room: (0, connected),
             behind: None,
+            records: None,
             moved_at: Instant::now(),
         };
         socket.mark();
@@ -163,6 +166,8 @@ struct Socket {
     /// What it offered its sender, and when. That was long after a read, which would have made room.
     room: (u64, Moment),
     behind: Option<Behind>,
+    /// Under TLS.
+    records: Option<Records>,
     moved_at: Instant,
 }
 
@@ -255,6 +260,14 @@ impl Socket {
         Poll::Ready(count)
     }
 
+    fn note_read(&mut self, bytes: &[u8]) {
+        let (place, date) = (self.marks.taken, self.marks.take(bytes.len() as u64));
+        let waited = self.records.as_mut().map(|records| records.pass(bytes, self.read_at - date));
+        let waited = waited.filter(|_| self.last_of_backlog != Some(place)).unwrap_or_default();
+        self.latest_read = (place, date.min(self.read_at - waited));
+        self.date_latest_read();
+    }
+
     fn date_latest_read(&mut self) -> Moment {
         let ((place, date), now) = (self.latest_read, Moment::now());
         self.note_room(now);
@@ -280,6 +293,11 @@ impl Dated {
 
     pub fn mark(&self) {
         self.lock().mark();
+    }
+
+    /// Says, before the first read, that its bytes are those of TLS.
+    pub fn expect_records(&self) {
+        self.lock().records = Some(Records::default());
     }
 
     /// For a caller that is about to act on the bytes that it read last.
@@ -326,8 +344,9 @@ impl AsyncRead for Dated {
         ready!(Pin::new(&mut (&mut socket.stream).take(room as u64)).poll_read(cx, buf))?;
         let count = buf.filled().len() - filled;
         socket.read_at = Moment::now();
-        socket.latest_read = (socket.marks.taken, socket.marks.take(count as u64));
-        socket.date_latest_read();
+        if count > 0 {
+            socket.note_read(&buf.filled()[filled..]);
+        }
         socket.moved_at = Instant::now();
         if count < room {
             socket.marks.mark(began, 0);

@@ -6,6 +6,7 @@ mod args;
 mod arrival;
 mod check;
 mod credentials;
+mod endings;
 mod expected;
 mod http;
 mod listener;
@@ -23,6 +24,7 @@ mod sequencer;
 mod server;
 mod service;
 mod swap;
+mod tls;
 mod write_window;
 
 pub use args::Args;

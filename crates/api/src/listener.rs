@@ -25,6 +25,7 @@ use crate::local_user::LocalUsers;
 use crate::memory::Pool;
 use crate::metrics::PortMetrics;
 use crate::service::TimeLimit;
+use crate::tls::ReadByRead;
 
 /// How long a client may take over one request's bytes, or go without taking any of its replies.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
@@ -229,11 +230,14 @@ fn close_hoarders(open: &mut Open, mut excess: usize) -> u64 {
 }
 
 async fn prepare(stream: Dated, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {
+    if tls.is_some() {
+        stream.expect_records();
+    }
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(PATIENCE));
     let stream = Box::pin(stream);
     Ok(match tls {
-        Some(tls) => Box::new(timeout(HANDSHAKE_WAIT, tls.accept(stream)).await??),
+        Some(tls) => Box::new(ReadByRead(timeout(HANDSHAKE_WAIT, tls.accept(stream)).await??)),
         None => Box::new(stream),
     })
 }

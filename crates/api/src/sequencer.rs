@@ -17,6 +17,7 @@ use ringkeep_node::{Call, Deadline, Moment};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 
+use crate::endings::Endings;
 use crate::expected::Measure;
 use crate::memory::Pool;
 use crate::merged::Merged;
@@ -117,6 +118,7 @@ struct Lane {
 pub(crate) struct Sequencer {
     service: Arc<Service>,
     pool: Pool,
+    endings: Endings,
     lanes: HashMap<Bytes, Lane>,
     /// Keys whose lanes may have a step to start.
     due: VecDeque<Bytes>,
@@ -152,6 +154,7 @@ pub(crate) struct Sequencer {
 impl Sequencer {
     pub fn new(service: Arc<Service>, pool: Pool) -> Sequencer {
         Sequencer {
+            endings: Endings::new(service.node.clone()),
             service,
             pool,
             lanes: HashMap::new(),
@@ -174,6 +177,11 @@ impl Sequencer {
             unanswered: 0,
             value_bytes: VALUE_BYTES_FIRST_GUESS,
         }
+    }
+
+    pub fn for_batch(service: &Arc<Service>) -> Sequencer {
+        let endings = Endings::of_batch(service.node.clone());
+        Sequencer { endings, ..Sequencer::new(service.clone(), service.pool.clone()) }
     }
 
     /// Whether a request for a new key would start at once.
@@ -217,6 +225,7 @@ impl Sequencer {
         let is_overdue = deadline.is_too_late();
         if is_overdue || self.service.node.is_too_busy_for(&deadline) {
             let refusal = Err(if is_overdue { Failure::Overdue } else { Failure::Overloaded });
+            let refusal = self.endings.settle(&action, deadline, refusal);
             self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
             return self.answers.push_back((tag, refusal));
         }
@@ -255,6 +264,9 @@ impl Sequencer {
                     .or_else(|| self.due.pop_front())
             {
                 self.start(&key);
+            }
+            if !self.answers.is_empty() {
+                continue;
             }
             // Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
             match unconstrained(self.running.next()).poll_unpin(cx) {
@@ -299,6 +311,11 @@ impl Sequencer {
             let is_get = step.merged.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 let bytes = step.merged.action.bytes();
+                if let Some(failure) = self.endings.bar_to(&step.merged.action) {
+                    self.waiting_bytes -= bytes;
+                    step.state = State::Answered(Err(failure));
+                    return self.deliver(key.clone());
+                }
                 if bytes >= CROWDING_BYTES_MIN {
                     self.write_window.expect_long_values();
                 }
@@ -387,6 +404,7 @@ impl Sequencer {
             } else if !step.merged.action.is_get() {
                 lane.last_read = None;
             }
+            let answer = self.endings.settle(&step.merged.action, step.merged.deadline, answer);
             let wait = step.merged.deadline.arrived.elapsed();
             let again = step.merged.share(answer, |tag, operation, answer| {
                 self.service.metrics.record(operation, &answer, wait);

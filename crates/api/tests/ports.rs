@@ -1,7 +1,9 @@
 //! What a healthy ring can't show: reordered answers, failures, and clients that misbehave.
 
 mod common;
+mod framings;
 mod http2;
+mod tries;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

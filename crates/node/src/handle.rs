@@ -137,7 +137,22 @@ impl Inbox {
             ready!(hold.as_mut().poll(cx));
             self.hold = None;
         }
-        ready!(self.commands.poll_recv(cx)).map_or(Poll::Pending, Poll::Ready)
+        while let Some(command) = ready!(self.commands.poll_recv(cx)) {
+            match &command {
+                Command::Call(Request::Write(_), deadline, _)
+                    if Some(deadline.arrived) <= self.board.put_back_at() =>
+                {
+                    command.refuse(Failure::OutcomeUnknown)
+                }
+                _ => return Poll::Ready(command),
+            }
+        }
+        Poll::Pending
+    }
+
+    /// No write that has reached this machine so far is begun. See [`Handle::may_have_forgotten`].
+    pub fn note_put_back(&self) {
+        *self.board.put_back_at.write().expect("nothing panics under this lock") = Some(Moment::now());
     }
 
     pub fn set_ready(&self, ready: bool) {
@@ -213,6 +228,7 @@ impl Handle {
         let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
         let (reply, answer) = oneshot::channel();
         let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
+            _ if changes_something && self.may_have_forgotten(deadline.arrived) => Failure::OutcomeUnknown,
             None => Failure::Overdue,
             Some(command) => match self.commands.try_send(command) {
                 Ok(()) if changes_something => Failure::OutcomeUnknown,
@@ -222,6 +238,17 @@ impl Handle {
             },
         };
         Call { answer, unanswered, expiry: deadline.answer_by, timer: None }
+    }
+
+    /// When the node last found that it may have been put back with its memory.
+    pub fn put_back_at(&self) -> Option<Moment> {
+        self.board.put_back_at()
+    }
+
+    /// Whether a write that arrived then may have been in the snapshot, and so applied in a history that this node
+    /// has forgotten. It must be neither begun nor called "not applied".
+    pub fn may_have_forgotten(&self, arrived: Moment) -> bool {
+        Some(arrived) <= self.put_back_at()
     }
 
     /// What waits to begin, in the node and on the way there.
@@ -443,6 +470,18 @@ mod tests {
         drop(inbox);
         assert_eq!(queued.remove(0).await, Err(Failure::OutcomeUnknown));
         assert_eq!(handle.call(delete()).await, Err(Failure::Stopping));
+    }
+
+    #[tokio::test]
+    async fn a_node_that_was_put_back_takes_no_write_that_came_before() {
+        let (handle, mut inbox) = Handle::new(DEADLINE);
+        let (queued, held) = (handle.call(delete()), Deadline::within(DEADLINE));
+        let _get = handle.call(Request::Get { key: "k".into() });
+        inbox.note_put_back();
+        let held = handle.call_by(delete(), held);
+        let taken = std::future::poll_fn(|cx| inbox.poll_take(cx)).await;
+        assert!(matches!(taken, Command::Call(Request::Get { .. }, ..)) && inbox.commands.is_empty());
+        assert_eq!((queued.await, held.await), (Err(Failure::OutcomeUnknown), Err(Failure::OutcomeUnknown)));
     }
 
     #[test]

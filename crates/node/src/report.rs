@@ -115,6 +115,8 @@ pub(crate) enum Topic {
 pub(crate) struct Board {
     ready: AtomicBool,
     pub has_been_ready: AtomicBool,
+    /// When the node last found that it may have been put back with its memory.
+    pub put_back_at: std::sync::RwLock<Option<crate::Moment>>,
     pub witness_changes: std::sync::atomic::AtomicU64,
     takes_tags: AtomicBool,
     pub is_read_only: AtomicBool,
@@ -131,6 +133,7 @@ impl Board {
         Board {
             ready: false.into(),
             has_been_ready: false.into(),
+            put_back_at: Default::default(),
             witness_changes: Default::default(),
             is_read_only: false.into(),
             started: Instant::now(),
@@ -139,6 +142,10 @@ impl Board {
             takes_tags: false.into(),
             posted: Mutex::new((report, BTreeMap::new())),
         }
+    }
+
+    pub fn put_back_at(&self) -> Option<crate::Moment> {
+        *self.put_back_at.read().expect("nothing panics under this lock")
     }
 
     pub fn is_ready(&self) -> bool {

@@ -127,6 +127,7 @@ impl Runner {
                 }
                 Stop::Duplicate(_) => return Err(Error::Stopped(ended)),
                 Stop::LostTime => {
+                    inbox.note_put_back();
                     tracing::warn!("{ended}; it starts a new run");
                     // Otherwise the next run could not tell how long these have waited.
                     if life.ring_time.is_some() {

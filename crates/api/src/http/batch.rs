@@ -82,7 +82,7 @@ fn weight(value: &[u8]) -> usize {
 
 /// Write many records
 ///
-/// Not atomic: check every outcome. If the request as a whole is refused, nothing was written.
+/// Not atomic: check every outcome. If the request as a whole is refused, this try wrote nothing.
 #[utoipa::path(post, path = "/v1/batch/put", operation_id = "batch_put", tag = "records", request_body = BatchPut,
     responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
 pub(super) async fn put(
@@ -106,7 +106,7 @@ pub(super) async fn put(
 
 /// Delete many records
 ///
-/// Not atomic: check every outcome. If the request as a whole is refused, nothing was deleted.
+/// Not atomic: check every outcome. If the request as a whole is refused, this try deleted nothing.
 #[utoipa::path(post, path = "/v1/batch/delete", operation_id = "batch_delete", tag = "records",
     request_body = BatchDelete,
     responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
@@ -133,7 +133,7 @@ pub(super) async fn delete(
 
 /// Edit many sets and counters
 ///
-/// Not atomic: check every outcome. If the request as a whole is refused, nothing changed.
+/// Not atomic: check every outcome. If the request as a whole is refused, this try changed nothing.
 #[utoipa::path(post, path = "/v1/batch/patch", operation_id = "batch_patch", tag = "records", request_body = BatchPatch,
     responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
 pub(super) async fn patch(
@@ -186,19 +186,18 @@ async fn run(
         let detail = format!("a batch is at most {BATCH_ITEMS_MAX} items; split it up");
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
     }
-    let overloaded = || Refusal::from(Failure::Overloaded).for_all_tries(unseen.contains(&true));
     let mut lease = service.pool.lease();
     if !lease.resize_if_next(actions.len() * BOOKKEEPING_BYTES) {
-        return Err(overloaded());
+        return Err(Failure::Overloaded.into());
     }
     let failed =
         |Refusal(problem)| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
     let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
     let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
-        return Err(overloaded());
+        return Err(Failure::Overloaded.into());
     };
-    let mut sequencer = Sequencer::new(service.clone(), service.pool.clone());
+    let mut sequencer = Sequencer::for_batch(&service);
     for (place, action) in actions.enumerate() {
         match action.and_then(|mut action| Ok(permit.admit(&mut action).map(|()| action)?)) {
             Ok(action) => sequencer.submit((0, place as u32), action, deadline),
@@ -208,8 +207,8 @@ async fn run(
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
-        results[place as usize] =
-            outcome(answer).unwrap_or_else(|it| failed(it.for_all_tries(may_be_unseen)));
+        results[place as usize] = outcome(answer)
+            .unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries(&service.node) } else { it }));
         // One slow item must not keep the whole batch's room.
         drop(room.split(1));
         left -= 1;

@@ -43,7 +43,8 @@ pub(super) struct Fence {
 pub(super) struct Clock {
     /// The latest first.
     eras: Mutex<VecDeque<Era>>,
-    run: u64,
+    first_run: u64,
+    put_back_at: Box<dyn Fn() -> Option<Moment> + Send + Sync>,
     has_been_ready: Box<dyn Fn() -> bool + Send + Sync>,
     origin: Moment,
     /// The fence, in milliseconds, and the ID of each write that has come. Those with the earliest fences make room.
@@ -51,15 +52,25 @@ pub(super) struct Clock {
 }
 
 impl Clock {
-    pub fn new(has_been_ready: impl Fn() -> bool + Send + Sync + 'static) -> Clock {
+    pub fn new(
+        has_been_ready: impl Fn() -> bool + Send + Sync + 'static,
+        put_back_at: impl Fn() -> Option<Moment> + Send + Sync + 'static,
+    ) -> Clock {
         let has_been_ready = Box::new(has_been_ready);
         Clock {
             eras: Mutex::new([Era::default()].into()),
-            run: fastrand::u64(..),
+            first_run: fastrand::u64(..),
+            put_back_at: Box::new(put_back_at),
             has_been_ready,
             origin: Moment::now(),
             writes: Mutex::default(),
         }
+    }
+
+    /// The writes' IDs go back with the memory, so the fences that they back must end. So does a random generator's
+    /// state, which would name each return to one snapshot alike.
+    fn run(&self) -> u64 {
+        self.first_run ^ ((self.put_back_at)().unwrap_or_default() - Moment::default()).as_nanos() as u64
     }
 
     fn leap(&self) -> Duration {
@@ -73,7 +84,7 @@ impl Clock {
             eras.truncate(ERAS_KEPT - 1);
             eras.push_front(Era { began: now, leaps: last.leaps + FIRST_LEAP, witness_changes });
         }
-        let reading = Reading { run: self.run, time: now + self.leap() + eras[0].leaps }.to_string();
+        let reading = Reading { run: self.run(), time: now + self.leap() + eras[0].leaps }.to_string();
         headers.insert(CLOCK_HEADER, reading.try_into().expect("a reading is printable"));
         headers.insert(DEADLINE_HEADER, HeaderValue::from(deadline.as_millis() as u64));
     }
@@ -121,7 +132,7 @@ impl Clock {
         let readings = readings.map_err(|_| {
             Refusal::bad_request(format!("{UNTIL_HEADER} takes times in the form of {CLOCK_HEADER}"))
         })?;
-        let own = readings.iter().filter(|reading| reading.run == self.run).map(|reading| reading.time);
+        let own = readings.iter().filter(|reading| reading.run == self.run()).map(|reading| reading.time);
         let time = own.min().and_then(|time| time.checked_sub(self.leap())).ok_or(Failure::Overdue)?;
         let eras = self.eras.lock().unwrap_or_else(PoisonError::into_inner);
         // One that was void when it was made is a little before its reading.
@@ -141,7 +152,7 @@ mod tests {
     use super::*;
 
     fn is_taken(clock: &Clock, millis: u64, id: &str) -> bool {
-        let until = Reading { run: clock.run, time: Duration::from_millis(millis) }.to_string();
+        let until = Reading { run: clock.run(), time: Duration::from_millis(millis) }.to_string();
         let headers = [(UNTIL_HEADER, &*until), (WRITE_ID_HEADER, id)];
         let headers = headers.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
         clock.refuse_second_copy(&HeaderMap::from_iter(headers)).is_ok()
@@ -149,7 +160,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fence_keeps_its_time_and_shows_whether_it_is_older_than_a_peers_restart() {
-        let (clock, second) = (Clock::new(|| true), Duration::from_secs(1));
+        let (clock, second) = (Clock::new(|| true, || None), Duration::from_secs(1));
         let mut fences = Vec::new();
         for witness_changes in [0, 1, 1, 2] {
             tokio::time::advance(second).await;
@@ -168,7 +179,7 @@ mod tests {
     #[test]
     fn a_fence_from_before_the_node_was_ready_is_void_afterwards() {
         static IS_READY: AtomicBool = AtomicBool::new(false);
-        let clock = Clock::new(|| IS_READY.load(Ordering::Relaxed));
+        let clock = Clock::new(|| IS_READY.load(Ordering::Relaxed), || None);
         let fence = || {
             let mut told = HeaderMap::new();
             clock.tell(Duration::ZERO, 0, &mut told);
@@ -186,7 +197,7 @@ mod tests {
 
     #[test]
     fn no_write_is_taken_up_twice_however_many_come_between() {
-        let clock = Clock::new(|| false);
+        let clock = Clock::new(|| false, || None);
         let is_nth_taken = |nth: u64| is_taken(&clock, nth / 8, &format!("{nth:x}"));
         let all = 0..WRITES_KEPT as u64 + 10;
         let is_far_one_taken = || is_taken(&clock, 600_000, "a");
@@ -199,7 +210,7 @@ mod tests {
 
     #[test]
     fn writes_with_far_fences_leave_room_for_others() {
-        let clock = Clock::new(|| false);
+        let clock = Clock::new(|| false, || None);
         for (millis, room, nearer) in [(600_000, WRITES_KEPT / 4, 30_000), (40_000, WRITES_KEPT / 2, 10_000)]
         {
             // As they would stand after a client had sent so many.

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use super::inbound::Inbound;
 use super::refusal::Refusal;
-use super::tries::{self, Tries};
+use super::tries::{self, Past, Tries};
 use super::{Port, keys, receipts, site, token};
 use crate::arrival::Dated;
 use crate::listener::Activity;
@@ -55,12 +55,18 @@ pub(super) async fn handle(
 ) -> Response {
     let wants_clock = request.headers().contains_key(UNTIL_HEADER) || request.uri().path() == "/healthz";
     let lineage = request.headers().get(LINEAGE_HEADER).cloned();
-    let receipt = receipts::Wanted::by(&request);
+    let (receipt, version) = (receipts::Wanted::by(&request), request.version());
     let is_keyed = request.headers().contains_key(IDEMPOTENCY_KEY_HEADER);
-    let may_be_unseen = !request.method().is_safe() && tries::may_be_unseen(request.headers());
-    let passed = pass(port, caller, lease, request, had_fragment).await;
+    let mut past = (right_needed(request.method(), request.uri().path()) == Right::Write).then(|| {
+        let arrived = request.body().date_of_headers(&caller.arrival);
+        Past::of(request.headers(), writes_many(request.uri().path()), arrived)
+    });
+    let passed = pass(port, caller, lease, request, had_fragment, past.as_mut()).await;
     let is_refused = passed.as_ref().map_or_else(|Refusal(it)| it.status, |it| it.status().as_u16()) == 503;
-    let mut response = passed.unwrap_or_else(|refusal| refusal.for_all_tries(may_be_unseen).into_response());
+    let mut response = passed.unwrap_or_else(|refusal| match past {
+        Some(past) => past.judge(refusal, &port.service.node).into_response(),
+        None => refusal.into_response(),
+    });
     if (wants_clock || is_keyed) && port.service.node.takes_tags() {
         tries::tell_life(response.headers_mut());
     }
@@ -77,7 +83,10 @@ pub(super) async fn handle(
     // A connection that has fallen behind begins no more writes, so its client should start afresh.
     let is_behind = is_refused && caller.arrival.behind_since().is_some();
     // A value with no length must not be read as requests.
-    if is_behind || had_fragment || response.status() == StatusCode::LENGTH_REQUIRED {
+    if is_behind
+        || had_fragment
+        || response.status() == StatusCode::LENGTH_REQUIRED && version < Version::HTTP_2
+    {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     for (name, value) in &SAFE_HEADERS {
@@ -95,6 +104,7 @@ async fn pass(
     mut lease: Lease,
     request: Request<Inbound>,
     had_fragment: bool,
+    past: Option<&mut Past>,
 ) -> Result<Response, Refusal> {
     let (head, body) = request.into_parts();
     refuse_unclear_host(&head)?;
@@ -120,8 +130,8 @@ async fn pass(
     // After the body, or the connection would close. Before any refusal that another copy of the write might not meet.
     first_copy?;
     let (body, arrived) = read_whole?;
-    if body.is_empty() {
-        refuse_put_with_no_length(&head)?;
+    if let Some(past) = past {
+        past.body = Some(body.clone());
     }
     receipts::refuse_altered(&head, &body)?;
     // A read that is late undoes nothing, so its time starts now.
@@ -181,7 +191,8 @@ fn host_of(head: &Parts) -> Option<&[u8]> {
     authority.map(|it| it.as_str().as_bytes()).or_else(|| Some(head.headers.get(header::HOST)?.as_bytes()))
 }
 
-/// HTTP gives such a put an empty value, but its sender may only have forgotten the length, or the value.
+/// HTTP/1.1 gives such a put an empty value, but its sender may only have forgotten the length, or the value. In
+/// HTTP/2, a proxy may end the stream of an upload that broke off as if it were whole.
 fn refuse_put_with_no_length(head: &Parts) -> Result<(), Refusal> {
     let has_length =
         [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
@@ -205,15 +216,12 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
             "If-Match and If-None-Match are for one key; give each item of a batch its if_version or if_absent",
         ));
     }
-    let is_for_many = matches!(head.uri.path(), "/v1/batch/put" | "/v1/batch/delete" | "/v1/batch/patch");
-    if is_for_many && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
+    if writes_many(head.uri.path()) && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
         return Err(Refusal::bad_request(
             "Idempotency-Key is for one key; give each item of a batch its idempotency_key",
         ));
     }
-    if head.version < Version::HTTP_2 {
-        refuse_put_with_no_length(head)?;
-    }
+    refuse_put_with_no_length(head)?;
     // A request meant for the key `a?b` would reach `a`.
     if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with(keys::PATH)) {
         return Err(Refusal::bad_request("this request takes no query; write a ? in a key as %3F"));
@@ -251,8 +259,11 @@ async fn route(port: &Port, call: &Call, head: &Parts, body: &Bytes) -> Result<R
     request.extensions_mut().insert(call.deadline);
     request.extensions_mut().insert(call.permit.clone());
     request.extensions_mut().insert(call.tries);
-    let Ok(response) = Box::pin(port.router.call(request)).await;
-    Ok(response)
+    let Ok(mut response) = Box::pin(port.router.call(request)).await;
+    match response.extensions_mut().remove() {
+        Some(refusal) if response.status().is_server_error() => Err(refusal),
+        _ => Ok(response),
+    }
 }
 
 async fn read(
@@ -314,6 +325,10 @@ impl AsRef<[u8]> for Leased {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
+}
+
+fn writes_many(path: &str) -> bool {
+    matches!(path, "/v1/batch/put" | "/v1/batch/delete" | "/v1/batch/patch")
 }
 
 fn right_needed(method: &Method, path: &str) -> Right {

@@ -103,8 +103,8 @@ impl Port {
             .layer(axum::extract::DefaultBodyLimit::disable())
             .with_state(service.clone());
         let name = addr.rsplit_once(':').map_or(addr, |(name, _)| name).to_owned();
-        let node = service.node.clone();
-        let clock = fence::Clock::new(move || node.has_been_ready());
+        let (node, same_node) = (service.node.clone(), service.node.clone());
+        let clock = fence::Clock::new(move || node.has_been_ready(), move || same_node.put_back_at());
         Arc::new(Port {
             service,
             router: TowerToHyperService::new(router),

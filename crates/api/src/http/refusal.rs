@@ -17,6 +17,7 @@ pub(super) const MEDIA_TYPE: &str = "application/problem+json";
 const DETAIL_MAX: usize = 400;
 
 /// A [`Problem`] on its way to being the reply.
+#[derive(Clone)]
 pub(super) struct Refusal(pub Problem);
 
 impl Refusal {
@@ -104,7 +105,9 @@ impl From<PathRejection> for Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self.0)).into_response();
+        let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(&self.0)).into_response();
+        // The guard has the last word on a handler's refusal.
+        response.extensions_mut().insert(self);
         let (name, value) = match status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer realm=\"ringkeep\""),
             StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),

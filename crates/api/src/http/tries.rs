@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use ringkeep_core::{TAG_LIFE, Tag, Write, least_elsewhere};
+use bytes::Bytes;
+use ringkeep_core::{Failure, TAG_LIFE, Tag, Write, least_elsewhere};
 use ringkeep_json::tries::{
-    FIRST_TRY_HEADER, IDEMPOTENCY_HEADER, IDEMPOTENCY_KEY_HEADER, IDEMPOTENCY_KEY_LEN_MAX,
+    FIRST_TRY_HEADER, IDEMPOTENCY_HEADER, IDEMPOTENCY_KEY_HEADER, IDEMPOTENCY_KEY_LEN_MAX, NO_TRAILS,
 };
-use ringkeep_node::{Deadline, Moment};
+use ringkeep_node::{Deadline, Handle, Moment};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::refusal::Refusal;
 
@@ -62,9 +65,45 @@ pub(super) fn name_in(headers: &HeaderMap) -> Result<Option<&[u8]>, Refusal> {
     }
 }
 
-/// The same as [`Tries::may_be_unseen`], of a request for one key.
-pub(super) fn may_be_unseen(headers: &HeaderMap) -> bool {
-    headers.contains_key(IDEMPOTENCY_KEY_HEADER) && !headers.contains_key(FIRST_TRY_HEADER)
+/// What decides between "not applied" and "unknown", if a write is refused as a whole.
+pub(super) struct Past {
+    arrived: Moment,
+    is_tracked: bool,
+    has_key: bool,
+    is_batch: bool,
+    /// Once it has been read.
+    pub body: Option<Bytes>,
+}
+
+impl Past {
+    pub fn of(headers: &HeaderMap, is_batch: bool, arrived: Moment) -> Past {
+        let [is_tracked, has_key] =
+            [FIRST_TRY_HEADER, IDEMPOTENCY_KEY_HEADER].map(|it| headers.contains_key(it));
+        Past { arrived, is_tracked, has_key, is_batch, body: None }
+    }
+
+    pub fn judge(self, refusal: Refusal, node: &Handle) -> Refusal {
+        let batch_has_keys = || self.body.as_deref().map_or(node.takes_tags(), has_keyed_items);
+        let may_be_unseen = || !self.is_tracked && (self.has_key || self.is_batch && batch_has_keys());
+        match refusal.says_not_applied(node) {
+            true if node.may_have_forgotten(self.arrived) => Failure::OutcomeUnknown.into(),
+            true if may_be_unseen() => refusal.for_all_tries(node),
+            _ => refusal,
+        }
+    }
+}
+
+fn has_keyed_items(body: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Item {
+        idempotency_key: Option<IgnoredAny>,
+    }
+    #[derive(Deserialize)]
+    struct Batch {
+        records: Vec<Item>,
+    }
+    serde_json::from_slice(body)
+        .is_ok_and(|Batch { records }| records.iter().any(|it| it.idempotency_key.is_some()))
 }
 
 pub(super) fn tell_life(headers: &mut HeaderMap) {
@@ -72,9 +111,14 @@ pub(super) fn tell_life(headers: &mut HeaderMap) {
 }
 
 impl Refusal {
+    /// Where the ring takes keys, another owner or entry node may have taken one that is refused here.
+    fn says_not_applied(&self, node: &Handle) -> bool {
+        self.0.status == StatusCode::SERVICE_UNAVAILABLE || self.0.code == NO_TRAILS && node.takes_tags()
+    }
+
     /// A proxy may have made an earlier try, so "not applied" could be untrue of the write.
-    pub(super) fn for_all_tries(self, may_be_unseen: bool) -> Refusal {
-        if !may_be_unseen || self.0.status != StatusCode::SERVICE_UNAVAILABLE {
+    pub(super) fn for_all_tries(self, node: &Handle) -> Refusal {
+        if !self.says_not_applied(node) {
             return self;
         }
         let detail =

@@ -11,7 +11,7 @@ use ringkeep_api::{Args, Server, StartError};
 use ringkeep_core::{
     Answer, Boot, Change, Failure, Id, Page, Record, Request, Response, Version, Write, Written,
 };
-use ringkeep_node::{Command, Handle};
+use ringkeep_node::{Command, Handle, Inbox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -23,7 +23,8 @@ struct Flags {
     ports: Args,
 }
 
-/// Keys that start with `refused` or `unknown` fail that way. For those with `far`, a long old value comes too late.
+/// Keys that start with `refused` or `unknown` fail that way, as do puts of those words.
+/// For those with `far`, a long old value comes too late.
 /// A write to one with `unheard` is applied, and its answer is lost.
 #[derive(Default)]
 pub struct Archive {
@@ -54,6 +55,12 @@ impl Archive {
         match request {
             _ if request.key().is_some_and(|key| key.starts_with(b"refused")) => Err(Failure::Unavailable),
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
+            Request::Write(Write { change: Change::Put(value), .. }) if value == "refused" => {
+                Err(Failure::Overloaded)
+            }
+            Request::Write(Write { change: Change::Put(value), .. }) if value == "unknown" => {
+                Err(Failure::OutcomeUnknown)
+            }
             Request::Measure { key } => Ok(match self.records.get(&Id::of_key(&key)) {
                 Some(long) if !long.is_short() => {
                     Response::Long { version: long.version, len: long.value.len() }
@@ -115,6 +122,8 @@ pub struct Ports {
     pub resp: SocketAddr,
     pub archive: Arc<Mutex<Archive>>,
     #[allow(dead_code, reason = "not every test's binary uses it")]
+    pub inbox: Arc<Mutex<Inbox>>,
+    #[allow(dead_code, reason = "not every test's binary uses it")]
     pub reload: Box<dyn Fn() -> Result<(), StartError> + Send + Sync>,
 }
 
@@ -122,18 +131,21 @@ pub struct Ports {
 pub fn start(flags: &[&str]) -> Ports {
     let always = ["test", "--http", "127.0.0.1:0", "--resp", "127.0.0.1:0"];
     let server = Server::bind(&Flags::parse_from(always.iter().chain(flags)).ports).unwrap();
+    let (node, inbox) = Handle::new(Duration::from_secs(10));
     let ports = Ports {
+        inbox: Arc::new(Mutex::new(inbox)),
         http: server.http_addr().unwrap(),
         resp: server.resp_addr().unwrap(),
         archive: Arc::default(),
         reload: Box::new(server.reloader()),
     };
-    let (node, mut inbox) = Handle::new(Duration::from_secs(10));
     tokio::spawn(server.serve(node, std::future::pending()));
-    let archive = ports.archive.clone();
+    let (archive, inbox) = (ports.archive.clone(), ports.inbox.clone());
     tokio::spawn(async move {
         let mut random = fastrand::Rng::with_seed(1);
-        while let Some(Command::Call(request, _, reply)) = inbox.commands.recv().await {
+        while let Some(Command::Call(request, _, reply)) =
+            std::future::poll_fn(|cx| inbox.lock().unwrap().commands.poll_recv(cx)).await
+        {
             if let Request::Get { key }
             | Request::Measure { key }
             | Request::Write(Write { key, .. })

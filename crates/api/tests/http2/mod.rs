@@ -14,6 +14,7 @@ const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const NO_WINDOW: &[u8] = &[0, 4, 0, 0, 0, 0];
@@ -38,8 +39,25 @@ fn head(stream: u32, flags: u8, method: &str, key: &str) -> Vec<u8> {
     head_with(stream, flags, method, key, &[(":authority", "localhost")])
 }
 
-fn put(stream: u32, key: &str) -> Vec<u8> {
-    [head(stream, 0, "PUT", key), frame(DATA, END_STREAM, stream, b"v")].concat()
+fn put_head(stream: u32, key: &str, len: &str) -> Vec<u8> {
+    head_with(stream, 0, "PUT", key, &[(":authority", "localhost"), ("content-length", len)])
+}
+
+pub fn opening(settings: &[u8]) -> Vec<u8> {
+    [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(SETTINGS, 0, 0, &[NO_TABLE, settings].concat())]
+        .concat()
+}
+
+pub fn ping() -> Vec<u8> {
+    frame(PING, 0, 0, &[0; 8])
+}
+
+pub fn delete(stream: u32, key: &str) -> Vec<u8> {
+    head(stream, END_STREAM, "DELETE", key)
+}
+
+pub fn put(stream: u32, key: &str) -> Vec<u8> {
+    [put_head(stream, key, "1"), frame(DATA, END_STREAM, stream, b"v")].concat()
 }
 
 struct Raw {
@@ -53,8 +71,7 @@ impl Raw {
         let writer = TcpStream::connect(ports.http).await.unwrap().into_std().unwrap();
         writer.set_nodelay(true).unwrap();
         let mut raw = Raw { reader: TcpStream::from_std(writer.try_clone().unwrap()).unwrap(), writer };
-        let settings = frame(SETTINGS, 0, 0, &[NO_TABLE, settings].concat());
-        raw.send([b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), settings]);
+        raw.send([opening(settings)]);
         sleep(Duration::from_millis(50)).await;
         raw
     }
@@ -97,6 +114,7 @@ async fn thousands_of_streams_and_the_longest_value_pass_on_one_connection() {
     tokio::spawn(driver);
     let exchange = async |method: &str, key: usize, body: Bytes| {
         let request = hyper::Request::builder().method(method).uri(format!("http://localhost/v1/keys/{key}"));
+        let request = request.header("content-length", body.len());
         let mut sender = sender.clone().ready().await.unwrap();
         let (reply, mut stream) = sender.send_request(request.body(()).unwrap(), body.is_empty()).unwrap();
         let _ = stream.send_data(body, true);
@@ -121,10 +139,10 @@ async fn thousands_of_streams_and_the_longest_value_pass_on_one_connection() {
 async fn no_write_that_waited_through_a_pause_is_begun_whatever_follows_it() {
     let ports = start(&[]);
     let mut raw = Raw::open(&ports, &[]).await;
-    raw.send([head(1, 0, "PUT", "body-waited")]);
+    raw.send([put_head(1, "body-waited", "1")]);
     sleep(Duration::from_millis(50)).await;
     raw.send([frame(DATA, END_STREAM, 1, b"v"), put(3, "k"), head(5, END_STREAM, "DELETE", "k")]);
-    raw.send([head(7, 0, "PUT", "head-waited"), head(9, END_STREAM, "GET", "k")]);
+    raw.send([put_head(7, "head-waited", "1"), head(9, END_STREAM, "GET", "k")]);
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(10)).await;
     tokio::time::resume();
@@ -141,7 +159,7 @@ async fn a_value_that_is_cut_off_is_not_saved() {
     for is_heard_first in [false, true] {
         let mut raw = Raw::open(&ports, &[]).await;
         raw.send(
-            [1, 3, 5].map(|stream| [head(stream, 0, "PUT", "k"), frame(DATA, 0, stream, b"half")].concat()),
+            [1, 3, 5].map(|stream| [put_head(stream, "k", "4"), frame(DATA, 0, stream, b"half")].concat()),
         );
         if is_heard_first {
             sleep(Duration::from_millis(50)).await;
@@ -157,6 +175,16 @@ async fn a_value_that_is_cut_off_is_not_saved() {
         sleep(Duration::from_millis(50)).await;
     }
     assert_eq!(ports.archive.lock().unwrap().calls, 0);
+}
+
+#[tokio::test]
+async fn an_upload_that_a_proxy_ends_for_a_client_that_has_gone_is_not_saved() {
+    let ports = start(&[]);
+    let mut raw = Raw::open(&ports, &[]).await;
+    raw.send([head(1, 0, "PUT", "k"), frame(DATA, 0, 1, b"half"), frame(DATA, END_STREAM, 1, b"")]);
+    assert_eq!(raw.outcomes(1).await, [411]);
+    raw.send([put(3, "k")]);
+    assert_eq!(raw.outcomes(1).await, [201]);
 }
 
 #[tokio::test]
@@ -199,7 +227,7 @@ async fn streams_past_the_ports_room_are_refused_and_a_new_connection_is_still_s
     let (ports, mut hogs) = (start(&[]), Vec::new());
     for _ in 0..3 {
         let mut raw = Raw::open(&ports, &[]).await;
-        let heads: Vec<u8> = (0..2000).flat_map(|n| head(2 * n + 1, 0, "PUT", "k")).collect();
+        let heads: Vec<u8> = (0..2000).flat_map(|n| put_head(2 * n + 1, "k", "100000")).collect();
         raw.reader.write_all(&heads).await.unwrap();
         raw.send([head(4001, END_STREAM, "GET", "k")]);
         hogs.push((raw.outcomes(1).await[0], raw));
