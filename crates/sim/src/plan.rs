@@ -126,6 +126,9 @@ pub struct Plan {
     pub trails_after: Option<Micros>,
     /// Those of the change feed. They begin with the faults.
     pub followers: Vec<Habits>,
+    /// The share of writes that have idempotency keys.
+    pub keyed_percent: u8,
+    pub has_edits: bool,
 }
 
 impl Plan {
@@ -178,6 +181,8 @@ impl Plan {
             is_crushed: false,
             trails_after: None,
             followers: Vec::new(),
+            keyed_percent: 0,
+            has_edits: false,
             lingers: rng.u8(..8) == 0,
             is_ruinous: rng.u8(..4) == 0,
         };
@@ -199,9 +204,10 @@ impl Plan {
         if plan.value_len_max > 0 {
             plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));
         }
-        // From a copy, so that the rest of a seed's story is the same with trails and without.
-        plan.draw_trails(&mut rng.clone());
-        plan.settings.hidden_share = pick(&mut rng.clone().fork(), &[0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.6, 1.0]);
+        // From a stream of its own, so that the rest of a seed's story is the same with trails and without.
+        plan.draw_trails(&mut rng.fork());
+        plan.settings.hidden_share = pick(rng, &[0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.6, 1.0]);
+        (plan.keyed_percent, plan.has_edits) = (pick(rng, &[0, 0, 30, 90]), rng.u8(..3) == 0);
         plan
     }
 
@@ -256,4 +262,13 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
         names_hosts: rng.u8(..3) > 0,
         ..Settings::default()
     }
+}
+
+#[test]
+fn hidden_nodes_keys_lanes_and_edits_meet_in_every_way() {
+    let mix = |seed| {
+        let plan = Plan::draw(&mut fastrand::Rng::with_seed(seed), FaultKind::all());
+        (plan.settings.hidden_share > 0.0, plan.keyed_percent, plan.settings.tuning.lanes > 0, plan.has_edits)
+    };
+    assert_eq!(std::collections::BTreeSet::from_iter((0..2000).map(mix)).len(), 2 * 3 * 2 * 2);
 }

@@ -160,9 +160,9 @@ impl Story {
         ring.clients.value_len_max = plan.value_len_max;
         // A key's life is timed by clocks that are taken to be within a twelfth.
         if !plan.faults.contains(&FaultKind::Clock) {
-            ring.give_writes_keys([0, 0, 30, 90][ring.world.rng.clone().usize(..4)]);
+            ring.give_writes_keys(plan.keyed_percent);
         }
-        if ring.world.rng.clone().fork().u8(..3) == 0 {
+        if plan.has_edits {
             ring.begin_edits();
         }
         if plan.rough_start {

@@ -58,8 +58,6 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
     tuning.batch_gets_min = pick(rng, &[1, 1, 2, usize::MAX]);
     tuning.loose_life = Duration::from_secs(pick(rng, &[1, 30]));
     tuning.cache_life = Duration::from_secs(pick(rng, &[0, 10, 40, 86_000]));
-    // From a copy, so that a seed draws all else as it did before there were lanes.
-    let rng = &mut rng.clone().fork();
     (tuning.lanes, tuning.lanes_open_at) = (pick(rng, &[0, 0, 2, 7]), pick(rng, &[0, 1, 4]));
     tuning
 }
