@@ -60,18 +60,26 @@ def apply(db: sqlite3.Connection, prefix: str, reply: dict[str, Any]) -> None:
         db.execute("REPLACE INTO cursors VALUES (?, ?)", (prefix, reply["cursor"]))
 
 
+class NoRedirects(urllib.request.HTTPRedirectHandler):
+    """Python would follow one with a GET that has no cursor, and so skip every change up to now."""
+
+    def redirect_request(self, *_: object, **__: object) -> None:
+        return None
+
+
 def ask(nodes: list[str], body: dict[str, object]) -> Any:
     """Stays with one node for as long as it answers, since that node has the next changes ready."""
     headers = {"Content-Type": "application/json"}
     if token := os.environ.get("RINGKEEP_TOKEN"):
         headers["Authorization"] = f"Bearer {token}"
+    opener = urllib.request.build_opener(NoRedirects)
     while True:
         request = urllib.request.Request(f"{nodes[0]}/v1/changes", json.dumps(body).encode(), headers)
         try:
-            with urllib.request.urlopen(request, timeout=2 * WAIT_SECONDS) as response:
+            with opener.open(request, timeout=2 * WAIT_SECONDS) as response:
                 return json.load(response)
         except (OSError, http.client.HTTPException, ValueError) as error:
-            if isinstance(error, urllib.error.HTTPError) and error.code < 500 and error.code != 429:
+            if isinstance(error, urllib.error.HTTPError) and 400 <= error.code < 500 and error.code != 429:
                 sys.exit(f"{nodes[0]} refused: {error.read()!r}")
             print(f"{nodes[0]}: {error!r}", file=sys.stderr)
         nodes.append(nodes.pop(0))
@@ -79,12 +87,19 @@ def ask(nodes: list[str], body: dict[str, object]) -> Any:
 
 
 def follow(db: sqlite3.Connection, prefix: str, nodes: list[str]) -> None:
+    turn_at, was_lagging = 0.0, False
     while True:
         saved = db.execute("SELECT cursor FROM cursors WHERE prefix = ?", (prefix,)).fetchone()
         cursor = saved[0] if saved else "all"
         # Each cursor is saved together with its changes, so it is always that of the last reply applied.
         reply = ask(nodes, {"cursor": cursor, "continues": True, "prefix": prefix, "wait": WAIT_SECONDS})
         apply(db, prefix, reply)
+        # A node that is cut off still answers, so another may have what lags.
+        if reply["lagging"] and (not was_lagging or time.monotonic() >= turn_at):
+            print(f"{nodes[0]}: some changes are held up", file=sys.stderr)
+            nodes.append(nodes.pop(0))
+            turn_at = time.monotonic() + WAIT_SECONDS
+        was_lagging = bool(reply["lagging"])
 
 
 def find(db: sqlite3.Connection, words: list[str]) -> None:

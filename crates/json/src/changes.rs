@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use ringkeep_core::{Cursor, FeedRefusal, FeedStart, Span, codec};
+use ringkeep_core::{Cursor, FeedRefusal, FeedStart, Span, Tick, codec};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -63,6 +63,9 @@ pub struct Changes {
     /// Spans whose changes can't be told, as after a recovery. `changes` has all of their records, so drop the keys
     /// whose IDs lie in these before applying it.
     pub reread: Vec<IdSpan>,
+    /// With `reread`: deletions up to this time, in RFC 3339, may be left out of those spans.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forgotten_until: Option<String>,
     /// But for what lags, the follower now has every change that was acknowledged before its last request without
     /// `continues`. A busy ring may never give an empty reply, but it comes to say this.
     pub caught_up: bool,
@@ -99,11 +102,9 @@ pub struct Change {
 impl Change {
     pub fn new(record: ringkeep_core::Record, has_value: bool) -> Change {
         let (trail, deleted) = (record.trail.as_deref(), record.is_grave());
-        let time =
-            trail.and_then(|trail| trail.time()).map(|time| Duration::from_micros(time.0).min(TIME_MAX));
         Change {
             version: record.version.to_string(),
-            time: time.map(|time| humantime::format_rfc3339_millis(UNIX_EPOCH + time).to_string()),
+            time: trail.and_then(|trail| trail.time()).map(time_text),
             writer: trail.and_then(|trail| trail.writer.as_deref()).map(String::from),
             revision: trail.map_or(0, |trail| trail.earlier_changes).saturating_add(1),
             value: (has_value && !deleted).then(|| crate::Value::of(&record)),
@@ -129,6 +130,10 @@ impl From<Span> for IdSpan {
     fn from(span: Span) -> IdSpan {
         IdSpan { first: RingId(span.first), last: RingId(span.last) }
     }
+}
+
+pub fn time_text(time: Tick) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0).min(TIME_MAX)).to_string()
 }
 
 pub fn cursor_text(cursor: &Cursor) -> String {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use ringkeep_core::{FeedRefusal, FeedStart, Follow, Interest, KEY_LEN_MAX, Request};
 use ringkeep_json::{
     Blob, CHANGES_LIMIT_MAX, CHANGES_WAIT_MAX, Change, Changes, ChangesQuery, ChangesRequest, IdSpan,
-    cursor_text, parse_cursor,
+    cursor_text, parse_cursor, time_text,
 };
 use ringkeep_node::{Deadline, Moment};
 
@@ -91,7 +91,8 @@ async fn follow(
         let (request, asked_at) =
             (Request::Follow(Follow { start, interest: interest.clone(), limit, continues }), Moment::now());
         let found: Result<ringkeep_core::Changes, _> = expect(service.node.call_by(request, deadline).await)?;
-        let ringkeep_core::Changes { records, reread, lagging, is_caught_up, cursor } = found?;
+        let ringkeep_core::Changes { records, reread, forgotten_until, lagging, is_caught_up, cursor } =
+            found?;
         // Its token may have been withdrawn, which the next request will show.
         let must_return = !std::sync::Arc::ptr_eq(&tokens, &service.credentials.get());
         if !records.is_empty() || !reread.is_empty() || must_return || Moment::now() >= until {
@@ -99,6 +100,7 @@ async fn follow(
                 changes: records.into_iter().map(|record| Change::new(record, values)).collect(),
                 cursor: cursor_text(&cursor),
                 lagging: lagging.into_iter().map(IdSpan::from).collect(),
+                forgotten_until: (!reread.is_empty()).then(|| time_text(forgotten_until)),
                 reread: reread.into_iter().map(IdSpan::from).collect(),
                 caught_up: is_caught_up,
             });

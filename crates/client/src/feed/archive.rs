@@ -211,6 +211,18 @@ impl Segment {
     }
 }
 
+fn scan<'a>(
+    mut segments: impl Iterator<Item = &'a Segment>,
+    mut visit: impl FnMut(Line),
+) -> anyhow::Result<()> {
+    segments.try_for_each(|segment| {
+        segment.scan(|_, line| {
+            visit(line);
+            Ok(())
+        })
+    })
+}
+
 /// The archive as it was when it was opened, whether or not `follow` goes on.
 pub struct Reader {
     pub place: Place,
@@ -235,15 +247,8 @@ impl Reader {
     }
 
     /// Visits the changes from a time on, and some earlier ones.
-    pub fn scan_since(&self, time: SystemTime, mut visit: impl FnMut(Line)) -> anyhow::Result<()> {
-        let mut segments =
-            self.segments.iter().filter(|it| it.index().is_none_or(|index| index.reaches(time)));
-        segments.try_for_each(|segment| {
-            segment.scan(|_, line| {
-                visit(line);
-                Ok(())
-            })
-        })
+    pub fn scan_since(&self, time: SystemTime, visit: impl FnMut(Line)) -> anyhow::Result<()> {
+        scan(self.segments.iter().filter(|it| it.index().is_none_or(|index| index.reaches(time))), visit)
     }
 
     /// Visits the rereads and the changes of some keys, in order, among a few of other keys.
@@ -266,8 +271,25 @@ impl Reader {
         Ok(())
     }
 
+    pub fn has_its_first_file(&self) -> bool {
+        self.segments.first().is_none_or(|oldest| oldest.number == 1)
+    }
+
+    pub fn scan_oldest_file(&self, visit: impl FnMut(Line)) -> anyhow::Result<()> {
+        scan(self.segments.iter().take(1), visit)
+    }
+
+    fn segment_of(&self, spot: Spot) -> anyhow::Result<&Segment> {
+        self.segments.iter().find(|it| it.number == spot.segment).context("no such file")
+    }
+
+    /// A line is no newer than its file.
+    pub fn written_by(&self, spot: Spot) -> anyhow::Result<SystemTime> {
+        Ok(fs::metadata(&self.segment_of(spot)?.path)?.modified()?)
+    }
+
     pub fn line_at(&self, spot: Spot) -> anyhow::Result<Line> {
-        let segment = self.segments.iter().find(|it| it.number == spot.segment).context("no such file")?;
+        let segment = self.segment_of(spot)?;
         segment.line_at(&mut segment.open()?, spot.offset)
     }
 }

@@ -8,7 +8,8 @@ use anyhow::ensure;
 use ringkeep_json::{Blob, CURSOR_ALL, Changes, ChangesRequest};
 
 use super::archive::{Place, Writer};
-use super::{Line, TROUBLE_INTERVAL, describe_lag, next_changes};
+use super::source::Source;
+use super::{Line, TROUBLE_INTERVAL, describe_lag};
 use crate::backup::prefix_parser;
 use crate::http::Client;
 use crate::retry::Interrupts;
@@ -62,6 +63,7 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         (prefix, cursor) = (kept.clone(), Some(saved.clone()));
     }
     let (mut has_begun, mut complain_at, mut is_lagging) = (false, Instant::now(), false);
+    let mut source = Source::new(&client);
     loop {
         let wait = (has_begun && !args.once).then_some(WAIT_SECONDS);
         let request = ChangesRequest {
@@ -74,10 +76,10 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         };
         // A wrong address should show at once.
         let patience = if has_begun && !args.once { Duration::MAX } else { client.timeout() };
-        let reply = next_changes(&client, request, patience).await?;
+        let (mut reply, mut lines) = (source.next(request, patience).await?, Vec::new());
         let is_last = args.once && reply.caught_up;
-        let (Changes { changes, cursor: next, lagging, reread, .. }, mut lines) = (reply, Vec::new());
-        Line::all_of(changes, reread).for_each(|line| line.write(&mut lines));
+        Line::take_from(&mut reply).for_each(|line| line.write(&mut lines));
+        let Changes { cursor: next, lagging, .. } = reply;
         tokio::task::block_in_place(|| {
             if !args.quiet {
                 let mut stdout = io::stdout().lock();

@@ -3,14 +3,18 @@
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Id;
 use ringkeep_json::Change;
 
-use super::Line;
 use super::archive::Reader;
+use super::{Line, Reread};
 use crate::http::Client;
 use crate::{Exit, words};
+
+/// No deleted key is forgotten sooner, even on a full disk.
+const GRAVE_LIFE_MIN: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -26,17 +30,33 @@ pub struct Args {
 pub(super) struct State {
     /// `None` for a deletion, whose own is not lasting.
     pub version: Option<String>,
+    /// It starts again once the ring has forgotten a deleted key.
     pub revision: u64,
+    /// That of a deletion.
+    pub tick: Option<u64>,
+    time: Option<SystemTime>,
 }
 
 impl State {
     pub fn of(change: &Change) -> State {
-        State { version: (!change.deleted).then(|| change.version.clone()), revision: change.revision }
+        State {
+            version: (!change.deleted).then(|| change.version.clone()),
+            revision: change.revision,
+            tick: change.tick,
+            time: change.moment(),
+        }
     }
 
     /// Whether the key surely had no state between the two.
     pub fn follows(&self, earlier: &State, was_reread: bool) -> bool {
-        !was_reread && self.revision.checked_sub(1) == Some(earlier.revision)
+        let is_next = self.revision.checked_sub(1) == Some(earlier.revision);
+        let waited = || self.time?.duration_since(earlier.time?).ok();
+        !was_reread
+            && match earlier.version {
+                Some(_) => is_next,
+                // The key's next life may have come to the same count.
+                None => self.revision == 1 || is_next && waited().is_some_and(|it| it < GRAVE_LIFE_MIN),
+            }
     }
 }
 
@@ -45,7 +65,7 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
     let (id, mut last, mut was_reread) = (Id::of_key(key), None::<State>, false);
     archive.find([key].into_iter(), |_, line| {
         match &line {
-            Line::Reread(span) => was_reread |= (span.first.0..=span.last.0).contains(&id),
+            Line::Reread(Reread { span, .. }) => was_reread |= (span.first.0..=span.last.0).contains(&id),
             Line::Change(change) if change.key.0 == key => {
                 let (state, was_reread) = (State::of(change), std::mem::take(&mut was_reread));
                 let earlier = last.replace(state.clone());

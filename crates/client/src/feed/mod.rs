@@ -1,19 +1,18 @@
 //! `follow`, `history` and `revert`: reading the change feed, and the archive that is kept of it.
 
 mod archive;
+mod coverage;
 pub mod follow;
 pub mod history;
 mod index;
 pub mod revert;
+mod source;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Context;
-use ringkeep_json::{CHANGES_LIMIT_MAX, Change, Changes, ChangesRequest, IdSpan};
+use ringkeep_json::{Change, Changes, IdSpan};
 use serde::{Deserialize, Serialize};
 
-use crate::http::{Client, Request};
-use crate::retry::backoff;
 use crate::words;
 
 const TROUBLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -22,18 +21,22 @@ const TROUBLE_INTERVAL: Duration = Duration::from_secs(10);
 enum Line {
     Change(Change),
     /// The keys of that span are to be dropped. Those that remain follow.
-    Reread(IdSpan),
+    Reread(Reread),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Reread {
-    reread: IdSpan,
+    #[serde(rename = "reread")]
+    span: IdSpan,
+    /// Deletions up to this time may be missing. Release 0.4.0 doesn't say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    forgotten_until: Option<String>,
 }
 
 impl Line {
     fn parse(line: &[u8]) -> serde_json::Result<Line> {
         match line.starts_with(br#"{"reread""#) {
-            true => serde_json::from_slice(line).map(|Reread { reread }| Line::Reread(reread)),
+            true => serde_json::from_slice(line).map(Line::Reread),
             false => serde_json::from_slice(line).map(Line::Change),
         }
     }
@@ -41,39 +44,15 @@ impl Line {
     fn write(&self, out: &mut Vec<u8>) {
         let written = match self {
             Line::Change(change) => serde_json::to_writer(&mut *out, change),
-            &Line::Reread(reread) => serde_json::to_writer(&mut *out, &Reread { reread }),
+            Line::Reread(reread) => serde_json::to_writer(&mut *out, reread),
         };
         written.expect("the API's types always serialize");
         out.push(b'\n');
     }
 
-    fn all_of(changes: Vec<Change>, reread: Vec<IdSpan>) -> impl Iterator<Item = Line> {
-        reread.into_iter().map(Line::Reread).chain(changes.into_iter().map(Line::Change))
-    }
-}
-
-/// Asks until a node answers, or `patience` has run out.
-async fn next_changes(
-    client: &Client,
-    request: ChangesRequest,
-    patience: Duration,
-) -> anyhow::Result<Changes> {
-    let wait = Duration::from_secs_f64(request.wait.unwrap_or(0.0));
-    let request = Request::post("/v1/changes", &ChangesRequest { limit: Some(CHANGES_LIMIT_MAX), ..request });
-    let request = Request { is_write: false, patience: wait, ..request };
-    let (began, mut complain_at, mut failures) = (Instant::now(), Instant::now(), 0);
-    loop {
-        match client.send(&request).await.and_then(|reply| reply.json()) {
-            Err(error) if error.is_passing() && began.elapsed() < patience => {
-                if failures > 0 && Instant::now() >= complain_at {
-                    words::note(&format!("Still trying: {error}"));
-                    complain_at = Instant::now() + TROUBLE_INTERVAL;
-                }
-                tokio::time::sleep(backoff(failures)).await;
-                failures += 1;
-            }
-            changes => return changes.context("can't read the ring's changes"),
-        }
+    fn take_from(reply: &mut Changes) -> impl Iterator<Item = Line> {
+        let reread = |span| Line::Reread(Reread { span, forgotten_until: reply.forgotten_until.clone() });
+        reply.reread.drain(..).map(reread).chain(reply.changes.drain(..).map(Line::Change))
     }
 }
 

@@ -8,12 +8,14 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
-use ringkeep_core::{FeedStart, Id, Since, parse_integer};
-use ringkeep_json::{Blob, Change, ChangesRequest, parse_cursor};
+use ringkeep_core::{FeedStart, Id, Since, Tick, parse_integer};
+use ringkeep_json::{Blob, Change, ChangesRequest, cursor_text, parse_cursor};
 
 use super::archive::{Reader, Spot};
+use super::coverage::Coverage;
 use super::history::State;
-use super::{Line, describe_lag, next_changes};
+use super::source::Source;
+use super::{Line, Reread, describe_lag};
 use crate::backup::{self, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -56,6 +58,11 @@ fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     let ago =
         || SystemTime::now().checked_sub(humantime::parse_duration(text.trim_end_matches(" ago")).ok()?);
     let time = date.map(|it| UNIX_EPOCH + Duration::from_millis(it as u64)).or_else(since_1970).or_else(ago);
+    if time.is_some_and(|time| time > SystemTime::now()) {
+        return Err(
+            "that is in the future; a number counts seconds since 1970, and a time with no offset is in UTC",
+        );
+    }
     // A change's time is cut to milliseconds.
     let millis = time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
     millis
@@ -94,8 +101,6 @@ struct Case {
     has_gap: bool,
     was_reread: bool,
     takes_edits: bool,
-    /// The tick of the latest state, if that is a deletion.
-    deleted_at: Option<u64>,
 }
 
 impl Case {
@@ -108,7 +113,6 @@ impl Case {
             has_gap: false,
             was_reread: false,
             takes_edits: false,
-            deleted_at: None,
         }
     }
 
@@ -122,8 +126,8 @@ impl Case {
         if !is_blamed {
             let kept = spot.map_or(Before::Unknown, Before::Value);
             (self.before, self.has_gap) = (if change.deleted { Before::Nothing } else { kept }, false);
-        } else if state.revision == 1 && (!self.is_blamed || self.before == Before::Nothing) {
-            (self.before, self.has_gap) = (Before::Nothing, false);
+        } else if state.revision == 1 && earlier.is_none() {
+            self.before = Before::Nothing;
         } else {
             self.has_gap |= earlier.is_none_or(|earlier| !state.follows(&earlier, was_reread));
         }
@@ -144,10 +148,10 @@ impl Cases {
             Line::Change(change) => {
                 if let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) {
                     case.note(change, args.blames(change), spot);
-                    (case.takes_edits, case.deleted_at) = (takes_edits, change.tick);
+                    case.takes_edits = takes_edits;
                 }
             }
-            Line::Reread(span) => {
+            Line::Reread(Reread { span, .. }) => {
                 let cases = self.0.range_mut(span.first.0..).take_while(|(id, _)| **id <= span.last.0);
                 cases.for_each(|(_, case)| case.was_reread = true);
             }
@@ -174,23 +178,48 @@ impl News {
     }
 }
 
+/// A cursor that also brings the changes from a time on. Their ticks are no lower than their times.
+fn rewind(cursor: &str, time: SystemTime) -> anyhow::Result<String> {
+    let FeedStart::At(mut earlier) = parse_cursor(Some(cursor))? else { return Ok(cursor.into()) };
+    let before = Tick((time.duration_since(UNIX_EPOCH)?.as_micros() as u64).saturating_sub(1));
+    for (_, since) in &mut earlier.steps {
+        if let Since::Tick { tick, .. } = since {
+            *tick = before.min(*tick);
+        }
+    }
+    Ok(cursor_text(&earlier))
+}
+
 /// This also shows that the archive is of this ring.
-async fn catch_up(client: &Client, args: &Args, archive: &Reader, cases: &mut Cases) -> anyhow::Result<News> {
+async fn catch_up(
+    client: &Client,
+    args: &Args,
+    archive: &Reader,
+    cases: &mut Cases,
+    coverage: &mut Coverage,
+) -> anyhow::Result<News> {
     let prefixes = archive.place.prefix.iter().chain(&args.prefix);
     let prefix = prefixes.clone().max_by_key(|prefix| prefix.0.len()).cloned();
     if prefixes.clone().any(|one| prefix.as_ref().is_some_and(|longest| !longest.0.starts_with(&one.0))) {
         bail!("the archive follows no key with that prefix");
     }
     let (mut lines, mut cursor, mut has_begun) = (Vec::new(), archive.place.cursor.clone(), false);
+    if !coverage.reaches_back() {
+        cursor = rewind(&cursor, args.since)?;
+    }
+    let mut source = Source::new(client);
     loop {
         let (prefix, continues) = (prefix.clone(), Some(std::mem::replace(&mut has_begun, true)));
         let request = ChangesRequest { cursor: Some(cursor), prefix, continues, ..ChangesRequest::default() };
-        let reply = next_changes(client, request, args.patience.limit()).await?;
-        for mut line in Line::all_of(reply.changes, reply.reread) {
+        let mut reply = source.next(request, args.patience.limit()).await?;
+        for mut line in Line::take_from(&mut reply) {
             let takes_edits = takes_edits(&line);
-            if let Line::Change(change) = &mut line {
-                args.blames(change).then(|| cases.open(change));
-                change.value = None;
+            match &mut line {
+                Line::Change(change) => {
+                    args.blames(change).then(|| cases.open(change));
+                    change.value = None;
+                }
+                Line::Reread(reread) => coverage.note(reread, SystemTime::now()),
             }
             if !matches!(&line, Line::Change(change) if !cases.0.contains_key(&Id::of_key(&change.key.0))) {
                 lines.push((line, takes_edits));
@@ -214,7 +243,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         Line::Change(change) if args.blames(&change) => cases.open(&change),
         _ => {}
     })?;
-    let news = catch_up(&client, &args, &archive, &mut cases).await?;
+    let mut coverage = Coverage::of(&archive, args.since)?;
+    let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
     archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
         cases.note(&args, &line, takes_edits(&line), Some(spot));
@@ -268,7 +298,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         let (change, seen) = match (&value, latest.version) {
             (None, None) => continue,
             (Some(_), None) => {
-                let since = case.deleted_at.max(news.known_until(id)).unwrap_or_default();
+                let since = latest.tick.max(news.known_until(id)).unwrap_or_default();
                 (backup::Change::Added, Seen::AbsentSince(since))
             }
             (None, Some(version)) => (backup::Change::Deleted, Seen::Version(version)),
@@ -279,9 +309,15 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         plan.write_all(&line)?;
         planned += 1;
     }
-    let since = humantime::format_rfc3339_seconds(args.since.min(SystemTime::now()));
+    let blind_spans = coverage.doubts().inspect(|doubt| words::note(doubt)).count() as u64;
+    let besides = if blind_spans > 0 {
+        format!(", besides {}", words::count(blind_spans, "span"))
+    } else {
+        String::new()
+    };
+    let since = humantime::format_rfc3339_seconds(args.since);
     words::note(&format!(
-        "{} has changed {} since {since}: {planned} to revert, {overtaken} changed by others since, {doubtful} in doubt.",
+        "{} has changed {} since {since}: {planned} to revert, {overtaken} changed by others since, {doubtful} in doubt{besides}.",
         words::quoted(args.writer.as_bytes()),
         words::count(keys.len() as u64, "key"),
     ));
@@ -302,17 +338,46 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         true => import::apply(client, import::Source::piped(plan), job, None, json).await?,
         false => Exit::Done,
     };
-    Ok(if exit == Exit::Done && (doubtful > 0 || news.is_lagging) { Exit::Problems } else { exit })
+    Ok(if exit == Exit::Done && (doubtful + blind_spans > 0 || news.is_lagging) {
+        Exit::Problems
+    } else {
+        exit
+    })
 }
 
 #[test]
 fn a_time_may_be_written_in_the_usual_ways() {
-    let time = UNIX_EPOCH + Duration::from_secs(1_799_366_400);
-    for text in ["2027-01-08", "2027-01-08T00:00:00Z", "2027-01-08 01:00:00.0004+01:00", "1799366400.0"] {
+    let time = UNIX_EPOCH + Duration::from_secs(1_736_294_400);
+    for text in ["2025-01-08", "2025-01-08T00:00:00Z", "2025-01-08 01:00:00.0004+01:00", "1736294400.0"] {
         assert_eq!(parse_time(text), Ok(time), "{text}");
     }
     assert_eq!(parse_time("2h").unwrap().elapsed().unwrap().as_secs() / 60, 120);
     assert!(
         ["", "yesterday", "-1", "1e99", "2027", "30", "202701"].iter().all(|text| parse_time(text).is_err())
     );
+}
+
+#[test]
+fn a_time_in_the_future_is_refused() {
+    let soon = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(1800)).to_string();
+    for text in ["1736294400000", "202501082307", soon.trim_end_matches('Z')] {
+        assert!(parse_time(text).is_err_and(|why| why.contains("future")), "{text}");
+    }
+}
+
+#[test]
+fn a_forgotten_keys_next_life_is_told_from_its_last() {
+    let after = |states: [(u64, Option<u64>, bool); 2]| {
+        let mut case = Case::new(Blob("k".into()));
+        for (revision, tick, is_blamed) in states {
+            let (key, version, deleted) = (case.key.clone(), is_blamed.to_string(), tick.is_some());
+            let change =
+                Change { key, version, time: None, writer: None, revision, value: None, deleted, tick };
+            case.note(&change, is_blamed, None);
+        }
+        case
+    };
+    assert!(!after([(2, Some(10), true), (2, Some(99), false)]).is_blamed);
+    let spam = after([(1, None, false), (1, None, true)]);
+    assert!(spam.has_gap && spam.before != Before::Nothing);
 }

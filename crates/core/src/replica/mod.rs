@@ -83,6 +83,7 @@ impl Replica {
     pub fn handle_message(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Message) {
         let env = &mut self.holdings.env(cx, ring);
         if let Message::Pulse(pulse) = message {
+            pulse.set_clock.into_iter().for_each(|clock| self.owner.note_clock(env, from.id(), clock));
             return self.rollback.handle_pulse(env, from, pulse);
         }
         let Some(message) = self.rollback.defer(env, from, message) else { return };

@@ -14,7 +14,7 @@ pub const CURSOR_STEPS_MAX: usize = 1024;
 pub enum Since {
     /// Every record.
     #[n(0)] Ever,
-    /// The changes above a tick. That holds only while the span's roster descends from the same recovery.
+    /// The changes above a tick. That holds only within one history: a recovery's, or one run's of an only member.
     #[n(1)] Tick { #[n(0)] tick: Tick, #[n(1)] recovered_at: u64 },
     /// What changes once its orderer has been asked. No cursor has this.
     #[n(2)] Now,
@@ -74,6 +74,8 @@ pub struct Changes {
     pub records: Vec<Record>,
     /// `records` has every record of these spans.
     pub reread: Vec<Span>,
+    /// They may lack deletions up to this time.
+    pub forgotten_until: Tick,
     pub lagging: Vec<Span>,
     /// But for what lags, the follower now has all that was acknowledged before its last request that did not continue.
     pub is_caught_up: bool,

@@ -41,9 +41,12 @@ pub struct ChangePage {
     #[n(1)] pub ordered: Option<Span>,
     /// Every change that it lacks has a higher tick.
     #[n(2)] pub closed: Tick,
+    /// Names the history that the ticks are of.
     #[n(3)] pub recovered_at: u64,
     /// It has every record, as what has changed can't be told.
     #[n(4)] pub is_whole: bool,
     /// In ID order.
     #[n(5)] pub records: Vec<Record>,
+    /// Of a whole page: it may lack deletions up to this time. Release 0.4.0 doesn't say.
+    #[n(6)] pub forgotten_until: Option<Tick>,
 }

@@ -143,7 +143,7 @@ impl Clients {
         tag: u64,
         changes: &Changes,
     ) -> Checked {
-        let Changes { records, reread, lagging, is_caught_up, cursor } = changes;
+        let Changes { records, reread, lagging, is_caught_up, cursor, .. } = changes;
         let called = self.calls[tag as usize].order;
         follower.first_called.get_or_insert(called);
         follower.began.get_or_insert(self.order);

@@ -317,3 +317,28 @@ fn a_cursor_passes_no_change_that_its_reply_had_no_room_for() -> Checked {
         Ok(())
     })
 }
+
+/// How far a put's date is behind a clock that is a day ahead of the simulator's.
+fn misdating(ring: &mut Ring, key: &str) -> Checked<u64> {
+    let cursor = follow(ring, 0, None)?.cursor;
+    assert!(ring.put(0, key)?.is_ok());
+    let trail = follow(ring, 0, Some(&cursor))?.records.remove(0).trail.unwrap();
+    Ok(trail.time().unwrap().0.abs_diff(ring.world.now + DAY))
+}
+
+const DAY: u64 = 86_400 * SECOND;
+
+#[test]
+fn neither_clocks_that_were_slow_nor_one_that_still_is_date_a_change() -> Checked {
+    on_some_seeds(3, settings(), |ring| {
+        let key = ring.keys_of(2).next().unwrap();
+        [0, 2].into_iter().for_each(|m| ring.world.set_wall_clock(m, DAY));
+        ring.run_for(3 * SECOND)?;
+        assert!(misdating(ring, &key)? < 5 * SECOND);
+        ring.run_for(10 * SECOND)?;
+        ring.world.crash(2);
+        ring.run_for(10 * SECOND)?;
+        assert!(misdating(ring, &key)? < 5 * SECOND);
+        Ok(())
+    })
+}

@@ -78,6 +78,12 @@ impl Owner {
         self.overlapping(span).any(|claim| claim.lacks_hosts(env))
     }
 
+    pub fn note_clock(&mut self, env: &Env, member: Id, clock: crate::types::Tick) {
+        for claim in self.claims.values_mut().filter(|claim| claim.roster.seat_of(member).is_some()) {
+            claim.ticker.note_clock(&claim.roster, member, clock, env.cx.pace.real_now());
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.claims.is_empty() && self.requests.is_idle()
     }

@@ -113,6 +113,11 @@ impl Polls {
     }
 }
 
+/// Ticks can be compared only within a history. An only member's disk may have been put back while it was off.
+fn history_of(env: &Env, claim: &Claim) -> u64 {
+    if claim.roster.seats.len() == 1 { env.cx.me.boot.0 } else { claim.roster.recovered_at }
+}
+
 /// The tick above which a span's changes are all that a follower lacks. `None` if it must be sent every record.
 fn changes_above(since: Since, ticks: &Ticks, recovered_at: u64) -> Option<Tick> {
     match since {
@@ -161,7 +166,7 @@ impl Job {
             return Some(Polled::NoTrails);
         }
         // The horizon may have passed the follower while the disk was waited for.
-        let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.roster.recovered_at);
+        let above = changes_above(self.poll.since, &claim.ticker.ticks, history_of(env, claim));
         self.draft.take_if(|draft| {
             draft.ballot != claim.ballot || !claim.span.covers(draft.span) || draft.above > above
         });
@@ -202,7 +207,7 @@ impl Job {
             return Err(None);
         }
         claim.ticker.wind(env.cx.pace.real_now());
-        let (ticks, recovered_at) = (claim.ticker.ticks, claim.roster.recovered_at);
+        let (ticks, recovered_at) = (claim.ticker.ticks, history_of(env, claim));
         if ticks.closed() < ticks.now() && !env.cx.is_due(self.arrived + CEILING_WAIT) {
             return Err(None);
         }
@@ -218,6 +223,8 @@ impl Job {
         }
         let span = Span::new(self.poll.span.first, self.poll.span.last.min(claim.span.last));
         let (closed, is_whole) = (ticks.closed(), above.is_none());
+        // No change is dated after its tick, or after the present.
+        let forgotten_until = ticks.offered().horizon.min(claim.ticker.date().unwrap_or(closed));
         Ok(Draft {
             ballot: claim.ballot,
             span,
@@ -229,6 +236,7 @@ impl Job {
                 recovered_at,
                 is_whole,
                 records: Vec::new(),
+                forgotten_until: is_whole.then_some(forgotten_until),
             },
             began: env.cx.now,
             unread: Some(span),

@@ -9,6 +9,7 @@ mod fellow;
 mod former;
 mod inquiry;
 mod offers;
+mod set_clock;
 mod sole;
 mod vouchers;
 
@@ -20,6 +21,7 @@ use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
 use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
 use self::offers::Offers;
+use self::set_clock::SetClock;
 use self::sole::SoleCopies;
 use crate::context::Context;
 use crate::context::pace::RealTime;
@@ -47,6 +49,7 @@ pub(super) struct Rollback {
     former: FormerFellows,
     offers: Offers,
     sole: SoleCopies,
+    set_clock: SetClock,
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
@@ -120,6 +123,7 @@ impl Rollback {
             former: FormerFellows::load(env.disk),
             offers: Offers::load(env),
             sole,
+            set_clock: SetClock::default(),
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
             may_be_old: unseated(env).any(|holding| !holding.roster.is_founders_first()),
@@ -140,6 +144,11 @@ impl Rollback {
             self.inquiry = Some(Inquiry::new(env.cx.now, nonce(env.cx)));
         }
         self.offers.pursue(env);
+        if self.set_clock.watch(env.cx) {
+            for (id, to) in addressees(env) {
+                env.cx.send(&to, Message::Pulse(self.pulse(env, id, None)));
+            }
+        }
         if env.cx.now < self.follow_at {
             return;
         }
@@ -206,6 +215,7 @@ impl Rollback {
             epoch_max: None,
             has_lost_seats: false,
             gap: None,
+            set_clock: self.set_clock.news(env.cx),
         }
     }
 

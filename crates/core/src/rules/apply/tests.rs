@@ -205,3 +205,12 @@ fn one_edit_of_two_values_makes_two_versions() {
     };
     assert_ne!(after(1), after(2));
 }
+
+#[test]
+fn only_another_writers_second_delete_is_a_change() {
+    let delete_by = |name: &str| Write { writer: Some(name.into()), ..write(Change::Delete, &[]) };
+    for (second, step) in [("vandal", 2), ("editor", 3)] {
+        let trail = history(&[put(), delete_by("vandal"), delete_by(second)]).0.trail.unwrap();
+        assert_eq!((trail.writer.as_deref(), trail.tick), (Some(second), Tick(TODAY + step)));
+    }
+}

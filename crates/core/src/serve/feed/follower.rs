@@ -9,7 +9,7 @@ use rangemap::RangeInclusiveMap;
 
 use super::queue::{Queue, REPLY_LEN_MAX, Spans, in_turn, parts};
 use super::rounding::{STEPS_SHORT, lowest, round_down, ticks};
-use crate::types::{Id, Interest, Record, Since, Span, Time, kept, ms, secs};
+use crate::types::{Id, Interest, Record, Since, Span, Tick, Time, kept, ms, secs};
 use crate::wire::ChangePage;
 
 /// Followers, and parts of a range, that are no further apart share a poll.
@@ -47,6 +47,8 @@ pub(super) struct Follower {
     turn: Id,
     /// What the long pages that it has asked for may come to.
     pub awaited_len: usize,
+    /// The latest of its whole pages'.
+    pub forgotten_until: Tick,
     steps: Option<(Time, Vec<(Id, Since)>)>,
 }
 
@@ -73,6 +75,7 @@ impl Follower {
             owed,
             turn: Id::MIN,
             awaited_len: 0,
+            forgotten_until: Tick::default(),
             steps: None,
         }
     }
@@ -188,6 +191,9 @@ impl Follower {
     /// move forward.
     pub fn take_page(&mut self, (span, asked): (Span, Since), sent_at: Time, page: &ChangePage, ids: &[Id]) {
         let ChangePage { closed, recovered_at, is_whole, .. } = *page;
+        if is_whole {
+            self.forgotten_until = self.forgotten_until.max(page.forgotten_until.unwrap_or(closed));
+        }
         for (span, Reach { since: had, .. }) in Vec::from_iter(self.within(span)) {
             let above = match had {
                 Since::Now => None,
@@ -237,7 +243,7 @@ impl Follower {
     }
 
     pub fn has_news(&self) -> bool {
-        !self.fresh.spans.is_empty() && self.overdue.is_empty()
+        !(self.fresh.records.is_empty() && self.fresh.whole.is_empty()) && self.overdue.is_empty()
     }
 
     /// Whether a whole reply waits, fresh or not.

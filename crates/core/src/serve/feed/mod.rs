@@ -114,6 +114,8 @@ impl Feed {
         match &follow.start {
             FeedStart::At(cursor) if !cursor.is_well_formed() => return refusal(FeedRefusal::DamagedCursor),
             FeedStart::At(cursor) if cursor.lineage != lineage => return refusal(FeedRefusal::ForeignCursor),
+            // The cursor shows that the ring has trails, which this node is about to hear.
+            FeedStart::At(_) if !env.cx.config.begins_trails => return Some(Err(Failure::Unavailable)),
             _ if !env.cx.config.begins_trails => return refusal(FeedRefusal::NoTrails),
             _ => {}
         }
@@ -309,6 +311,7 @@ impl Asking {
         Ok(Changes {
             records,
             reread,
+            forgotten_until: follower.forgotten_until,
             lagging,
             is_caught_up,
             cursor: Cursor { lineage: self.lineage, serial, steps },

@@ -30,6 +30,8 @@ pub(super) struct Place {
     pub len_max: usize,
     /// The follower whose wish was polled last. They take turns.
     pub leader: u64,
+    /// Followers that wait for the orderer's upload cap, and until when. The others are polled for meanwhile.
+    pub put_off: (SmallVec<[u64; 2]>, Time),
     pub trip: Option<Box<Trip>>,
     /// How long its last poll took. That includes the orderer's way to its quorum, which nothing else measures.
     pub took: Duration,
@@ -63,8 +65,19 @@ pub(super) struct Places {
 
 impl Place {
     fn new(last: Id, wake_at: Time) -> Place {
-        let (orderer, leader, trip, took, unanswered_since, tries) = Default::default();
-        Place { last, orderer, len_max: SHORT_PAGE_LEN, leader, trip, took, unanswered_since, tries, wake_at }
+        let (orderer, leader, put_off, trip, took, unanswered_since, tries) = Default::default();
+        Place {
+            last,
+            orderer,
+            len_max: SHORT_PAGE_LEN,
+            leader,
+            put_off,
+            trip,
+            took,
+            unanswered_since,
+            tries,
+            wake_at,
+        }
     }
 
     fn is_silent(&self, now: Time) -> bool {

@@ -45,8 +45,12 @@ impl Feed {
     fn begin(&mut self, env: &mut Env, first: Id, is_hurried: bool) {
         let (now, lap, place, room) = (env.cx.now, self.lap(env), self.places.span(first), self.room());
         let last_leader = self.places.get(first).leader;
+        let (put_off, resume_at) = Some(self.places.get(first).put_off.clone())
+            .filter(|it| it.1 > now)
+            .unwrap_or((SmallVec::new(), Time::NEVER));
         let in_turn = self.sessions.range(last_leader + 1..).chain(self.sessions.range(..=last_leader));
         let able = in_turn
+            .filter(|(id, _)| !put_off.contains(id))
             .map(|(id, it)| (*id, &it.follower))
             .filter(|(_, it)| it.queued_len() < room || it.urges(place));
         let is_due = |read_at: Option<Time>| read_at.is_none_or(|at| at + lap <= now);
@@ -55,7 +59,9 @@ impl Feed {
             leader.and_then(|(id, it)| Some((id, it.wanted(place, now)?, it)))
         else {
             let due_at = able.filter_map(|(_, it)| it.read_at(place)).min().map(|at| at + lap);
-            return self.places.wake_at(first, due_at.unwrap_or_else(|| now + env.cx.jitter(lap)));
+            return self
+                .places
+                .wake_at(first, due_at.unwrap_or_else(|| now + env.cx.jitter(lap)).min(resume_at));
         };
         let spare = room.saturating_sub(follower.queued_len() + follower.awaited_len);
         let (mut riders, mut interest) = (SmallVec::from_slice(&[leader]), follower.interest.clone());
@@ -87,18 +93,29 @@ impl Feed {
 
     pub fn handle_polled(&mut self, env: &mut Env, from: &Sender, tag: u64, reply: Polled) {
         let (Some(first), now) = (self.places.asked(tag), env.cx.now) else { return };
-        let mut wait_for = |wait: Duration| {
-            self.places.note_answer(first);
-            self.places.wake_at(first, now + wait);
-            self.places.get(first).trip.iter_mut().for_each(|it| it.give_up_at = now + wait + TRIP_TIME_MAX);
-        };
         match reply {
             Polled::Page(page) => self.take_page(env, from, first, &page),
             Polled::Refused(route) => self.follow_route(env, first, route.as_ref()),
             Polled::NoTrails => {}
-            Polled::Later { wait_ms } => wait_for(ms(wait_ms.into()).min(TRIP_TIME_MAX)),
-            Polled::Coming { len } => wait_for(secs(1) + 2 * env.cx.budget.transfer_time(len as usize)),
+            Polled::Later { wait_ms } => self.put_off(env, first, ms(wait_ms.into()).min(TRIP_TIME_MAX)),
+            Polled::Coming { len } => {
+                let due_at = now + secs(1) + 2 * env.cx.budget.transfer_time(len as usize);
+                self.places.note_answer(first);
+                self.places.wake_at(first, due_at);
+                self.places.get(first).trip.iter_mut().for_each(|it| it.give_up_at = due_at + TRIP_TIME_MAX);
+            }
         }
+    }
+
+    /// The orderer's upload cap holds up this poll's followers, and no others.
+    fn put_off(&mut self, env: &Env, first: Id, wait: Duration) {
+        let (Some(trip), now) = (self.end_trip(first), env.cx.now) else { return };
+        let (waiting, until) = &mut self.places.get(first).put_off;
+        waiting.retain(|_| *until > now);
+        waiting.extend(trip.riders);
+        *until = now + wait;
+        self.places.note_answer(first);
+        self.places.wake_at(first, now);
     }
 
     fn take_page(&mut self, env: &mut Env, from: &Sender, first: Id, page: &ChangePage) {
@@ -126,8 +143,12 @@ impl Feed {
         let len: usize = page.records.iter().map(|record| record.len()).sum();
         let is_cut_short = last < asked.last.min(ordered.last);
         let len_max = if is_cut_short { GROWTH * trip.poll.len_max as usize } else { 2 * len };
-        // A second look at what has been read says nothing of how much is left.
-        let len_min = if was_urged { self.places.get(first).len_max } else { SHORT_PAGE_LEN };
+        // A second look at what has been read, or another follower's page, says nothing of how much is left.
+        let len_min = if was_urged || self.places.get(first).put_off.1 > trip.sent_at {
+            self.places.get(first).len_max
+        } else {
+            SHORT_PAGE_LEN
+        };
         self.places.get(first).len_max = len_max.clamp(len_min, PAGE_LEN_MAX);
         self.go_on(env, first, &trip.riders);
     }

@@ -65,6 +65,7 @@ impl Claim {
                 ticker.crowded_to = ticker.ticks.now();
             }
         }
+        ticker.note_clock(&self.roster, env.cx.me.id(), env.cx.mark().into(), now);
         ticker.wind(now);
         let births_until = ticker.clock().map_or(ticker.ticks.now(), |clock| clock + BIRTH_LEAD_MAX);
         birth
@@ -75,7 +76,7 @@ impl Claim {
         let closed = write.tag.map(|tag| ticker.dates.closed_before(age(tag), now));
         Some(Turn {
             tick: ticker.ticks.take(),
-            time: Some(ticker.median_clock()).filter(|clock| clock.0 > 0).unwrap_or(env.cx.mark().into()),
+            time: ticker.date().unwrap_or(env.cx.mark().into()),
             horizon: ticker.ticks.offered().horizon,
             // Ticks leap when the owner changes, which is just when the notes are needed. And the next owner must
             // know that those which have gone were old.
@@ -99,7 +100,6 @@ impl Claim {
         else {
             return;
         };
-        self.ticker.note_clock(&self.roster, from.id(), report.clock, env.cx.pace.real_now());
         if matches!(self.phase, Phase::Preparing(_)) {
             self.ticker.ticks.note_promise(report.bounds);
             self.ticker.dates.note_past(report.bounds.past, env.cx.pace.real_now());
@@ -117,6 +117,7 @@ impl Claim {
                 ticker.ticks.note_matched(tick);
             }
         }
+        self.ticker.note_clock(&self.roster, from.id(), report.clock, env.cx.pace.real_now());
     }
 
     /// Call it ahead of the sweeps, which carry what it offers.

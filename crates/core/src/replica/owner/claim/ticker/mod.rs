@@ -22,6 +22,8 @@ pub struct Ticker {
     leads: BTreeMap<Id, i64>,
     /// The most that a majority of them reach.
     median_lead: Option<i64>,
+    /// The likeliest median of all seats, silent ones too. It dates changes.
+    dating_lead: Option<i64>,
     pub dates: Dates,
     /// Up to this tick, some key has lost notes that were too young to go.
     pub crowded_to: Tick,
@@ -65,8 +67,8 @@ impl Ticker {
 
     /// From the same run's claim under the roster before.
     pub fn inherit(&mut self, roster: &Roster, earlier: &Ticker) {
-        (self.leads, self.median_lead, self.purging) =
-            (earlier.leads.clone(), earlier.median_lead, earlier.purging);
+        (self.leads, self.median_lead, self.dating_lead, self.purging) =
+            (earlier.leads.clone(), earlier.median_lead, earlier.dating_lead, earlier.purging);
         self.leads.retain(|member, _| roster.seat_of(*member).is_some());
         self.dates.inherit(&earlier.dates, self.wound_at);
         self.crowded_to = earlier.crowded_to;
@@ -88,7 +90,19 @@ impl Ticker {
         self.leads.insert(member, clock.0.wrapping_sub(now.as_micros()) as i64);
         let mut leads: SmallVec<[i64; 8]> = self.leads.values().copied().collect();
         leads.sort_unstable();
-        self.median_lead = leads.into_iter().nth_back(majority(roster.seats.len()) - 1).or(self.median_lead);
+        let majority = majority(roster.seats.len());
+        let Some(lowest) = leads.len().checked_sub(majority) else { return };
+        self.median_lead = Some(leads[lowest]);
+        // Silent seats could make any of these the median. The ticks show where it was under earlier owners.
+        let of_ticks = self.ticks.now().0.wrapping_sub(self.wound_at.as_micros()) as i64;
+        let earlier = self.dating_lead.unwrap_or(of_ticks);
+        let medians = leads[lowest..majority.max(lowest + 1)].iter().copied();
+        self.dating_lead = medians.min_by_key(|lead| lead.abs_diff(earlier));
+    }
+
+    /// The time that a change is given.
+    pub fn date(&self) -> Option<Tick> {
+        self.dating_lead.map(|lead| Tick(self.wound_at.as_micros().saturating_add_signed(lead)))
     }
 
     /// The members' median, once a majority has told theirs.

@@ -1,0 +1,65 @@
+//! Which node is asked for changes. One that is cut off from its ring still answers, and says that everything lags.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ringkeep_json::{CHANGES_LIMIT_MAX, Changes, ChangesRequest};
+
+use super::TROUBLE_INTERVAL;
+use crate::http::{Client, HttpError, Request};
+use crate::retry::backoff;
+use crate::words;
+
+/// A node that lagged is tried again after so long, if the others lag too.
+const LAG_MEMORY: Duration = Duration::from_secs(60);
+
+pub(super) struct Source<'a> {
+    client: &'a Client,
+    turn: usize,
+    /// For each node, when it last answered, and how many IDs lagged then.
+    lags: Vec<Option<(Instant, u128)>>,
+}
+
+impl Source<'_> {
+    pub fn new(client: &Client) -> Source<'_> {
+        Source { client, turn: 0, lags: vec![None; client.node_count()] }
+    }
+
+    /// A reply is not caught up while another node may have what lags.
+    pub async fn next(&mut self, request: ChangesRequest, patience: Duration) -> anyhow::Result<Changes> {
+        let (mut reply, asked) = (self.ask(request, patience).await?, self.turn);
+        let widths = reply.lagging.iter().map(|span| span.last.0.0.saturating_sub(span.first.0.0).max(1));
+        self.lags[asked] = Some((Instant::now(), widths.fold(0, u128::saturating_add)));
+        let lag = |node: usize| self.lags[node].filter(|it| it.0.elapsed() < LAG_MEMORY).map_or(0, |it| it.1);
+        self.turn = (0..self.lags.len())
+            .min_by_key(|&node| (lag(node), node != asked, self.lags[node]))
+            .unwrap_or(asked);
+        reply.caught_up &= self.lags[self.turn].is_some_and(|(_, ids)| ids >= lag(asked));
+        Ok(reply)
+    }
+
+    /// Until a node answers, or `patience` has run out.
+    async fn ask(&self, request: ChangesRequest, patience: Duration) -> anyhow::Result<Changes> {
+        let wait = Duration::from_secs_f64(request.wait.unwrap_or(0.0));
+        let request =
+            Request::post("/v1/changes", &ChangesRequest { limit: Some(CHANGES_LIMIT_MAX), ..request });
+        let request = Request { is_write: false, patience: wait, ..request };
+        // No ring stops recording its changes, but a node of 0.4.0 that was off may not have heard that it began.
+        let has_begun = self.lags.iter().any(Option::is_some);
+        let is_passing = |error: &HttpError| error.is_passing() || has_begun && error.has_code("mixed_ring");
+        let (began, mut complain_at, mut failures) = (Instant::now(), Instant::now(), 0);
+        loop {
+            match self.client.send_from(self.turn, &request).await.and_then(|reply| reply.json()) {
+                Err(error) if is_passing(&error) && began.elapsed() < patience => {
+                    if failures > 0 && Instant::now() >= complain_at {
+                        words::note(&format!("Still trying: {error}"));
+                        complain_at = Instant::now() + TROUBLE_INTERVAL;
+                    }
+                    tokio::time::sleep(backoff(failures)).await;
+                    failures += 1;
+                }
+                changes => return changes.context("can't read the ring's changes"),
+            }
+        }
+    }
+}
