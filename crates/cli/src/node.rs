@@ -89,7 +89,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         serve(args, &mut interruption, hang_ups).await?;
     }
     if !interruption.is_terminated() && must_idle() {
-        tracing::info!("this node has left the ring, and waits to be stopped; its data can be deleted");
+        tracing::info!("this node has left the ring, and waits to be stopped");
         interruption.await;
     }
     Ok(())

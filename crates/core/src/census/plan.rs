@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Census, Held, Stretch};
 use crate::rules::succession::may_write;
-use crate::types::{Features, Id, Peer, RecoveryPlan, Risk, Span, Status, kept};
+use crate::types::{Features, Id, Intake, Peer, RecoveryPlan, Risk, Span, Status, kept};
 
 impl Stretch<'_> {
     fn has_full_member(&self) -> bool {
@@ -30,8 +30,10 @@ impl Stretch<'_> {
 }
 
 impl<'a> Census<'a> {
+    /// The first that can be an agent and take a seat, if any can.
     fn successor(&self, stretch: &Stretch) -> Option<&'a Status> {
-        self.nodes.range(stretch.end..).chain(&self.nodes).map(|(_, status)| *status).next()
+        let clockwise = self.nodes.range(stretch.end..).chain(&self.nodes).map(|(_, status)| *status);
+        clockwise.min_by_key(|it| (!it.me.supports(Features::DRAFTS), it.me.intake != Intake::Open))
     }
 
     /// The nodes that may have records of it outside their ranges, and at most how many. Beside a full member, only
@@ -100,12 +102,14 @@ impl<'a> Census<'a> {
             Some(node) => self.nodes[&node.id()],
             None => self.successor(stretch)?,
         };
+        let full_members = stretch.members.iter().filter(|member| member.is(|it| !it.is_hollow));
         Some(RecoveryPlan {
             agent: agent.me.contact,
             seen: (agent.me.boot, agent.stock.clock),
             epoch: stretch.epoch,
             epoch_max: self.epoch_max,
             members,
+            full_members: full_members.map(|member| member.node.id()).collect(),
             merges,
             runs: others.values().map(|(_, node)| node.boot).collect(),
             others: others.into_values().map(|(_, node)| node.contact).collect(),

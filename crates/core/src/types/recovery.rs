@@ -61,6 +61,9 @@ pub struct RecoveryPlan {
     /// The runs of those others. Another run may have another disk.
     #[cbor(n(8), default)]
     pub runs: Vec<Boot>,
+    /// The members that have every record. One that loses its disk is soon a member again, but not of these.
+    #[cbor(n(9), default, skip_if = "Vec::is_empty")]
+    pub full_members: Vec<Id>,
 }
 
 /// What the ring's authority signs.
@@ -143,6 +146,10 @@ impl RecoveryPlan {
         let plan = self.with_others_of(agreed);
         let is_agreed = self.risk <= agreed.risk
             && self.epoch.saturating_sub(agreed.epoch) < RECOVERY_LEAP
+            && agreed
+                .full_members
+                .iter()
+                .all(|id| self.epoch > agreed.epoch || self.full_members.contains(id))
             && agreed.copies().all(|agreed| plan.copies().any(|copy| copy == agreed));
         let by_clock = since_1970.as_secs().saturating_sub(LEAPS_BEGAN).min(LEAPS_MAX) * RECOVERY_LEAP;
         let by_clock = if kept("a-later-recovery-wins") { by_clock } else { 0 };

@@ -2,7 +2,9 @@
 
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::wire::ToRecovery;
-use ringkeep_core::{Failure, Id, RangePhase, Risk, Span, Table, Version, decode_set_aside};
+use ringkeep_core::{
+    Failure, Features, Id, Intake, RangePhase, Risk, Span, Table, Version, decode_set_aside,
+};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, World, is};
 
 /// The keys of machine 1, and their versions.
@@ -319,4 +321,46 @@ fn recover_from_the_owner_of_a_first_attempt(trails_from: Option<u64>) {
     ring.stop_faults();
     assert!(ring.recover(0, range.span).unwrap());
     ring.version(0, &range.keys[0]).unwrap();
+}
+
+#[test]
+fn a_range_whose_full_members_return_after_the_order_is_left_alone() -> Checked {
+    let (mut ring, range) = Range::filled(3, 6)?;
+    (1..4).for_each(|m| ring.world.set_intake(m, Intake::Full));
+    ring.run_for(3 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    ring.run_for(15 * SECOND)?;
+    let orders = ring.draft_orders(0, &[range.span])?;
+    assert_eq!(ring.give_orders(0, &orders)?, 1);
+    ring.world.cuts.clear();
+    ring.run_for(20 * SECOND)?;
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn a_listed_member_that_is_emptied_stops_the_recovery() -> Checked {
+    let (mut ring, range) = Range::filled(5, 8)?;
+    (1..4).for_each(|m| ring.world.destroy(m));
+    let orders = ring.draft_orders(0, &[range.span])?;
+    ring.world.replace_disk(4, Rows::new());
+    ring.world.start(4);
+    ring.world.offer_seed(4, 0);
+    ring.wait(|ring| ring.range_at(4, &range.keys[0]).is_some())?;
+    assert!(!ring.carry_out(0, &orders)?);
+    assert!(ring.recover(0, range.span)?);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn a_successor_of_an_earlier_release_with_no_copy_holds_up_no_recovery() -> Checked {
+    let (mut ring, range) = Range::filled(3, 8)?;
+    (1..4).for_each(|m| ring.world.destroy(m));
+    ring.world.crash(4);
+    ring.world.machines[4].lacks = Features::DRAFTS;
+    ring.world.start(4);
+    ring.run_for(10 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, range.span)?);
+    assert_eq!(range.service(&mut ring)?, Service::Served);
+    Ok(())
 }

@@ -14,8 +14,10 @@ use crate::types::{
 };
 use crate::wire::{Presence, Unproven};
 
-/// So many of the span's successors are called, each on its own host. Members that return are likely among them.
+/// So many of the span's successors that could take a seat are called, each on its own host.
 const SUCCESSORS_CALLED: usize = 8;
+/// And so many of any kind. Members that return are likely among them.
+const NEIGHBOURS_CALLED: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Roll {
@@ -124,7 +126,11 @@ impl Roll {
             }
         }
         let seats = self.rosters().into_iter().flat_map(|roster| &roster.seats);
-        let peers = seats.chain(&successors).chain([&env.cx.me]).map(|peer| env.latest_contact(peer));
+        // A node that could not be given a seat may still have one.
+        let near = env.ring.clockwise(self.span.last).filter(|peer| env.ring.dead_since(peer.id()).is_none());
+        let near = near.take(NEIGHBOURS_CALLED).chain(&own);
+        let peers =
+            seats.chain(&successors).chain(near).chain([&env.cx.me]).map(|peer| env.latest_contact(peer));
         let all = peers.chain(order.plan.others.iter().copied()).chain(self.peers().map(|peer| peer.contact));
         BTreeMap::from_iter(all.map(|node| (node.id(), node))).into_values().collect()
     }
