@@ -85,16 +85,16 @@ impl Table {
         options: &InputOptions,
     ) -> anyhow::Result<()> {
         let mut row_end = 0;
-        while seen.len() <= TITLE_LINES_MAX
-            && let Some(line) = lines.next()?
-        {
+        let lines = &mut copy_of_top(lines, seen)?;
+        while let Some(line) = lines.next()? {
             if line.number > row_end {
-                row_end = self.dialect.peek(&line.text, lines)?.last_line.unwrap_or(line.number);
+                let Ok(row) = self.dialect.peek(&line.text, lines) else { break };
+                row_end = if row.may_be_cut_off { u64::MAX } else { row.last_line.unwrap_or(line.number) };
                 let is_rival = |(_, row): &(Dialect, Row)| {
                     let names = header_names(&row.cells);
                     row.fault.is_none() && names != self.names && columns(&names, options).is_some()
                 };
-                let readings = readings(&line.text, lines, likely, options)?;
+                let readings = readings(&line.text, lines, likely, options).unwrap_or_default();
                 ensure!(
                     !readings.iter().any(is_rival),
                     "lines {} and {} could each be the header, as both name the column {:?}; remove the one that is a title, \
@@ -104,19 +104,15 @@ impl Table {
                     self.names[self.key]
                 );
             }
-            seen.push(line);
         }
         Ok(())
     }
 
     fn spare_empty_columns(&mut self, lines: &mut Lines) -> io::Result<()> {
         let (mut seen, mut filled) = (Vec::new(), self.key + 1);
-        while filled < self.width
-            && seen.len() <= TITLE_LINES_MAX
-            && let Some(line) = lines.next()?
-        {
-            filled = filled.max(filled_len(&self.dialect.peek(&line.text, lines)?.cells));
-            seen.push(line);
+        let mut top = copy_of_top(lines, &mut seen)?;
+        while let Some(line) = top.next()? {
+            filled = filled.max(filled_len(&self.dialect.split(&line.text, &mut top)?.cells));
         }
         lines.put_back(seen);
         self.spare = self.width.saturating_sub(filled);
@@ -362,6 +358,18 @@ fn readings(
 
 fn filled_len(cells: &[String]) -> usize {
     cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
+}
+
+/// Reads on until `seen` has the file's top, and returns a copy of the new lines. No row that is tried there reads further.
+fn copy_of_top(lines: &mut Lines, seen: &mut Vec<Line>) -> io::Result<Lines> {
+    let (known, mut copy) = (seen.len(), Lines::new(io::empty()));
+    while seen.len() <= TITLE_LINES_MAX
+        && let Some(line) = lines.next()?
+    {
+        seen.push(line);
+    }
+    copy.put_back(seen[known..].to_vec());
+    Ok(copy)
 }
 
 fn header_names(cells: &[String]) -> Vec<String> {
