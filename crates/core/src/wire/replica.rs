@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use super::RingTime;
+use super::{RingTime, Timeline};
 use crate::types::{
     Absences, Ballot, Birth, Boot, Contact, Doubts, Filter, Id, Mark, Page, Pedigree, Peer, Record,
     RecoveryOrder, Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write,
@@ -556,8 +556,10 @@ pub enum Reply {
         #[n(0)] vote: Vote,
         #[n(1)] seal_states: Vec<(Span, SealState)>,
         #[n(3)] ticks: Option<TickReport>,
-        /// If the member's clock is set. It is later than every write that the member has accepted.
+        /// If the member's clock is proven. It is later than every write that the member has accepted.
         #[n(4)] time: Option<RingTime>,
+        /// What `time` is on, from 0.4.1 on.
+        #[n(5)] timeline: Option<Timeline>,
     },
     /// A witness has no vote.
     #[n(2)] Fetched {
