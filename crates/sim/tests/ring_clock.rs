@@ -480,6 +480,26 @@ fn a_ring_that_sets_its_time_anew_begins_no_write_of_the_old_time() -> Checked {
     restart_around_a_pause(true)
 }
 
+/// Both sides keep one timeline, and the pause uses up the lead that one has gained.
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_side_of_a_cut_that_has_gained_time_can_miss_its_pause() {
+    let story = |seed| -> Checked {
+        let ((mut ring, key), side) = (ring(seed, 0..6)?, [ENTRY, ENTRY + 1]);
+        ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
+        ring.run_for(200 * SECOND)?;
+        side.iter().for_each(|&m| ring.world.freeze(m));
+        ring.begin_write(ENTRY, &key, true);
+        ring.run_for(15 * SECOND)?;
+        ring.world.cuts.clear();
+        side.iter().for_each(|&m| ring.world.resume(m));
+        ring.world.offer_seed(ENTRY, OWNER);
+        ring.run_for(20 * SECOND)
+    };
+    (0..8).try_for_each(story).unwrap();
+}
+
 #[test]
 fn a_stopped_ring_can_be_started_one_ready_node_after_another() -> Checked {
     for seed in 0..4 {

@@ -8,6 +8,7 @@
 //!
 //! Its polls also gather what [the rule on late writes](crate::rules::lateness) asks for.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -136,6 +137,8 @@ pub(super) struct Timekeeper {
     agreed_since: Option<RealTime>,
     /// Those who have vouched for the clock while it is in doubt, and when each was asked.
     vouchers: BTreeMap<Id, RealTime>,
+    /// A peer that has named a timeline which prevails over this one. Chance might never pick it.
+    herald: Option<Peer>,
 }
 
 impl Timekeeper {
@@ -157,15 +160,21 @@ impl Timekeeper {
             random_due: RealTime::default(),
             agreed_since: None,
             vouchers: BTreeMap::new(),
+            herald: None,
         }
     }
 
-    pub fn handle(&mut self, cx: &mut Context, from: &Sender, message: TimeCheck) {
+    pub fn handle(&mut self, cx: &mut Context, ring: &Overlay, from: &Sender, message: TimeCheck) {
         let now = cx.pace.real_now();
         match message {
             TimeCheck::Ask { nonce, standing, timeline } => {
                 self.follow(cx, standing, timeline);
                 let clock = &cx.ring_clock;
+                if timeline.zip(clock.timeline()).is_some_and(|(theirs, own)| theirs.name < own.name)
+                    && let Some(peer) = ring.peer(from.id())
+                {
+                    self.herald = Some(peer.clone());
+                }
                 let tell = TimeCheck::Tell {
                     nonce,
                     time: clock.at(now),
@@ -223,8 +232,10 @@ impl Timekeeper {
         let [least, most] = [cx.pace.real_now(), self.witnesses[at].asked_at]
             .map(|then| answer.time.lead_over(cx.ring_clock.at(then)));
         self.witnesses[at].answer = Some(Answer { lead: Lead { least, most: most.max(least) }, ..answer });
-        let rank =
-            |it: &Witness| (it.answer.is_some_and(|it| it.is_set), it.peer.supports(Features::RING_CLOCK));
+        let rank = |it: &Witness| {
+            let name = it.answer.and_then(|it| it.timeline).map(|it| Reverse(it.name));
+            (it.answer.is_some_and(|it| it.is_set), it.peer.supports(Features::RING_CLOCK), name)
+        };
         let witness = &self.witnesses[at];
         let housemate =
             self.witnesses.iter().position(|it| it.has_voice && it.peer.shares_host(&witness.peer));
@@ -398,7 +409,7 @@ impl Timekeeper {
         }
         let (vouchers, unstarted) =
             (self.stopwatches.vouchers(cx, ring), self.stopwatches.unstarted(cx, ring));
-        vouchers.into_iter().chain(unstarted).for_each(|peer| self.ask(cx, peer));
+        vouchers.into_iter().chain(unstarted).chain(self.herald.take()).for_each(|peer| self.ask(cx, peer));
     }
 
     fn answers(&self) -> impl Iterator<Item = Answer> {
