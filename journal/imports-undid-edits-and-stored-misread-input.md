@@ -14,3 +14,5 @@
 | `--collect` borrowed the rules of puts. | A refused key is a bad line, and missing members are named. |
 
 **A failed attempt.** The search for a rival header first followed quotes to their end, so one overlong row refused the whole file. An older test caught it. The search now reads a copy of the top lines.
+
+A mend of two ways in which `export` replaces a backup is in 39240a0a, not yet applied.
