@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,41 @@ const FORMAT_VERSION: u32 = 1;
 struct Versioned<T> {
     version: u32,
     state: T,
+}
+
+/// Keeps other runs from a checkpoint, or a live run would pass for an interrupted one.
+pub struct Lock {
+    path: PathBuf,
+    _file: fs::File,
+}
+
+impl Lock {
+    pub fn take(checkpoint: &Path) -> anyhow::Result<Lock> {
+        let path = checkpoint.with_added_extension("lock");
+        let trouble = || format!("can't save progress to {}", checkpoint.display());
+        loop {
+            let file = fs::File::options().append(true).create(true).open(&path).with_context(trouble)?;
+            match file.try_lock() {
+                Err(fs::TryLockError::WouldBlock) => bail!(
+                    "another run of this command is using {}, and may be suspended; let it finish, or end it",
+                    checkpoint.display()
+                ),
+                locked => locked.with_context(trouble)?,
+            }
+            let held = file.metadata()?;
+            ensure!(held.len() == 0, "{} is not a lock; name another checkpoint", path.display());
+            // Its last holder may have removed it meanwhile.
+            if held.nlink() > 0 {
+                return Ok(Lock { path, _file: file });
+            }
+        }
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
 }
 
 pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {

@@ -13,11 +13,27 @@ pub const WINDOW_MAX: u64 = 128 << 20;
 const XZ_TABLES_LEN: u64 = 1 << 20;
 
 /// Streams that were joined with `cat` read as one.
-pub fn unpacked(mut source: impl Read + Send + 'static, window_max: u64) -> io::Result<Box<dyn Read + Send>> {
+pub fn unpacked(source: impl Read + Send + 'static, window_max: u64) -> io::Result<Box<dyn Read + Send>> {
+    Ok(open(source, window_max)?.0)
+}
+
+/// Reads a compressed source to its end, as a decoder gives out bytes before it has seen their checksum.
+pub fn check(source: impl Read + Send + 'static) -> io::Result<()> {
+    match open(source, WINDOW_MAX)? {
+        (mut bytes, true) => io::copy(&mut bytes, &mut io::sink()).map(drop),
+        _ => Ok(()),
+    }
+}
+
+/// Also says whether the source is compressed.
+pub fn open(
+    mut source: impl Read + Send + 'static,
+    window_max: u64,
+) -> io::Result<(Box<dyn Read + Send>, bool)> {
     let mut head = Vec::new();
     source.by_ref().take(6).read_to_end(&mut head)?;
     let whole = Cursor::new(head.clone()).chain(source);
-    Ok(match head[..] {
+    let decoder: Box<dyn Read + Send> = match head[..] {
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
         // The second is a skippable frame, with which `pzstd` begins.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
@@ -37,8 +53,9 @@ pub fn unpacked(mut source: impl Read + Send + 'static, window_max: u64) -> io::
                 "this is a ZIP archive or a workbook; unpack it, or save it as CSV",
             ));
         }
-        _ => Box::new(whole),
-    })
+        _ => return Ok((Box::new(whole), false)),
+    };
+    Ok((decoder, true))
 }
 
 /// Says what to do about a stream that asks for too long a window.

@@ -63,6 +63,7 @@ impl Tally {
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    let _lock = args.checkpoint.as_deref().map(checkpoint::Lock::take).transpose()?;
     let mut tally = Tally::resume(&args, client.ring().await?)?;
     let save = |tally: &Tally| args.checkpoint.iter().try_for_each(|path| checkpoint::save(path, tally));
     save(&tally)?;

@@ -55,7 +55,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     if let Some(key) = args.key {
         return record::delete(client, Key { key }, args.if_version, json).await;
     }
-    let mut job = Job {
+    ensure!(
+        args.from.is_some() || args.input == InputOptions::default(),
+        "flags such as --key-prefix and --key-field say how to read a file; pass --from FILE, or only the whole --prefix"
+    );
+    let job = Job {
         file: args.from.clone().unwrap_or_else(|| "the listing".into()),
         mode: Mode::Delete,
         prefix: args.prefix,
@@ -73,7 +77,6 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     if !(args.yes || args.dry_run) {
         confirm(&prefix)?;
     }
-    job.input = InputOptions { wants_keys: true, ..InputOptions::default() };
     client.ring().await?;
     let source = Source::new(client.clone(), prefix, Form::Keys, args.patience);
     let (spool, order) =

@@ -12,6 +12,7 @@ mod http;
 mod import;
 mod input;
 mod leave;
+mod moment;
 mod progress;
 mod record;
 mod recover;

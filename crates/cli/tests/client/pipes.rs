@@ -9,9 +9,9 @@ use rustix::process::Signal;
 use crate::ring::Ring;
 use crate::shell::{Ran, Shell, wait_until};
 
-fn run_piped(shell: &Shell, line: &str, input: &str) -> Ran {
+pub fn run_piped(shell: &Shell, line: &str, input: impl AsRef<[u8]>) -> Ran {
     let (reader, mut writer) = pipe().unwrap();
-    writer.write_all(input.as_bytes()).unwrap();
+    writer.write_all(input.as_ref()).unwrap();
     drop(writer);
     Ran::of(shell.command(line.split(' ')).stdin(reader))
 }
@@ -48,12 +48,15 @@ fn half_a_line_from_a_pipe_is_stored_only_if_the_next_import_would_mend_it() {
 }
 
 #[test]
-#[should_panic(expected = "the row is left out")]
-fn known_issue_a_piped_last_row_that_ends_like_its_key_is_left_out() {
+fn a_piped_last_row_with_no_end_is_stored_but_replaces_no_record() {
     let ring = Ring::start(3);
     let import =
         run_piped(&ring.shell, "import --key-field id", "id,title,year\n6,Romola,1863\n7,Jane Eyre,1847");
-    assert!(!import.errors().contains("it has no line end"), "the row is left out");
+    import.exits(0);
+    run_piped(&ring.shell, "import --key-field id", "id,title,year\n7,Jane Eyre,18")
+        .exits(4)
+        .says("line 2 is left out");
+    ring.shell.run("get 7").exits(0).says("1847");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ringkeep_core::{Boot, Filter, Id, Page, Version};
+use ringkeep_core::{Boot, Cursor, Filter, Id, Lineage, Page, Since, Tick, Version};
 use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER};
 use ringkeep_json::receipt::{RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, crc};
 use ringkeep_json::tries::{CANNOT_TELL, IDEMPOTENCY_HEADER, NO_TRAILS};
@@ -82,6 +82,7 @@ impl StandIn {
             .route("/v1/status", get(status))
             .route("/v1/leave", post(leave))
             .route("/v1/announce", post(StatusCode::NO_CONTENT))
+            .route("/v1/changes", get(changes))
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(put_one))
             .route("/v1/batch/get", post(look_up))
@@ -177,6 +178,12 @@ async fn leave(world: State<Shared>, headers: HeaderMap) -> Reply<Value> {
     Ok(status)
 }
 
+async fn changes() -> Json<Value> {
+    let steps = vec![(Id::MIN, Since::Tick { tick: Tick(1), recovered_at: 0 })];
+    let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Lineage(0), serial: 0, steps });
+    Json(json!({ "changes": [], "cursor": cursor, "lagging": [], "reread": [], "caught_up": true }))
+}
+
 async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {
     refusal(if world.lock().unwrap().is_overloaded { 503 } else { 504 })
 }
@@ -186,8 +193,9 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
     let results = batch.records.into_iter().map(|put| {
         world.puts += 1;
         let refused = world.refuse_put.and_then(|refuse| refuse(world.puts, &put));
-        let refused =
-            refused.or((put.if_absent && world.records.contains_key(&Id::of_key(&put.key.0))).then_some(412));
+        let refused = refused.or(((put.if_absent || put.if_absent_since.is_some())
+            && world.records.contains_key(&Id::of_key(&put.key.0)))
+        .then_some(412));
         if refused.is_none() {
             world.records.insert(Id::of_key(&put.key.0), put);
         }

@@ -40,7 +40,7 @@ pub enum Seen {
     Version(String),
     #[serde(rename = "if_absent", serialize_with = "serialize_true")]
     Absent,
-    /// From `revert`, which knows the tick of the change feed since when.
+    /// Missing ever since this tick of the change feed.
     #[serde(rename = "if_absent_since")]
     AbsentSince(u64),
 }

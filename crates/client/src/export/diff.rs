@@ -1,11 +1,16 @@
 //! `diff`: how the ring differs from a backup.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
 
 use super::{Export, Form, Source};
 use crate::backup::{Backup, ScopeOptions, Trust};
 use crate::http::Client;
-use crate::retry::Patience;
+use crate::moment::Moment;
+use crate::retry::{Patience, backoff};
 use crate::{Exit, words};
 
 #[derive(Debug, clap::Args)]
@@ -41,9 +46,31 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         (false, false) => Form::Report,
     };
     let mut export = Export::new(scope.part.span());
-    let source = Source::new(client, scope.prefix, form, args.patience);
+    let moment = if args.undo { now(&client, &scope.prefix.0, args.patience).await? } else { None };
+    let source =
+        Source { moment: moment.map(Arc::new), ..Source::new(client, scope.prefix, form, args.patience) };
     export.copy(source, Some(&backup)).await?;
     let counts = export.position.counts;
     words::note(&format!("Since {}: {counts}.", args.backup.display()));
     Ok(if args.undo || counts.differences() == 0 { Exit::Done } else { Exit::Problems })
+}
+
+/// `None` if the node or the ring is too old to have the feed.
+async fn now(client: &Client, prefix: &[u8], patience: Patience) -> anyhow::Result<Option<Moment>> {
+    let (began, mut failures) = (Instant::now(), 0);
+    loop {
+        match Moment::ask(client, prefix).await {
+            Err(error) if error.has_code("mixed_ring") || error.status() == Some(404) => {
+                words::note(
+                    "Until the ring requires 0.4.0, these lines also bring back a record that is deleted again.",
+                );
+                return Ok(None);
+            }
+            Err(error) if error.is_passing() && began.elapsed() < patience.limit() => {
+                tokio::time::sleep(backoff(failures)).await;
+                failures += 1;
+            }
+            cursor => return Moment::of(&cursor?).context("the node's cursor can't be read").map(Some),
+        }
+    }
 }

@@ -13,6 +13,7 @@ use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
 use crate::http::{Client, Request};
+use crate::moment::Moment;
 use crate::retry::{Patience, backoff};
 use crate::words;
 
@@ -48,6 +49,8 @@ pub struct Source {
     pub prefix: Blob,
     pub form: Form,
     pub packing: Packing,
+    /// From before the listing, for [`Form::Undoing`] in a ring that has the feed.
+    pub moment: Option<Arc<Moment>>,
     pub(super) retry_for: Duration,
     pub(super) pace: Arc<Pace>,
 }
@@ -67,7 +70,15 @@ pub struct Chunk {
 impl Source {
     pub fn new(client: Client, prefix: Blob, form: Form, patience: Patience) -> Source {
         let pace = Arc::new(Pace::new(&client));
-        Source { client, prefix, form, packing: Packing::Plain, retry_for: patience.limit(), pace }
+        Source {
+            client,
+            prefix,
+            form,
+            packing: Packing::Plain,
+            moment: None,
+            retry_for: patience.limit(),
+            pace,
+        }
     }
 
     /// Reads the slice, or as much of it as a few pages hold.
@@ -120,7 +131,14 @@ impl Source {
         let write_unlisted = |chunk: &mut Chunk, (place, old): (usize, Known)| {
             let is_kept = left_out.as_ref().is_some_and(|left_out| left_out.includes(place));
             let new = old.value.clone().filter(|_| is_kept);
-            self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, old.value, new, Seen::Absent);
+            let seen = match self.moment.as_ref().filter(|_| !is_kept) {
+                Some(moment) => {
+                    moment.absence(&old.key).context("a range was down as the diff began; run it again")?
+                }
+                None => Seen::Absent,
+            };
+            self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, old.value, new, seen);
+            anyhow::Ok(())
         };
         for Record { key: Blob(key), value, version } in records {
             ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
@@ -128,7 +146,7 @@ impl Source {
             if known.peek().is_some() {
                 let id = Id::of_key(&key);
                 while let Some(earlier) = known.next_if(|(_, known)| known.id < id) {
-                    write_unlisted(chunk, earlier);
+                    write_unlisted(chunk, earlier)?;
                 }
                 old = known.next_if(|(_, known)| known.id == id).map(|(_, known)| known);
             }
@@ -137,8 +155,7 @@ impl Source {
                 old.as_ref().map_or(Some(Change::Added), |old| (!is_same(old)).then_some(Change::Changed));
             self.write(chunk, change, key, old.and_then(|old| old.value), new, Seen::Version(version));
         }
-        known.for_each(|later| write_unlisted(chunk, later));
-        Ok(())
+        known.try_for_each(|later| write_unlisted(chunk, later))
     }
 
     fn write(

@@ -1,4 +1,4 @@
-//! The records that an interrupted import stored, and that the ring no longer holds.
+//! The records that an interrupted import stored or may have, and that the ring no longer holds.
 //!
 //! Nothing tells an edit from a loss, so they are named and not written. Only a key's last line counts.
 
@@ -7,8 +7,6 @@ use std::io;
 use super::ledger::Entry;
 use super::repeats::Repeats;
 use crate::words;
-
-const NAMED_MAX: u64 = 100;
 
 /// Every line that was done from the first such record on, marked with whether it is one.
 #[derive(Default)]
@@ -28,9 +26,11 @@ impl Altered {
         let mut altered = 0;
         lines.each_last(&mut |line, key, is_altered| {
             altered += is_altered;
-            if is_altered == 1 && altered <= NAMED_MAX {
+            if is_altered == 1 {
                 let key = words::quoted(key);
-                words::note(&format!("line {line} is left out: {key} has changed since the import stopped"));
+                words::note(&format!(
+                    "line {line} is left out: {key} has changed since the import stopped, or may have"
+                ));
             }
         })?;
         if altered > 0 {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -22,8 +22,9 @@ use super::resume::Done;
 use super::returned::Returned;
 use super::{Job, Mode};
 use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen};
-use crate::compression::{WINDOW_MAX, unpacked};
+use crate::compression::{self, WINDOW_MAX, unpacked};
 use crate::input::{Pair, Parsed, Reader};
+use crate::moment::Moment;
 use crate::progress::Progress;
 
 /// With the record limit of 1 MiB, this bounds what waits between the two threads.
@@ -51,6 +52,8 @@ pub struct Tally {
     pub deletions: AtomicU64,
     /// Lines of changes that don't say what they replace.
     pub bare_changes: AtomicU64,
+    /// The number of a pipe's last line, if its value may be cut short.
+    pub unended_line: AtomicU64,
 }
 
 pub struct Source {
@@ -59,9 +62,13 @@ pub struct Source {
     pub size: Option<u64>,
     /// Whether another program writes it, and may stop at any byte.
     is_pipe: bool,
+    /// What `bytes` reads, if no checksum vouches for that yet.
+    unchecked: Option<File>,
     pub tally: Arc<Tally>,
     /// Given if it holds changes, whose base has been imported again and compared with the ring.
     pub returned: Option<Returned>,
+    /// Whether it holds changes, none of whose keys has been edited.
+    pub fits_base: bool,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
     seams: Option<(Pinned, Vec<Seam>)>,
@@ -71,14 +78,23 @@ impl Source {
     pub fn open(name: &Path) -> anyhow::Result<Source> {
         if name.as_os_str() == "-" {
             ensure!(!io::stdin().is_terminal(), "name a file to import, or pipe records in");
-            let is_file = File::from(io::stdin().as_fd().try_clone_to_owned()?).metadata()?.is_file();
-            return Ok(Source { is_pipe: !is_file, ..Source::piped(io::stdin()) });
+            let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+            return Ok(Source {
+                is_pipe: !file.metadata()?.is_file(),
+                unchecked: Some(file.try_clone()?),
+                ..Source::piped(file)
+            });
         }
         let file = File::open(name).with_context(|| format!("can't open {}", name.display()))?;
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "{} is a folder; import its files one at a time", name.display());
         let size = metadata.is_file().then_some(metadata.len());
-        Ok(Source { size, is_pipe: size.is_none(), ..Source::piped(file) })
+        Ok(Source {
+            size,
+            is_pipe: size.is_none(),
+            unchecked: Some(file.try_clone()?),
+            ..Source::piped(file)
+        })
     }
 
     pub fn piped(bytes: impl Read + Send + 'static) -> Source {
@@ -88,6 +104,8 @@ impl Source {
             is_pipe: false,
             tally: Arc::default(),
             returned: None,
+            fits_base: false,
+            unchecked: None,
             seams: None,
         }
     }
@@ -98,7 +116,27 @@ impl Source {
         Source { size, seams: (!seams.is_empty()).then(|| (file, seams.into())), ..whole }
     }
 
-    fn readers(self, job: &Job) -> anyhow::Result<VecDeque<(u64, Reader)>> {
+    /// Tests compressed input before any of it is used. That of a pipe waits in a temporary file.
+    fn check(&mut self) -> io::Result<()> {
+        let Some(mut file) = self.unchecked.take() else { return Ok(()) };
+        if !self.is_pipe {
+            let start = file.stream_position()?;
+            compression::check(file.try_clone()?)?;
+            return file.seek(SeekFrom::Start(start)).map(drop);
+        }
+        let is_packed;
+        (self.bytes, is_packed) = compression::open(file, WINDOW_MAX)?;
+        if is_packed {
+            let mut spool = tempfile::tempfile()?;
+            zstd::stream::copy_encode(&mut self.bytes, &mut spool, 1)?;
+            spool.rewind()?;
+            self.bytes = Box::new(spool);
+        }
+        Ok(())
+    }
+
+    fn readers(mut self, job: &Job) -> anyhow::Result<VecDeque<(u64, Reader)>> {
+        self.check().context("it can't be unpacked to its end, so none of it was used")?;
         let Some((file, seams)) = &self.seams else {
             return Ok([(0, Reader::new(self, &job.file, &job.input)?)].into());
         };
@@ -145,13 +183,16 @@ pub struct Feed {
     returned: Option<Returned>,
     mark: Mark,
     start: Done,
+    /// From before the lines were sent that `start` is in doubt of.
+    moment: Option<Moment>,
+    fits_base: bool,
     pub audit: Audit,
 }
 
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
-        let is_pipe = source.is_pipe;
+        let Source { is_pipe, fits_base, .. } = source;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -169,6 +210,8 @@ impl Feed {
             returned,
             mark: Mark::default(),
             start: Done::default(),
+            moment: None,
+            fits_base,
             audit,
         })
     }
@@ -180,13 +223,22 @@ impl Feed {
                 let (before, next) = (*before, reader.next_line()?);
                 // The next plain import mends half a value. Half a key names another record.
                 let can_be_mended = self.mode == Mode::Overwrite && !reader.ends_in_key();
+                let may_be_cut = self.is_pipe && reader.may_be_cut_short();
                 match next {
-                    Some((line, _)) if self.is_pipe && !can_be_mended && reader.may_be_cut_short() => {
+                    Some((line, _)) if may_be_cut && !can_be_mended => {
                         self.take_line(before + line, Parsed::Bad(UNENDED.into()));
                     }
                     Some((line, parsed)) => {
                         self.take_line(before + line, parsed);
                         self.readers.rotate_left(1);
+                        if may_be_cut && !self.writes.is_empty() {
+                            self.seen = Some(Seen::Absent);
+                            self.tally.unended_line.store(self.line, Ordering::Relaxed);
+                            self.progress.note(&format!(
+                                "line {} may be cut short, for lack of a line end, so it replaces no record",
+                                self.line
+                            ));
+                        }
                     }
                     None => drop(self.readers.pop_front()),
                 }
@@ -211,6 +263,13 @@ impl Feed {
                 xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
             let was_stored = self.start.has(mark) && !self.is_named_by_base(&key)?;
+            // A line's own condition guards it, and so does the check of a base.
+            let is_guarded = self.seen.is_some() || self.fits_base && self.is_replacement;
+            let is_in_doubt = self.start.doubts(mark) && !is_guarded && !self.is_named_by_base(&key)?;
+            if is_in_doubt && value.is_some() && self.mode != Mode::Collect {
+                self.seen = self.moment.as_ref().and_then(|moment| moment.absence(&key));
+            }
+            let was_stored = was_stored || is_in_doubt && self.seen.is_none();
             let (key, value) = (key.into(), value.map(|it| Value { bytes: it.into(), is_set: self.is_set }));
             return Ok(Some(Entry {
                 key,
@@ -219,6 +278,7 @@ impl Feed {
                 line,
                 mark,
                 was_stored,
+                is_in_doubt,
                 trouble: Trouble::default(),
             }));
         }
@@ -292,7 +352,7 @@ impl Feed {
     /// Passes on all the records, for as long as they are those of which an interrupted run has done `start`.
     pub fn spawn(mut self, start: Done) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
         let (sender, receiver) = mpsc::channel(QUEUED_RECORDS_MAX);
-        self.start = start;
+        (self.moment, self.start) = (start.moment(), start);
         let reading = std::thread::spawn(move || {
             let mut feed = || loop {
                 let next = self.next()?;

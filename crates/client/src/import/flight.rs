@@ -93,7 +93,8 @@ impl Sender {
                 key: Blob(entry.key.clone()),
                 value: entry.value.clone()?,
                 if_version: if_version(entry),
-                if_absent: self.mode == Mode::IfAbsent || entry.seen == Some(Seen::Absent),
+                if_absent: self.mode == Mode::IfAbsent && entry.seen.is_none()
+                    || entry.seen == Some(Seen::Absent),
                 if_absent_since: if let Some(Seen::AbsentSince(tick)) = entry.seen {
                     Some(tick)
                 } else {

@@ -39,6 +39,8 @@ pub struct Entry {
     pub mark: Mark,
     /// An interrupted run has stored it, so it is only compared with the ring.
     pub was_stored: bool,
+    /// An interrupted run may have stored it, and `seen` keeps it from undoing what came after.
+    pub is_in_doubt: bool,
     pub trouble: Trouble,
 }
 
@@ -140,6 +142,11 @@ impl Ledger {
         self.ready.drain(..count).collect()
     }
 
+    /// How many later lines go with this one.
+    pub fn folded_into(&self, entry: &Entry) -> u64 {
+        self.folded.get(&entry.mark).map_or(0, |marks| marks.len() as u64)
+    }
+
     /// Any other try of it is void, so its key's next line may go.
     pub fn handle_stored(&mut self, entry: &Entry) {
         self.forget(entry);
@@ -207,6 +214,7 @@ mod tests {
             line: number,
             mark,
             was_stored: false,
+            is_in_doubt: false,
             trouble: Trouble::default(),
         });
     }

@@ -45,6 +45,8 @@ use resume::{Done, Resume};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How many records a run may read beyond its checkpoint. A kill leaves them in doubt.
+const UNSAVED_RECORDS_MAX: u64 = 10_000;
 const TROUBLE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
@@ -163,10 +165,11 @@ pub async fn apply(
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
     let base = changes.and_then(|manifest| manifest.find_base(&args.file, |_| false));
     let rerun = Rerun::new(&args, base.as_deref(), &ring);
-    let resume = Resume::open(&args, &ring, size.is_some(), &progress).await?;
+    let resume = Resume::open(&client, &args, &ring, size.is_some(), &progress).await?;
     // That may have waited for a killed run, so the ring is compared only now.
     if let Some(manifest) = changes {
         let returned = base::check(&client, &args, manifest).await.map_err(refusal_for_base)?;
+        source.fits_base = true;
         source.returned = rerun.has_base_run_again().then_some(returned);
     }
     let feed = Feed::new(source, &args, progress.clone())?;
@@ -184,6 +187,7 @@ pub async fn apply(
         size,
         start,
         read: Mark::default(),
+        reach: 0,
         began: Instant::now(),
         outdated: 0,
     };
@@ -206,7 +210,10 @@ pub async fn apply(
         words::note(&format!("Left out {lines}, named above. `diff` shows what those records hold now."));
     }
     import.outdated += altered;
-    import.report(json, &findings)?;
+    // A failure would call for another run, which would start from the top.
+    if let Err(error) = import.report(json, &findings) {
+        words::note(&format!("The writes are done, but their summary can't be printed: {error}"));
+    }
     let exit = verdict(&import.tally, import.read.records);
     Ok(if import.outdated > 0 { Exit::Problems } else { exit })
 }
@@ -273,6 +280,8 @@ struct Import {
     size: Option<u64>,
     start: Done,
     read: Mark,
+    /// The checkpoint allows for the records before this to be sent.
+    reach: u64,
     began: Instant,
     /// Lines whose records have changed since their diff or an interrupted run.
     outdated: u64,
@@ -292,54 +301,70 @@ impl Import {
                 return ending;
             }
             tokio::select! {
-                count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
-                    // What was read after an interrupt may be cut short.
-                    if interrupts.next().now_or_never().is_some() {
-                        return Ok(Exit::Interrupted);
-                    }
-                    if count == 0 {
-                        ending = Some(Ok(Exit::Done));
-                    }
-                    for item in fed.drain(..) {
-                        match item {
-                            Ok(Fed { entry, after }) => {
-                                self.read = after;
-                                self.pump.ledger.admit(entry);
+                            count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
+                                // What was read after an interrupt may be cut short.
+                                if interrupts.next().now_or_never().is_some() {
+                                    return Ok(Exit::Interrupted);
+                                }
+                                if count == 0 {
+                                    ending = Some(Ok(Exit::Done));
+                                }
+                                for item in fed.drain(..) {
+                                    match item {
+                                        Ok(Fed { entry, after }) => {
+                                            self.read = after;
+                                            self.pump.ledger.admit(entry);
+                                        }
+                                        Err(error) => ending = Some(Err(error)),
+                                    }
+                                }
+                                if self.read.records > self.reach {
+                                    self.reach = self.read.records + UNSAVED_RECORDS_MAX;
+                                    self.save_running()?;
+                                }
                             }
-                            Err(error) => ending = Some(Err(error)),
+                            Some(flight) = self.pump.flights.join_next() => {
+                                let landed = self.pump.handle_landed(flight?);
+                                self.report_outdated();
+                                landed?;
+                            }
+                            () = interrupts.next() => return Ok(Exit::Interrupted),
+                            _ = ticks.tick() => {
+                                self.pump.ledger.handle_time(Instant::now());
+                                self.pump.send(true);
+                                self.show_progress();
+                                let is_due = complained.is_none_or(|at| at.elapsed() >= TROUBLE_INTERVAL);
+                                if let Some(trouble) = self.pump.trouble.take().filter(|_| is_due) {
+                                    self.progress.note(&format!("Still trying: {trouble}"));
+                                    complained = Some(Instant::now());
+                                }
+                                if saved.elapsed() >= SAVE_INTERVAL {
+            self.save_running()?;
+                                    saved = Instant::now();
+                                }
+                            }
                         }
-                    }
-                }
-                Some(flight) = self.pump.flights.join_next() => {
-                    let landed = self.pump.handle_landed(flight?);
-                    self.report_outdated();
-                    landed?;
-                }
-                () = interrupts.next() => return Ok(Exit::Interrupted),
-                _ = ticks.tick() => {
-                    self.pump.ledger.handle_time(Instant::now());
-                    self.pump.send(true);
-                    self.show_progress();
-                    let is_due = complained.is_none_or(|at| at.elapsed() >= TROUBLE_INTERVAL);
-                    if let Some(trouble) = self.pump.trouble.take().filter(|_| is_due) {
-                        self.progress.note(&format!("Still trying: {trouble}"));
-                        complained = Some(Instant::now());
-                    }
-                    if let Some(resume) = self.resume.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
-                        resume.save_running(self.stored(), &self.pump.client)?;
-                        saved = Instant::now();
-                    }
-                }
-            }
             self.pump.send(ending.is_some());
         }
     }
 
+    fn save_running(&self) -> anyhow::Result<()> {
+        let Some(resume) = &self.resume else { return Ok(()) };
+        resume.save_running(self.stored().reaching(self.reach), &self.pump.client)
+    }
+
     fn report_outdated(&mut self) {
+        for (lines, why) in self.pump.bad.drain(..) {
+            self.tally.bad_lines.fetch_add(lines, Relaxed);
+            self.progress.note(&why);
+        }
         for Entry { key, line, .. } in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
             self.progress.note(&match self.mode {
                 Mode::Revert => format!("{key} is left as it is: it has just changed"),
+                _ if line == self.tally.unended_line.load(Relaxed) => {
+                    format!("line {line} is left out: it has no line end, and {key} holds another value")
+                }
                 _ => format!("line {line} is left out: {key} has changed since the diff"),
             });
             self.outdated += 1;
@@ -366,7 +391,8 @@ impl Import {
     }
 
     fn report_stop(&self) {
-        let stored = self.stored();
+        let stored =
+            self.stored().reaching(self.pump.client.doubt_at_exit().map_or(0, |_| self.read.records));
         let done = count(stored.count(), "record");
         let advice = match self.resume.as_ref().map(|resume| resume.save(stored, self.doubt())) {
             Some(Ok(())) => "The same command carries on from there.".into(),

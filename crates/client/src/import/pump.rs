@@ -1,8 +1,10 @@
 //! Sends the ledger's records in batches, and deals with the answers.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use ringkeep_json::Outcome;
 use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use tokio::task::JoinSet;
@@ -15,6 +17,7 @@ use super::flight::{CONDITION_FAILED, Flight, Sender, Timing, is_held};
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
 use crate::http::{Client, Foreign, HttpError, Since};
+use crate::words;
 
 const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -36,7 +39,11 @@ pub struct Pump {
     pub kept: u64,
     /// Lines whose records have changed since their diff, until the caller takes them.
     pub outdated: Vec<Entry>,
+    /// How many lines the ring has turned down for good, and why, until the caller takes them.
+    pub bad: Vec<(u64, String)>,
     pub altered: Altered,
+    /// Keys that hold a line that was in doubt, so their later lines undo no edit.
+    settled: HashSet<Bytes>,
     mode: Mode,
     pub client: Client,
     window: Window,
@@ -65,7 +72,9 @@ impl Pump {
             trouble: None,
             kept: 0,
             outdated: Vec::new(),
+            bad: Vec::new(),
             altered: Altered::default(),
+            settled: HashSet::new(),
             mode,
             client,
             window,
@@ -92,6 +101,9 @@ impl Pump {
             && !self.brake.is_on(Instant::now())
         {
             let mut entries = self.ledger.take(batch_len, self.batch_bytes_max);
+            for entry in entries.iter_mut().filter(|it| it.is_in_doubt && self.settled.contains(&it.key)) {
+                (entry.seen, entry.was_stored, entry.is_in_doubt) = (None, false, false);
+            }
             self.load_in_flight += load(&entries);
             self.turn += 1;
             while let Some(kind) = entries.first().map(Entry::kind) {
@@ -186,6 +198,21 @@ impl Pump {
                 !is_held(&entry, &outcome, self.mode)
             }
             Some(_) if is_refused => false,
+            Some(problem)
+                if self.mode == Mode::Collect && (problem.code == "wrong_kind" || problem.status == 413) =>
+            {
+                let (line, key, later) =
+                    (entry.line, words::quoted(&entry.key), self.ledger.folded_into(&entry));
+                let others = match later {
+                    0 => String::new(),
+                    _ => format!(", with that key's next {}", words::count(later, "line")),
+                };
+                self.bad.push((
+                    1 + later,
+                    format!("line {line} is bad: {key} does not take it{others}: {}", problem.detail),
+                ));
+                false
+            }
             Some(problem) => {
                 let error = HttpError::Refused { problem, is_write: !entry.was_stored };
                 ensure!(error.is_passing() || error.is_for_lack_of_keys(), "{error}");
@@ -195,13 +222,20 @@ impl Pump {
             None => bail!("line {}: the node answered {}", entry.line, outcome.status),
         };
         self.ledger.handle_stored(&entry);
-        self.altered
-            .note(&entry, is_altered)
-            .context("can't note which records have changed; is there room in TMPDIR?")?;
+        let is_altered = is_altered || is_refused && entry.is_in_doubt && self.mode != Mode::IfAbsent;
+        if entry.is_in_doubt && !is_altered && entry.value.is_some() && self.mode == Mode::Overwrite {
+            self.settled.insert(entry.key.clone());
+        }
+        // Where lines add up, a later one makes up for none that is missing.
+        if is_altered || self.mode != Mode::Collect {
+            self.altered
+                .note(&entry, is_altered)
+                .context("can't note which records have changed; is there room in TMPDIR?")?;
+        }
         match (is_refused, self.mode == Mode::IfAbsent) {
             (true, true) => self.kept += 1,
-            (true, false) => self.outdated.push(entry),
-            (false, _) => {}
+            (true, false) if !is_altered => self.outdated.push(entry),
+            _ => {}
         }
         Ok(())
     }

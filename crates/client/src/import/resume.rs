@@ -14,6 +14,7 @@ use super::ledger::Mark;
 use super::{Job, Mode, SAVE_INTERVAL};
 use crate::backup::dependents::files_in;
 use crate::http::{Client, Since};
+use crate::moment::Moment;
 use crate::progress::Progress;
 use crate::{checkpoint, words};
 
@@ -21,6 +22,9 @@ use crate::{checkpoint, words};
 const DOUBT_TIME: Duration = Duration::from_secs(15);
 /// A longer save was most likely a pause of the process, which the next run need not sit out.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// An import that gets no cursor in this time goes on. If it is killed, the next run has more keys to leave.
+const CURSOR_WAIT: Duration = Duration::from_secs(5);
 
 /// Which records of the input are done.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,11 +36,29 @@ pub struct Done {
     read: Mark,
     #[serde(default)]
     gaps: BTreeSet<u64>,
+    /// The others before this may have been stored too.
+    #[serde(default)]
+    reach: u64,
+    /// The feed's cursor from before any of those was sent.
+    #[serde(default)]
+    cursor: Option<String>,
 }
 
 impl Done {
     pub fn has(&self, record: Mark) -> bool {
         record.records < self.end() && !self.gaps.contains(&record.records)
+    }
+
+    pub fn doubts(&self, record: Mark) -> bool {
+        record.records < self.reach && !self.has(record)
+    }
+
+    pub fn reaching(self, reach: u64) -> Done {
+        Done { reach: reach.max(self.reach), ..self }
+    }
+
+    pub fn moment(&self) -> Option<Moment> {
+        Moment::of(self.cursor.as_ref()?)
     }
 
     pub fn count(&self) -> u64 {
@@ -58,9 +80,15 @@ impl Done {
         let mut gaps = unstored.filter(|&record| !self.has(record)).peekable();
         if read.records < self.end() {
             let unread = self.gaps.range(read.records..).copied();
-            return Done { gaps: gaps.map(|gap| gap.records).chain(unread).collect(), ..*self };
+            return Done { gaps: gaps.map(|gap| gap.records).chain(unread).collect(), ..self.clone() };
         }
-        Done { mark: *gaps.peek().unwrap_or(&read), read, gaps: gaps.map(|gap| gap.records).collect() }
+        Done {
+            mark: *gaps.peek().unwrap_or(&read),
+            read,
+            gaps: gaps.map(|gap| gap.records).collect(),
+            reach: self.reach,
+            cursor: self.cursor.clone(),
+        }
     }
 }
 
@@ -86,11 +114,13 @@ pub struct Resume {
     pub start: Done,
     /// How long the last save took.
     save_time: Cell<Duration>,
+    _lock: checkpoint::Lock,
 }
 
 impl Resume {
     /// `None` if there is nowhere to note progress. Returns once no write of an interrupted run can begin.
     pub async fn open(
+        client: &Client,
         args: &Job,
         ring: &str,
         is_regular_file: bool,
@@ -114,6 +144,7 @@ impl Resume {
                 }
             },
         };
+        let _lock = checkpoint::Lock::take(&path)?;
         let load = if args.restart { checkpoint::load_if_sound::<Saved> } else { checkpoint::load };
         let (job, mut start, mut doubt) = (format!("{subject}{options}"), None, Duration::ZERO);
         let mut outdated = Vec::new();
@@ -144,7 +175,13 @@ impl Resume {
             tokio::time::sleep(doubt).await;
         }
         outdated.iter().filter(|&it| *it != path).try_for_each(|it| checkpoint::remove(it))?;
-        Ok(Some(Resume { path, job, start: start.unwrap_or_default(), save_time: Cell::default() }))
+        let mut start = start.unwrap_or_default();
+        if start.reach <= start.mark.records {
+            let key_prefix = args.input.key_prefix.as_deref().unwrap_or_default().as_bytes();
+            let asking = Moment::ask(client, args.prefix.as_ref().map_or(key_prefix, |it| &it.0));
+            start.cursor = tokio::time::timeout(CURSOR_WAIT, asking).await.ok().and_then(Result::ok);
+        }
+        Ok(Some(Resume { path, job, start, _lock, save_time: Cell::default() }))
     }
 
     /// For a run that may yet be killed. Its `client` then sends only writes that the next run would outwait.
@@ -189,7 +226,9 @@ fn the_time_that_a_save_takes_is_not_taken_from_the_writes() {
     let (folder, slow) = (tempfile::tempdir().unwrap(), Duration::from_secs(10));
     let client = Client::at(([127, 0, 0, 1], 1).into(), None).unwrap();
     let path = folder.path().join("mark");
-    let resume = Resume { path, job: String::new(), start: Done::default(), save_time: Cell::default() };
+    let _lock = checkpoint::Lock::take(&path).unwrap();
+    let resume =
+        Resume { path, _lock, job: String::new(), start: Done::default(), save_time: Cell::default() };
     let noted_doubt = || {
         resume.save_running(Done::default(), &client).unwrap();
         checkpoint::load::<Saved>(&resume.path).unwrap().unwrap().doubt

@@ -23,7 +23,7 @@ pub use lines::LINE_LEN_MAX;
 use lines::Lines;
 use table::Table;
 
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct InputOptions {
     /// Store each whole record under this field or column; `a.b` names a nested JSON field, and `a.0` an array's
@@ -174,10 +174,10 @@ impl Reader {
             (_, Layout::Json, Some(field)) => json::whole(text, field, options.value_field.as_deref()),
             (_, Layout::Dump(dialect), _) => dump::record(*dialect, text, options),
         };
-        let is_last = |pair: &Pair| text.trim_end().as_bytes().ends_with(pair.key.trim_ascii_end());
+        let is_key_last = matches!(&self.layout, Layout::Table(table) if table.is_key_last());
         self.ends_in_key = match &parsed {
-            Ok(Parsed::Records(pairs)) => number < self.lines.count() || pairs.iter().any(is_last),
-            other => matches!(other, Ok(Parsed::Totals(_) | Parsed::Spanning(..))),
+            Ok(Parsed::Records(_) | Parsed::Totals(_)) => is_key_last,
+            other => matches!(other, Ok(Parsed::Spanning(..))),
         };
         Ok(Some((number, parsed.and_then(|parsed| self.finish(parsed)).unwrap_or_else(Parsed::Bad))))
     }
@@ -246,6 +246,10 @@ fn format_of(name: &Path) -> Option<Format> {
 
 fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> anyhow::Result<Layout> {
     let Some(first) = lines.next_filled()? else { return Ok(Layout::Json) };
+    ensure!(
+        !["\0ustar\0", "\0ustar  \0"].iter().any(|mark| first.text.contains(mark)),
+        "this is a tar archive; unpack it, and name one of its files"
+    );
     let text = first.text.trim_start();
     let dump = dump::recognise(text);
     let is_array = text.starts_with('[');

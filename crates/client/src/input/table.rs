@@ -16,6 +16,8 @@ pub struct Table {
     /// Empty if the file has no header.
     names: Vec<String>,
     width: usize,
+    /// With no header, how many more columns there are, which the first rows leave empty.
+    spare: usize,
     key: usize,
     /// Without a value column, the value is the whole row.
     value: Option<usize>,
@@ -64,8 +66,66 @@ impl Table {
             );
             seen.push(second);
         }
+        if let Some(table) = table.as_ref().filter(|_| !options.no_header) {
+            table.refuse_rivals(lines, &mut seen, likely, options)?;
+        }
         lines.put_back(seen);
+        if let Some(table) = table.as_mut().filter(|table| options.no_header && table.value.is_none()) {
+            table.spare_empty_columns(lines)?;
+        }
         Ok(table)
+    }
+
+    /// A title may name the key's column too, and a row may have that name in a cell. Nothing tells which it is.
+    fn refuse_rivals(
+        &self,
+        lines: &mut Lines,
+        seen: &mut Vec<Line>,
+        likely: char,
+        options: &InputOptions,
+    ) -> anyhow::Result<()> {
+        let mut row_end = 0;
+        while seen.len() <= TITLE_LINES_MAX
+            && let Some(line) = lines.next()?
+        {
+            if line.number > row_end {
+                row_end = self.dialect.peek(&line.text, lines)?.last_line.unwrap_or(line.number);
+                let is_rival = |(_, row): &(Dialect, Row)| {
+                    let names = header_names(&row.cells);
+                    row.fault.is_none() && names != self.names && columns(&names, options).is_some()
+                };
+                let readings = readings(&line.text, lines, likely, options)?;
+                ensure!(
+                    !readings.iter().any(is_rival),
+                    "lines {} and {} could each be the header, as both name the column {:?}; remove the one that is a title, \
+                     or else rename the column",
+                    self.header_line,
+                    line.number,
+                    self.names[self.key]
+                );
+            }
+            seen.push(line);
+        }
+        Ok(())
+    }
+
+    fn spare_empty_columns(&mut self, lines: &mut Lines) -> io::Result<()> {
+        let (mut seen, mut filled) = (Vec::new(), self.key + 1);
+        while filled < self.width
+            && seen.len() <= TITLE_LINES_MAX
+            && let Some(line) = lines.next()?
+        {
+            filled = filled.max(filled_len(&self.dialect.peek(&line.text, lines)?.cells));
+            seen.push(line);
+        }
+        lines.put_back(seen);
+        self.spare = self.width.saturating_sub(filled);
+        self.width -= self.spare;
+        Ok(())
+    }
+
+    pub fn is_key_last(&self) -> bool {
+        self.key + 1 == self.width
     }
 
     fn headed(
@@ -76,13 +136,9 @@ impl Table {
         let sound = readings.into_iter().filter(|(_, row)| row.fault.is_none());
         let mut readings = sound.filter_map(|(dialect, Row { cells, .. })| {
             let names = header_names(&cells);
-            let key = column(&names, options.key_field.as_deref().unwrap_or("key"))?;
-            let value = match (&options.key_field, &options.value_field) {
-                (Some(_), None) => None,
-                (_, name) => Some(column(&names, name.as_deref().unwrap_or("value"))?),
-            };
+            let (key, value) = columns(&names, options)?;
             let is_index = options.value_field.is_some();
-            let padded = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(' '));
+            let padded = names.len() > 1 && cells[1..names.len()].iter().all(|cell| cell.starts_with(' '));
             let dialect = Dialect { padded, ..dialect };
             Some(Table {
                 dialect,
@@ -92,6 +148,7 @@ impl Table {
                 value,
                 is_index,
                 header_line: line,
+                spare: 0,
                 searched: 0,
             })
         });
@@ -144,7 +201,7 @@ impl Table {
                 first.number
             )
         };
-        let width = cells.len();
+        let width = if key.is_some() { cells.len() } else { filled_len(&cells).max(2).min(cells.len()) };
         match key {
             Some(key) => ensure!(key < width, "there is no column {}: the first line has {width}", key + 1),
             None => ensure!(
@@ -166,6 +223,7 @@ impl Table {
             value,
             is_index,
             header_line: 0,
+            spare: 0,
             searched: 0,
         })
     }
@@ -197,6 +255,12 @@ impl Table {
             ),
             None if line.number == self.header_line || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
             None if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
+            None if self.is_reordered_header(&cells) => {
+                return Err(io::Error::other(format!(
+                    "line {} is a header with the columns in another order; give each table a file of its own",
+                    line.number
+                )));
+            }
             None if is_totals(&cells) => self.record(cells).map_or_else(Parsed::Bad, Parsed::Totals),
             None => self.record(cells).into(),
         };
@@ -238,8 +302,14 @@ impl Table {
             && header_names(cells) == self.names
     }
 
+    fn is_reordered_header(&self, cells: &[String]) -> bool {
+        let is_at = |name: &String, cell: &String| name.eq_ignore_ascii_case(cell.trim());
+        self.names.iter().all(|name| cells.iter().any(|cell| is_at(name, cell)))
+            && !self.names.iter().zip(cells).all(|(name, cell)| is_at(name, cell))
+    }
+
     fn record(&self, mut cells: Vec<String>) -> Result<Pair, String> {
-        let width = self.width;
+        let width = filled_len(&cells).clamp(self.width, self.width + self.spare);
         if cells.len() < width || !cells[width..].iter().all(|cell| is_blank(cell)) {
             let hint = if cells.len() > width { "; quote the cells that hold the delimiter" } else { "" };
             return Err(format!("it has {} cells, where the table has {width}{hint}", cells.len()));
@@ -290,9 +360,22 @@ fn readings(
     std::iter::once(options.delimiter.unwrap_or(likely)).chain(others).map(read).collect()
 }
 
+fn filled_len(cells: &[String]) -> usize {
+    cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
+}
+
 fn header_names(cells: &[String]) -> Vec<String> {
-    let width = cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1);
-    cells[..width].iter().map(|cell| cell.trim().trim_matches('"').to_owned()).collect()
+    cells[..filled_len(cells)].iter().map(|cell| cell.trim().trim_matches('"').to_owned()).collect()
+}
+
+/// The key's column and the value's, if these names have them.
+fn columns(names: &[String], options: &InputOptions) -> Option<(usize, Option<usize>)> {
+    let key = column(names, options.key_field.as_deref().unwrap_or("key"))?;
+    let value = match (&options.key_field, &options.value_field) {
+        (Some(_), None) => None,
+        (_, name) => Some(column(names, name.as_deref().unwrap_or("value"))?),
+    };
+    Some((key, value))
 }
 
 fn column(names: &[String], wanted: &str) -> Option<usize> {

@@ -1,0 +1,59 @@
+//! Nothing is stored or deleted from input that may be misread.
+
+use crate::pipes::run_piped;
+use crate::shell::{Shell, records};
+use crate::stand_in::StandIn;
+
+#[test]
+fn nothing_is_stored_from_compressed_input_that_fails_its_checksum() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 50)).exits(0);
+    shell.run("export --out all.gz").exits(0);
+    node.world().records.clear();
+    let sound = std::fs::read(shell.path("all.gz")).unwrap();
+    let mut damaged = sound.clone();
+    damaged[sound.len() - 8] ^= 1;
+    shell.write("copy.gz", &damaged);
+    shell.run("import copy.gz").exits(2).says("none of it was used");
+    shell.run_with_input("import", &damaged).exits(2);
+    run_piped(&shell, "import", &damaged).exits(2);
+    assert!(node.world().records.is_empty());
+    run_piped(&shell, "import", &sound).exits(0).says("50 records");
+}
+
+#[test]
+fn a_flag_for_a_file_is_refused_where_there_is_none() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 2)).exits(0);
+    shell.run("delete --key-prefix isbn/ --prefix k --yes").exits(2).says("--from");
+    assert_eq!(node.world().records.len(), 2);
+}
+
+#[test]
+fn a_table_whose_header_is_in_doubt_is_refused() {
+    let tar = format!("{:\0<257}{:\0<255}title,id\nEmma,1\n", "books.csv", "ustar  ");
+    let joined = format!("id,title\n{}title,id\nEmma,2\n", "1,Kokoro\n".repeat(30));
+    for (input, cause) in [
+        ("Sorted by:,ID\nid,into\n1,3\n", "lines 1 and 2 could each be the header"),
+        (&tar, "tar archive"),
+        (&joined, "line 32 is a header"),
+    ] {
+        Shell::new("127.0.0.1:1".into())
+            .run_with_input("import --dry-run --key-field id", input)
+            .exits(2)
+            .says(cause);
+    }
+}
+
+fn assert_empty_columns_change_nothing(flags: &str, table: &str) {
+    let shell = Shell::new("127.0.0.1:1".into());
+    let read = |table: &str| shell.run_with_input(&format!("import --dry-run{flags}"), table).exits(0).text();
+    assert_eq!(read(&table.replace('\n', ",,\n")), read(table));
+}
+
+#[test]
+fn empty_columns_at_the_end_change_no_record() {
+    assert_empty_columns_change_nothing("", "key, value\na, \"Kokoro\"\n");
+    assert_empty_columns_change_nothing(" --no-header", "a,Kokoro\n");
+    assert_empty_columns_change_nothing(" --no-header --key-field 1", "a,Emma,\nb,Kokoro,1914\n");
+}
