@@ -84,17 +84,19 @@ impl Table {
         likely: char,
         options: &InputOptions,
     ) -> anyhow::Result<()> {
-        let mut row_end = 0;
+        let (mut is_in_cell, mut no_more) = (false, Lines::new(io::empty()));
         while seen.len() <= TITLE_LINES_MAX
             && let Some(line) = lines.next()?
         {
-            if line.number > row_end {
-                row_end = self.dialect.peek(&line.text, lines)?.last_line.unwrap_or(line.number);
+            if is_in_cell {
+                is_in_cell = line.text.matches('"').count().is_multiple_of(2);
+            } else {
+                is_in_cell = self.dialect.split(&line.text, &mut no_more)?.may_be_cut_off;
                 let is_rival = |(_, row): &(Dialect, Row)| {
                     let names = header_names(&row.cells);
-                    row.fault.is_none() && names != self.names && columns(&names, options).is_some()
+                    names != self.names && columns(&names, options).is_some()
                 };
-                let readings = readings(&line.text, lines, likely, options)?;
+                let readings = readings(&line.text, &mut no_more, likely, options)?;
                 ensure!(
                     !readings.iter().any(is_rival),
                     "lines {} and {} could each be the header, as both name the column {:?}; remove the one that is a title, \
