@@ -237,3 +237,37 @@ fn damage_to_a_nameless_file_does_not_go_into_the_backup() {
 fn damage_to_the_partial_file_does_not_replace_the_backup() {
     export_with_damage(|name, file| name.ends_with(".partial") && spoil(file, Id::MIN));
 }
+
+#[test]
+fn an_export_replaces_neither_a_link_nor_a_larger_part() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 600)).exits(0);
+    shell.run("export --out part --part 2/4").exits(0);
+    shell.run("export --out part --part 2/6").exits(2).says("--allow-shrink");
+    std::os::unix::fs::symlink("part", shell.path("link")).unwrap();
+    shell.run("export --out link").exits(2).says("symbolic link");
+}
+
+#[test]
+#[should_panic(expected = "the base is replaced")]
+fn known_issue_changes_that_were_packed_under_another_name_lose_their_base() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 9)).exits(0);
+    shell.run("export --out all").exits(0);
+    let base = shell.read("all");
+    shell.run_with_input("import", records("new", 1)).exits(0);
+    shell.write("monday.xz", shell.run("export --since all --manifest monday.manifest").exits(0).bytes());
+    shell.run("export --out all");
+    assert!(shell.read("all") == base, "the base is replaced");
+}
+
+#[test]
+#[should_panic(expected = "0.3.0 takes the set for text")]
+fn known_issue_nothing_makes_an_older_import_refuse_a_set() {
+    let (_node, shell) = StandIn::start();
+    let line = "{\"key\":\"a\",\"value\":{\"set_members\":[\"1\"]}}\n";
+    shell.run_with_input("import", line).exits(0);
+    shell.run("export --out all").exits(0);
+    let manifest: serde_json::Value = serde_json::from_str(&shell.read("all.manifest")).unwrap();
+    assert!(manifest["format"] != 1 || shell.read("all") != line, "0.3.0 takes the set for text");
+}

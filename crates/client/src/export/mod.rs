@@ -69,6 +69,12 @@ pub struct Args {
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let started = Instant::now();
     let name = args.out.filter(|name| name.as_os_str() != "-");
+    if let Some(link) = name.as_ref().filter(|name| name.is_symlink()) {
+        anyhow::bail!(
+            "{} is a symbolic link, and not a regular file; name the file that it leads to",
+            link.display()
+        );
+    }
     let packing = name.as_deref().map(Packing::of).transpose()?.unwrap_or_default();
     let ring = client.ring().await?;
     let _base_lock = args.since.as_deref().and_then(dependents::build_on);

@@ -48,6 +48,7 @@ pub fn shortfall(name: &Path, new: &Manifest) -> anyhow::Result<Option<String>> 
     }
     let was = old.as_ref().map(Kind::of).or_else(|| Kind::by_first_line(&file)).unwrap_or(Kind::Records);
     let is_narrower = match &old {
+        Some(old) if new.scope.part.is_smaller_than(old.scope.part) => true,
         Some(old) => old.scope.covers(&new.scope) && old.scope != new.scope,
         None => new.scope.part != Part::WHOLE || !new.scope.prefix.0.is_empty(),
     };
