@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
-use ringkeep_client::print_json_lines;
+use ringkeep_client::{Line, print_json_lines};
 use ringkeep_json::Blob;
 use ringkeep_node::Folder;
 
@@ -26,12 +26,6 @@ pub struct Args {
     discard: bool,
 }
 
-#[derive(serde::Serialize)]
-struct Line {
-    key: Blob,
-    value: ringkeep_json::Value,
-}
-
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut folder = Folder::open(&args.data)?;
     if args.discard {
@@ -44,9 +38,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if ringkeep_core::is_reserved(&record.key) {
             return ControlFlow::Continue(());
         }
-        let line = Line { value: ringkeep_json::Value::of(&record), key: Blob(record.key) };
-        let line = serde_json::to_string(&line).expect("blobs always serialize") + "\n";
-        written = print_json_lines(&mut out, is_shown, line.as_bytes());
+        let (value, mut line) = (ringkeep_json::Value::of(&record), Vec::new());
+        Line::new(Blob(record.key), Some(value), None, None).write(&mut line);
+        written = print_json_lines(&mut out, is_shown, &line);
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     written.and_then(|()| out.flush())?;

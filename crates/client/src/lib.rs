@@ -25,7 +25,7 @@ use std::io;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-pub use backup::Seen;
+pub use backup::{Line, Seen};
 pub use check::{WALK_TIME_MAX, walk};
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};

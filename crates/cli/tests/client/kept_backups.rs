@@ -249,25 +249,33 @@ fn an_export_replaces_neither_a_link_nor_a_larger_part() {
 }
 
 #[test]
-#[should_panic(expected = "the base is replaced")]
-fn known_issue_changes_that_were_packed_under_another_name_lose_their_base() {
+fn changes_that_were_piped_or_packed_keep_their_base() {
     let (_node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 9)).exits(0);
     shell.run("export --out all").exits(0);
-    let base = shell.read("all");
     shell.run_with_input("import", records("new", 1)).exits(0);
-    shell.write("monday.xz", shell.run("export --since all --manifest monday.manifest").exits(0).bytes());
-    shell.run("export --out all");
-    assert!(shell.read("all") == base, "the base is replaced");
+    shell.run("export --since all --manifest monday.manifest").exits(0);
+    shell.run("export --out all").exits(2).says("monday.manifest");
+    std::fs::remove_file(shell.path("monday.manifest")).unwrap();
+
+    shell.run("export --since all --out tuesday").exits(0);
+    std::fs::rename(shell.path("tuesday"), shell.path("tuesday.gpg")).unwrap();
+    shell.run("export --out all").exits(2).says("tuesday.manifest");
+    std::fs::remove_file(shell.path("tuesday.gpg")).unwrap();
+    shell.run("export --out all").exits(0);
 }
 
+/// Release 0.3.0 refuses a line with any field that it does not know.
 #[test]
-#[should_panic(expected = "0.3.0 takes the set for text")]
-fn known_issue_nothing_makes_an_older_import_refuse_a_set() {
+fn an_exported_set_has_a_field_that_plain_records_lack() {
     let (_node, shell) = StandIn::start();
-    let line = "{\"key\":\"a\",\"value\":{\"set_members\":[\"1\"]}}\n";
-    shell.run_with_input("import", line).exits(0);
+    shell.run_with_input("import", "{\"key\":\"a\",\"value\":{\"set_members\":[\"1\"]}}\n").exits(0);
     shell.run("export --out all").exits(0);
-    let manifest: serde_json::Value = serde_json::from_str(&shell.read("all.manifest")).unwrap();
-    assert!(manifest["format"] != 1 || shell.read("all") != line, "0.3.0 takes the set for text");
+    let line = "{\"key\":\"a\",\"value\":{\"set_members\":[\"1\"]},\"is_set\":true}\n";
+    assert_eq!(shell.read("all"), line);
+    shell.run("verify all").exits(0);
+    shell.run_with_input("import", r#"{"key":"a","value":"text"}"#).exits(0);
+    shell.run("import all").exits(0);
+    shell.run("export --out again").exits(0);
+    assert_eq!(shell.read("again"), line);
 }

@@ -140,7 +140,11 @@ pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
         folders.extend(folder_marked_by(&file, &target)?);
     }
     let mut dependents = BTreeSet::new();
-    for file in folders.iter().map(|folder| files_in(folder)).collect::<anyhow::Result<Vec<_>>>()?.concat() {
+    let files = folders.iter().map(|folder| files_in(folder)).collect::<anyhow::Result<Vec<_>>>()?.concat();
+    let files = BTreeSet::from_iter(files);
+    for found in &files {
+        let is_manifest = found.extension().is_some_and(|it| it == "manifest");
+        let file = if is_manifest { found.with_extension("") } else { found.clone() };
         let manifest = match Manifest::load(&file) {
             Ok(Some(manifest)) => manifest,
             // What can be read and makes no sense is some other program's.
@@ -152,13 +156,17 @@ pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
             }
             _ => continue,
         };
+        let is_renamed = |other: &PathBuf| other != found && other.with_extension("") == file;
+        if is_manifest && (files.contains(&file) || !manifest.piped && !files.iter().any(is_renamed)) {
+            continue;
+        }
         let own = file.canonicalize().ok();
         let base = manifest.find_base(&file, |base| Some(base) == own.as_deref());
         // A copy beside the changes may be there by chance, and their maker goes by the file that they name.
         let made_at = manifest.since.iter().map(|earlier| earlier.file.clone()).filter(|at| at.is_absolute());
         let is_target = |base: &PathBuf| base.canonicalize().is_ok_and(|base| base == target);
         if made_at.chain(base).any(|base| is_target(&base) && manifest.may_build_on_file(&base)) {
-            dependents.insert(file);
+            dependents.insert(found.clone());
         }
     }
     Ok(dependents)

@@ -38,6 +38,9 @@ pub struct Manifest {
     /// More of them, in a long file.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fine_seams: Vec<Seam>,
+    /// The export went to standard output, so it may be kept anywhere, under any name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub piped: bool,
 }
 
 /// A place from which the file can be read, even if it is compressed: the bytes and the lines before it.

@@ -31,6 +31,9 @@ pub struct Line {
     /// Only in an undo file.
     #[serde(flatten, skip_deserializing)]
     pub seen: Option<Seen>,
+    /// Makes release 0.3.0 refuse the line, which would otherwise store the set's JSON as text.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_set: bool,
 }
 
 /// How `diff` found a record. The line that undoes it applies only while it is still so.
@@ -50,6 +53,10 @@ fn serialize_true<S: serde::Serializer>(serializer: S) -> Result<S::Ok, S::Error
 }
 
 impl Line {
+    pub fn new(key: Blob, value: Option<Value>, change: Option<Change>, seen: Option<Seen>) -> Line {
+        Line { is_set: value.as_ref().is_some_and(|value| value.is_set), key, value, change, seen }
+    }
+
     pub fn write(&self, out: &mut Vec<u8>) {
         serde_json::to_writer(&mut *out, self).expect("blobs always serialize");
         out.push(b'\n');

@@ -86,6 +86,13 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let earlier = base.map(|base| refer_to(base, name.as_deref())).transpose()?;
     args.manifest.iter().try_for_each(|manifest| spare_others(manifest, backup.as_ref()))?;
     if let Some(base) = base {
+        let can_be_found = |manifest: &PathBuf| manifest.extension().is_some_and(|it| it == "manifest");
+        if name.is_none() && !args.manifest.as_ref().is_some_and(can_be_found) {
+            let base = base.newest().path().display();
+            words::note(&format!(
+                "Take care not to replace {base}: only a --manifest NAME.manifest keeps it."
+            ));
+        }
         let may_go_unmarked = args.safeguards.allow_orphans || name.is_none();
         protect(base, name.as_deref().or(args.manifest.as_deref()), may_go_unmarked)?;
     }
@@ -142,6 +149,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         since,
         seams,
         fine_seams,
+        piped: name.is_none(),
     };
     match output {
         Some(output) => output.finish(&manifest, base)?,

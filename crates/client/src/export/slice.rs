@@ -186,7 +186,7 @@ impl Source {
             }
             None => {
                 let seen = (self.form == Form::Undoing).then_some(seen);
-                Line { key: Blob(key), value, change, seen }.write(&mut chunk.bytes);
+                Line::new(Blob(key), value, change, seen).write(&mut chunk.bytes);
             }
         }
     }

@@ -305,7 +305,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             (Some(_), Some(version)) => (backup::Change::Changed, Seen::Version(version)),
         };
         let mut line = Vec::new();
-        backup::Line { key: case.key, value, change: Some(change), seen: Some(seen) }.write(&mut line);
+        backup::Line::new(case.key, value, Some(change), Some(seen)).write(&mut line);
         plan.write_all(&line)?;
         planned += 1;
     }

@@ -234,7 +234,7 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
             (_, Some(Seen::Version(_))) => Some(Change::Changed),
             (_, None) => None,
         };
-        Line { key: Blob(entry.key), value: entry.value, change, seen: entry.seen }.write(&mut line);
+        Line::new(Blob(entry.key), entry.value, change, entry.seen).write(&mut line);
         words::print_json_lines(&mut stdout, is_shown, &line)?;
     }
     stdout.flush()?;

@@ -37,8 +37,11 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     // Listings carry each record's version, which the ring assigns afresh.
     let is_version = |text: String| text.parse().is_ok_and(|version: Version| version.to_string() == text);
     let has_version = fields.get("version")?.map(string).transpose()?.flatten().is_some_and(is_version);
+    let is_marked_set = raw("is_set")? == Some("true")
+        && fields.get("value")?.is_some_and(|it| is_wrapper(it, "set_members"));
     let is_known = |name: &str| match name {
         "key" | "change" => true,
+        "is_set" => is_marked_set,
         "value" => change != Some(Change::Deleted),
         "version" => has_version && change != Some(Change::Deleted),
         "if_version" | "if_absent" | "if_absent_since" => seen.is_some(),
