@@ -4,4 +4,4 @@
 
 **Test.** `hidden_nodes_keys_lanes_and_edits_meet_in_every_way`.
 
-**Left.** Seed 258 now refuses a fresh idempotency key after a crush, like a known group of seeds. It is not traced. `seeds.rs` expects exactly that failure, a mark that no second reader has checked. Remove it with the bug.
+**Afterwards.** Seed 258 then refused a fresh idempotency key, and [the judge was at fault](a-judge-that-forgot-recoveries.md).

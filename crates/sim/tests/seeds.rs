@@ -3,13 +3,9 @@
 use ringkeep_sim::campaign::{Summary, campaign};
 use ringkeep_sim::{Options, run};
 
-/// An open bug. No other seed may fail so, and this one in no other way.
-const KNOWN_FAILURE: &str = "FAILED 1 x after a crush, promise 9: a request failed with no fault under way (Tag(CannotTell))\n    seeds [258]\n";
-
 fn passing(seeds: std::ops::Range<u64>) -> Summary {
     let summary = campaign(seeds, &[], rayon::current_num_threads(), false, &Options::default());
-    let is_known = summary.to_string().starts_with(KNOWN_FAILURE);
-    assert!(summary.failures.len() == usize::from(is_known), "{summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
     summary
 }
 
@@ -37,10 +33,4 @@ fn a_seed_replays_exactly() {
         let totals = || run(seed, &Options::default()).totals;
         assert_eq!(totals(), totals());
     }
-}
-
-#[test]
-#[should_panic(expected = "CannotTell")]
-fn known_issue_a_fresh_idempotency_key_is_refused_after_a_crush() {
-    run(258, &Options::default()).verdict.unwrap();
 }

@@ -16,6 +16,8 @@ const NTH_BIT: u32 = 40;
 const TRIES_MAX: u64 = 12;
 /// For a client that says when it first tried. Any other stops at [`TAG_LIFE`].
 const PATIENCE: Micros = 90 * SECOND;
+/// Nodes look this much further back than a tag's life, as their clocks may run at different rates.
+const CLOCKS_ALLOWANCE: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Tries {
@@ -49,6 +51,13 @@ impl Tried {
     fn plan(&mut self, world: &mut World, wait_max: Micros) {
         let due = world.now + log_uniform(&mut world.rng, wait_max / 1000, wait_max);
         self.due = (self.sent < TRIES_MAX).then_some(due);
+    }
+
+    /// For all that a node is told, it may have been tried before a recovery, which can lose that try's note.
+    fn may_predate_a_recovery(&self, world: &World) -> bool {
+        let look_back = if self.says_first_try { 0 } else { TAG_LIFE.as_micros() as u64 };
+        let recovered_at = world.last_recovery_of(ringkeep_core::Id::of_key(&self.write.key));
+        recovered_at.is_some_and(|at| self.first_at < at + look_back + CLOCKS_ALLOWANCE)
     }
 
     fn may_go_on(&self, world: &World) -> bool {
@@ -128,11 +137,11 @@ impl Clients {
     fn end_if_over(&mut self, world: &mut World, first: u64) -> Checked {
         let is_over = |tried: &Tried| tried.open == 0 && tried.due.is_none();
         let tried = self.tries.writes.extract_if(first..=first, |_, tried| is_over(tried)).next();
-        let Some((_, Tried { told: Some(Err(failure)), .. })) = tried else { return Ok(()) };
+        let Some((_, tried @ Tried { told: Some(Err(failure)), .. })) = tried else { return Ok(()) };
         // Most seeds give notes and graves far less room and time than a real ring does.
+        let can_tell = world.settings.trails == Default::default() && !tried.may_predate_a_recovery(world);
         let must_succeed = self.must_succeed;
-        self.must_succeed &=
-            failure != Failure::Tag(TagRefusal::CannotTell) || world.settings.trails == Default::default();
+        self.must_succeed &= failure != Failure::Tag(TagRefusal::CannotTell) || can_tell;
         let judged = self.take_answer(world, first, &Err(failure));
         self.must_succeed = must_succeed;
         judged

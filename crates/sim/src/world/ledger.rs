@@ -1,18 +1,22 @@
 //! Every roster that any disk has been given. The checks go by this, as nodes may be down, cut off or wiped.
 
+use std::collections::BTreeMap;
+
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
 use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table, decode_set_aside};
 
 use super::World;
-use crate::Plight;
 use crate::disk::holding_in;
+use crate::{Micros, Plight};
 
 #[derive(Default)]
 pub(crate) struct Ledger {
     newest: RangeInclusiveMap<Id, Roster>,
     /// Each roster, with where it was the newest when it first showed.
     installed: Vec<(Span, Roster)>,
+    /// When each recovery's epoch first reached a disk.
+    recoveries: BTreeMap<u64, Micros>,
     /// Records that nobody writes any more, in a run whose only events are joins and leaves.
     pub watched: Vec<Id>,
 }
@@ -53,7 +57,10 @@ impl World {
         {
             self.check_copies_kept(span, &roster);
             self.check_ticks_kept(span, &roster);
-            self.ledger.iter_mut().for_each(|ledger| ledger.enter(span, &roster));
+            if let Some(ledger) = &mut self.ledger {
+                ledger.enter(span, &roster);
+                ledger.recoveries.entry(roster.recovered_at).or_insert(self.now);
+            }
             if roster.seats.iter().any(|seat| self.is_voteless(seat)) {
                 self.totals.plights.note(Plight::SeatExcused);
             }
@@ -116,6 +123,11 @@ impl World {
 
     pub(crate) fn newest_roster(&self, id: Id) -> Option<&Roster> {
         self.ledger.as_ref()?.newest.get(&id)
+    }
+
+    pub(crate) fn last_recovery_of(&self, id: Id) -> Option<Micros> {
+        let epoch = self.newest_roster(id).map(|roster| roster.recovered_at).filter(|epoch| *epoch != 0)?;
+        self.ledger.as_ref()?.recoveries.get(&epoch).copied()
     }
 
     pub(crate) fn last_voting_seat(&self, node: Id) -> Option<&Peer> {
