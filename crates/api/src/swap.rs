@@ -4,7 +4,7 @@
 //! A short one comes back with the write, which takes effect on any short value, so that rivals can't starve it.
 
 use ringkeep_core::{
-    Answer, Change, Condition, Failure, Record, Request, Response, VALUE_LEN_MAX, Version, Write, Written,
+    Answer, Condition, Failure, Record, Request, Response, VALUE_LEN_MAX, Version, Write, Written,
 };
 
 use crate::memory::{Lease, Pool};
@@ -56,7 +56,7 @@ impl Swap {
     fn follow_read(&mut self, write: &Write, old: Option<Record>, pool: &Pool) -> Option<Answer> {
         let applied = write.applies_to(old.as_ref());
         let version = old.as_ref().map(|old| old.version);
-        if !applied || old.is_none() && write.change == Change::Delete {
+        if !applied {
             let existed = Some(old.is_some());
             return Some(Ok(Response::Written(Written {
                 applied,

@@ -63,7 +63,7 @@ pub struct Changes {
     /// Spans whose changes can't be told, as after a recovery. `changes` has all of their records, so drop the keys
     /// whose IDs lie in these before applying it.
     pub reread: Vec<IdSpan>,
-    /// With `reread`: deletions up to this time, in RFC 3339, may be left out of those spans.
+    /// Deletions up to this time, in RFC 3339, may be forgotten, and so left out of a `reread`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forgotten_until: Option<String>,
     /// But for what lags, the follower now has every change that was acknowledged before its last request without

@@ -100,7 +100,7 @@ async fn follow(
                 changes: records.into_iter().map(|record| Change::new(record, values)).collect(),
                 cursor: cursor_text(&cursor),
                 lagging: lagging.into_iter().map(IdSpan::from).collect(),
-                forgotten_until: (!reread.is_empty()).then(|| time_text(forgotten_until)),
+                forgotten_until: Some(time_text(forgotten_until)),
                 reread: reread.into_iter().map(IdSpan::from).collect(),
                 caught_up: is_caught_up,
             });

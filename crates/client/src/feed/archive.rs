@@ -26,7 +26,7 @@ const LINE_LEN_MAX: u64 = 8 << 20;
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// Where a line begins, or the archive ends.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct Spot {
     segment: u32,
     offset: u64,
@@ -38,6 +38,8 @@ pub struct Place {
     pub prefix: Option<Blob>,
     pub cursor: String,
     end: Spot,
+    /// The lines before that spot are no newer than that time. Release 0.4.0 dated no `reread`.
+    dated: Option<(Spot, SystemTime)>,
 }
 
 fn segment_path(folder: &Path, segment: u32) -> PathBuf {
@@ -123,12 +125,13 @@ impl Writer {
                 // Before any line, or a kill could leave lines with no cursor. Only a start with `--all` has lines.
                 let cursor = if lines.is_empty() { cursor } else { ringkeep_json::CURSOR_ALL }.to_owned();
                 let end = Spot { segment: 1, offset: 0 };
-                self.save(Place { format: FORMAT, prefix: prefix.clone(), cursor, end })?;
+                self.save(Place { format: FORMAT, prefix: prefix.clone(), cursor, end, dated: None })?;
                 self.lock.sync_all()?;
             }
             let place = self.place.clone().expect("it was just saved");
             let end = if lines.is_empty() { place.end } else { self.write_lines(place.end, lines)? };
-            self.save(Place { cursor: cursor.into(), end, ..place })
+            let dated = place.dated.or(Some((end, SystemTime::now())));
+            self.save(Place { cursor: cursor.into(), end, dated, ..place })
         };
         save().with_context(|| format!("can't save changes to {}", self.folder.display()))
     }
@@ -285,7 +288,9 @@ impl Reader {
 
     /// A line is no newer than its file.
     pub fn written_by(&self, spot: Spot) -> anyhow::Result<SystemTime> {
-        Ok(fs::metadata(&self.segment_of(spot)?.path)?.modified()?)
+        let modified = fs::metadata(&self.segment_of(spot)?.path)?.modified()?;
+        let dated = self.place.dated.filter(|(end, _)| spot < *end);
+        Ok(dated.map_or(modified, |(_, time)| time.min(modified)))
     }
 
     pub fn line_at(&self, spot: Spot) -> anyhow::Result<Line> {

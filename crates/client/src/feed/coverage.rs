@@ -47,8 +47,7 @@ impl Coverage {
 
     pub fn note(&mut self, reread: &Reread, written_by: SystemTime) {
         let ids = reread.span.first.0.0..=reread.span.last.0.0.max(reread.span.first.0.0);
-        let told = reread.forgotten_until.as_ref().and_then(|time| humantime::parse_rfc3339(time).ok());
-        let until = told.unwrap_or(written_by);
+        let until = reread.forgotten_until().unwrap_or(written_by);
         if until >= self.since && until > SystemTime::UNIX_EPOCH {
             self.forgotten.insert(ids.clone());
         }

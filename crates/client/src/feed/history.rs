@@ -47,15 +47,16 @@ impl State {
         }
     }
 
-    /// Whether the key surely had no state between the two.
-    pub fn follows(&self, earlier: &State, was_reread: bool) -> bool {
+    /// Whether the key surely had no state between the two, in a ring that has forgotten no later deletion.
+    pub fn follows(&self, earlier: &State, was_reread: bool, forgotten_until: SystemTime) -> bool {
         let is_next = self.revision.checked_sub(1) == Some(earlier.revision);
         let waited = || self.time?.duration_since(earlier.time?).ok();
+        let was_kept = earlier.time > Some(forgotten_until) || waited().is_some_and(|it| it < GRAVE_LIFE_MIN);
         !was_reread
             && match earlier.version {
                 Some(_) => is_next,
                 // The key's next life may have come to the same count.
-                None => self.revision == 1 || is_next && waited().is_some_and(|it| it < GRAVE_LIFE_MIN),
+                None => self.revision == 1 || is_next && was_kept,
             }
     }
 }
@@ -72,7 +73,9 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
                 if earlier.as_ref() == Some(&state) {
                     return Ok(());
                 }
-                if earlier.map_or(state.revision > 1, |earlier| !state.follows(&earlier, was_reread)) {
+                if earlier.map_or(state.revision > 1, |earlier| {
+                    !state.follows(&earlier, was_reread, SystemTime::now())
+                }) {
                     words::note(&format!("The archive may lack states before revision {}.", state.revision));
                 }
                 let mut bytes = Vec::new();

@@ -1,6 +1,7 @@
 //! `follow`, `history` and `revert`: reading the change feed, and the archive that is kept of it.
 
 mod archive;
+mod cases;
 mod coverage;
 pub mod follow;
 pub mod history;
@@ -8,7 +9,7 @@ mod index;
 pub mod revert;
 mod source;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ringkeep_json::{Change, Changes, IdSpan};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,12 @@ struct Reread {
     /// Deletions up to this time may be missing. Release 0.4.0 doesn't say.
     #[serde(skip_serializing_if = "Option::is_none")]
     forgotten_until: Option<String>,
+}
+
+impl Reread {
+    fn forgotten_until(&self) -> Option<SystemTime> {
+        humantime::parse_rfc3339(self.forgotten_until.as_ref()?).ok()
+    }
 }
 
 impl Line {

@@ -2,20 +2,19 @@
 //!
 //! It makes the lines that `diff --undo` would, and imports them. Each applies only while its key is as the writer left it.
 
-use std::collections::BTreeMap;
 use std::io::{BufWriter, Seek, Write};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
-use ringkeep_core::{FeedStart, Id, Since, Tick, parse_integer};
+use ringkeep_core::{FeedStart, Id, Since, Tick};
 use ringkeep_json::{Blob, Change, ChangesRequest, cursor_text, parse_cursor};
 
-use super::archive::{Reader, Spot};
+use super::archive::Reader;
+use super::cases::{Before, Cases, Editable};
 use super::coverage::Coverage;
-use super::history::State;
 use super::source::Source;
-use super::{Line, Reread, describe_lag};
+use super::{Line, describe_lag};
 use crate::backup::{self, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -78,91 +77,11 @@ impl Args {
     }
 }
 
-/// Whether it shows a set or a counter. Unlike a put, an edit of those keeps what others have done.
-fn takes_edits(line: &Line) -> bool {
-    matches!(line, Line::Change(Change { value: Some(it), .. }) if it.is_set || parse_integer(&it.bytes).is_some())
-}
-
-/// What a key held before the writer's latest run of changes.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Before {
-    Nothing,
-    Value(Spot),
-    Unknown,
-}
-
-/// One key that the writer has changed, as its lines are gone through.
-struct Case {
-    key: Blob,
-    latest: Option<State>,
-    is_blamed: bool,
-    before: Before,
-    /// Whether a state may have come between `before` and the latest that the archive lacks.
-    has_gap: bool,
-    was_reread: bool,
-    takes_edits: bool,
-}
-
-impl Case {
-    fn new(key: Blob) -> Case {
-        Case {
-            key,
-            latest: None,
-            is_blamed: false,
-            before: Before::Unknown,
-            has_gap: false,
-            was_reread: false,
-            takes_edits: false,
-        }
-    }
-
-    /// `spot` is `None` for a change that is newer than the archive.
-    fn note(&mut self, change: &Change, is_blamed: bool, spot: Option<Spot>) {
-        let (state, was_reread) = (State::of(change), std::mem::take(&mut self.was_reread));
-        let earlier = self.latest.replace(state.clone());
-        if earlier.as_ref() == Some(&state) {
-            return;
-        }
-        if !is_blamed {
-            let kept = spot.map_or(Before::Unknown, Before::Value);
-            (self.before, self.has_gap) = (if change.deleted { Before::Nothing } else { kept }, false);
-        } else if state.revision == 1 && earlier.is_none() {
-            self.before = Before::Nothing;
-        } else {
-            self.has_gap |= earlier.is_none_or(|earlier| !state.follows(&earlier, was_reread));
-        }
-        self.is_blamed = is_blamed;
-    }
-}
-
-#[derive(Default)]
-struct Cases(BTreeMap<Id, Case>);
-
-impl Cases {
-    fn open(&mut self, change: &Change) {
-        self.0.entry(Id::of_key(&change.key.0)).or_insert_with(|| Case::new(change.key.clone()));
-    }
-
-    fn note(&mut self, args: &Args, line: &Line, takes_edits: bool, spot: Option<Spot>) {
-        match line {
-            Line::Change(change) => {
-                if let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) {
-                    case.note(change, args.blames(change), spot);
-                    case.takes_edits = takes_edits;
-                }
-            }
-            Line::Reread(Reread { span, .. }) => {
-                let cases = self.0.range_mut(span.first.0..).take_while(|(id, _)| **id <= span.last.0);
-                cases.for_each(|(_, case)| case.was_reread = true);
-            }
-        }
-    }
-}
-
 /// What the ring has seen since the archive's cursor.
 struct News {
-    /// The writer's changes, and those of keys that it has changed. Of a value, only [`takes_edits`] is kept.
-    lines: Vec<(Line, bool)>,
+    /// The writer's changes, and those of keys that it has changed. Of a value, only its [`Editable`] is kept.
+    lines: Vec<(Line, Option<Editable>)>,
+    forgotten_until: SystemTime,
     is_lagging: bool,
     end: FeedStart,
 }
@@ -207,13 +126,15 @@ async fn catch_up(
     if !coverage.reaches_back() {
         cursor = rewind(&cursor, args.since)?;
     }
-    let mut source = Source::new(client);
+    let (mut source, mut forgotten_until) = (Source::new(client), UNIX_EPOCH);
     loop {
         let (prefix, continues) = (prefix.clone(), Some(std::mem::replace(&mut has_begun, true)));
         let request = ChangesRequest { cursor: Some(cursor), prefix, continues, ..ChangesRequest::default() };
         let mut reply = source.next(request, args.patience.limit()).await?;
+        let told = reply.forgotten_until.as_ref().and_then(|time| humantime::parse_rfc3339(time).ok());
+        forgotten_until = forgotten_until.max(told.unwrap_or_else(SystemTime::now));
         for mut line in Line::take_from(&mut reply) {
-            let takes_edits = takes_edits(&line);
+            let editable = Editable::of(&line);
             match &mut line {
                 Line::Change(change) => {
                     args.blames(change).then(|| cases.open(change));
@@ -222,13 +143,14 @@ async fn catch_up(
                 Line::Reread(reread) => coverage.note(reread, SystemTime::now()),
             }
             if !matches!(&line, Line::Change(change) if !cases.0.contains_key(&Id::of_key(&change.key.0))) {
-                lines.push((line, takes_edits));
+                lines.push((line, editable));
             }
         }
         if reply.caught_up {
             reply.lagging.first().inspect(|_| words::note(&describe_lag(&reply.lagging)));
             return Ok(News {
                 lines,
+                forgotten_until,
                 is_lagging: !reply.lagging.is_empty(),
                 end: parse_cursor(Some(&reply.cursor))?,
             });
@@ -246,16 +168,27 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let mut coverage = Coverage::of(&archive, args.since)?;
     let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
+    let mut note = |line: &Line, editable, spot| match line {
+        Line::Change(change) => cases.note(change, editable, args.blames(change), spot, news.forgotten_until),
+        Line::Reread(reread) => cases.note_reread(reread, args.since),
+    };
     archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
-        cases.note(&args, &line, takes_edits(&line), Some(spot));
+        note(&line, Editable::of(&line), Some(spot));
         Ok(())
     })?;
-    news.lines.iter().for_each(|(line, takes_edits)| cases.note(&args, line, *takes_edits, None));
+    news.lines.iter().for_each(|(line, editable)| note(line, *editable, None));
 
     let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
     let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
     for (id, case) in cases.0 {
         let key = words::quoted(&case.key.0);
+        if case.is_mixed {
+            doubtful += 1;
+            words::note(&format!(
+                "{key} is left as it is: another writer's edit has kept this one's work in it"
+            ));
+            continue;
+        }
         let Some(latest) =
             case.latest.filter(|it| case.is_blamed && !(case.was_reread && it.version.is_some()))
         else {
@@ -276,7 +209,13 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
                 words::note(&format!("{key} is left as it is: the archive has missed its earlier value"));
                 continue;
             }
-            _ if case.has_gap && case.takes_edits => {
+            Before::Value(_) if case.may_have_been_gone => {
+                words::note(&format!(
+                    "{key} is left as it is: the archive may have missed another writer's deletion"
+                ));
+                continue;
+            }
+            _ if case.has_gap && case.editable.is_some() => {
                 words::note(&format!(
                     "{key} is left as it is: it may hold another writer's edit, which the archive has missed"
                 ));
@@ -363,21 +302,4 @@ fn a_time_in_the_future_is_refused() {
     for text in ["1736294400000", "202501082307", soon.trim_end_matches('Z')] {
         assert!(parse_time(text).is_err_and(|why| why.contains("future")), "{text}");
     }
-}
-
-#[test]
-fn a_forgotten_keys_next_life_is_told_from_its_last() {
-    let after = |states: [(u64, Option<u64>, bool); 2]| {
-        let mut case = Case::new(Blob("k".into()));
-        for (revision, tick, is_blamed) in states {
-            let (key, version, deleted) = (case.key.clone(), is_blamed.to_string(), tick.is_some());
-            let change =
-                Change { key, version, time: None, writer: None, revision, value: None, deleted, tick };
-            case.note(&change, is_blamed, None);
-        }
-        case
-    };
-    assert!(!after([(2, Some(10), true), (2, Some(99), false)]).is_blamed);
-    let spam = after([(1, None, false), (1, None, true)]);
-    assert!(spam.has_gap && spam.before != Before::Nothing);
 }

@@ -74,7 +74,7 @@ pub struct Changes {
     pub records: Vec<Record>,
     /// `records` has every record of these spans.
     pub reread: Vec<Span>,
-    /// They may lack deletions up to this time.
+    /// Deletions up to this time may be forgotten.
     pub forgotten_until: Tick,
     pub lagging: Vec<Span>,
     /// But for what lags, the follower now has all that was acknowledged before its last request that did not continue.

@@ -47,6 +47,6 @@ pub struct ChangePage {
     #[n(4)] pub is_whole: bool,
     /// In ID order.
     #[n(5)] pub records: Vec<Record>,
-    /// Of a whole page: it may lack deletions up to this time. Release 0.4.0 doesn't say.
+    /// Deletions up to this time may be forgotten. Release 0.4.0 doesn't say.
     #[n(6)] pub forgotten_until: Option<Tick>,
 }

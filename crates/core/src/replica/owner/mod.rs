@@ -80,7 +80,7 @@ impl Owner {
 
     pub fn note_clock(&mut self, env: &Env, member: Id, clock: crate::types::Tick) {
         for claim in self.claims.values_mut().filter(|claim| claim.roster.seat_of(member).is_some()) {
-            claim.ticker.note_clock(&claim.roster, member, clock, env.cx.pace.real_now());
+            claim.note_clock(env, member, clock);
         }
     }
 

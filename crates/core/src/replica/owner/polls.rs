@@ -236,7 +236,7 @@ impl Job {
                 recovered_at,
                 is_whole,
                 records: Vec::new(),
-                forgotten_until: is_whole.then_some(forgotten_until),
+                forgotten_until: Some(forgotten_until),
             },
             began: env.cx.now,
             unread: Some(span),

@@ -47,7 +47,7 @@ pub(super) struct Follower {
     turn: Id,
     /// What the long pages that it has asked for may come to.
     pub awaited_len: usize,
-    /// The latest of its whole pages'.
+    /// The latest of its pages'.
     pub forgotten_until: Tick,
     steps: Option<(Time, Vec<(Id, Since)>)>,
 }
@@ -191,9 +191,7 @@ impl Follower {
     /// move forward.
     pub fn take_page(&mut self, (span, asked): (Span, Since), sent_at: Time, page: &ChangePage, ids: &[Id]) {
         let ChangePage { closed, recovered_at, is_whole, .. } = *page;
-        if is_whole {
-            self.forgotten_until = self.forgotten_until.max(page.forgotten_until.unwrap_or(closed));
-        }
+        self.forgotten_until = self.forgotten_until.max(page.forgotten_until.unwrap_or(closed));
         for (span, Reach { since: had, .. }) in Vec::from_iter(self.within(span)) {
             let above = match had {
                 Since::Now => None,

@@ -65,7 +65,13 @@ impl Claim {
                 ticker.crowded_to = ticker.ticks.now();
             }
         }
-        ticker.note_clock(&self.roster, env.cx.me.id(), env.cx.mark().into(), now);
+        ticker.note_clock(
+            &self.roster,
+            env.cx.me.id(),
+            env.cx.mark().into(),
+            now,
+            env.cx.config.trails.ceiling_lead,
+        );
         ticker.wind(now);
         let births_until = ticker.clock().map_or(ticker.ticks.now(), |clock| clock + BIRTH_LEAD_MAX);
         birth
@@ -117,7 +123,12 @@ impl Claim {
                 ticker.ticks.note_matched(tick);
             }
         }
-        self.ticker.note_clock(&self.roster, from.id(), report.clock, env.cx.pace.real_now());
+        self.note_clock(env, from.id(), report.clock);
+    }
+
+    pub fn note_clock(&mut self, env: &Env, member: Id, clock: Tick) {
+        let (now, leap) = (env.cx.pace.real_now(), env.cx.config.trails.ceiling_lead);
+        self.ticker.note_clock(&self.roster, member, clock, now, leap);
     }
 
     /// Call it ahead of the sweeps, which carry what it offers.

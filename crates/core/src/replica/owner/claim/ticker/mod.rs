@@ -86,15 +86,16 @@ impl Ticker {
     }
 
     /// Ticks never go back, so one clock that is years ahead must not set them.
-    pub fn note_clock(&mut self, roster: &Roster, member: Id, clock: Tick, now: RealTime) {
+    pub fn note_clock(&mut self, roster: &Roster, member: Id, clock: Tick, now: RealTime, leap: Duration) {
         self.leads.insert(member, clock.0.wrapping_sub(now.as_micros()) as i64);
         let mut leads: SmallVec<[i64; 8]> = self.leads.values().copied().collect();
         leads.sort_unstable();
         let majority = majority(roster.seats.len());
         let Some(lowest) = leads.len().checked_sub(majority) else { return };
         self.median_lead = Some(leads[lowest]);
-        // Silent seats could make any of these the median. The ticks show where it was under earlier owners.
-        let of_ticks = self.ticks.now().0.wrapping_sub(self.wound_at.as_micros()) as i64;
+        // Silent seats could make any of these the median. The ticks show where it was under earlier owners,
+        // but for the leap that they took with this one.
+        let of_ticks = self.ticks.now().0.wrapping_sub((self.wound_at + leap).as_micros()) as i64;
         let earlier = self.dating_lead.unwrap_or(of_ticks);
         let medians = leads[lowest..majority.max(lowest + 1)].iter().copied();
         self.dating_lead = medians.min_by_key(|lead| lead.abs_diff(earlier));
@@ -153,16 +154,27 @@ mod tests {
     use super::*;
     use crate::types::{RosterInfo, test_peer};
 
-    fn ticks_after_100(ceiling: u64, clocks: &[u64]) -> u64 {
+    const LEAP: Duration = Duration::from_micros(600);
+
+    fn after_100(ceiling: u64, clocks: &[u64]) -> Ticker {
         let seats = Vec::from_iter((0..3).map(|key| test_peer(key, "a")));
         let bounds = TickBounds { ceiling: Tick(ceiling), ..TickBounds::default() };
         let roster = Roster::new(RosterInfo::first(seats).with_ticks(Some(bounds)));
         let mut ticker = Ticker::of(&roster, RealTime::from_micros(7_000));
         for (seat, clock) in roster.seats.iter().zip(clocks) {
-            ticker.note_clock(&roster, seat.id(), Tick(*clock), RealTime::from_micros(7_000));
+            ticker.note_clock(&roster, seat.id(), Tick(*clock), RealTime::from_micros(7_000), LEAP);
         }
         ticker.wind(RealTime::from_micros(7_100));
-        ticker.ticks.now().0
+        ticker
+    }
+
+    fn ticks_after_100(ceiling: u64, clocks: &[u64]) -> u64 {
+        after_100(ceiling, clocks).ticks.now().0
+    }
+
+    #[test]
+    fn a_clock_that_is_as_fast_as_the_ticks_leap_dates_no_change() {
+        assert_eq!(after_100(5_600, &[5_600, 5_000]).date(), Some(Tick(5_100)));
     }
 
     #[test]

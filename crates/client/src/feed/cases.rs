@@ -1,0 +1,194 @@
+//! What each key held before one writer changed it, as far as an archive's lines show.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use ringkeep_core::{Id, parse_integer};
+use ringkeep_json::{Blob, Change};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::archive::Spot;
+use super::history::State;
+use super::{Line, Reread};
+
+/// The hash of a set or a counter. Unlike a put, an edit of those keeps what others have done.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Editable(u128);
+
+impl Editable {
+    pub fn of(line: &Line) -> Option<Editable> {
+        let Line::Change(Change { value: Some(value), .. }) = line else { return None };
+        (value.is_set || parse_integer(&value.bytes).is_some()).then(|| Editable(xxh3_128(&value.bytes)))
+    }
+}
+
+/// What a key held before the writer's latest run of changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Before {
+    Nothing,
+    Value(Spot),
+    #[default]
+    Unknown,
+}
+
+/// One key that the writer has changed, as its lines are gone through.
+#[derive(Default)]
+pub(super) struct Case {
+    pub key: Blob,
+    pub latest: Option<State>,
+    pub is_blamed: bool,
+    pub editable: Option<Editable>,
+    pub before: Before,
+    /// Of the last state that had none of the writer's work.
+    clean: Option<Editable>,
+    /// Others have edited it on top of the writer's work.
+    pub is_mixed: bool,
+    /// Whether a state may have come between `before` and the latest that the archive lacks.
+    pub has_gap: bool,
+    /// Such a state was a deletion, or the writer's own may have found the key gone.
+    pub may_have_been_gone: bool,
+    pub was_reread: bool,
+    /// A reread since the latest state may lack one of the writer's deletions.
+    is_reread_blind: bool,
+}
+
+impl Case {
+    /// `spot` is `None` for a change that is newer than the archive.
+    fn note_other(&mut self, change: &Change, editable: Option<Editable>, spot: Option<Spot>) {
+        let kept = spot.map_or(Before::Unknown, Before::Value);
+        self.before = if change.deleted { Before::Nothing } else { kept };
+        (self.has_gap, self.may_have_been_gone) = (false, false);
+        self.is_mixed = (self.is_mixed || self.is_blamed) && editable.is_some() && editable != self.clean;
+        if !self.is_mixed {
+            self.clean = editable;
+        }
+    }
+
+    fn note_blamed(&mut self, state: &State, forgotten_until: SystemTime) {
+        let was_gone = self.was_reread && !self.is_reread_blind && !self.is_blamed;
+        if state.revision == 1 && (self.latest.is_none() || was_gone) {
+            (self.before, self.is_mixed) = (Before::Nothing, false);
+        } else if !self.latest.as_ref().is_some_and(|it| state.follows(it, self.was_reread, forgotten_until))
+        {
+            self.has_gap = true;
+            let is_next_life = self.latest.as_ref().is_some_and(|it| state.revision <= it.revision);
+            self.may_have_been_gone |= state.version.is_none() || is_next_life && was_gone;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Cases(pub BTreeMap<Id, Case>);
+
+impl Cases {
+    pub fn open(&mut self, change: &Change) {
+        let new = || Case { key: change.key.clone(), ..Case::default() };
+        self.0.entry(Id::of_key(&change.key.0)).or_insert_with(new);
+    }
+
+    pub fn note(
+        &mut self,
+        change: &Change,
+        editable: Option<Editable>,
+        is_blamed: bool,
+        spot: Option<Spot>,
+        forgotten_until: SystemTime,
+    ) {
+        let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) else { return };
+        let state = State::of(change);
+        if case.latest.as_ref() != Some(&state) {
+            match is_blamed {
+                true => case.note_blamed(&state, forgotten_until),
+                false => case.note_other(change, editable, spot),
+            }
+            (case.latest, case.is_blamed, case.editable) = (Some(state), is_blamed, editable);
+        }
+        (case.was_reread, case.is_reread_blind) = (false, false);
+    }
+
+    /// The writer's changes are those from `since` on.
+    pub fn note_reread(&mut self, reread: &Reread, since: SystemTime) {
+        let is_blind = reread.forgotten_until().is_none_or(|until| until >= since);
+        for (_, case) in
+            self.0.range_mut(reread.span.first.0..).take_while(|(id, _)| **id <= reread.span.last.0)
+        {
+            case.was_reread = true;
+            case.is_reread_blind |= is_blind;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOON: &str = "2027-01-01T12:00:00Z";
+    const GONE: &str = "";
+    const REREAD: (u64, &str, &str) = (0, "", "");
+
+    /// Each state is a revision, a writer and a value. They come a minute apart from noon on.
+    fn after(states: &[(u64, &str, &str)], forgotten_until: &str) -> Case {
+        let (mut cases, time) = (Cases::default(), |text| humantime::parse_rfc3339(text).unwrap());
+        for (minute, &(revision, writer, value)) in states.iter().enumerate() {
+            let mut json = serde_json::json!({
+                "key": "k", "version": value, "revision": revision, "time": format!("2027-01-01T12:{minute:02}:00Z"),
+            });
+            match value {
+                GONE => (json["deleted"], json["tick"]) = (true.into(), minute.into()),
+                _ => json["value"] = value.into(),
+            }
+            let line = Line::parse(json.to_string().as_bytes()).unwrap();
+            if let (Line::Change(change), 1..) = (&line, revision) {
+                cases.open(change);
+                let (editable, spot) = (Editable::of(&line), Some(Spot::default()));
+                cases.note(change, editable, writer == "vandal", spot, time(forgotten_until));
+            } else {
+                let span = ringkeep_core::Span::ALL.into();
+                cases
+                    .note_reread(&Reread { span, forgotten_until: Some(forgotten_until.into()) }, time(NOON));
+            }
+        }
+        cases.0.pop_first().unwrap().1
+    }
+
+    fn remembering(states: &[(u64, &str, &str)]) -> Case {
+        after(states, "2027-01-01T11:00:00Z")
+    }
+
+    fn forgetting(states: &[(u64, &str, &str)]) -> Case {
+        after(states, "2027-01-01T13:00:00Z")
+    }
+
+    #[test]
+    fn a_forgotten_keys_next_life_is_told_from_its_last() {
+        assert!(!forgetting(&[(2, "vandal", GONE), (2, "editor", GONE)]).is_blamed);
+        let spam = forgetting(&[(1, "editor", "good"), REREAD, (1, "vandal", "spam")]);
+        assert!(spam.has_gap && spam.before != Before::Nothing);
+    }
+
+    #[test]
+    fn a_key_that_was_gone_before_the_writer_came_is_its_creation() {
+        let case = remembering(&[(1, "editor", "good"), REREAD, (1, "vandal", "spam")]);
+        assert_eq!((case.before, case.has_gap), (Before::Nothing, false));
+    }
+
+    #[test]
+    fn a_deletion_after_a_gap_may_have_found_the_key_gone() {
+        assert!(remembering(&[(1, "editor", "good"), (3, "vandal", GONE)]).may_have_been_gone);
+        assert!(!remembering(&[(1, "editor", "good"), (2, "vandal", GONE)]).may_have_been_gone);
+    }
+
+    #[test]
+    fn only_a_deletion_that_may_be_forgotten_makes_a_gap() {
+        let states = [(1, "editor", "7"), (2, "vandal", GONE), (3, "vandal", "0")];
+        assert_eq!((remembering(&states).has_gap, forgetting(&states).has_gap), (false, true));
+    }
+
+    #[test]
+    fn an_edit_keeps_the_writers_work_until_the_old_value_is_back() {
+        let is_mixed =
+            |later: &[_]| remembering(&[&[(1, "editor", "1"), (2, "vandal", "9")], later].concat()).is_mixed;
+        assert!(is_mixed(&[(3, "editor", "10")]) && is_mixed(&[(3, "editor", "9"), (4, "vandal", "99")]));
+        assert!(!is_mixed(&[(3, "editor", "1")]) && !is_mixed(&[(3, "editor", "text")]));
+    }
+}
