@@ -46,6 +46,6 @@ Where every node lacks pedigrees, each script fails again without its clause. So
 
 ## What is left
 
-- Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21.
+- Members of 0.3.0 judge nothing, so a roster with one of them keeps only rule 21, and [rule 23](one-old-member-let-an-owner-undo.md).
 - Two histories that both delete a key can't be told apart afterwards. The key is absent in both.
 - A record rests with the pedigree of its last write. That is about 35 bytes, and 7 more for each write that was then under way.

@@ -9,6 +9,7 @@ mod intact;
 mod lanes;
 mod last_copies;
 mod leaving;
+mod mixed_rosters;
 mod orders;
 mod pedigrees;
 mod recovery;

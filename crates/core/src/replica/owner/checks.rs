@@ -147,7 +147,7 @@ impl Checks {
             let round = check.round.get_or_insert_with(|| {
                 let batches = check.gets.chunk_by(|a, b| (a.batch, a.entry.key) == (b.batch, b.entry.key));
                 let batches = Vec::from_iter(batches.map(|gets| (gets[0].entry.key, gets[0].batch)));
-                let round = Confirmation::new(env, batches);
+                let mut round = Confirmation::new(env, batches);
                 round.ask_once(env, claim);
                 round
             });

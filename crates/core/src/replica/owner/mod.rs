@@ -219,6 +219,7 @@ impl Owner {
             if !claim.beat.is_latest(tag) {
                 self.stirred.extend(self.requests.pages.handle_alive(claim, answer).then_some(at));
                 self.stirred.extend(claim.handle_confirmation(tag, *vote).then_some(at));
+                self.stirred.extend(claim.hear_auditor(answer).then_some(at));
                 self.polls.handle_alive(claim, answer);
                 return self.checks.handle_alive(claim, answer);
             }

@@ -28,6 +28,8 @@ pub(super) struct Job {
     pub resend: Option<Resend>,
     pub len: usize,
     pub refuse_at: Time,
+    /// When nothing but rule 23 first stood in its way.
+    ready_at: Option<Time>,
     expiry: Option<Expiry>,
     pub expires_at: RealTime,
 }
@@ -64,6 +66,7 @@ impl Requests {
             command,
             resend: submit.resend,
             refuse_at: env.cx.now + WAIT_MAX,
+            ready_at: None,
             expiry: submit.expiry,
             expires_at: expires_at(env.cx, submit.expiry),
         })
@@ -159,6 +162,7 @@ impl Requests {
                     && !(matches!(job.command, Command::Write(_))
                         && (claim.seats_a_host_twice() || env.cx.ring_clock.holds_writes()))
                     && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write"))
+                    && claim.is_vetted(env, *job.ready_at.get_or_insert(env.cx.now))
                     && let Some(tip) = env.disk.cell(job.id) =>
             {
                 match self.has_room_for(env, claim, &job, tip.record.as_ref()) {

@@ -17,12 +17,15 @@ use crate::wire::{Accept, Refusal, Seen, ToOwner};
 /// A member that has restarted is mostly seated again by then.
 const UNCHECKED_TIME_MAX: Duration = secs(1);
 
+#[derive(Clone, Debug)]
 pub(in crate::replica::owner) struct Confirmation {
     tag: u64,
-    began: Time,
+    pub began: Time,
     votes: Votes,
     /// Also those of members that can't say what they were sent.
     answers: Votes,
+    /// Rule 23: the seats that no quorum can stand in for, as a bit set.
+    auditors: u32,
     resend_at: Option<Time>,
 }
 
@@ -30,28 +33,68 @@ impl Confirmation {
     /// The tag covers the request, since an answer to a round that this owner has forgotten may still be on its way.
     pub fn new(env: &mut Env, request: impl Hash) -> Confirmation {
         let tag = FxBuildHasher.hash_one((env.cx.next_serial(), env.cx.now, request)) | 1 << 63;
-        let (votes, answers, resend_at) = Default::default();
-        Confirmation { tag, began: env.cx.now, votes, answers, resend_at }
+        let (votes, answers, auditors, resend_at) = Default::default();
+        Confirmation { tag, began: env.cx.now, votes, answers, auditors, resend_at }
     }
 
     /// Above every serial once a quorum has answered, and until then zero.
     pub fn confirmed(&self, claim: &Claim) -> u64 {
-        if claim.has_written(self.votes) { u64::MAX } else { 0 }
+        if self.is_over(claim) { u64::MAX } else { 0 }
     }
 
-    /// Takes a member's answer to any beat. Returns whether it completes this round's quorum.
-    pub fn hear(&mut self, claim: &Claim, Answer { tag, vote, is_audited }: Answer) -> bool {
-        if tag != self.tag || claim.has_written(self.votes) {
+    fn is_over(&self, claim: &Claim) -> bool {
+        self.auditors == 0 && claim.has_written(self.votes)
+    }
+
+    /// Takes a member's answer to any beat. Returns whether it ends this round.
+    pub fn hear(&mut self, claim: &Claim, answer: Answer) -> bool {
+        if answer.tag != self.tag || self.is_over(claim) {
             return false;
         }
-        self.answers.add(vote);
-        if is_audited {
-            self.votes.add(vote);
+        self.hear_auditor(answer);
+        self.answers.add(answer.vote);
+        if answer.audit == Audit::Remembered {
+            self.votes.add(answer.vote);
         }
-        claim.has_written(self.votes)
+        self.is_over(claim)
     }
 
-    pub fn ask_once(&self, env: &mut Env, claim: &Claim) {
+    /// Returns whether it was the last to be awaited.
+    pub(super) fn hear_auditor(&mut self, Answer { tag, vote, audit }: Answer) -> bool {
+        let seat = 1u32.checked_shl(vote.seat.into()).unwrap_or(0);
+        let is_awaited = tag == self.tag && self.auditors & seat != 0 && audit != Audit::Forgotten;
+        self.auditors ^= if is_awaited { seat } else { 0 };
+        is_awaited && self.auditors == 0
+    }
+
+    /// Those that have had their time count as silent, so that the next round does not wait for them.
+    fn give_up_on_auditors(&mut self, env: &mut Env, claim: &mut Claim) {
+        for (seat, follower) in claim.followers.iter_mut().enumerate() {
+            if self.auditors >> seat & 1 == 1 && env.cx.is_due(self.began + follower.patience(env)) {
+                self.auditors ^= 1 << seat;
+                follower.unanswered_since.get_or_insert(self.began);
+                claim.beat.hurry();
+                env.cx.wake_after(Duration::ZERO);
+            }
+        }
+    }
+
+    /// For a round that needs no quorum. Asks those that it still awaits.
+    pub(super) fn awaits_auditors(&mut self, env: &mut Env, claim: &mut Claim) -> bool {
+        if self.resend_at.is_none() {
+            self.auditors = claim.auditors(env);
+        }
+        self.give_up_on_auditors(env, claim);
+        if self.auditors != 0 && self.resend_at.is_none_or(|at| env.cx.is_due(at)) {
+            let awaited = (0..).zip(&claim.followers).filter(|(seat, _)| self.auditors >> seat & 1 == 1);
+            claim.send_extra_beats(env, self.tag, &Vec::from_iter(awaited.map(|(_, follower)| follower)));
+            self.resend_at = Some(env.cx.wake_after(claim.timeout(env)));
+        }
+        self.auditors != 0
+    }
+
+    pub fn ask_once(&mut self, env: &mut Env, claim: &Claim) {
+        self.auditors = claim.auditors(env);
         claim.send_extra_beats(env, self.tag, &Vec::from_iter(&claim.followers));
     }
 
@@ -62,11 +105,16 @@ impl Confirmation {
 
     /// Asks the nearest quorum, and after that all the rest.
     pub fn pursue(&mut self, env: &mut Env, claim: &mut Claim) {
-        if claim.has_written(self.votes) {
+        if self.resend_at.is_none() && claim.auditors(env) != 0 {
+            return self.ask_all(env, claim);
+        }
+        self.give_up_on_auditors(env, claim);
+        if self.is_over(claim) {
             return;
         }
-        claim.beat.needs_new_ballot |=
-            claim.has_written(self.answers) && env.cx.is_due(self.began + UNCHECKED_TIME_MAX);
+        claim.beat.needs_new_ballot |= claim.has_written(self.answers)
+            && !claim.has_written(self.votes)
+            && env.cx.is_due(self.began + UNCHECKED_TIME_MAX);
         if self.resend_at.is_some_and(|at| !env.cx.is_due(at)) {
             return;
         }
@@ -89,7 +137,7 @@ impl Confirmation {
 pub(in crate::replica::owner) struct Answer {
     tag: u64,
     vote: Vote,
-    is_audited: bool,
+    audit: Audit,
 }
 
 impl Claim {
@@ -129,7 +177,7 @@ impl Claim {
             let (me, reason) = (env.cx.me.contact, Refusal::Forked(env.cx.me.boot));
             env.cx.send(&me, ToOwner::Refused { span: self.span, epoch: self.roster.epoch, reason });
         }
-        Answer { tag, vote, is_audited: audit == Audit::Remembered }
+        Answer { tag, vote, audit }
     }
 }
 

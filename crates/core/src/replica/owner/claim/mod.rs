@@ -21,6 +21,7 @@ mod steer;
 mod sweeps;
 mod ticker;
 mod ticks;
+mod vetting;
 pub mod withdrawal;
 
 use std::time::Duration;
@@ -32,6 +33,7 @@ use self::fills::state::Fills;
 use self::phase::state::{Phase, Preparing, Seal};
 use self::sweeps::state::Sweeps;
 use self::ticker::Ticker;
+use self::vetting::Vetting;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::{Electorate, Promises, Votes};
@@ -58,6 +60,7 @@ pub(in crate::replica::owner) struct Claim {
     pub beat: Beat,
     pub bearings: Bearings,
     pub ticker: Ticker,
+    pub vetting: Vetting,
     /// When to sweep the whole span again.
     pub pass_at: Time,
 }
@@ -135,6 +138,7 @@ impl Claim {
             fills: Fills::default(),
             beat: Beat::default(),
             bearings: Bearings::new(env.cx.now),
+            vetting: Vetting::default(),
             pass_at: Time::NEVER,
         }
     }
@@ -217,7 +221,7 @@ impl Claim {
 
     /// The same claim on less.
     pub fn restricted(&self, span: Span) -> Claim {
-        let mut part = Claim { span, beat: Beat::default(), ..self.clone() };
+        let mut part = Claim { span, beat: Beat::default(), vetting: Vetting::default(), ..self.clone() };
         part.catch_up.restrict(span);
         part.bearings.forget();
         part.followers.iter_mut().for_each(|follower| follower.sweeps.restrict(span));

@@ -174,24 +174,37 @@ impl Claim {
             self.begin_pass(env, tag);
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
+        let mut owed = Vec::new();
         for index in 0..self.followers.len() {
-            if self.awaits_pull(env, index) || self.followers[index].lacks_room(env) {
-                continue;
-            }
-            let Follower { in_step, sweeps, .. } = &self.followers[index];
-            // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
-            let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
-            self.followers[index].sweeps.requeue_overdue(env);
-            while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
-                let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
-                let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
-                let messages = self.messages_for(env, span, step, (write_tag, tag), print);
-                let follower = &mut self.followers[index];
-                let timeout = follower.send(env, messages, &means, is_urgent);
-                let resend_at = env.cx.wake_after(timeout);
-                follower.sweeps.in_flight.push(Flight { span, means, tag, print, timeout, resend_at });
+            if !self.awaits_pull(env, index) && !self.followers[index].lacks_room(env) {
+                self.followers[index].sweeps.requeue_overdue(env);
+                owed.extend((!self.followers[index].sweeps.owed.is_empty()).then_some(index));
             }
         }
+        if owed.is_empty() {
+            return self.note_no_sweeps_due();
+        }
+        self.sweep_once_vetted(env, |claim, env| {
+            owed.into_iter().map(|index| claim.send_sweeps(env, index, (write_tag, tag))).sum::<usize>() > 0
+        });
+    }
+
+    /// Returns how many.
+    fn send_sweeps(&mut self, env: &mut Env, index: usize, (write_tag, tag): (u64, u64)) -> usize {
+        let Follower { in_step, sweeps, .. } = &self.followers[index];
+        // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
+        let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
+        let before = sweeps.in_flight.len();
+        while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
+            let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
+            let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
+            let messages = self.messages_for(env, span, step, (write_tag, tag), print);
+            let follower = &mut self.followers[index];
+            let timeout = follower.send(env, messages, &means, is_urgent);
+            let resend_at = env.cx.wake_after(timeout);
+            follower.sweeps.in_flight.push(Flight { span, means, tag, print, timeout, resend_at });
+        }
+        self.followers[index].sweeps.in_flight.len() - before
     }
 
     /// Whether an answer is to a sweep that is in flight, and not to a forgotten one with the same tag.

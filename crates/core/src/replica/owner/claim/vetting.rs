@@ -1,0 +1,82 @@
+//! Rule 23: beside a member of 0.3.0, an owner acts only once the members of later releases have audited it.
+//!
+//! That release takes whatever its owner sends, and can't say what it was sent. It and an owner that was put back with
+//! its memory would be a quorum before any other member could object. So they are asked first.
+
+use std::time::Duration;
+
+use super::confirmation::{Answer, Confirmation};
+use super::{Claim, Follower};
+use crate::replica::env::Env;
+use crate::types::{Features, Time, kept, ms};
+
+/// Sweeps that wait for the line or the disk would otherwise bring on round after round.
+const IDLE_GAP: Duration = ms(50);
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica::owner) struct Vetting {
+    round: Option<Confirmation>,
+    /// When the last round that is over began.
+    covers: Option<Time>,
+    /// Since when sweeps have waited.
+    sweeps_due: Option<Time>,
+}
+
+impl Claim {
+    /// The seats whose audits a round must wait for, as a bit set.
+    pub(super) fn auditors(&self, env: &Env) -> u32 {
+        if self.roster.follows_descent() || !kept("a-mixed-roster-hears-its-upgraded-members") {
+            return 0;
+        }
+        let can_audit = |it: &Follower| {
+            it.peer.supports(Features::PEDIGREES) && !env.cx.is_me(&it.peer) && !it.is_silent(env)
+        };
+        (0..)
+            .zip(&self.followers)
+            .filter(|(_, it)| can_audit(it))
+            .fold(0, |seats, (seat, _)| seats | 1 << seat)
+    }
+
+    /// Whether a round that began no sooner than `since` is over. If not, it sees that one will be.
+    pub fn is_vetted(&mut self, env: &mut Env, since: Time) -> bool {
+        if self.auditors(env) == 0 {
+            self.vetting.round = None;
+            return true;
+        }
+        while self.vetting.covers < Some(since) {
+            let mut round = self.vetting.round.take().unwrap_or_else(|| Confirmation::new(env, env.cx.noise));
+            if round.awaits_auditors(env, self) {
+                self.vetting.round = Some(round);
+                return false;
+            }
+            self.vetting.covers = Some(round.began);
+        }
+        true
+    }
+
+    /// Returns whether the answer ends the round.
+    pub fn hear_auditor(&mut self, answer: Answer) -> bool {
+        self.vetting.round.as_mut().is_some_and(|round| round.hear_auditor(answer))
+    }
+
+    /// Each round lets one step's sweeps go. `send` returns whether there were any.
+    pub(super) fn sweep_once_vetted(
+        &mut self,
+        env: &mut Env,
+        send: impl FnOnce(&mut Claim, &mut Env) -> bool,
+    ) {
+        if self.auditors(env) == 0 {
+            self.vetting.sweeps_due = None;
+            send(self, env);
+            return;
+        }
+        let due = *self.vetting.sweeps_due.get_or_insert(env.cx.now);
+        if env.cx.is_due(due) && self.is_vetted(env, due) {
+            self.vetting.sweeps_due = (!send(self, env)).then(|| env.cx.wake_after(IDLE_GAP));
+        }
+    }
+
+    pub(super) fn note_no_sweeps_due(&mut self) {
+        self.vetting.sweeps_due = None;
+    }
+}

@@ -1,0 +1,82 @@
+//! An owner goes back to a snapshot of its memory, beside one member of 0.3.0 and one of this release.
+
+use ringkeep_core::{Features, Id, Request, Response, Span, Version};
+use ringkeep_sim::{Checked, Clocks, MS, Ring, SECOND, Settings, is};
+
+const OWNER: usize = 0;
+const UPGRADED: usize = 1;
+const OLD: usize = 2;
+
+/// The key is absent. Another has just been deleted, so a pass is due.
+fn mixed_ring() -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(1, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
+    ring.world.crash(OLD);
+    ring.world.machines[OLD].lacks = Features::PEDIGREES;
+    ring.world.start(OLD);
+    ring.settle()?;
+    ring.run_for(40 * SECOND)?;
+    let [key, other] = [0, 1].map(|n| ring.keys_of(OWNER).nth(n).unwrap());
+    assert!(ring.put(OWNER, &other)?.is_ok() && ring.delete(OWNER, &other)?.is_ok());
+    ring.run_for(4_800 * MS)?;
+    Ok((ring, key))
+}
+
+/// The owner forgets the key's creation. No pulse gives it away, and the upgraded member is paused.
+fn put_back() -> Checked<(Ring, String, Option<Version>)> {
+    let ((mut ring, key), snapshot) = (mixed_ring()?, mixed_ring()?.0.world.into_snapshot(OWNER));
+    assert!(ring.put(UPGRADED, &key)?.is_ok());
+    let version = ring.version(UPGRADED, &key)?;
+    ring.run_for(20 * MS)?;
+    ring.world.screen([OWNER], is!(Pulse(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.pause(UPGRADED);
+    Ok((ring, key, version))
+}
+
+#[test]
+fn it_lets_no_key_be_created_twice() -> Checked {
+    let (mut ring, key, version) = put_back()?;
+    (0..40).for_each(|_| _ = ring.begin_put_if_absent(OWNER, &key));
+    ring.run_for(100 * MS)?;
+    ring.world.resume(UPGRADED);
+    ring.run_for(15 * SECOND)?;
+    assert_eq!(ring.version(UPGRADED, &key)?, version);
+    ring.finish()
+}
+
+#[test]
+fn its_pass_takes_no_record_from_the_old_member() -> Checked {
+    let (mut ring, key, _) = put_back()?;
+    // Each request carries its sequence numbers on.
+    (0..200).for_each(|_| _ = ring.begin_get(OWNER, "another key"));
+    ring.run_for(500 * MS)?;
+    assert_eq!(ring.range_at(OLD, &key).unwrap().keys, 1);
+    Ok(())
+}
+
+#[test]
+fn it_lists_no_page_without_the_key() -> Checked {
+    let (mut ring, key, _) = put_back()?;
+    let span = Span::point(Id::of_key(key.as_bytes()));
+    let listing =
+        ring.begin(OWNER, Request::Scan { span, limit: 1, keys_only: false, filter: Default::default() });
+    ring.watch(listing);
+    ring.run_for(100 * MS)?;
+    ring.world.resume(UPGRADED);
+    ring.run_for(11 * SECOND)?;
+    let answer = ring.take_watched(listing).expect("every request is answered");
+    assert!(!matches!(answer, Ok(Response::Page(page)) if page.records.is_empty()), "the key is left out");
+    Ok(())
+}
+
+#[test]
+fn a_dead_upgraded_member_holds_up_only_the_first_write() -> Checked {
+    let (mut ring, key) = mixed_ring()?;
+    ring.world.crash(UPGRADED);
+    for time_max in [SECOND, 100 * MS, 100 * MS] {
+        let began = ring.world.now;
+        assert!(ring.put(OLD, &key)?.is_ok());
+        assert!(ring.world.now - began < time_max);
+    }
+    ring.finish()
+}
