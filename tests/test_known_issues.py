@@ -148,6 +148,8 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
 @needs_tools
 def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> None:
     with ring_on_one_processor(tmp_path, wan=internet(130, 10)) as ring:
-        failures = offer(ring, 20_000, "resp", 3)["failures"]
-    with the_bug():
-        assert "unknown" not in failures
+        # One flood may not show it.
+        for flood in range(10):
+            failures = offer(ring, 20_000 + flood, "resp", 3)["failures"]
+            with the_bug():
+                assert "unknown" not in failures

@@ -22,7 +22,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use scenarios::Scenario;
-use system::Need;
 use trial::{Figures, Site, Trial};
 
 /// The full suite must move this many ranges.
@@ -124,10 +123,9 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Sc
     std::fs::create_dir_all(&run_dir).with_context(|| format!("cannot create {}", run_dir.display()))?;
     let jobs = args.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(2).max(2), usize::from);
     let sites_of = |scenario: &Scenario| {
-        let releases = match scenario.need {
-            Some(Need::Previous) if !args.previous.is_empty() => args.previous.iter().map(Some).collect(),
-            _ => vec![None],
-        };
+        let is_taken = |release: &&PathBuf| scenario.need.is_some_and(|need| need.takes(release));
+        let mut releases = Vec::from_iter(args.previous.iter().filter(is_taken).map(Some));
+        releases.resize(releases.len().max(1), None);
         let runs = releases.repeat(args.repeat.into()).into_iter().zip(1..);
         Vec::from_iter(runs.map(|(previous, run): (Option<&PathBuf>, u32)| Site {
             binary: binary.clone(),
