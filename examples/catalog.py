@@ -7,6 +7,7 @@ GET /books/ID and GET /isbn/ISBN give a record. PATCH /books/ID sets the fields 
 POST /loans/ID counts a loan.
 """
 
+import hashlib
 import http.client
 import json
 import os
@@ -19,7 +20,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, unquote, unquote_to_bytes, urlsplit
 
 Book = dict[str, Any]
 REPLY_SECONDS = 2
@@ -31,6 +32,10 @@ ASK_ABOUT_KEYS = {"Idempotency-Key": "?"}
 
 class UnavailableError(Exception):
     """No node gave an answer that can be believed. An edit may or may not have been made."""
+
+
+class WrongKindError(ValueError):
+    """The key holds text, and not a set."""
 
 
 @dataclass
@@ -87,6 +92,8 @@ class Archive:
         node = self.nodes[index]
         kind = http.client.HTTPSConnection if node.scheme == "https" else http.client.HTTPConnection
         connection = kind(node.netloc, timeout=REPLY_SECONDS)
+        # A proxy may tidy the path into another key's.
+        guards["Ringkeep-Key-Id"] = hashlib.sha256(unquote_to_bytes(path.partition("/")[2])).hexdigest()[:32]
         guarded = [method, *(f"{name.lower()}:{value}" for name, value in guards.items()), ""]
         checksum = zlib.crc32("\n".join(guarded).encode() + (body or b""))
         request_id = uuid.uuid4().hex
@@ -99,8 +106,10 @@ class Archive:
                 # The 404 of a wrong path says nothing about the key.
                 if reply.status in (200, 201, 204, 412) or b'"no_such_key"' in reply.body:
                     return reply
-                if reply.status <= 501 and reply.status not in (404, 500):
-                    raise ValueError(reply.body.decode())
+                is_misrouted = reply.status == 404 or b"key in the path is not" in reply.body
+                if reply.status <= 501 and reply.status != 500 and not is_misrouted:
+                    error = WrongKindError if b'"wrong_kind"' in reply.body else ValueError
+                    raise error(reply.body.decode())
         except (OSError, http.client.HTTPException):
             pass
         finally:
@@ -155,15 +164,31 @@ def look_up(archive: Archive, key: str) -> Book | None:
 
 def look_up_isbn(archive: Archive, isbn: str) -> Book | None:
     """An entry names every book that has had the ISBN, so the records have the last word."""
-    books = (look_up(archive, key) for key in archive.members(f"isbn/{isbn}"))
+    try:
+        keys = archive.members(f"isbn/{isbn}")
+    except WrongKindError:
+        keys = archive.get(f"isbn/{isbn}").body.decode().splitlines()
+    books = (look_up(archive, key) for key in keys)
     return next((book for book in books if book and isbn in book.get("isbn_13", [])), None)
+
+
+def index(archive: Archive, entry: str, key: str) -> None:
+    """An entry from before the ring had sets is text, with one key a line."""
+    try:
+        archive.patch(entry, {"add": [key]})
+    except WrongKindError:
+        for _ in attempts():
+            old = archive.get(entry)
+            keys = old.body.decode().splitlines()
+            if key in keys or archive.replace(entry, old, "\n".join([*keys, key]).encode()):
+                break
 
 
 def edit(archive: Archive, key: str, fields: Book) -> Book:
     """Sets the fields once, whatever other editors and the nodes do meanwhile."""
     # The index goes first: a crash then leaves a spare entry, and never a book that can't be found.
     for isbn in fields.get("isbn_13", []):
-        archive.patch(f"isbn/{isbn}", {"add": [key]})
+        index(archive, f"isbn/{isbn}", key)
     for _ in attempts():
         old = archive.get(key)
         book: Book = json.loads(old.body) if old.status == 200 else {}

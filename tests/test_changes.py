@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -17,6 +18,7 @@ from typing import Any
 
 import pytest
 from harness import FAKETIME, MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
+from known_issue import known_issue, the_bug
 
 TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
 
@@ -267,6 +269,36 @@ def test_revert_keeps_a_member_that_another_writer_added(named: Node, key: str, 
     assert (held("shared"), held("calm")) == ((["first", "second", "spam"], 111), (["first"], 1))
     left = sorted(line.split('"')[1] for line in reverted.stderr.splitlines() if "left as it is" in line)
     assert (reverted.returncode, left) == (4, [f"{key}/shared-count", f"{key}/shared-set"])
+
+
+def archived(node: Node, key: str, folder: Path) -> list[str]:
+    """Archives what there is, and returns the command that reverts the vandal."""
+    assert as_admin(node.url, "follow", f"--out={folder}", "--all", "--once").returncode == 0
+    return ["revert", f"--archive={folder}", f"--prefix={key}", "--writer=vandal", "--since=1h"]
+
+
+def test_revert_undoes_no_later_getdel(named: Node, key: str, tmp_path: Path) -> None:
+    named.http("PUT", f"/v1/keys/{key}", b"good", signed("editor"))
+    revert = archived(named, key, tmp_path / "a")
+    named.http("DELETE", f"/v1/keys/{key}", None, signed("vandal"))
+    with closing(named.redis(password=TOKENS["editor"])) as client:
+        assert client.getdel(key) is None
+    assert as_admin(named.url, *revert).returncode == 0
+    assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).status == 404
+
+
+@known_issue
+def test_a_reverts_plan_undoes_no_removal_that_found_its_work_done(
+    named: Node, key: str, tmp_path: Path
+) -> None:
+    named.http("PATCH", f"/v1/keys/{key}", {"add": ["a", "b"]}, signed("editor"))
+    revert = archived(named, key, tmp_path / "a")
+    named.http("PATCH", f"/v1/keys/{key}", {"remove": ["a"]}, signed("vandal"))
+    (tmp_path / "plan").write_text(as_admin(named.url, *revert, "--dry-run").stdout)
+    named.http("PATCH", f"/v1/keys/{key}", {"remove": ["a"]}, signed("editor"))
+    as_admin(named.url, "import", str(tmp_path / "plan"))
+    with the_bug():
+        assert named.http("GET", f"/v1/sets/{key}", None, signed("admin")).json["members"] == ["b"]
 
 
 def test_revert_leaves_a_key_that_is_written_and_deleted_while_it_runs(

@@ -106,6 +106,14 @@ def test_a_forced_cache_is_no_answer(catalog: ModuleType, node: Node, key: str, 
         assert catalog.Archive([proxy.url]).send("GET", catalog.path_of(key)) is None
 
 
+def test_the_example_edits_no_other_key_if_its_path_is_rewritten(
+    catalog: ModuleType, node: Node, key: str, tmp_path: Path
+) -> None:
+    with nginx(tmp_path, [node], "rewrite ^(.*)-draft$ $1 break;") as proxy:
+        assert catalog.Archive([proxy.url]).send("PUT", catalog.path_of(f"{key}-draft"), b"Emma") is None
+    assert node.http("GET", f"/v1/keys/{key}").status == 404
+
+
 def test_the_example_writes_nothing_if_its_condition_is_dropped(
     catalog: ModuleType, node: Node, key: str, tmp_path: Path
 ) -> None:

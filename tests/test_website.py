@@ -73,6 +73,14 @@ def test_the_example_takes_no_404_of_a_wrong_path_for_an_answer(catalog: ModuleT
     assert (archive.send("GET", "keys/key"), archive.send("PUT", "keys/key", b"value")) == (None, None)
 
 
+def test_the_example_keeps_up_an_index_entry_that_is_text(catalog: ModuleType, node: Node, key: str) -> None:
+    archive = catalog.Archive([node.url])
+    node.http("PUT", f"/v1/keys/isbn/{key}", b"/books/lost")
+    book = catalog.edit(archive, key, {"isbn_13": [key]})
+    assert catalog.look_up_isbn(archive, key) == book
+    assert archive.get(f"isbn/{key}").body.decode().split() == ["/books/lost", key]
+
+
 def test_a_generated_client_puts_and_gets_any_bytes(
     node: Node, key: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -328,6 +328,18 @@ mod tests {
     }
 
     #[test]
+    fn a_line_grows_no_younger_as_the_archive_goes_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut writer = Writer::open(folder.path()).unwrap();
+        writer.append(&line("a", 1), &None, "1").unwrap();
+        let between = SystemTime::now();
+        std::thread::sleep(Duration::from_millis(50));
+        writer.append(&line("a", 2), &None, "2").unwrap();
+        let first = Spot { segment: 1, offset: 0 };
+        assert!(Reader::open(folder.path()).unwrap().written_by(first).unwrap() <= between);
+    }
+
+    #[test]
     fn what_a_kill_leaves_is_ignored_and_then_cut_off_in_every_file() {
         let folder = tempfile::tempdir().unwrap();
         let folder = folder.path();

@@ -11,46 +11,61 @@ use crate::retry::backoff;
 use crate::words;
 
 /// A node that lagged is tried again after so long, if the others lag too.
-const LAG_MEMORY: Duration = Duration::from_secs(60);
+const LAG_MEMORY: Duration = Duration::from_secs(15);
+/// Counts as more than any lag.
+const NO_ANSWER: u128 = u128::MAX;
 
 pub(super) struct Source<'a> {
     client: &'a Client,
     turn: usize,
+    has_begun: bool,
     /// For each node, when it last answered, and how many IDs lagged then.
     lags: Vec<Option<(Instant, u128)>>,
 }
 
 impl Source<'_> {
     pub fn new(client: &Client) -> Source<'_> {
-        Source { client, turn: 0, lags: vec![None; client.node_count()] }
+        Source { client, turn: 0, has_begun: false, lags: vec![None; client.node_count()] }
     }
 
     /// A reply is not caught up while another node may have what lags.
     pub async fn next(&mut self, request: ChangesRequest, patience: Duration) -> anyhow::Result<Changes> {
-        let (mut reply, asked) = (self.ask(request, patience).await?, self.turn);
+        let mut reply = self.ask(request, patience).await?;
         let widths = reply.lagging.iter().map(|span| span.last.0.0.saturating_sub(span.first.0.0).max(1));
-        self.lags[asked] = Some((Instant::now(), widths.fold(0, u128::saturating_add)));
-        let lag = |node: usize| self.lags[node].filter(|it| it.0.elapsed() < LAG_MEMORY).map_or(0, |it| it.1);
-        self.turn = (0..self.lags.len())
-            .min_by_key(|&node| (lag(node), node != asked, self.lags[node]))
-            .unwrap_or(asked);
-        reply.caught_up &= self.lags[self.turn].is_some_and(|(_, ids)| ids >= lag(asked));
+        let lagging = widths.fold(0, u128::saturating_add).min(NO_ANSWER - 1);
+        self.note_lag(lagging);
+        reply.caught_up &= self.lags[self.turn].is_some_and(|(_, ids)| ids >= lagging);
+        self.has_begun = true;
         Ok(reply)
     }
 
+    /// Turns to the node with the least.
+    fn note_lag(&mut self, ids: u128) {
+        let asked = self.turn;
+        self.lags[asked] = Some((Instant::now(), ids));
+        let lag = |node: usize| self.lags[node].filter(|it| it.0.elapsed() < LAG_MEMORY).map_or(0, |it| it.1);
+        self.turn = (0..self.lags.len())
+            .min_by_key(|&node| (lag(node), node != asked && ids != NO_ANSWER, self.lags[node]))
+            .unwrap_or(asked);
+    }
+
     /// Until a node answers, or `patience` has run out.
-    async fn ask(&self, request: ChangesRequest, patience: Duration) -> anyhow::Result<Changes> {
+    async fn ask(&mut self, request: ChangesRequest, patience: Duration) -> anyhow::Result<Changes> {
         let wait = Duration::from_secs_f64(request.wait.unwrap_or(0.0));
         let request =
             Request::post("/v1/changes", &ChangesRequest { limit: Some(CHANGES_LIMIT_MAX), ..request });
         let request = Request { is_write: false, patience: wait, ..request };
         // No ring stops recording its changes, but a node of 0.4.0 that was off may not have heard that it began.
-        let has_begun = self.lags.iter().any(Option::is_some);
+        let has_begun = self.has_begun;
         let is_passing = |error: &HttpError| error.is_passing() || has_begun && error.has_code("mixed_ring");
         let (began, mut complain_at, mut failures) = (Instant::now(), Instant::now(), 0);
         loop {
-            match self.client.send_from(self.turn, &request).await.and_then(|reply| reply.json()) {
-                Err(error) if is_passing(&error) && began.elapsed() < patience => {
+            match self.client.send_only_to(self.turn, &request).await.and_then(|reply| reply.json()) {
+                Err(error)
+                    if is_passing(&error)
+                        && (began.elapsed() < patience || failures + 1 < self.lags.len() as u32) =>
+                {
+                    self.note_lag(NO_ANSWER);
                     if failures > 0 && Instant::now() >= complain_at {
                         words::note(&format!("Still trying: {error}"));
                         complain_at = Instant::now() + TROUBLE_INTERVAL;

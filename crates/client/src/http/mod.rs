@@ -215,6 +215,25 @@ impl Client {
         }
     }
 
+    /// Waits for that node, however much sooner another would answer.
+    pub async fn send_only_to(&self, turn: usize, request: &Request) -> Result<Reply, HttpError> {
+        if self.nodes.len() == 1 {
+            return self.send_from(turn, request).await;
+        }
+        let node = &self.nodes[turn];
+        let send = async { self.send_to(self.choose_first(&mut vec![node], true).await?, request).await };
+        tokio::select! {
+            result = send => result,
+            error = self.silent(node, request) => Err(error),
+        }
+    }
+
+    async fn silent(&self, node: &Node, request: &Request) -> HttpError {
+        self.silence(node).await;
+        let cause = format!("it has been silent for {} s", SILENCE_MAX.as_secs());
+        HttpError::Silent { node: node.url.clone(), cause, is_write: request.is_write }
+    }
+
     async fn try_each_from(&self, turn: usize, request: &Request) -> Result<Reply, HttpError> {
         if let [only] = &self.nodes[..] {
             return self.send_to(only, request).await;
@@ -227,10 +246,7 @@ impl Client {
         loop {
             let result = tokio::select! {
                 result = self.send_to(node, request) => result,
-                () = self.silence(node), if !untried.is_empty() => {
-                    let cause = format!("it has been silent for {} s", SILENCE_MAX.as_secs());
-                    Err(HttpError::Silent { node: node.url.clone(), cause, is_write: request.is_write })
-                }
+                error = self.silent(node, request), if !untried.is_empty() => Err(error),
             };
             match result {
                 Err(error) if error.is_passing() && !error.may_have_applied() => {
