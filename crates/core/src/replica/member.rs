@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::replica::env::Env;
 use crate::replica::names::Names;
-use crate::replica::{aside, recovery};
+use crate::replica::{aside, dropped, recovery};
 use crate::rules::descent::{Verdict, salt_of};
 use crate::rules::pedigrees::Account;
 use crate::rules::{self, Cell, Holding, Slot};
@@ -29,15 +29,12 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Sweep(request) => sweep(env, from, request),
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),
         ToMember::Read(_) | ToMember::Invite => {}
-        // No request waits for a member's question, and it comes again.
-        ToMember::Recall { id, .. }
-            if !env.cx.budget.has_room(Class::Request)
-                && env.known_route(id).is_some_and(|it| env.cx.is_me(it.roster.owner(it.ballot).0)) => {}
-        ToMember::Recall { id, salt } => {
-            if let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) {
-                env.cx.send(from, recalled);
-            }
-        }
+        ToMember::Recall { id, salt } => dropped::answer_recall(env, from, id, salt),
+        ToMember::RecallTag(question) => env
+            .dropped
+            .deny_tag(env.cx.now, question)
+            .into_iter()
+            .for_each(|untried| env.cx.send(from, untried)),
         ToMember::Prepare { order, roster } => prepare(env, from, order, &roster),
         ToMember::Fetch { borrows: true, .. } | ToMember::Survey { borrows: true, .. } => {}
         ToMember::Fetch { order, nonce, have, .. } => fetch(env, from, order, nonce, have),
@@ -224,11 +221,7 @@ pub(crate) fn store_cell(
     }
     env.dropped.observe(env.cx, id, old.record.as_ref(), record.as_ref());
     (verdict == Verdict::Sound).then_some(())?;
-    if let Some(salt) =
-        record.as_ref().filter(|_| !is_own).and_then(|it| env.dropped.gap_to_close(env.cx, id, it))
-    {
-        env.cx.send(from, ToMember::Recall { id, salt });
-    }
+    record.iter().for_each(|record| env.dropped.look_for_gap(env.cx, id, record));
     if holding.takes(order.stamp(), old.stamp) {
         aside::keep_if_unproven(env, unproven, (id, old.stamp), old.record.as_ref(), record.as_ref());
         record.iter().for_each(|record| env.dropped.save(env.cx, env.disk, id, record));
@@ -379,6 +372,7 @@ fn match_records(
     for (id, record) in changes {
         let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
         aside::keep_if_unproven(env, unproven, (id, own_stamp), own_record(id), record.as_ref());
+        record.iter().for_each(|record| env.dropped.look_for_gap(env.cx, id, record));
         env.disk.copy_record(id, own_record(id), record, stamp);
     }
     for (&id, pedigree) in deleted.into_iter().filter(|(id, _)| !live.contains(id)) {

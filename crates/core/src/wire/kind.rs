@@ -52,9 +52,12 @@ impl Message {
             | Message::Entry(ToEntry::Report(Report { route: Some(_), .. })) => Kind::Route,
             Message::Overlay(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
-            Message::Member(ToMember::Accept(_))
+            Message::Member(ToMember::Accept(_) | ToMember::RecallTag(_))
             | Message::Owner(
-                ToOwner::Accepted { .. } | ToOwner::Unrestored { .. } | ToOwner::Recalled { .. },
+                ToOwner::Accepted { .. }
+                | ToOwner::Unrestored { .. }
+                | ToOwner::Recalled { .. }
+                | ToOwner::Untried { .. },
             )
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,

@@ -45,6 +45,16 @@ pub enum ToMember {
     #[n(8)] Invite,
     /// Asks what the member remembers of the writes that led to a salt of the key's trail.
     #[n(9)] Recall { #[n(0)] id: Id, #[n(1)] salt: u64 },
+    #[n(16)] RecallTag(#[n(0)] TagQuestion),
+}
+
+/// Whether any write that led to a salt of the key's trail had a tag of that name.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct TagQuestion {
+    #[n(0)] pub id: Id,
+    #[n(1)] pub name: u64,
+    #[n(2)] pub salt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -97,6 +107,8 @@ pub enum ToOwner {
         /// Every earlier write with a tag is too old to have a fresh one.
         #[cbor(n(3), default, skip_if = "codec::is_false")] is_floor_old: bool,
     },
+    /// None above `floor` had.
+    #[n(31)] Untried { #[n(0)] question: TagQuestion, #[n(1)] floor: Tick, #[n(2)] is_floor_old: bool },
     /// The member lacks what an accept left out.
     #[n(22)] Unrestored { #[n(0)] seq: u64, #[n(1)] was_widest: bool },
     #[n(34)] Poll(#[n(0)] super::Poll),

@@ -1,7 +1,8 @@
 //! Fresh idempotency keys are taken wherever a ring has had no reason to forget.
 
 use ringkeep_core::{
-    Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, Write, reserved_key,
+    Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, TrailTuning, Write,
+    reserved_key,
 };
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
@@ -214,9 +215,76 @@ fn a_newcomer_that_sees_one_write_takes_them_once_the_older_members_have_left() 
 }
 
 #[test]
+fn a_key_takes_them_once_all_its_members_are_replaced_while_it_rests() -> Checked {
+    replace_all_members_after_a_burst(false)
+}
+
+/// So many puts a second under fresh keys, none waiting for another. Each must be applied.
+fn pour(ring: &mut Ring, key: &str, seconds: u64, rate: u64) -> Checked {
+    let mut puts = Vec::new();
+    for _ in 0..seconds * rate {
+        let put = ring.begin_keyed_put(0, key);
+        ring.watch(put);
+        puts.push(put);
+        ring.run_for(SECOND / rate)?;
+    }
+    ring.run_for(3 * SECOND)?;
+    let failures = Vec::from_iter(puts.into_iter().filter_map(|put| ring.take_watched(put).unwrap().err()));
+    assert!(failures.is_empty(), "{} failed, such as {:?}", failures.len(), failures[0]);
+    Ok(())
+}
+
+#[test]
+fn a_hot_key_takes_them_as_all_its_members_leave_together_and_the_new_ones_restart() -> Checked {
+    let mut ring = ring(0, 8)?;
+    let key = ring.keys_of(1).next().unwrap();
+    pour(&mut ring, &key, 50, 100)?;
+    (1..=3).for_each(|leaver| ring.world.leave(leaver));
+    pour(&mut ring, &key, 20, 100)?;
+    assert_eq!(ring.running(), [0, 4, 5, 6, 7]);
+    (4..8).for_each(|m| ring.world.crash(m));
+    (4..8).for_each(|m| ring.world.start(m));
+    ring.settle()?;
+    pour(&mut ring, &key, 5, 100)
+}
+
+#[test]
+fn a_hot_key_takes_them_as_a_distant_node_joins_and_comes_to_order_it() -> Checked {
+    let settings = Settings { latency: Latency::Flat(200 * MS), trails_from: Some(0), ..Settings::default() };
+    let mut ring = Ring::formed(0, settings, 0..4)?;
+    let key = ring.keys_of(1).next().unwrap();
+    pour(&mut ring, &key, 50, 300)?;
+    let heir = ring.join_at(ringkeep_core::Id::of_key(key.as_bytes()), 9);
+    pour(&mut ring, &key, 25, 300)?;
+    assert!(ring.range_at(heir, &key).unwrap().owning);
+    Ok(())
+}
+
+#[test]
+fn a_key_takes_them_after_plain_writes_to_others_have_pushed_out_its_notes() -> Checked {
+    let trails = TrailTuning { dropped_max: 200, ..TrailTuning::default() };
+    let mut ring = Ring::formed(0, Settings { trails, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+    for put in 0..600 {
+        assert!(ring.put(0, &format!("k{}", put / 20))?.is_ok());
+    }
+    put_for(&mut ring, "k0", 1, SECOND)
+}
+
+#[test]
 #[should_panic(expected = "CannotTell")]
-fn known_issue_a_key_refuses_them_once_all_its_members_are_replaced_while_it_rests() {
-    replace_all_members_after_a_burst(false).unwrap();
+fn known_issue_a_long_deadline_refuses_them() {
+    a_quiet_key_takes_them_under_the_longest_deadline().unwrap();
+}
+
+fn a_quiet_key_takes_them_under_the_longest_deadline() -> Checked {
+    let deadline = std::time::Duration::from_secs(600);
+    let mut ring = Ring::formed(0, Settings { deadline, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+    let [quiet, busy] = [0, 1].map(|n| ring.keys_of(1).nth(n).unwrap());
+    for _ in 0..40 {
+        put_for(&mut ring, &quiet, 1, SECOND)?;
+        put_for(&mut ring, &busy, 5, SECOND)?;
+    }
+    Ok(())
 }
 
 /// No owner lasts long enough to store a past. So the trail stays full, and only a saved row shows that its floor is old.

@@ -6,13 +6,17 @@
 //!
 //! It also keeps the old records that swaps were answered with, which no trail has.
 
+mod gaps;
+mod inquiries;
 mod saved;
+mod stubs;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+pub(super) use self::gaps::{answer_recall, close_gaps};
 use crate::context::Context;
 use crate::rules::apply::Recalled;
 use crate::types::{
@@ -31,11 +35,8 @@ const EXCERPT_SWAPS_LEN_MAX: usize = 64 << 10;
 const TAGGED_ROOM_TIMES: usize = 16;
 /// About what a note takes of the memory.
 const NOTE_LEN: usize = 160;
-/// A chain with no links left still says that a full trail's tags are old. By this time the trail has been trimmed.
-const EMPTY_LIFE: Duration = secs(1800);
 /// Late accepts have closed most gaps by then.
 const ASK_GAP: Duration = secs(2);
-const EMPTIES_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct DroppedNotes {
@@ -43,6 +44,10 @@ pub(crate) struct DroppedNotes {
     keys: FxHashMap<Id, Vec<Chain>>,
     /// About the number of notes, with records counted by their size: in chains with no tag, and in the others.
     lens: [usize; 2],
+    /// For the keys that have no notes left.
+    stubs: stubs::Stubs,
+    gaps: gaps::Gaps,
+    inquiries: inquiries::Inquiries,
     saved: saved::Saved,
 }
 
@@ -68,8 +73,6 @@ struct Chain {
     tagged_by: Option<Time>,
     /// When its last link to be forgotten was seen, or else when it began.
     since: Time,
-    /// When to ask for the writes before it.
-    ask_at: Time,
     links: VecDeque<Link>,
     /// How many of them have each of [`clues`], so that a new write costs no search.
     index: FxHashMap<u64, u32>,
@@ -104,18 +107,9 @@ impl Link {
 }
 
 impl Chain {
-    fn new(salt: u64, trail: &Trail, since: Time) -> Chain {
-        let (floor, birth_floor, (links, index)) = (trail.floor(), trail.birth_floor(), Default::default());
-        Chain {
-            salt,
-            floor,
-            birth_floor,
-            tagged_by: Some(since),
-            since,
-            ask_at: since + ASK_GAP,
-            links,
-            index,
-        }
+    fn new(salt: u64, (floor, birth_floor): (Tick, Tick), since: Time) -> Chain {
+        let (links, index) = Default::default();
+        Chain { salt, floor, birth_floor, tagged_by: Some(since), since, links, index }
     }
 
     /// Whether no fresh tag can be among its first `len` links, or before them.
@@ -190,6 +184,7 @@ impl DroppedNotes {
                 || trail.last_tick() - trail.floor() < tuning.dropped_life / 2
         };
         let Some(new) = new.filter(|new| new.trail.as_deref().is_some_and(is_busy)) else { return };
+        self.revive(id);
         if let Some(old) = old.filter(|old| self.chain_to(id, old).is_none()) {
             self.absorb(id, old, cx.now);
         }
@@ -200,13 +195,18 @@ impl DroppedNotes {
         self.make_room(cx);
     }
 
+    /// Call it before looking at a key's chains.
+    fn revive(&mut self, id: Id) {
+        self.keys.extend(self.stubs.take(id).map(|chains| (id, chains)));
+    }
+
     /// Takes in that every tag before a record's notes is old.
     fn note_old_floor(&mut self, id: Id, record: &Record, now: Time) {
         let Some(trail) = record.trail.as_deref() else { return };
         let salt = record.notes().fold(trail.salt, |salt, note| salt.wrapping_sub(note.hash()));
         let chains = self.keys.entry(id).or_default();
         if !chains.iter().any(|chain| chain.len_at(salt).is_some()) && chains.len() < CHAINS_MAX {
-            chains.insert(0, Chain::new(salt, trail, now));
+            chains.insert(0, Chain::new(salt, (trail.floor(), trail.birth_floor()), now));
         }
         chains
             .iter_mut()
@@ -217,7 +217,7 @@ impl DroppedNotes {
     /// For another member's excerpt, or one from the disk.
     pub fn take_excerpt(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         id: Id,
         (excerpt, is_floor_old): (&Record, bool),
         swapped: Vec<(u64, Record)>,
@@ -226,10 +226,12 @@ impl DroppedNotes {
         if is_floor_old {
             self.note_old_floor(id, excerpt, cx.now);
         }
+        self.follow_excerpt(cx, id);
     }
 
     /// For an accept with swaps.
     pub fn take_in(&mut self, cx: &Context, id: Id, record: &Record, swapped: Vec<(u64, Record)>) {
+        self.revive(id);
         self.absorb(id, record, cx.now);
         let Some(chains) = self.keys.get_mut(&id) else { return };
         for (salt, record) in swapped {
@@ -245,20 +247,14 @@ impl DroppedNotes {
 
     /// The salt from which on this node knows every write that led to `tip`, and how many those are.
     pub fn known_since(&mut self, now: Time, id: Id, tip: &Record) -> Option<(u64, usize)> {
+        self.revive(id);
         self.absorb(id, tip, now);
         self.chain_to(id, tip).map(|(chain, len)| (chain.salt, len))
     }
 
-    /// The salt to ask the owner about, if fresh tags may have gone by before it. All members may have missed them.
-    pub fn gap_to_close(&mut self, cx: &Context, id: Id, record: &Record) -> Option<u64> {
-        let salt = record.trail.as_ref().filter(|_| record.has_full_trail(cx.config.trails.notes_max))?.salt;
-        let chain = self.keys.get_mut(&id)?.last_mut().filter(|it| it.class() == 1 && it.ask_at <= cx.now)?;
-        chain.ask_at = cx.now + ASK_GAP;
-        (!chain.has_only_old_tags(0, cx.now) && chain.len_at(salt).is_some()).then_some(chain.salt)
-    }
-
     /// The last writes that led to a salt, and the swaps among the key's latest writes.
-    pub fn excerpt(&self, now: Time, id: Id, salt: u64) -> Option<ToOwner> {
+    pub fn excerpt(&mut self, now: Time, id: Id, salt: u64) -> Option<ToOwner> {
+        self.revive(id);
         let ends = self.keys.get(&id)?.iter().filter_map(|it| {
             match it.links.iter().rposition(|link| link.salt == salt) {
                 None => (it.salt == salt).then_some((it, 0)),
@@ -308,11 +304,7 @@ impl DroppedNotes {
         let fit =
             chains.iter_mut().enumerate().rev().find_map(|(at, it)| Some((at, it.graft(salt, &links)?)));
         let (at, added) = fit.unwrap_or_else(|| {
-            let mut chain = Chain::new(salt, trail, seen_at);
-            // A newcomer has no late accept to wait for, and the key may not be written again.
-            if chains.is_empty() {
-                chain.ask_at = seen_at;
-            }
+            let mut chain = Chain::new(salt, (trail.floor(), trail.birth_floor()), seen_at);
             links.into_iter().for_each(|link| chain.push(link));
             chains.drain(..(chains.len() + 1).saturating_sub(CHAINS_MAX));
             chains.push(chain);
@@ -332,7 +324,11 @@ impl DroppedNotes {
 
     /// The longest that leads to a record, and how much of it does.
     fn chain_to(&self, id: Id, record: &Record) -> Option<(&Chain, usize)> {
-        let (chains, salt) = (self.keys.get(&id)?, record.trail.as_ref()?.salt);
+        self.chain_at(id, record.trail.as_ref()?.salt)
+    }
+
+    fn chain_at(&self, id: Id, salt: u64) -> Option<(&Chain, usize)> {
+        let chains = self.keys.get(&id)?;
         let leads = |chain: &Chain| match kept("remembered-notes-lead-to-the-tip") {
             true => chain.len_at(salt),
             false => Some(chain.links.len()),
@@ -348,10 +344,12 @@ impl DroppedNotes {
         write: Version,
         tag: Option<Tag>,
     ) -> Option<Recalled> {
+        self.revive(id);
         if self.keys.contains_key(&id) && self.chain_to(id, tip).is_none() {
             self.absorb(id, tip, now);
         }
         let ((chain, len), name) = (self.chain_to(id, tip)?, tag.map(|tag| tag.print.name()));
+        let (floor, is_floor_old) = self.inquiries.floor(now, (id, name), chain, len);
         let is_meant =
             |note: &Note| note.id == write || name.is_some() && note.tag.map(|it| it.name()) == name;
         let len = if clues(write, name).any(|clue| chain.index.contains_key(&clue)) { len } else { 0 };
@@ -361,8 +359,8 @@ impl DroppedNotes {
             previous: links()
                 .find(|link| link.note.id == write)
                 .and_then(|link| link.previous.as_deref().cloned()),
-            floor: chain.floor,
-            is_floor_old: chain.has_only_old_tags(0, now),
+            floor,
+            is_floor_old,
             birth_floor: chain.birth_floor,
         })
     }
@@ -373,15 +371,14 @@ impl DroppedNotes {
         is_meant: impl Fn(&Chain) -> bool,
         past: impl Fn(Id) -> Option<Tick>,
     ) {
-        let mut empties_left = EMPTIES_MAX;
         self.keys.retain(|id, chains| {
             chains.iter_mut().filter(|it| is_meant(it)).for_each(|chain| chain.forget_until(time, past(*id)));
-            chains.retain(|chain| {
-                let may_be_empty = time - chain.since < EMPTY_LIFE && empties_left > 0 && past(*id).is_some();
-                empties_left -= usize::from(chain.links.is_empty() && may_be_empty);
-                !chain.links.is_empty() || may_be_empty
-            });
-            !chains.is_empty()
+            chains.retain(|chain| !chain.links.is_empty() || time - chain.since < stubs::LIFE);
+            let has_notes = chains.iter().any(|chain| !chain.links.is_empty());
+            if !has_notes && !chains.is_empty() {
+                self.stubs.keep(*id, chains);
+            }
+            has_notes
         });
         self.keys.shrink_to(2 * self.keys.len());
         self.lens = [0; 2];
@@ -393,8 +390,10 @@ impl DroppedNotes {
     /// `past` gives a key's stored one. A new owner has no later date for a tag until it has taken its own samples.
     pub fn tidy(&mut self, cx: &Context, past: impl Fn(Id) -> Option<Tick>) {
         if let Some(time) = cx.now.0.checked_sub(cx.config.trails.dropped_life.as_micros() as u64) {
-            self.forget_until(Time(time), |_| true, past);
+            self.forget_until(Time(time), |_| true, &past);
         }
+        self.inquiries.tidy(cx.now);
+        self.stubs.tidy(cx.now, |id| past(id).is_some());
     }
 }
 
@@ -550,6 +549,50 @@ mod tests {
         assert_eq!(refusal(1, None), cannot_tell);
         assert_eq!(refusal(1, Some(recalled_after(Past::RECENT_AGE / 2))), cannot_tell);
         assert_eq!(refusal(41, Some(recalled_after(Past::RECENT_AGE * 2))), None);
+    }
+
+    #[test]
+    fn no_answer_about_a_tag_lets_a_second_try_be_applied() {
+        let mut helped = 0;
+        for seed in 0..300 {
+            let (mut rng, mut cx) = (fastrand::Rng::with_seed(seed), Bench::new().cx);
+            (cx.config.trails.notes_max, cx.config.trails.dropped_max) = (turn(0).notes_max, rng.usize(1..6));
+            let [mut owner, mut fellow] = [(); 2].map(|_| DroppedNotes::default());
+            let mut states = vec![write_tagged(&State::default(), 1, true)];
+            for serial in 2..40 {
+                cx.now = Time(serial);
+                let lately = |rng: &mut fastrand::Rng, states: &[State]| {
+                    let back = if rng.u8(..6) == 0 { rng.usize(..8) } else { 0 };
+                    states[(states.len() - 1).saturating_sub(back)].clone()
+                };
+                states.push(write_tagged(&lately(&mut rng, &states), serial, true));
+                fellow.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
+                let (Some(tip), applied) = lately(&mut rng, &states) else { unreachable!() };
+                for name in (1..40).filter(|_| serial % 5 == 0) {
+                    let (write, key) = (put(Some(name)), (Id(1), &tip));
+                    let is_taken = |owner: &mut DroppedNotes| {
+                        let recalled = owner.recall(cx.now, key, version(99), write.tag);
+                        let turn = Turn { is_tag_fresh: true, tags_from: Some(Tick(0)), ..turn(99) };
+                        let applied =
+                            apply(&write, Origin { recalled, ..origin(99) }, Some(tip.clone()), turn);
+                        applied.is_ok_and(|(next, _)| next.as_ref() != Some(&tip))
+                    };
+                    owner.known_since(cx.now, Id(1), &tip);
+                    let was_taken = is_taken(&mut owner);
+                    // Otherwise an answer from under an earlier tip is left.
+                    if rng.bool()
+                        && let Some(asked) = owner.inquire(key, write.tag.unwrap().print.name(), Time::NEVER)
+                        && let Some(ToOwner::Untried { question, floor, is_floor_old }) =
+                            fellow.deny_tag(cx.now, asked)
+                    {
+                        owner.take_denial(question, floor, is_floor_old);
+                    }
+                    assert!(!is_taken(&mut owner) || !applied.contains(&name), "seed {seed}");
+                    helped += usize::from(!was_taken && is_taken(&mut owner));
+                }
+            }
+        }
+        assert!(helped > 5_000, "{helped}");
     }
 
     #[test]

@@ -4,12 +4,13 @@
 //! believed only where they lead to the record in hand.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 
-use super::{DroppedNotes, excerpt_of};
+use super::{Chain, DroppedNotes, SEARCH_MAX, excerpt_of};
 use crate::context::Context;
 use crate::replica::disk::Disk;
 use crate::types::{Id, Record, Tick, Time, secs};
@@ -27,6 +28,16 @@ struct Row {
     #[n(2)] is_floor_old: bool,
     /// As in an [`crate::wire::Accept`].
     #[n(3)] swapped: Vec<(u64, Record)>,
+}
+
+impl Row {
+    fn of(now: Time, key: Id, chain: &Chain, Range { start, end }: Range<usize>) -> Row {
+        let before = start.checked_sub(1).map(|last| chain.links[last].note.tick);
+        let floors = before.map_or((chain.floor, chain.birth_floor), |tick| (tick, tick));
+        let notes = chain.links.range(start..end).map(|link| link.note.clone()).collect();
+        let excerpt = excerpt_of(chain.links[end - 1].salt, floors, notes);
+        Row { key, excerpt, is_floor_old: chain.has_only_old_tags(start, now), swapped: Vec::new() }
+    }
 }
 
 /// What is kept in memory of a row.
@@ -50,6 +61,17 @@ pub(super) struct Saved {
 }
 
 impl Saved {
+    fn has_room(&self, cx: &Context, disk: &Disk) -> bool {
+        !disk.room.is_short && self.count < 2 * cx.config.trails.dropped_max
+    }
+
+    fn remove(&mut self, disk: &mut Disk, key: Id) {
+        for entry in self.keys.remove(&key).into_iter().flatten() {
+            disk.remove_notes(entry.row);
+            self.count -= 1;
+        }
+    }
+
     fn add(&mut self, cx: &Context, disk: &mut Disk, row: &Row) {
         disk.put_notes(self.last_row.next(), row);
         self.list(cx, self.last_row.next(), row);
@@ -100,7 +122,7 @@ impl Saved {
 }
 
 impl DroppedNotes {
-    pub fn load(cx: &Context, disk: &mut Disk) -> DroppedNotes {
+    pub fn load(cx: &mut Context, disk: &mut Disk) -> DroppedNotes {
         let mut memory = DroppedNotes::default();
         for (id, row) in disk.load_notes::<Row>() {
             memory.saved.list(cx, id, &row);
@@ -112,10 +134,7 @@ impl DroppedNotes {
     /// Call it with each state that is stored, once it has been observed.
     pub fn save(&mut self, cx: &Context, disk: &mut Disk, key: Id, record: &Record) {
         let tuning = &cx.config.trails;
-        if !record.has_full_trail(tuning.notes_max)
-            || disk.room.is_short
-            || self.saved.count >= 2 * tuning.dropped_max
-        {
+        if !record.has_full_trail(tuning.notes_max) || !self.saved.has_room(cx, disk) {
             return;
         }
         let Some((chain, end)) = self.chain_to(key, record).filter(|(_, end)| *end > 0) else { return };
@@ -124,20 +143,24 @@ impl DroppedNotes {
             Some(saved) if saved + tuning.notes_max > end => return,
             Some(saved) => saved,
             None if chain.class() == 0 => end.saturating_sub(tuning.notes_max),
-            None => end.saturating_sub(super::SEARCH_MAX),
+            None => end.saturating_sub(SEARCH_MAX),
         };
-        let before = start.checked_sub(1).map(|last| chain.links[last].note.tick);
-        let floors = before.map_or((chain.floor, chain.birth_floor), |tick| (tick, tick));
-        let notes = chain.links.range(start..end).map(|link| link.note.clone()).collect();
-        let excerpt = excerpt_of(chain.links[end - 1].salt, floors, notes);
-        let row =
-            Row { key, excerpt, is_floor_old: chain.has_only_old_tags(start, cx.now), swapped: Vec::new() };
-        let needless = if row.is_floor_old { self.saved.keys.remove(&key) } else { None };
-        for entry in needless.into_iter().flatten() {
-            disk.remove_notes(entry.row);
-            self.saved.count -= 1;
+        let row = Row::of(cx.now, key, chain, start..end);
+        if row.is_floor_old {
+            self.saved.remove(disk, key);
         }
         self.saved.add(cx, disk, &row);
+    }
+
+    /// Once a gap before that salt has been closed. The key's rows still have it.
+    pub(super) fn save_anew(&mut self, cx: &Context, disk: &mut Disk, key: Id, salt: u64) {
+        let found = self.chain_at(key, salt).filter(|(_, end)| *end > 0 && self.saved.has_room(cx, disk));
+        let Some((chain, end)) = found else { return };
+        let first = if chain.class() == 0 { end.saturating_sub(cx.config.trails.notes_max) } else { 0 };
+        let row = |start| Row::of(cx.now, key, chain, start..end.min(start + SEARCH_MAX));
+        let rows = Vec::from_iter((first..end).step_by(SEARCH_MAX).map(row));
+        self.saved.remove(disk, key);
+        rows.iter().for_each(|row| self.saved.add(cx, disk, row));
     }
 
     /// For an owner. Its disk may have a swap that no member was sent, and it may be asked for the answer after a restart.

@@ -142,7 +142,7 @@ impl Departure {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
                 clearance.iter_mut().for_each(|clearance| clearance.say_why_a_leave_waits(env));
-                if !is_clear || is_blocked(env) || env.cx.has_tenants {
+                if !is_clear || is_blocked(env) || env.cx.has_tenants || env.dropped.is_in_demand(now) {
                     return None;
                 }
                 env.ring.depart(env.cx);

@@ -169,6 +169,11 @@ impl Owner {
                 env.dropped.take_excerpt(env.cx, id, (&excerpt, is_floor_old), swapped);
                 self.release(env, Span::point(id));
             }
+            ToOwner::Untried { question, floor, is_floor_old } => {
+                if env.dropped.take_denial(question, floor, is_floor_old) {
+                    self.release(env, Span::point(question.id));
+                }
+            }
             ToOwner::GetMany { batch, ids } => {
                 let claim = ids.first().and_then(|id| claim_at(&mut self.claims, *id));
                 self.checks.receive(env, claim.as_deref(), from.contact, batch, ids);

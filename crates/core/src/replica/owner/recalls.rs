@@ -3,10 +3,10 @@
 use rustc_hash::FxHashMap;
 
 use super::claim::Claim;
-use super::requests::Job;
+use super::requests::{Job, WAIT_MAX};
 use crate::replica::env::Env;
 use crate::types::{Id, Record, Time, secs};
-use crate::wire::ToMember;
+use crate::wire::{Command, ToMember};
 
 /// The latest question about a key.
 #[derive(Clone, Copy)]
@@ -30,17 +30,35 @@ impl Recalls {
         let is_new = |last: &Question| last.salt != salt && (known > last.known || env.cx.now >= last.until);
         if self.0.get(&job.id).is_none_or(is_new) {
             self.0.insert(job.id, Question { salt, known, until: env.cx.now + 2 * timeout });
-            for member in &claim.followers {
-                if !env.cx.is_me(&member.peer) {
-                    env.cx.send(&member.peer.contact, ToMember::Recall { id: job.id, salt });
-                }
-            }
+            ask_members(env, claim, ToMember::Recall { id: job.id, salt });
         }
-        let until = self.0[&job.id].until;
-        until < job.refuse_at && !env.cx.is_due(until)
+        let ends = [Some(self.0[&job.id].until), ask_about_tag(env, claim, job, tip)];
+        ends.into_iter().flatten().any(|until| until < job.refuse_at && !env.cx.is_due(until))
     }
 
     pub fn tidy(&mut self, now: Time) {
         self.0.retain(|_, last| now - last.until < secs(5));
+    }
+}
+
+/// Asks once for each try, and returns how long the answers have.
+fn ask_about_tag(env: &mut Env, claim: &Claim, job: &Job, tip: &Record) -> Option<Time> {
+    let Command::Write(write) = &job.command else { return None };
+    let name = write.tag?.print.name();
+    if let Some(until) = env.dropped.inquiry_ends_at(job.id, name).filter(|it| *it + WAIT_MAX > job.refuse_at)
+    {
+        return Some(until);
+    }
+    let until = env.cx.now + (2 * claim.timeout(env)).min((job.refuse_at - env.cx.now) * 3 / 4);
+    let question = env.dropped.inquire((job.id, tip), name, until)?;
+    ask_members(env, claim, ToMember::RecallTag(question));
+    Some(until)
+}
+
+fn ask_members(env: &mut Env, claim: &Claim, question: ToMember) {
+    for member in &claim.followers {
+        if !env.cx.is_me(&member.peer) {
+            env.cx.send(&member.peer.contact, question.clone());
+        }
     }
 }

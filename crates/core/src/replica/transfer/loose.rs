@@ -67,6 +67,7 @@ pub(super) fn store(
             let counts = floor.is_some_and(|floor| stamp > floor) && kept("a-copy-spares-accepted-writes");
             if !counts && !is_older {
                 aside::keep_if_unproven(env, unproven, (id, stamp), old.as_ref(), new.as_ref());
+                new.iter().for_each(|record| env.dropped.look_for_gap(env.cx, id, record));
                 env.disk.copy_record(id, old.as_ref(), new, date);
             }
         }

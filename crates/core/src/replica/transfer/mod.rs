@@ -27,6 +27,7 @@ pub(crate) use self::pacer::Lead;
 use self::puller::Puller;
 use self::purge::Purge;
 use self::source::Source;
+use crate::replica::dropped;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{Neighbourhood, Sender};
@@ -76,6 +77,7 @@ impl Transfer {
         self.is_stirred = true;
         self.purge.pursue(env, &mut self.cache, self.puller.spans());
         self.orphans.pursue(env);
+        dropped::close_gaps(env);
     }
 
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {

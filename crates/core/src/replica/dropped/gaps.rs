@@ -1,0 +1,147 @@
+//! A member that comes by a busy key's record without the notes that it has dropped fetches them, so that they outlast
+//! the members who have them. It may be new, or have been away, or have missed a burst.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{ASK_GAP, DroppedNotes};
+use crate::context::Context;
+use crate::replica::env::Env;
+use crate::types::{Contact, Id, Record, Time, ms, secs};
+use crate::wire::{Class, ToMember};
+
+const GAPS_MAX: usize = 1 << 16;
+/// Between two questions, about any keys.
+const STEP_GAP: Duration = ms(5);
+/// How often each member is asked in vain.
+const ROUNDS: usize = 2;
+/// A member that is fetching notes asks again within this time.
+const DEMAND_LIFE: Duration = secs(1);
+
+struct Gap {
+    /// That of the key's latest record.
+    salt: u64,
+    ask_at: Time,
+    /// The salt in the last question.
+    asked: Option<u64>,
+    /// The members as of the first question, who may since have lost their seats. The last to be asked is in front.
+    sources: Vec<Contact>,
+    misses: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Gaps {
+    keys: BTreeMap<Id, Gap>,
+    queue: BTreeSet<(Time, Id)>,
+    step_at: Time,
+    in_demand_until: Time,
+}
+
+impl Gaps {
+    fn put(&mut self, id: Id, gap: Gap) {
+        self.queue.insert((gap.ask_at, id));
+        self.keys.insert(id, gap);
+    }
+
+    fn take(&mut self, id: Id) -> Option<Gap> {
+        self.keys.remove(&id).inspect(|gap| _ = self.queue.remove(&(gap.ask_at, id)))
+    }
+}
+
+impl DroppedNotes {
+    /// Call it with each record that comes from another node: in an accept once that is observed, a repair or a copy.
+    pub fn look_for_gap(&mut self, cx: &Context, id: Id, record: &Record) {
+        let is_full = record.has_full_trail(cx.config.trails.notes_max);
+        let Some(salt) = record.trail.as_ref().filter(|_| is_full).map(|trail| trail.salt) else { return };
+        if let Some(gap) = self.gaps.keys.get_mut(&id) {
+            gap.salt = salt;
+            return;
+        }
+        if self.lacks_before(cx.now, id, salt).is_none() || self.gaps.keys.len() >= GAPS_MAX {
+            return;
+        }
+        let ask_at = match (self.chain_at(id, salt), self.keys.get(&id).map_or(0, Vec::len)) {
+            // Every overload leaves such gaps, and nobody gives this key tags.
+            (Some((chain, _)), 2..) if chain.class() == 0 => return,
+            (Some(_), 2..) => cx.now + ASK_GAP,
+            // It has no late accept to wait for.
+            _ => cx.now,
+        };
+        self.gaps.put(id, Gap { salt, ask_at, asked: None, sources: Vec::new(), misses: 0 });
+    }
+
+    /// Where this node's knowledge of the writes that led to a salt begins, if fresh tags may lie before that.
+    fn lacks_before(&mut self, now: Time, id: Id, salt: u64) -> Option<u64> {
+        self.revive(id);
+        match self.chain_at(id, salt) {
+            Some((chain, _)) => (!chain.has_only_old_tags(0, now)).then_some(chain.salt),
+            None => Some(salt),
+        }
+    }
+
+    /// An excerpt that has helped is followed by the next question.
+    pub(super) fn follow_excerpt(&mut self, cx: &mut Context, id: Id) {
+        let Some(mut gap) = self.gaps.take(id) else { return };
+        if gap.asked != self.lacks_before(cx.now, id, gap.salt) {
+            gap.ask_at = cx.wake_after(Duration::ZERO);
+        }
+        self.gaps.put(id, gap);
+    }
+
+    /// Whether another node is still fetching notes from this one.
+    pub fn is_in_demand(&self, now: Time) -> bool {
+        now < self.gaps.in_demand_until
+    }
+}
+
+/// Asks the question that is due.
+pub(crate) fn close_gaps(env: &mut Env) {
+    while let Some(&(ask_at, id)) = env.dropped.gaps.queue.first()
+        && env.cx.is_due(ask_at.max(env.dropped.gaps.step_at))
+        && let Some(gap) = env.dropped.gaps.take(id)
+    {
+        match env.dropped.lacks_before(env.cx.now, id, gap.salt) {
+            Some(salt) => ask(env, id, gap, salt),
+            None if gap.asked.is_some() => env.dropped.save_anew(env.cx, env.disk, id, gap.salt),
+            None => {}
+        }
+    }
+}
+
+fn ask(env: &mut Env, id: Id, mut gap: Gap, salt: u64) {
+    match gap.asked.replace(salt) {
+        None => gap.sources = fellows(env, id),
+        Some(last) if last == salt => {
+            gap.misses += 1;
+            gap.sources.rotate_left(1);
+        }
+        Some(_) => gap.misses = 0,
+    }
+    if gap.misses < ROUNDS * gap.sources.len() {
+        env.cx.send(&gap.sources[0], ToMember::Recall { id, salt });
+        env.dropped.gaps.step_at = env.cx.now + STEP_GAP;
+        env.dropped.gaps.put(id, Gap { ask_at: env.cx.now + ASK_GAP, ..gap });
+    }
+}
+
+/// The owner first, as it has missed the fewest writes.
+fn fellows(env: &Env, id: Id) -> Vec<Contact> {
+    let Some(route) = env.known_route(id) else { return Vec::new() };
+    let mut seats = Vec::from_iter(route.roster.seats.iter().filter(|seat| !env.cx.is_me(seat)));
+    seats.sort_by_key(|seat| seat.id() != route.roster.owner(route.ballot).0.id());
+    seats.into_iter().map(|seat| env.latest_contact(seat)).collect()
+}
+
+pub(crate) fn answer_recall(env: &mut Env, from: &Contact, id: Id, salt: u64) {
+    // No request waits for any other node's question, and it comes again.
+    let is_urgent = env.known_route(id).is_some_and(|it| it.roster.owner(it.ballot).0.id() == from.id());
+    if !is_urgent && !env.cx.budget.has_room(Class::Request) {
+        return;
+    }
+    let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) else { return };
+    env.dropped.gaps.in_demand_until = env.cx.now + DEMAND_LIFE;
+    match is_urgent {
+        true => env.cx.send(from, recalled),
+        false => env.cx.send_bulk(from, recalled),
+    }
+}

@@ -1,0 +1,78 @@
+//! An owner that lacks a hot key's notes needs longer to fetch them than a write may wait. Meanwhile it asks the members
+//! about each tag. An answer covers the writes up to a salt, and counts only if the owner knows all from there on.
+
+use rustc_hash::FxHashMap;
+
+use super::{Chain, DroppedNotes, EXCERPT_NOTES};
+use crate::types::{Id, Record, Tick, Time};
+use crate::wire::{TagQuestion, ToOwner};
+
+const OPEN_MAX: usize = 1 << 17;
+
+struct Inquiry {
+    salt: u64,
+    /// The best of the answers, as in [`crate::rules::apply::Recalled`].
+    floor: Tick,
+    is_floor_old: bool,
+    until: Time,
+}
+
+/// By key and tag name.
+#[derive(Default)]
+pub(super) struct Inquiries(FxHashMap<(Id, u64), Inquiry>);
+
+impl Inquiries {
+    /// The floor for a tag before the first `len` links of a chain, and whether it is old.
+    pub fn floor(&self, now: Time, (id, name): (Id, Option<u64>), chain: &Chain, len: usize) -> (Tick, bool) {
+        let own = (chain.floor, chain.has_only_old_tags(0, now));
+        let told = name.and_then(|name| self.0.get(&(id, name)));
+        told.filter(|told| chain.len_at(told.salt).is_some_and(|at| at <= len))
+            .map_or(own, |told| (own.0.min(told.floor), own.1 || told.is_floor_old))
+    }
+
+    pub fn tidy(&mut self, now: Time) {
+        self.0.retain(|_, inquiry| now < inquiry.until);
+        self.0.shrink_to(2 * self.0.len());
+    }
+}
+
+impl DroppedNotes {
+    /// Until when the answers about a tag are awaited, if it has been asked about.
+    pub fn inquiry_ends_at(&self, id: Id, name: u64) -> Option<Time> {
+        self.inquiries.0.get(&(id, name)).map(|inquiry| inquiry.until)
+    }
+
+    /// `None` if no answer could help.
+    pub fn inquire(&mut self, (id, tip): (Id, &Record), name: u64, until: Time) -> Option<TagQuestion> {
+        let (chain, len) = self.chain_to(id, tip).filter(|_| self.inquiries.0.len() < OPEN_MAX)?;
+        // The members may not have the latest writes yet.
+        let salt = len.checked_sub(EXCERPT_NOTES).map_or(chain.salt, |at| chain.links[at].salt);
+        // Every life of a key that is purged begins at zero.
+        (chain.salt != 0).then_some(())?;
+        let inquiry = Inquiry { salt, floor: Tick(u64::MAX), is_floor_old: false, until };
+        self.inquiries.0.insert((id, name), inquiry);
+        Some(TagQuestion { id, name, salt })
+    }
+
+    /// `None` if this node has seen the tag. The asker then needs the note itself, from an excerpt.
+    pub fn deny_tag(&mut self, now: Time, question: TagQuestion) -> Option<ToOwner> {
+        self.revive(question.id);
+        let (chain, _) = self.chain_at(question.id, question.salt)?;
+        let (floor, is_floor_old) = (chain.floor, chain.has_only_old_tags(0, now));
+        (!chain.index.contains_key(&question.name)).then_some(ToOwner::Untried {
+            question,
+            floor,
+            is_floor_old,
+        })
+    }
+
+    /// Returns whether that was news.
+    pub fn take_denial(&mut self, question: TagQuestion, floor: Tick, is_floor_old: bool) -> bool {
+        let asked = self.inquiries.0.get_mut(&(question.id, question.name));
+        let Some(inquiry) = asked.filter(|inquiry| inquiry.salt == question.salt) else { return false };
+        let is_news = floor < inquiry.floor || is_floor_old && !inquiry.is_floor_old;
+        (inquiry.floor, inquiry.is_floor_old) =
+            (inquiry.floor.min(floor), inquiry.is_floor_old || is_floor_old);
+        is_news
+    }
+}

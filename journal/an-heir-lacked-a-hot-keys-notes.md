@@ -1,0 +1,12 @@
+# A join made a hot key refuse fresh idempotency keys
+
+**Found by** an independent test of writes across an emulated internet. At 300 keyed increments a second, about 400 got `cannot_tell` as a newcomer came to order the key.
+
+**Cause.** The heir needed 45 round trips to fetch the notes, and a write waits for under 2 s.
+
+**Fix.** Meanwhile it asks the members about each tag: whether any write that led to a salt had it. One round trip settles that, however hot the key is. The answer counts only if the owner's own notes lead from that salt to its tip.
+A member that has seen the tag says nothing, so a second try waits for its note as before. There are two new messages, which earlier releases skip.
+
+**Weighed.** Holding the handover until the heir has the notes does nothing for an heir that must take over.
+
+**Tests.** `a_hot_key_takes_them_as_a_distant_node_joins_and_comes_to_order_it`. The model has no members' memory, so `no_answer_about_a_tag_lets_a_second_try_be_applied` checks the rule against rival and forgotten histories.
