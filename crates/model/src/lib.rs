@@ -11,6 +11,7 @@ pub mod cache;
 mod clients;
 mod exploration;
 pub mod horizon;
+pub mod lateness;
 pub mod logbook;
 mod member;
 mod owner;

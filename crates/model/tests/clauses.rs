@@ -195,3 +195,16 @@ fn an_owners_copy_is_stale_without_any_one_clause() {
         assert!(fault.is_some_and(|it| it.starts_with("a read is stale")), "safe without {clause}");
     }
 }
+
+#[test]
+fn a_write_begins_late_without_any_one_clause() {
+    for clause in [
+        "a-break-is-passed-on",
+        "a-voucher-is-not-ahead",
+        "most-members-vouch-for-a-time",
+        "times-that-were-set-apart-have-names",
+    ] {
+        let finding = ringkeep_model::lateness::explore(move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "{clause}");
+    }
+}

@@ -25,3 +25,10 @@ fn no_horizon_or_late_answer_undoes_a_forgotten_put() {
         assert_eq!((finding.fault, finding.is_complete), (None, true), "{}", story.name);
     }
 }
+
+#[test]
+fn no_write_begins_once_a_quorum_has_seen_its_deadline_pass() {
+    let finding = ringkeep_model::lateness::explore(|| ());
+    println!("lateness: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}

@@ -8,10 +8,9 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
-use ringkeep_core::wire::RingTime;
 use ringkeep_core::{
-    Answer, Config, Contact, Event, Failure, Intake, Node, Notice, Release, Request, Stop, StoreError,
-    Ticket, Time,
+    Answer, Config, Contact, Event, Failure, Intake, KeptTime, Node, Notice, Release, Request, Stop,
+    StoreError, Ticket, Time,
 };
 use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
@@ -65,7 +64,7 @@ pub struct Surroundings<'a> {
     pub transport: &'a Transport,
     pub disk: &'a mut Disk,
     /// The last reading of the ring's clock. Requests outlive a boot, so the next must find out what time this one missed.
-    pub ring_time: &'a mut Option<(RingTime, Moment, Vec<ringkeep_core::Stopwatch>)>,
+    pub ring_time: &'a mut Option<(KeptTime, Moment, Vec<ringkeep_core::Stopwatch>)>,
 }
 
 pub struct Driver<'a> {
@@ -74,6 +73,8 @@ pub struct Driver<'a> {
     /// Of the core's time, which has none of the `missed` time in it.
     origin: Moment,
     missed: Duration,
+    /// When the ports were last told to set later fences apart from earlier ones.
+    fences_parted_at: Moment,
     lost_time: Detector,
     sleeper: Sleeper,
     /// While lanes are open. If the system gives no threads, this one runs their shifts.
@@ -113,6 +114,7 @@ impl<'a> Driver<'a> {
             crew: None,
             origin: Moment::now(),
             missed: Duration::ZERO,
+            fences_parted_at: Moment::default(),
             lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
             strain: Strain::of_this_thread(),
@@ -139,9 +141,9 @@ impl<'a> Driver<'a> {
         mut findings: mpsc::Receiver<Finding>,
         mut stop: watch::Receiver<bool>,
     ) -> ControlFlow<Stop, Infallible> {
-        if let Some((time, at, stopwatches)) = self.around.ring_time.clone() {
-            let time = RingTime(time.0.wrapping_add((self.origin - at).as_micros() as u64));
-            self.core.resume_ring_time(time, stopwatches);
+        if let Some((mut kept, at, stopwatches)) = self.around.ring_time.clone() {
+            kept.time.0 = kept.time.0.wrapping_add((self.origin - at).as_micros() as u64);
+            self.core.resume_ring_time(kept, stopwatches);
         }
         self.read_wall_clock();
         if self.core.seeds().is_empty() {
@@ -207,23 +209,28 @@ impl<'a> Driver<'a> {
     }
 
     /// Counts the time that the machine's clock has missed against the ports' requests and fences.
-    fn follow_ring_clock(&mut self, now: Time) {
+    fn count_missed_time(&mut self) {
         let missed = self.core.missed_time() - self.missed;
         if !missed.is_zero() {
             Moment::skip(missed);
             self.lost_time.skip(missed);
             (self.origin, self.missed) = (self.origin + missed, self.missed + missed);
         }
-        if self.core.has_young_stopwatch() {
-            self.around.inbox.board.witness_changes.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        }
         if missed > MISSED_UNREMARKED_MAX {
             tracing::warn!(
                 "this machine's clock missed {missed:.1?} by its peers', as when a virtual machine is paused"
             );
         }
-        *self.around.ring_time =
-            self.core.ring_time().map(|time| (time, self.origin + (now - Time(0)), self.core.stopwatches()));
+    }
+
+    fn follow_ring_clock(&mut self, now: Time) {
+        self.count_missed_time();
+        let now = self.origin + (now - Time(0));
+        if self.core.has_young_stopwatch() || self.core.has_lost_track_within(now - self.fences_parted_at) {
+            self.around.inbox.board.witness_changes.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            self.fences_parted_at = now;
+        }
+        *self.around.ring_time = self.core.ring_time().map(|time| (time, now, self.core.stopwatches()));
     }
 
     fn read_wall_clock(&mut self) {
@@ -292,6 +299,8 @@ impl<'a> Driver<'a> {
 
     /// Returns how many it took.
     fn take_commands(&mut self, cx: &mut Context) -> usize {
+        // A packet may just have shown a pause, which the core counts only against the writes that it has already.
+        self.count_missed_time();
         let now = self.now();
         for count in 0..COMMANDS_A_ROUND {
             let Poll::Ready(command) = self.around.inbox.poll_take(cx) else { return count };

@@ -432,9 +432,72 @@ fn a_restarted_member_dates_no_write_by_its_wall_clock() -> Checked {
 }
 
 #[test]
+fn a_side_of_a_cut_that_restarts_whole_begins_no_write_from_before_its_pause() -> Checked {
+    restart_and_pause_behind_a_cut(&[ENTRY, ENTRY + 1])
+}
+
+/// A put waits at a frozen node while a newer one is saved. All other nodes restart, before that or as it wakes.
+fn restart_around_a_pause(is_before: bool) -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let entry = if is_before && seed % 2 == 0 { add_gateway(&mut ring) } else { ENTRY };
+        let others = Vec::from_iter((0..6).filter(|m| *m != entry));
+        ring.run_for(10 * SECOND)?;
+        ring.world.freeze(entry);
+        ring.begin_write(entry, &key, true);
+        if is_before {
+            others.iter().for_each(|&m| ring.world.crash(m));
+            others.iter().for_each(|&m| ring.world.start(m));
+        }
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.put(OWNER, &key)?.err(), None, "seed {seed}");
+        let newer = ring.version(OWNER, &key)?;
+        if !is_before {
+            others.iter().for_each(|&m| ring.world.crash(m));
+            ring.world.screen([entry], is!(Time(_)));
+        }
+        ring.world.resume(entry);
+        ring.run_for(300 * MS)?;
+        ring.world.lift_snares();
+        for &m in others.iter().filter(|_| !is_before) {
+            ring.world.start(m);
+            ring.run_for(300 * MS)?;
+        }
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn members_that_restart_and_take_a_thawed_nodes_time_begin_none_of_its_writes() -> Checked {
+    restart_around_a_pause(false)
+}
+
+#[test]
+fn a_ring_that_sets_its_time_anew_begins_no_write_of_the_old_time() -> Checked {
+    restart_around_a_pause(true)
+}
+
+/// Both sides keep one timeline, and the pause uses up the lead that one has gained.
+#[test]
 #[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_side_of_a_cut_that_restarts_whole_can_miss_its_pause() {
-    restart_and_pause_behind_a_cut(&[ENTRY, ENTRY + 1]).unwrap();
+fn known_issue_a_side_of_a_cut_that_has_gained_time_can_miss_its_pause() {
+    let story = |seed| -> Checked {
+        let ((mut ring, key), side) = (ring(seed, 0..6)?, [ENTRY, ENTRY + 1]);
+        ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
+        ring.run_for(200 * SECOND)?;
+        side.iter().for_each(|&m| ring.world.freeze(m));
+        ring.begin_write(ENTRY, &key, true);
+        ring.run_for(15 * SECOND)?;
+        ring.world.cuts.clear();
+        side.iter().for_each(|&m| ring.world.resume(m));
+        ring.world.offer_seed(ENTRY, OWNER);
+        ring.run_for(20 * SECOND)
+    };
+    (0..8).try_for_each(story).unwrap();
 }
 
 #[test]

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use super::demand::Demand;
 use super::pace::RealTime;
-use crate::types::{Boot, Id, Peer, Recent, least_elsewhere, majority, secs};
+use crate::rules::lateness;
+use crate::types::{Boot, Id, Peer, Recent, least_elsewhere, secs};
 
 /// After this, the allowance for drift would take too much of a write's time.
 const READING_LIFE: Duration = secs(6);
@@ -100,11 +101,13 @@ impl Clocks {
         retry_at: RealTime,
     ) -> bool {
         let clock = self.of(run);
-        let is_member = |peer: &Peer| members.iter().any(|it| it.id() == peer.id());
-        let vouches = |(peer, since): &&(Peer, Option<RealTime>)| {
-            is_member(peer) && since.is_some_and(|it| it <= arrived)
+        let vouches = |member: &Peer| {
+            clock
+                .vouchers
+                .iter()
+                .any(|(peer, since)| peer.id() == member.id() && since.is_some_and(|it| it <= arrived))
         };
-        if clock.vouchers.iter().filter(vouches).count() >= majority(members.len()) {
+        if lateness::is_vouched_for(members.iter().map(vouches)) {
             return true;
         }
         clock.enlist(members.iter());

@@ -6,17 +6,20 @@
 use std::time::Duration;
 
 use super::pace::RealTime;
-use crate::types::{Mark, kept, least_elsewhere, ms, secs};
-use crate::wire::{Date, RingTime, Standing};
+use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
+use crate::types::{Id, Mark, Span, kept, least_elsewhere, ms, secs};
+use crate::wire::{Break, Date, Outset, RingTime, Standing, Timeline, TimelineName};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
 const PROBATION: Duration = secs(5);
 /// No write is taken to be on its way for longer.
 const WAY_TIME_MAX: Duration = secs(600);
+/// Few writes are older, so a break need not say for longer which keys it is for.
+const BREAK_LIFE_MICROS: i64 = 60_000_000;
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
-/// Half of the last second, in which the ports begin no write.
-pub(crate) const LEAD_UNHEEDED_MICROS: i64 = 500_000;
+/// Clocks that may be this close agree.
+pub(crate) const TOLERANCE: Duration = ms(100);
 /// A reading that was given before the clock was set is void afterwards, by so much.
 const SETTING_LEAP: Duration = secs(3600);
 
@@ -26,6 +29,34 @@ pub(crate) struct Due {
     by: RealTime,
     /// No later than it reached this machine.
     pub arrived: RealTime,
+    /// From then until `by`, though it arrived before this run began.
+    time_allowed: Duration,
+    /// `None` for what only reads.
+    key: Option<Id>,
+}
+
+impl Due {
+    pub fn for_key(self, key: Option<Id>) -> Due {
+        Due { key, ..self }
+    }
+}
+
+/// That a quorum may have saved writes in this clock's future. The node begins none until that is settled.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt {
+    pub since: RealTime,
+    /// Only questions from then on can settle it.
+    pub renewed_at: RealTime,
+}
+
+/// What a run's clock hands to the next, which takes over its requests.
+#[derive(Clone, Debug)]
+pub struct KeptTime {
+    pub time: RingTime,
+    timeline: Timeline,
+    seconded: Option<RingTime>,
+    taken_up_at: Option<RingTime>,
+    is_proven: bool,
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +65,13 @@ pub(crate) struct RingClock {
     offset: Option<u64>,
     /// Until it is, its corrections are no sign that time was missed.
     is_set: bool,
+    timeline: Timeline,
+    /// When it came to that from another. The writes that it had by then are void.
+    taken_up_at: Option<RingTime>,
+    /// Whether all that this node has saved lies in its past, or before a break.
+    is_proven: bool,
+    /// How long the ports take to read what has waited.
+    drain_time: Duration,
     /// When it may first date a write.
     dates_from: Option<RealTime>,
     /// The latest time that two hosts have agreed on. One wild clock can't have made it up.
@@ -48,38 +86,117 @@ pub(crate) struct RingClock {
     pub wants_check: bool,
     /// A later time that one member has told, and when. Writes are held to it until a poll has settled the matter.
     warning: Option<(RingTime, RealTime)>,
-    /// When a promise came that told no time. Writes wait for a poll that begins later.
-    untimed_promise: Option<RealTime>,
-}
-
-impl RingTime {
-    /// In microseconds, and negative if it is behind.
-    pub(crate) fn lead_over(self, other: RingTime) -> i64 {
-        // Room for sums, whatever a peer says.
-        (self.0.wrapping_sub(other.0) as i64).clamp(i64::MIN / 4, i64::MAX / 4)
-    }
+    doubt: Option<Doubt>,
 }
 
 impl RingClock {
+    pub fn new(drain_time: Duration) -> RingClock {
+        RingClock { drain_time, ..RingClock::default() }
+    }
+
     pub fn at(&self, time: RealTime) -> RingTime {
         RingTime(time.as_micros().wrapping_add(self.offset.unwrap_or_default()))
     }
 
-    pub fn if_set(&self, now: RealTime) -> Option<RingTime> {
-        self.is_set().then(|| self.at(now))
+    pub fn is_proven(&self) -> bool {
+        self.is_proven
+    }
+
+    pub fn if_proven(&self, now: RealTime) -> Option<(RingTime, Timeline)> {
+        self.is_proven.then(|| (self.at(now), self.timeline.clone()))
+    }
+
+    pub fn timeline(&self) -> Option<&Timeline> {
+        self.is_set.then_some(&self.timeline)
+    }
+
+    pub fn name(&self) -> Option<TimelineName> {
+        self.timeline().map(|it| it.name)
+    }
+
+    /// Whether a peer's time can't be compared with this one. An earlier release names none, and is believed.
+    pub fn is_foreign(&self, theirs: Option<TimelineName>) -> bool {
+        self.name().zip(theirs).is_some_and(|(own, theirs)| !own.is(theirs))
     }
 
     pub fn is_set(&self) -> bool {
         self.is_set
     }
 
-    pub fn set(&mut self) {
-        self.is_set = true;
+    /// Sets it, to a time that has yet to be proven.
+    pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
+        (self.is_set, self.timeline) = (true, Timeline::named(name));
+        self.taken_up_at = self.is_open().then(|| self.at(now + self.drain_time));
+        self.doubt = Some(Doubt {
+            since: now,
+            renewed_at: self.doubt.map_or(RealTime::default(), |it| it.renewed_at),
+        });
+    }
+
+    /// Forgets all that it knows by its timeline, so as to take up another.
+    pub fn unset(&mut self) {
+        (self.is_set, self.is_proven) = (false, false);
+        (self.seconded, self.confirmed, self.warning) = (None, None, None);
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    fn raise_doubt(&mut self, now: RealTime) {
+        self.doubt = Some(Doubt { since: self.doubt.map_or(now, |it| it.since), renewed_at: now });
+    }
+
+    pub fn settle_doubt(&mut self, unvouched: &[Span], now: RealTime) {
+        (self.doubt, self.is_proven) = (None, true);
+        for &span in unvouched {
+            self.timeline.add(Break { at: self.latest_break(now), span: Some(span) });
+            self.dispute();
+        }
+    }
+
+    /// A machine that has just woken has read what waited for it by then.
+    fn latest_break(&self, now: RealTime) -> RingTime {
+        self.latest(now + self.drain_time + TOLERANCE)
+    }
+
+    /// A break by a clock that was far ahead would void all writes until the ring got there.
+    fn bring_breaks_forward(&mut self, now: RealTime) {
+        let latest = self.latest_break(now);
+        for time in self.timeline.breaks.iter_mut().map(|it| &mut it.at).chain(&mut self.taken_up_at) {
+            if time.lead_over(latest) > 0 {
+                *time = latest;
+            }
+        }
+    }
+
+    /// Takes in a peer's timeline. A dispute has this node ask several others, which passes any news on.
+    pub fn learn(&mut self, theirs: &Timeline, now: RealTime) {
+        if !self.is_set {
+            return;
+        }
+        let time = self.at(now);
+        let is_news = |it: &Break| !self.timeline.has(*it) && time.lead_over(it.at) < BREAK_LIFE_MICROS / 2;
+        if self.is_foreign(Some(theirs.name)) || theirs.breaks.iter().any(is_news) {
+            self.dispute();
+        }
+        self.timeline.learn(theirs);
+        self.bring_breaks_forward(now);
+        self.timeline.widen_until(RingTime(time.0.wrapping_add_signed(-BREAK_LIFE_MICROS)));
+    }
+
+    pub fn dispute(&mut self) {
+        (self.is_disputed, self.wants_check) = (true, true);
+    }
+
+    /// None of this node's own writes is void if its time began from then on.
+    pub fn covered_from(&self) -> Option<RingTime> {
+        self.timeline.breaks.iter().map(|it| it.at).chain(self.taken_up_at).reduce(RingTime::or_later)
     }
 
     /// Lets it date writes from then on. Whatever is to show a pause for the first of them must be in place by now.
     pub fn open(&mut self, dates_from: RealTime) {
-        self.set();
+        (self.is_set, self.is_proven) = (true, true);
         self.dates_from.get_or_insert(dates_from);
     }
 
@@ -116,7 +233,7 @@ impl RingClock {
     }
 
     pub fn holds_writes(&self) -> bool {
-        self.untimed_promise.is_some()
+        self.doubt.is_some()
     }
 
     /// The time that it may be, for all that this node has heard.
@@ -128,23 +245,31 @@ impl RingClock {
 
     /// Takes in the time of a promise. A machine that was paused can win its range back before its next check, but
     /// only with a promise from a member that has the writes made meanwhile.
-    pub fn hear(&mut self, time: RingTime, now: RealTime) {
+    pub fn hear_promise(&mut self, time: RingTime, timeline: Option<Timeline>, now: RealTime) {
+        match self.is_foreign(timeline.as_ref().map(|it| it.name)) {
+            true => self.raise_doubt(now),
+            false => self.hear(time, now),
+        }
+        timeline.iter().for_each(|theirs| self.learn(theirs, now));
+    }
+
+    fn hear(&mut self, time: RingTime, now: RealTime) {
         if time.lead_over(self.at(now)) > LEAD_UNHEEDED_MICROS {
-            let latest = if time.lead_over(self.latest(now)) > 0 { time } else { self.latest(now) };
+            let latest = time.or_later(self.latest(now));
             (self.warning, self.wants_check) = (Some((latest, now)), true);
         }
     }
 
-    /// The same for a promise of 0.3.0, or of a member whose clock is not yet set.
+    /// The same for a promise of 0.3.0, or of a member whose clock is not yet proven.
     pub fn hear_no_time(&mut self, now: RealTime) {
-        self.untimed_promise = Some(now).filter(|_| kept("an-untimed-promise-waits-for-a-poll"));
+        if kept("an-untimed-promise-waits-for-a-poll") {
+            self.raise_doubt(now);
+        }
     }
 
     /// For a poll in which nobody was asked before `began`.
     pub fn note_poll(&mut self, began: RealTime, has_asked_fellows: bool) {
-        let is_set = self.is_set();
         self.warning.take_if(|(_, at)| *at <= began && has_asked_fellows);
-        self.untimed_promise.take_if(|at| *at <= began && is_set);
     }
 
     /// Wall clocks mostly agree, so nodes that start apart have little to settle when they meet.
@@ -152,9 +277,24 @@ impl RingClock {
         self.offset.get_or_insert(wall_clock.0.wrapping_sub(now.as_micros()));
     }
 
-    pub fn resume(&mut self, time: RingTime, now: RealTime) {
-        self.offset = Some(time.0.wrapping_sub(now.as_micros()));
+    pub fn kept_time(&self, now: RealTime) -> KeptTime {
+        let RingClock { seconded, taken_up_at, is_proven, .. } = *self;
+        KeptTime { time: self.at(now), timeline: self.timeline.clone(), seconded, taken_up_at, is_proven }
+    }
+
+    pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
+        self.offset = Some(kept.time.0.wrapping_sub(now.as_micros()));
         self.open(now);
+        KeptTime {
+            timeline: self.timeline,
+            seconded: self.seconded,
+            taken_up_at: self.taken_up_at,
+            is_proven: self.is_proven,
+            ..
+        } = kept;
+        if !self.is_proven {
+            self.raise_doubt(now);
+        }
     }
 
     /// Puts it forward by so many microseconds, or back.
@@ -167,6 +307,7 @@ impl RingClock {
             }
         }
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
+        self.bring_breaks_forward(now);
     }
 
     /// Writes may be on their way with dates of a time that is so many microseconds ahead. They would look timely
@@ -192,13 +333,13 @@ impl RingClock {
     }
 
     pub fn due(&self, time: RealTime) -> Due {
-        Due { by: time + self.missed, arrived: RealTime::default() }
+        Due { by: time + self.missed, ..Due::default() }
     }
 
     /// For a write that had `waited` for so long by `now`.
     pub fn due_after(&self, waited: Duration, now: RealTime, time: RealTime) -> Due {
         let arrived = (now + self.missed).as_micros().saturating_sub(waited.as_micros() as u64);
-        Due { arrived: RealTime::from_micros(arrived), ..self.due(time) }
+        Due { arrived: RealTime::from_micros(arrived), time_allowed: waited + (time - now), ..self.due(time) }
     }
 
     /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.
@@ -207,7 +348,18 @@ impl RingClock {
     }
 
     pub fn left(&self, due: Due, now: RealTime) -> Duration {
-        due.by - (now + self.missed)
+        if self.is_void(due) { Duration::ZERO } else { due.by - (now + self.missed) }
+    }
+
+    pub fn is_void(&self, due: Due) -> bool {
+        let outset = self.outset(due);
+        let is_older = self.taken_up_at.is_some_and(|at| at.lead_over(outset.time) > 0);
+        due.key.is_some_and(|key| is_older || !self.timeline.covers(key, outset))
+    }
+
+    fn outset(&self, due: Due) -> Outset {
+        let before = (self.missed + due.time_allowed).as_micros() as u64;
+        Outset { timeline: self.timeline.name, time: RingTime(self.at(due.by).0.wrapping_sub(before)) }
     }
 
     pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
@@ -215,6 +367,7 @@ impl RingClock {
         let error = self.sure_error(now).map(|error| error + (left - least_elsewhere(left)));
         self.is_set().then_some(Date {
             begin_by: self.at(now + left),
+            outset: Some(self.outset(due)),
             left_ms: left.as_millis() as u32,
             // The receiver needs some of the time for its own error.
             error_ms: error
@@ -224,7 +377,14 @@ impl RingClock {
     }
 
     /// The time until a date by this clock, and the part of it that is certainly left.
-    pub fn time_until(&mut self, date: Date, now: RealTime) -> (Duration, Duration) {
+    pub fn time_until(&mut self, key: Id, date: Date, now: RealTime) -> (Duration, Duration) {
+        if let Some(outset) = date.outset.filter(|it| self.is_set && !self.timeline.covers(key, *it)) {
+            self.learn(&Timeline::named(outset.timeline), now);
+            return (Duration::ZERO, Duration::ZERO);
+        }
+        if self.is_set && kept("a-date-tells-the-time") {
+            self.hear(RingTime(date.begin_by.0.wrapping_sub(u64::from(date.left_ms) * 1000)), now);
+        }
         let left = Duration::from_micros(date.begin_by.lead_over(self.latest(now)).max(0) as u64);
         self.wants_check |= left.is_zero();
         let Some((own, theirs)) = self.sure_error(now).zip(date.error_ms) else {
@@ -233,7 +393,7 @@ impl RingClock {
         let certain = left.saturating_sub(own + ms(theirs.into()));
         if certain > ms(date.left_ms.into()) {
             // It was sent in this clock's future, so one of the two is wrong.
-            (self.is_disputed, self.wants_check) = (true, true);
+            self.dispute();
             return (left, Duration::ZERO);
         }
         (left, certain)

@@ -148,7 +148,7 @@ impl Node {
             | Message::Recovery(_)
             | Message::Sounding(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
-            Message::Time(message) => self.timekeeper.handle(&mut self.cx, from, message),
+            Message::Time(message) => self.timekeeper.handle(&mut self.cx, &self.ring, from, message),
             Message::Relaying(it) => self.relays.handle(&mut self.cx, &mut self.ring, from, it, false),
             Message::Parcel(message) => {
                 for (sender, letter) in parcels::handle(&mut self.cx, from, message) {

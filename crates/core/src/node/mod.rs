@@ -21,6 +21,7 @@ use self::timekeeper::Timekeeper;
 use self::trace::Trace;
 use crate::context::Context;
 use crate::context::config::Config;
+use crate::context::ring_clock::KeptTime;
 use crate::context::routes::Routes;
 use crate::relays::Relays;
 use crate::replica::Replica;
@@ -32,7 +33,6 @@ use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
     Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, ms, secs,
 };
-use crate::wire::RingTime;
 
 /// The roles look over their work this often, and sooner when one of them has set the alarm.
 const TICK_MAX: Duration = ms(500);
@@ -161,8 +161,14 @@ impl Node {
     }
 
     /// The time on the ring's clock, once the node dates writes by it.
-    pub fn ring_time(&self) -> Option<RingTime> {
-        self.can_date_writes().then(|| self.cx.ring_clock.at(self.cx.pace.real_now()))
+    pub fn ring_time(&self) -> Option<KeptTime> {
+        self.can_date_writes().then(|| self.cx.ring_clock.kept_time(self.cx.pace.real_now()))
+    }
+
+    /// Whether a write is void if its time began so long ago, since a pause from then on may have gone unseen.
+    pub fn has_lost_track_within(&self, age: Duration) -> bool {
+        let (now, clock) = (self.cx.pace.real_now(), &self.cx.ring_clock);
+        clock.covered_from().is_some_and(|from| clock.at(now).lead_over(from) < age.as_micros() as i64)
     }
 
     /// Its readings of nodes of 0.3.0, by which the next run can tell what time this one missed.
@@ -178,7 +184,7 @@ impl Node {
     }
 
     /// For a run that takes over the requests of an earlier one, whose clock would now show `time`.
-    pub fn resume_ring_time(&mut self, time: RingTime, stopwatches: Vec<Stopwatch>) {
+    pub fn resume_ring_time(&mut self, time: KeptTime, stopwatches: Vec<Stopwatch>) {
         self.timekeeper.stopwatches.resume(stopwatches, self.cx.pace.real_now());
         self.cx.ring_clock.resume(time, self.cx.pace.real_now());
     }

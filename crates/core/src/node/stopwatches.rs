@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
 use crate::ring::Overlay;
+use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
 use crate::types::{Features, Id, Peer, Sender, Span, kept, least_elsewhere, ms, secs};
 use crate::wire::{Outcome, RingTime, Submit, ToEntry, ToOwner};
 

@@ -5,18 +5,22 @@
 //! No node's word counts for more than another's, so each side of a cut keeps its own time.
 //!
 //! But two hosts that agree on a later time outweigh any number. Many clocks can stop together, and none leap together.
+//!
+//! Its polls also gather what [the rule on late writes](crate::rules::lateness) asks for.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::stopwatches::{Stopwatches, TABLE_TIME};
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::context::ring_clock::LEAD_UNHEEDED_MICROS;
+use crate::context::ring_clock::TOLERANCE;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
+use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS};
 use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
-use crate::wire::{RingTime, Standing, TimeCheck, ToEntry};
+use crate::wire::{RingTime, Standing, TimeCheck, Timeline, TimelineName, ToEntry};
 
 /// A check that joins a heartbeat costs no packet. This is every second one.
 const JOINED_INTERVAL: Duration = ms(1200);
@@ -38,8 +42,9 @@ const MEETING_TIME: Duration = secs(10);
 /// A member that has met nobody for so long is the first of its ring to start, or is cut off.
 const STRANDED_TIME: Duration = secs(5);
 const HOSTS_ASKED: usize = 5;
-/// Clocks that may be this close agree.
-const TOLERANCE_MICROS: i64 = 100_000;
+/// How long silent members are given to vouch for a time, before it is broken.
+const VOUCHING_TIME: Duration = secs(1);
+const TOLERANCE_MICROS: i64 = TOLERANCE.as_micros() as i64;
 /// The rest of a longer round trip was spent in a queue, which may have been on either way.
 const ONE_WAY_MICROS_MAX: i64 = 150_000;
 
@@ -90,6 +95,8 @@ struct Witness {
     peer: Peer,
     asked_at: RealTime,
     answer: Option<Answer>,
+    /// Kept for a clock that is not yet on it.
+    timeline: Option<Timeline>,
     /// The nodes of one host lose time together, so only one of them has a voice.
     has_voice: bool,
 }
@@ -99,6 +106,8 @@ struct Answer {
     time: RingTime,
     lead: Lead,
     is_set: bool,
+    name: Option<TimelineName>,
+    is_proven: bool,
 }
 
 /// Whom a poll has asked so far.
@@ -117,6 +126,7 @@ pub(super) struct Timekeeper {
     reach: Reach,
     pub stopwatches: Stopwatches,
     started: RealTime,
+    first_poll_at: Option<RealTime>,
     set_at: Option<RealTime>,
     nonce: u32,
     began: Option<RealTime>,
@@ -128,6 +138,12 @@ pub(super) struct Timekeeper {
     meeting_ends: RealTime,
     random_due: RealTime,
     agreed_since: Option<RealTime>,
+    /// Those who have vouched for the clock while it is in doubt, and when each was asked.
+    vouchers: BTreeMap<Id, RealTime>,
+    /// A peer that has named a timeline which prevails over this one. Chance might never pick it.
+    herald: Option<Peer>,
+    /// The node has just taken up a time that some fellows lack. Each voids writes as it follows, so they are told at once.
+    has_news: bool,
 }
 
 impl Timekeeper {
@@ -139,6 +155,7 @@ impl Timekeeper {
             reach: Reach::One,
             stopwatches: Stopwatches::default(),
             started: cx.pace.real_now(),
+            first_poll_at: None,
             set_at: None,
             nonce: 0,
             began: None,
@@ -148,34 +165,56 @@ impl Timekeeper {
             meeting_ends: RealTime::default(),
             random_due: RealTime::default(),
             agreed_since: None,
+            vouchers: BTreeMap::new(),
+            herald: None,
+            has_news: false,
         }
     }
 
-    pub fn handle(&mut self, cx: &mut Context, from: &Sender, message: TimeCheck) {
+    pub fn handle(&mut self, cx: &mut Context, ring: &Overlay, from: &Sender, message: TimeCheck) {
         let now = cx.pace.real_now();
         match message {
-            TimeCheck::Ask { nonce, standing } => {
-                standing.into_iter().for_each(|standing| self.follow(cx, standing));
+            TimeCheck::Ask { nonce, standing, timeline } => {
+                self.follow(cx, standing, timeline.as_ref());
                 let clock = &cx.ring_clock;
-                let seconded = standing.and(clock.standing(now)).map(|own| own.seconded);
-                cx.send(
-                    &from.contact,
-                    TimeCheck::Tell { nonce, time: clock.at(now), is_set: clock.is_set(), seconded },
-                )
+                if timeline.zip(clock.timeline()).is_some_and(|(theirs, own)| theirs.name < own.name)
+                    && let Some(peer) = ring.peer(from.id())
+                {
+                    self.herald = Some(peer.clone());
+                }
+                let tell = TimeCheck::Tell {
+                    nonce,
+                    time: clock.at(now),
+                    is_set: clock.is_set(),
+                    seconded: standing.and(clock.standing(now)).map(|own| own.seconded),
+                    timeline: clock.timeline().cloned(),
+                    is_unproven: (!clock.is_proven()).then_some(true),
+                };
+                cx.send(&from.contact, tell)
             }
-            TimeCheck::Tell { nonce, time, is_set, seconded } => {
-                seconded.into_iter().for_each(|seconded| self.follow(cx, Standing { time, seconded }));
+            TimeCheck::Tell { nonce, time, is_set, seconded, timeline, is_unproven } => {
+                self.follow(cx, seconded.map(|seconded| Standing { time, seconded }), timeline.as_ref());
                 if nonce == self.nonce {
-                    self.note_answer(cx, from, time, is_set);
+                    let is_proven = is_set && is_unproven != Some(true);
+                    let name = timeline.as_ref().map(|it| it.name);
+                    self.note_answer(
+                        cx,
+                        from,
+                        Answer { time, lead: Lead::default(), is_set, name, is_proven },
+                        timeline,
+                    );
                 }
             }
         }
     }
 
     /// The answers so far were measured against the time before.
-    fn follow(&mut self, cx: &mut Context, standing: Standing) {
+    fn follow(&mut self, cx: &mut Context, standing: Option<Standing>, timeline: Option<&Timeline>) {
         let missed = cx.ring_clock.missed;
-        cx.ring_clock.follow(standing, cx.pace.real_now());
+        if let Some(standing) = standing.filter(|_| !cx.ring_clock.is_foreign(timeline.map(|it| it.name))) {
+            cx.ring_clock.follow(standing, cx.pace.real_now());
+        }
+        timeline.into_iter().for_each(|theirs| cx.ring_clock.learn(theirs, cx.pace.real_now()));
         if cx.ring_clock.missed != missed {
             self.witnesses.clear();
             self.drop_upset_stopwatches(cx);
@@ -196,15 +235,17 @@ impl Timekeeper {
         is_alone(cx, ring) && cx.pace.real_now() >= self.started + STRANDED_TIME
     }
 
-    fn note_answer(&mut self, cx: &Context, from: &Sender, time: RingTime, is_set: bool) {
+    fn note_answer(&mut self, cx: &Context, from: &Sender, answer: Answer, timeline: Option<Timeline>) {
         let is_awaited = |it: &Witness| it.peer.id() == from.id() && it.answer.is_none();
         let Some(at) = self.witnesses.iter().position(is_awaited) else { return };
         let [least, most] = [cx.pace.real_now(), self.witnesses[at].asked_at]
-            .map(|then| time.lead_over(cx.ring_clock.at(then)));
-        self.witnesses[at].answer =
-            Some(Answer { time, lead: Lead { least, most: most.max(least) }, is_set });
-        let rank =
-            |it: &Witness| (it.answer.is_some_and(|it| it.is_set), it.peer.supports(Features::RING_CLOCK));
+            .map(|then| answer.time.lead_over(cx.ring_clock.at(then)));
+        self.witnesses[at].answer = Some(Answer { lead: Lead { least, most: most.max(least) }, ..answer });
+        self.witnesses[at].timeline = timeline;
+        let rank = |it: &Witness| {
+            let name = it.answer.and_then(|it| it.name).map(Reverse);
+            (it.answer.is_some_and(|it| it.is_set), it.peer.supports(Features::RING_CLOCK), name)
+        };
         let witness = &self.witnesses[at];
         let housemate =
             self.witnesses.iter().position(|it| it.has_voice && it.peer.shares_host(&witness.peer));
@@ -223,7 +264,13 @@ impl Timekeeper {
         message: ToEntry,
     ) -> Option<ToEntry> {
         if let Some((time, was_running)) = self.stopwatches.read(cx, from, &message) {
-            self.note_answer(cx, from, time, was_running && cx.ring_clock.is_set());
+            let is_set = was_running && cx.ring_clock.is_set();
+            self.note_answer(
+                cx,
+                from,
+                Answer { time, lead: Lead::default(), is_set, name: None, is_proven: true },
+                None,
+            );
             return None;
         }
         match cx.me.supports(Features::RING_CLOCK) {
@@ -244,7 +291,11 @@ impl Timekeeper {
             cx.ring_clock.wants_check |= self.stopwatches.finds_newcomer(cx, ring);
             self.begin_if_due(cx, ring, slots);
         }
-        if self.is_urgent(cx) {
+        if let Some(wait) = until_covered(cx).filter(|wait| !wait.is_zero()) {
+            // The driver has fences to set apart then.
+            cx.wake_after(wait);
+        }
+        if self.is_urgent(cx) && !is_alone(cx, ring) {
             cx.wake_after(URGENT_INTERVAL);
         }
         let Some(first_asked_at) = self.witnesses.first().map(|it| it.asked_at) else { return Vec::new() };
@@ -265,8 +316,12 @@ impl Timekeeper {
             (self.reach, self.began) = (Reach::Fellows, Some(now));
             self.ask_fellows(cx, ring, slots);
         } else if answers > 0 {
-            let vouched = self.conclude(cx);
-            self.open_if_due(cx, ring);
+            // Otherwise a change of timeline, or a break, would soon void the first writes.
+            let is_settled = |it: Answer| it.is_proven && !cx.ring_clock.is_foreign(it.name);
+            let are_peers_settled =
+                !self.is_member || self.herald.is_none() && self.answers().all(is_settled);
+            let vouched = self.conclude(cx, slots);
+            self.open_if_due(cx, ring, are_peers_settled);
             let readings = self.stopwatches.release(first_asked_at, now);
             for (from, _) in &readings {
                 cx.clocks.vouch((from.id(), from.boot), |id| vouched.get(&id).copied());
@@ -284,7 +339,9 @@ impl Timekeeper {
     }
 
     fn is_urgent(&self, cx: &Context) -> bool {
-        cx.ring_clock.is_set() && (cx.ring_clock.holds_writes() || self.stopwatches.holds_any())
+        let are_names_merging = self.has_news || self.herald.is_some();
+        cx.ring_clock.is_set()
+            && (are_names_merging || cx.ring_clock.holds_writes() || self.stopwatches.holds_any())
     }
 
     /// Such a member holds the writes to its own ranges meanwhile.
@@ -293,17 +350,20 @@ impl Timekeeper {
     }
 
     /// No stopwatch vouches for a write that is older than itself, so the first write waits until they all run.
-    fn open_if_due(&mut self, cx: &mut Context, ring: &Overlay) {
-        if !cx.ring_clock.is_set() || cx.ring_clock.is_open() {
+    fn open_if_due(&mut self, cx: &mut Context, ring: &Overlay, are_peers_settled: bool) {
+        let now = cx.pace.real_now();
+        if !cx.ring_clock.is_proven() || cx.ring_clock.is_open() {
             return;
         }
-        let now = cx.pace.real_now();
         let may_be_mixed = !cx.config.begins_trails || !self.stopwatches.all.is_empty();
         if now >= *self.set_at.get_or_insert(now) + TABLE_TIME
-            || (self.had_table || !may_be_mixed) && self.stopwatches.are_all_running(cx, ring)
+            || are_peers_settled
+                && (self.had_table || !may_be_mixed)
+                && self.stopwatches.are_all_running(cx, ring)
         {
-            cx.ring_clock.open(now + cx.config.drain_time);
-            cx.wake_after(cx.config.drain_time);
+            let wait = cx.config.drain_time.max(until_covered(cx).unwrap_or_default());
+            cx.ring_clock.open(now + wait);
+            cx.wake_after(wait);
         }
     }
 
@@ -335,7 +395,12 @@ impl Timekeeper {
         } else if is_alone(cx, ring) || plays_0_3_0 {
             // A member that restarts is alone too, but its fellows may be saving writes, on a time that it doesn't know.
             let is_whole_ring = || cx.is_lone() || slots.holds_all_alone() || !kept("a-member-asks-the-time");
-            if !cx.ring_clock.is_open() && (plays_0_3_0 || is_whole_ring()) {
+            if (!cx.ring_clock.is_open() || cx.ring_clock.holds_writes()) && (plays_0_3_0 || is_whole_ring())
+            {
+                if !cx.ring_clock.is_set() {
+                    cx.ring_clock.take_up(new_name(cx), now);
+                }
+                cx.ring_clock.settle_doubt(&[], now);
                 cx.ring_clock.open(now);
             }
             return cx.ring_clock.note_poll(now, true);
@@ -347,18 +412,20 @@ impl Timekeeper {
         (self.began, self.ring_len) = (Some(now), ring.listed_peer_count());
         (self.reach, cx.ring_clock.wants_check) = (if is_sure { Reach::One } else { Reach::Several }, false);
         (self.had_table, self.is_member) = (ring.is_table_filled(), slots.holds_any());
+        self.first_poll_at.get_or_insert(now);
         self.stopwatches.begin_poll();
         match neighbour {
             Some(peer) => self.ask(cx, peer),
             None => self.ask_at_random(cx, ring),
         }
-        if self.is_asking_fellows_to_set(cx) {
+        if self.is_asking_fellows_to_set(cx) || cx.ring_clock.holds_writes() || self.has_news {
             self.reach = Reach::Fellows;
             self.ask_fellows(cx, ring, slots);
+            self.has_news = false;
         }
         let (vouchers, unstarted) =
             (self.stopwatches.vouchers(cx, ring), self.stopwatches.unstarted(cx, ring));
-        vouchers.into_iter().chain(unstarted).for_each(|peer| self.ask(cx, peer));
+        vouchers.into_iter().chain(unstarted).chain(self.herald.take()).for_each(|peer| self.ask(cx, peer));
     }
 
     fn answers(&self) -> impl Iterator<Item = Answer> {
@@ -393,7 +460,11 @@ impl Timekeeper {
     fn ask_fellows(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
         for seat in slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats) {
             let peer = ring.latest(cx, seat);
-            if self.is_unasked(cx, &peer) && !peer.shares_host(&cx.me) && kept("a-step-back-asks-the-fellows")
+            let asks_all = !cx.ring_clock.is_set() || cx.ring_clock.holds_writes() || self.has_news;
+            if asks_all && !cx.is_me(&peer)
+                || self.is_unasked(cx, &peer)
+                    && !peer.shares_host(&cx.me)
+                    && kept("a-step-back-asks-the-fellows")
             {
                 self.ask(cx, peer);
             }
@@ -406,11 +477,12 @@ impl Timekeeper {
         }
         let asked_at = cx.pace.real_now();
         let standing = cx.ring_clock.standing(asked_at).filter(|_| self.reach > Reach::One);
+        let timeline = cx.ring_clock.timeline().filter(|_| self.reach > Reach::One).cloned();
         match peer.supports(Features::RING_CLOCK) {
-            true => cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing }),
+            true => cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing, timeline }),
             false => self.stopwatches.ask(cx, &peer),
         }
-        self.witnesses.push(Witness { peer, asked_at, answer: None, has_voice: false });
+        self.witnesses.push(Witness { peer, asked_at, answer: None, timeline: None, has_voice: false });
     }
 
     /// A stopwatch only repeats this node's own time, so it votes only for want of others.
@@ -446,8 +518,59 @@ impl Timekeeper {
         seconded.map(|lead| lead.correction()).chain(stands.then_some(0)).max().unwrap_or(median.correction())
     }
 
+    /// The timeline that prevails, if anyone has named one. Answers by any other are dropped, and so is this node's time.
+    fn choose_timeline(&mut self, cx: &mut Context) -> Option<TimelineName> {
+        let own = cx.ring_clock.name().filter(|_| !cx.config.gateway);
+        let name = self.voters().filter_map(|it| it.name).chain(own).min()?;
+        if cx.ring_clock.is_foreign(Some(name)) {
+            cx.ring_clock.unset();
+        }
+        for witness in &mut self.witnesses {
+            if witness.answer.take_if(|it| it.name.is_some_and(|it| !it.is(name))).is_some() {
+                witness.has_voice = false;
+            }
+        }
+        Some(name)
+    }
+
+    /// Ends a doubt once most members of each range have vouched for the clock, or can't be expected to.
+    fn review_doubt(&mut self, cx: &mut Context, slots: &Slots, correction: i64) {
+        let (now, me, clock) = (cx.pace.real_now(), cx.me.id(), &mut cx.ring_clock);
+        let Some((doubt, own)) = clock.doubt().zip(clock.name()) else { return };
+        let vouches = |it: Answer| {
+            it.is_proven && own.is_vouched_by(it.name.unwrap_or(own), it.lead.after(correction).correction())
+        };
+        let vouching = self.witnesses.iter().filter(|it| it.answer.is_some_and(vouches));
+        self.vouchers.extend(vouching.map(|it| (it.peer.id(), it.asked_at)));
+        self.vouchers.extend(clock.is_proven().then_some((me, now)));
+        self.vouchers.retain(|_, asked_at| *asked_at >= doubt.renewed_at);
+        let short_of = |counts: &dyn Fn(Id) -> bool| -> Vec<Span> {
+            let is_short = |seats: &[Peer]| !lateness::is_vouched_for(seats.iter().map(|it| counts(it.id())));
+            slots.held(Span::ALL).filter(|(_, it)| is_short(&it.roster.seats)).map(|it| it.0).collect()
+        };
+        let has_vouched = |id| self.vouchers.contains_key(&id);
+        let has_declined = |id| {
+            id == me
+                || self
+                    .witnesses
+                    .iter()
+                    .any(|it| it.peer.id() == id && it.answer.is_some_and(|it| !vouches(it)))
+        };
+        let unvouched = short_of(&has_vouched);
+        // A member that has just started has asked them in every poll.
+        let since = self.first_poll_at.filter(|_| !clock.is_open()).unwrap_or(doubt.since);
+        if now >= since + VOUCHING_TIME || unvouched == short_of(&|id| has_vouched(id) || !has_declined(id)) {
+            self.has_news = !clock.is_proven() && !unvouched.is_empty();
+            clock.settle_doubt(&unvouched, now);
+            self.vouchers.clear();
+        }
+    }
+
     /// Returns the earliest write that each witness vouches for.
-    fn conclude(&mut self, cx: &mut Context) -> BTreeMap<Id, RealTime> {
+    fn conclude(&mut self, cx: &mut Context, slots: &Slots) -> BTreeMap<Id, RealTime> {
+        let is_nameless = |it: &Witness| it.answer.is_some_and(|it| it.is_proven && it.name.is_none());
+        let inherited = self.witnesses.iter().any(is_nameless).then_some(TimelineName::NAMELESS);
+        let name = self.choose_timeline(cx).or(inherited).unwrap_or_else(|| new_name(cx));
         // If most of its fellows have no time either, there is none to wait for.
         let has_heard_most =
             self.is_asking_fellows_to_set(cx) && 2 * self.answers().count() >= self.witnesses.len();
@@ -462,11 +585,12 @@ impl Timekeeper {
         let is_agreed =
             correction.abs() <= TOLERANCE_MICROS && self.voters().any(|it| it.lead.error_after(0).is_some());
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
-        if has_heard_most
+        let may_set = has_heard_most
             || self.voters().any(|it| it.is_set)
-            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME)
-        {
-            clock.set();
+            || self.agreed_since.is_some_and(|since| now - since >= SETTING_TIME);
+        if may_set && !clock.is_set() {
+            clock.take_up(name, now);
+            self.vouchers.clear();
         }
         clock.note_poll(self.witnesses[0].asked_at, self.reach == Reach::Fellows);
         // Neither host's clock need be past the other's.
@@ -484,19 +608,32 @@ impl Timekeeper {
             Some(error) if dissenters.len() <= 1 => clock.confirm(error, now),
             _ => clock.is_disputed = true,
         }
+        self.witnesses.iter().flat_map(|it| &it.timeline).for_each(|theirs| clock.learn(theirs, now));
+        self.review_doubt(cx, slots, correction);
         // This node is in no quorum that saved a write while it was paused, so another voucher would be.
         let mut vouched = BTreeMap::from([(cx.me.id(), RealTime::default())]);
         for Witness { peer, answer, .. } in self.witnesses.drain(..) {
-            let Some(Answer { lead, is_set, .. }) = answer else { continue };
+            let Some(Answer { lead, is_proven, .. }) = answer else { continue };
             let lead = lead.after(correction).correction();
             let earliest = match peer.supports(Features::RING_CLOCK) {
-                true => (is_set && lead <= LEAD_UNHEEDED_MICROS).then(RealTime::default),
+                true => (is_proven && lead <= LEAD_UNHEEDED_MICROS).then(RealTime::default),
                 false => self.stopwatches.reset(cx, peer.id(), lead),
             };
             vouched.extend(earliest.map(|due| (peer.id(), due)));
         }
         vouched
     }
+}
+
+/// The run's number keeps apart two nodes, or two starts of one, whose wall clocks show the same.
+fn new_name(cx: &Context) -> TimelineName {
+    TimelineName(cx.ring_clock.at(cx.pace.real_now()).0.wrapping_add(1 + cx.me.boot.0 % 1_000_000))
+}
+
+/// How long it is until a new write is not void, if any ever was.
+fn until_covered(cx: &Context) -> Option<Duration> {
+    let lead = cx.ring_clock.covered_from()?.lead_over(cx.ring_clock.at(cx.pace.real_now()));
+    Some(Duration::from_micros(lead.max(0) as u64))
 }
 
 fn is_alone(cx: &Context, ring: &Overlay) -> bool {

@@ -126,8 +126,8 @@ fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
     let seal_states =
         seal_states.into_iter().map(|(part, seal_state)| ((&part).into(), seal_state)).collect();
     let ticks = vote.keeps_trails.then(|| report_ticks(env, order.span));
-    let time = env.cx.ring_clock.if_set(env.cx.pace.real_now());
-    let reply = Reply::Promised { vote, seal_states, ticks, time };
+    let (time, timeline) = env.cx.ring_clock.if_proven(env.cx.pace.real_now()).unzip();
+    let reply = Reply::Promised { vote, seal_states, ticks, time, timeline };
     env.send_synced(env.disk.slots_barrier(), from, order.answer(reply));
 }
 

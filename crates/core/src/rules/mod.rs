@@ -10,6 +10,7 @@ pub mod apply;
 pub mod cache;
 pub mod descent;
 pub mod echo;
+pub mod lateness;
 pub mod pedigrees;
 mod promises;
 pub mod proof;

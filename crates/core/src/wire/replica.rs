@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use super::RingTime;
+use super::{RingTime, Timeline};
 use crate::types::{
     Absences, Ballot, Birth, Boot, Contact, Doubts, Filter, Id, Mark, Page, Pedigree, Peer, Record,
     RecoveryOrder, Roster, Span, Stamp, Status, Summary, TagRefusal, Tick, TickBounds, Version, Vote, Write,
@@ -379,6 +379,11 @@ pub enum Expiry {
     #[n(1)] At { #[n(0)] owners_clock: u64, #[n(1)] date: Option<super::Date> },
 }
 
+impl Expiry {
+    /// Has passed, for an owner of any release. From 0.4.1 on, it still tells what an earlier attempt has done.
+    pub const ONLY_ASKING: Expiry = Expiry::At { owners_clock: 0, date: None };
+}
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Command {
@@ -568,8 +573,10 @@ pub enum Reply {
         #[n(0)] vote: Vote,
         #[n(1)] seal_states: Vec<(Span, SealState)>,
         #[n(3)] ticks: Option<TickReport>,
-        /// If the member's clock is set. It is later than every write that the member has accepted.
+        /// If the member's clock is proven. It is later than every write that the member has accepted.
         #[n(4)] time: Option<RingTime>,
+        /// What `time` is on, from 0.4.1 on.
+        #[n(5)] timeline: Option<Timeline>,
     },
     /// A witness has no vote.
     #[n(2)] Fetched {

@@ -2,18 +2,65 @@
 
 use minicbor::{Decode, Encode};
 
+use crate::types::Span;
+
 /// Microseconds on the clock that a ring's nodes keep together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct RingTime(#[n(0)] pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+/// Roughly the wall clock of the node that first set a time. Where two meet, the lower prevails.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct TimelineName(#[n(0)] pub u64);
+
+impl TimelineName {
+    /// For a time that is shared with nodes of 0.4.0 or earlier, which pass no name on.
+    pub const NAMELESS: TimelineName = TimelineName(0);
+}
+
+/// A time that nodes have handed on to one another. [Its rule](crate::rules::lateness) says which writes it can judge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Timeline {
+    #[n(0)] pub name: TimelineName,
+    /// The oldest first.
+    #[n(1)] pub breaks: Vec<Break>,
+}
+
+/// For the keys of a span, a time may have stood still for any length of time before `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Break {
+    #[n(0)] pub at: RingTime,
+    /// `None` is the whole ring.
+    #[n(1)] pub span: Option<Span>,
+}
+
+/// When a write's time began: no later than it reached its entry node, or than the reading behind its fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Outset {
+    #[n(0)] pub timeline: TimelineName,
+    #[n(1)] pub time: RingTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum TimeCheck {
-    /// Only a node in doubt gives its `standing`, and only that is answered with `seconded`.
-    #[n(0)] Ask { #[n(0)] nonce: u32, #[n(1)] standing: Option<Standing> },
+    /// Only a node in doubt gives its `standing` and `timeline`, and only that is answered with `seconded`.
+    #[n(0)] Ask { #[n(0)] nonce: u32, #[n(1)] standing: Option<Standing>, #[n(2)] timeline: Option<Timeline> },
     /// A clock that no peer has yet `set` goes by its machine's wall clock.
-    #[n(1)] Tell { #[n(0)] nonce: u32, #[n(1)] time: RingTime, #[n(2)] is_set: bool, #[n(3)] seconded: Option<RingTime> },
+    #[n(1)] Tell {
+        #[n(0)] nonce: u32,
+        #[n(1)] time: RingTime,
+        #[n(2)] is_set: bool,
+        #[n(3)] seconded: Option<RingTime>,
+        /// If it is set, from 0.4.1 on.
+        #[n(4)] timeline: Option<Timeline>,
+        /// True while the sender may have saved writes in this time's future.
+        #[n(5)] is_unproven: Option<bool>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
@@ -33,4 +80,6 @@ pub struct Date {
     #[n(1)] pub left_ms: u32,
     /// How much sooner the client's time may really end. `None` if the sender is not sure of its clock.
     #[n(2)] pub error_ms: Option<u16>,
+    /// From 0.4.1 on.
+    #[n(3)] pub outset: Option<Outset>,
 }

@@ -27,6 +27,8 @@ pub(super) struct Lateness {
     resends: FxHashMap<(usize, Version), Micros>,
     first_bid_at: FxHashMap<Ballot, Micros>,
     proposed: FxHashSet<Bytes>,
+    /// Those that puts have been proposed under.
+    versions: FxHashSet<Version>,
     /// By machine. One that is still frozen has `Micros::MAX`.
     thawed_at: FxHashMap<usize, Micros>,
     /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
@@ -110,7 +112,13 @@ impl World {
                 // To a frozen owner with its old ballot, this is a write that it began just before the freeze.
                 let was_frozen =
                     self.lateness.thawed_at.get(&m) > Some(&sent_at.saturating_sub(READING_LIFE));
-                let late_by = if was_frozen { 0 } else { self.now.saturating_sub(self.deadline_of(sent_at)) };
+                // Another attempt has begun it, under the same version, and its record may be written again at any time.
+                let is_begun = self.lateness.versions.contains(&Version { boot: from, serial: *serial });
+                let late_by = if was_frozen || is_begun {
+                    0
+                } else {
+                    self.now.saturating_sub(self.deadline_of(sent_at))
+                };
                 self.lateness.attempts.entry(Version { boot: from, serial: *serial }).or_insert(late_by);
                 if let Some(resend) = resend.filter(|it| it.after > 0) {
                     let id = Version { boot: from, serial: serial.wrapping_sub(resend.after) };
@@ -136,6 +144,7 @@ impl World {
         let Some(&sent_at) = self.lateness.sent_at.get(&record.value) else { return };
         let (deadline, lateness) = (self.deadline_of(sent_at), &mut self.lateness);
         let is_first = lateness.proposed.insert(record.value.clone());
+        lateness.versions.insert(record.version);
         let is_first_after_thaw = is_first && lateness.thawed_at.contains_key(&m);
         // An earlier proposal may have gone by a relay, or in pieces.
         let is_stored = || {

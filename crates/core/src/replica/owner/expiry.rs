@@ -6,17 +6,21 @@
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::types::kept;
-use crate::wire::Expiry;
+use crate::types::{Id, kept};
+use crate::wire::{Expiry, Outcome};
+
+pub(super) fn expired(cx: &Context) -> Outcome {
+    Outcome::Expired { clock: cx.ring_clock.reading(cx.pace.real_now()).as_micros() }
+}
 
 /// The time from which a request must not be begun.
-pub(super) fn expires_at(cx: &mut Context, expiry: Option<Expiry>) -> RealTime {
+pub(super) fn expires_at(cx: &mut Context, key: Id, expiry: Option<Expiry>) -> RealTime {
     let now = cx.pace.real_now();
     match expiry {
         Some(Expiry::At { owners_clock, date }) => {
             let by_reading = now + (RealTime::from_micros(owners_clock) - cx.ring_clock.reading(now));
             let Some(date) = date else { return by_reading };
-            let (likely, certain) = cx.ring_clock.time_until(date, now);
+            let (likely, certain) = cx.ring_clock.time_until(key, date, now);
             let latest = by_reading.max(now + certain);
             if kept("a-date-binds-beside-a-reading") { latest.min(now + likely) } else { latest }
         }

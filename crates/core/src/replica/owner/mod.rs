@@ -232,10 +232,10 @@ impl Owner {
         self.stirred.push(at);
         match reply {
             Reply::Alive { vote, peer, .. } => claim.handle_alive(env, from, tag, vote, peer),
-            Reply::Promised { vote, seal_states, time, .. } => {
+            Reply::Promised { vote, seal_states, time, timeline, .. } => {
                 let (now, clock) = (env.cx.pace.real_now(), &mut env.cx.ring_clock);
                 match time {
-                    Some(time) if kept("a-promise-tells-the-time") => clock.hear(time, now),
+                    Some(time) if kept("a-promise-tells-the-time") => clock.hear_promise(time, timeline, now),
                     None if matches!(claim.phase, Phase::Preparing(_)) => clock.hear_no_time(now),
                     _ => {}
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::client::{Client, refusal};
-use super::expiry::expires_at;
+use super::expiry::{expired, expires_at};
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
@@ -32,6 +32,13 @@ pub(super) struct Job {
     ready_at: Option<Time>,
     expiry: Option<Expiry>,
     pub expires_at: RealTime,
+}
+
+impl Job {
+    /// Whether it may be answered from an earlier attempt's note, but not begun.
+    pub fn only_asks(&self) -> bool {
+        self.expiry == Some(Expiry::ONLY_ASKING) && self.resend.is_some()
+    }
 }
 
 #[derive(Default)]
@@ -62,13 +69,13 @@ impl Requests {
         Some(Job {
             client,
             id: command.id(),
+            expires_at: expires_at(env.cx, command.id(), submit.expiry),
             len: OVERHEAD + command.len(),
             command,
             resend: submit.resend,
             refuse_at: env.cx.now + WAIT_MAX,
             ready_at: None,
             expiry: submit.expiry,
-            expires_at: expires_at(env.cx, submit.expiry),
         })
     }
 
@@ -104,15 +111,11 @@ impl Requests {
     /// Returns false if the claim has more to do for it.
     pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, mut job: Job) -> bool {
         // The ring clock may have been put forward while it waited.
-        job.expires_at = job.expires_at.min(expires_at(env.cx, job.expiry));
+        job.expires_at = job.expires_at.min(expires_at(env.cx, job.id, job.expiry));
         let now = env.cx.pace.real_now();
-        if now >= job.expires_at && kept("no-write-begins-after-its-deadline") {
+        if now >= job.expires_at && !job.only_asks() && kept("no-write-begins-after-its-deadline") {
             match job.expiry {
-                Some(_) => self.answer(
-                    env,
-                    job.client,
-                    Outcome::Expired { clock: env.cx.ring_clock.reading(now).as_micros() },
-                ),
+                Some(_) => self.answer(env, job.client, expired(env.cx)),
                 None => self.refuse(env, job.client, job.id),
             }
             return true;

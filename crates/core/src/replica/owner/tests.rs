@@ -93,6 +93,7 @@ impl Case {
                             seal_states: vec![(order.span, state)],
                             ticks: None,
                             time: Some(crate::wire::RingTime(0)),
+                            timeline: None,
                         },
                     )
                 }

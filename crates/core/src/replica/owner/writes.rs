@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::client::Client;
+use super::expiry::expired;
 use super::proposals::OVERHEAD;
 use super::requests::{Job, Requests};
 use super::strides::Stride;
@@ -155,7 +156,11 @@ fn next_tip(
     env.cx.modes.note(Mode::TrailLeft);
     let recalled = tip.as_ref().and_then(|tip| env.dropped.recall(env.cx.now, (job.id, tip), id, write.tag));
     recalled.iter().for_each(|_| env.cx.modes.note(Mode::NoteRecalled));
-    apply(write, Origin { id, birth, recalled }, tip, turn).map_err(|declined| match declined {
+    let origin = Origin { id, birth, recalled };
+    if job.only_asks() && origin.note_in(tip.as_ref()).is_none() {
+        return Err(expired(env.cx).into());
+    }
+    apply(write, origin, tip, turn).map_err(|declined| match declined {
         Declined::Tag(refusal) => Outcome::Tag(refusal).into(),
         Declined::Misborn(floor) => {
             let clock = claim.ticker.clock();

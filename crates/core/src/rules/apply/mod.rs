@@ -42,6 +42,12 @@ impl Origin {
     pub fn sent_once(id: Version) -> Origin {
         Origin { id, birth: None, recalled: None }
     }
+
+    /// What an earlier attempt has left.
+    pub fn note_in(&self, tip: Option<&Record>) -> Option<Note> {
+        let recalled = self.recalled.iter().flat_map(|recalled| recalled.notes.iter().cloned());
+        tip.into_iter().flat_map(Record::notes).chain(recalled).find(|note| note.id == self.id)
+    }
 }
 
 /// Where an orderer stands as it applies a write.

@@ -98,6 +98,8 @@ pub(super) struct Forward {
     deferrals: u32,
     /// How often one has found fault with its deadline or its birth.
     expiries: u32,
+    /// It is void, and a later owner knows nothing of its earlier attempts.
+    has_asked_in_vain: bool,
     has_met_holder: bool,
     /// The owner that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
@@ -119,6 +121,7 @@ impl Forward {
             Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
             _ => None,
         };
+        let begin_by = begin_by.for_key(matches!(command, Command::Write(_)).then_some(id));
         Forward {
             tag,
             serials: SmallVec::new(),
@@ -137,6 +140,7 @@ impl Forward {
             began: env.cx.now,
             deferrals: 0,
             expiries: 0,
+            has_asked_in_vain: false,
             has_met_holder: false,
             resends: Resends::default(),
             undated: None,
@@ -193,6 +197,11 @@ impl Forward {
 
     fn is_too_late(&self, env: &Env) -> bool {
         env.cx.ring_clock.left(self.begin_by, env.cx.pace.real_now()).is_zero()
+    }
+
+    /// A void write can't be begun, but has time to find out whether it was.
+    fn only_asks(&self, env: &Env) -> bool {
+        env.cx.ring_clock.is_void(self.begin_by) && self.resends.is_stranded() && !self.has_asked_in_vain
     }
 
     fn is_write(&self) -> bool {
@@ -263,6 +272,10 @@ impl Forward {
         let needs_trails = matches!(&self.command, Command::Write(write) if write.needs_trails());
         if needs_trails && !owner.peer.supports(Features::TRAILS) {
             return self.give_up(env, Failure::Tag(TagRefusal::NoTrails));
+        }
+        if self.only_asks(env) {
+            self.undated = None;
+            return self.send(env, owner, Some(Expiry::ONLY_ASKING));
         }
         match owner.expiry(env, self.id, self.begin_by) {
             Some(expiry) => {
@@ -402,7 +415,7 @@ impl Forward {
 
     /// Begins an attempt, unless it is too late to.
     fn send(&mut self, env: &mut Env, owner: Target, expiry: Option<Expiry>) -> Step {
-        if self.is_too_late(env) {
+        if self.is_too_late(env) && !self.only_asks(env) {
             // If the owner was soon found, its time went before it came here.
             let was_prompt = env.cx.now - self.began < RETRY_MAX || self.expiries > 2;
             return self
@@ -594,6 +607,7 @@ impl Forward {
             }
             Outcome::Expired { .. } => {
                 let owner = attempt.owner.clone();
+                self.has_asked_in_vain |= attempt.expiry == Some(Expiry::ONLY_ASKING);
                 self.enter(seeking);
                 env.cx.ring_clock.wants_check = true;
                 self.date_again(env, owner)

@@ -1,0 +1,199 @@
+//! One write, beside three members that are paused, restarted, cut off, and set their time by wrong wall clocks.
+//!
+//! A cut is whoever is not asked. A clock has *seen* the deadline pass if it ran meanwhile. Once a quorum has such clocks
+//! at one moment, it may save a newer write, so this one must never begin, whatever becomes of those clocks.
+
+use ringkeep_core::rules::lateness::is_vouched_for;
+use ringkeep_core::wire::{Break, Outset, RingTime, Timeline, TimelineName};
+use ringkeep_core::{Id, Span};
+
+use crate::exploration::{Finding, Subject};
+
+const KEY: Id = Id::MIN;
+const MEMBERS: usize = 3;
+const DEADLINE: u64 = 10_000_000;
+const WAITS: u8 = 2;
+const RESTARTS: u8 = 3;
+
+/// One bit for each member.
+type Group = u8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Clock {
+    time: RingTime,
+    timeline: Timeline,
+    is_proven: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct World {
+    clocks: [Option<Clock>; MEMBERS],
+    write: Option<Outset>,
+    seen: Group,
+    is_overtaken: bool,
+    waits: u8,
+    restarts: u8,
+    names: u64,
+    is_begun: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Event {
+    /// By an entry node that has this member's time.
+    Send(usize),
+    /// A deadline's length passes for these. The others are paused.
+    Wait(Group),
+    Restart(usize),
+    SetByWallClock(usize, u64),
+    TakeUp {
+        member: usize,
+        from: usize,
+    },
+    Prove {
+        member: usize,
+        asked: Group,
+    },
+    Begin {
+        owner: usize,
+        promiser: usize,
+        asked: Group,
+    },
+}
+
+fn has(group: Group, member: usize) -> bool {
+    group >> member & 1 == 1
+}
+
+impl World {
+    fn replace_clock(&mut self, member: usize, clock: Option<Clock>) {
+        self.clocks[member] = clock;
+        self.seen &= !(1 << member);
+    }
+
+    fn prove(&mut self, member: usize, asked: Group) -> Option<()> {
+        let mut own = self.clocks[member].clone()?;
+        let answers = (0..MEMBERS).map(|it| self.clocks[it].as_ref().filter(|_| has(asked, it)));
+        answers.clone().flatten().for_each(|it| own.timeline.learn(&it.timeline));
+        let vouches = |it: &Clock| {
+            it.is_proven && own.timeline.name.is_vouched_by(it.timeline.name, it.time.lead_over(own.time))
+        };
+        if !is_vouched_for(answers.map(|it| it.is_some_and(vouches))) {
+            own.timeline.add(Break { at: RingTime(own.time.0 + 1), span: Some(Span::point(KEY)) });
+        }
+        self.clocks[member] = Some(Clock { is_proven: true, ..own });
+        Some(())
+    }
+
+    fn begin(&mut self, owner: usize, promiser: usize, asked: Group) -> Option<()> {
+        let (write, mut own) = (self.write?, self.clocks[owner].clone().filter(|it| it.is_proven)?);
+        match self.clocks[promiser]
+            .as_ref()
+            .filter(|it| it.is_proven && own.timeline.name.is(it.timeline.name))
+        {
+            Some(promise) => {
+                own.timeline.learn(&promise.timeline);
+                own.time = own.time.or_later(promise.time);
+            }
+            None => own = self.prove(owner, asked).and(self.clocks[owner].clone())?,
+        }
+        self.is_begun = own.timeline.covers(KEY, write) && own.time.lead_over(write.time) < DEADLINE as i64;
+        Some(())
+    }
+
+    fn apply(&mut self, event: Event) -> Option<()> {
+        let unproven = |time, timeline| Some(Clock { time, timeline, is_proven: false });
+        match event {
+            Event::Send(like) => {
+                self.write =
+                    self.clocks[like].as_ref().map(|it| Outset { timeline: it.timeline.name, time: it.time })
+            }
+            Event::Wait(running) => {
+                self.waits += 1;
+                for (member, clock) in self.clocks.iter_mut().enumerate().filter(|it| has(running, it.0)) {
+                    let Some(clock) = clock else { continue };
+                    self.seen |= 1 << member;
+                    clock.time.0 += DEADLINE;
+                }
+                self.is_overtaken |= self.seen.count_ones() as usize > MEMBERS / 2;
+            }
+            Event::Restart(member) => {
+                self.restarts += 1;
+                self.replace_clock(member, None);
+            }
+            Event::SetByWallClock(member, time) => {
+                self.names += 1;
+                self.replace_clock(
+                    member,
+                    unproven(RingTime(time), Timeline::named(TimelineName(self.names))),
+                );
+            }
+            Event::TakeUp { member, from } => {
+                let own = self.clocks[member].as_ref();
+                let theirs = self.clocks[from]
+                    .clone()
+                    .filter(|it| own.is_none_or(|own| !own.timeline.name.is(it.timeline.name)))?;
+                self.replace_clock(member, unproven(theirs.time, theirs.timeline));
+            }
+            Event::Prove { member, asked } => self.prove(member, asked)?,
+            Event::Begin { owner, promiser, asked } => self.begin(owner, promiser, asked)?,
+        }
+        Some(())
+    }
+}
+
+struct Lateness;
+
+impl Subject for Lateness {
+    type World = World;
+    type Event = Event;
+
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
+        if world.is_begun {
+            return;
+        }
+        let groups = || 0..1 << MEMBERS;
+        // Clocks of one timeline agree as the write is sent.
+        events.extend(groups().map(Event::Wait).filter(|_| world.waits < WAITS && world.write.is_some()));
+        for member in 0..MEMBERS {
+            match &world.clocks[member] {
+                None => {
+                    events.extend([0, DEADLINE, 2 * DEADLINE].map(|time| Event::SetByWallClock(member, time)))
+                }
+                Some(clock) => {
+                    events.extend(world.write.is_none().then_some(Event::Send(member)));
+                    events.extend((world.restarts < RESTARTS).then_some(Event::Restart(member)));
+                    events.extend(
+                        groups().filter(|_| !clock.is_proven).map(|asked| Event::Prove { member, asked }),
+                    );
+                }
+            }
+            for other in (0..MEMBERS).filter(|other| *other != member) {
+                events.push(Event::TakeUp { member, from: other });
+                events.extend(groups().map(|asked| Event::Begin { owner: member, promiser: other, asked }));
+            }
+        }
+    }
+
+    fn after(&self, world: &World, event: Event) -> Option<World> {
+        let mut next = world.clone();
+        next.apply(event).map(|()| next)
+    }
+
+    fn broken(world: &World) -> Option<&'static str> {
+        (world.is_begun && world.is_overtaken).then_some("a late write may undo a newer one")
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.is_begun && (world.waits, world.restarts) == (WAITS, RESTARTS)
+    }
+}
+
+/// As [`crate::explore`].
+pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+    let clock = Clock { time: RingTime(DEADLINE), timeline: Timeline::default(), is_proven: true };
+    Lateness.explore(
+        World { clocks: [(); MEMBERS].map(|()| Some(clock.clone())), ..World::default() },
+        2,
+        prepare,
+    )
+}
