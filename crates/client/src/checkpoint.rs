@@ -1,7 +1,7 @@
 //! A small file that says how far a long command got.
 
 use std::fs;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -86,17 +86,33 @@ pub fn save(path: &Path, state: &impl Serialize) -> anyhow::Result<()> {
         .with_context(|| format!("can't save progress to {}", path.display()))
 }
 
-/// Replaces the file whole, so that a crash leaves the old contents or the new.
+/// Replaces the file whole, so that a crash leaves the old contents or the new. Once it returns, a power cut leaves the new.
 pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     let usual = fs::Permissions::from_mode(0o644);
     let mut file = tempfile::Builder::new().permissions(usual).tempfile_in(folder_of(path))?;
     file.write_all(contents)?;
     file.as_file().sync_data()?;
-    Ok(file.persist(path).map(drop).map_err(|failure| failure.error)?)
+    file.persist(path).map_err(|failure| failure.error)?;
+    Ok(sync_name(path)?)
+}
+
+/// With any folders above it, so that they all outlast a power cut.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let missing = Vec::from_iter(path.ancestors().take_while(|it| !it.exists()));
+    fs::create_dir_all(path)?;
+    missing.into_iter().try_for_each(sync_name)
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    match fs::File::open(folder_of(path))?.sync_all() {
+        // Some shared folders have no such call.
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
+        synced => synced,
+    }
 }
 
 pub fn remove(path: &Path) -> anyhow::Result<()> {
-    match fs::remove_file(path) {
+    match fs::remove_file(path).and_then(|()| sync_name(path)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("can't remove {}", path.display())),
     }

@@ -12,7 +12,6 @@ mod http;
 mod import;
 mod input;
 mod leave;
-mod moment;
 mod progress;
 mod record;
 mod recover;

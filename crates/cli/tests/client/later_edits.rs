@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use crate::pipes::run_piped;
 use crate::ring::Ring;
 use crate::shell::{Ran, Shell, records, wait_until};
 use crate::stand_in::StandIn;
@@ -72,7 +73,7 @@ fn an_undo_file_brings_back_no_record_that_was_deleted_after_the_diff() {
     shell.write("undo", shell.run("diff all --undo").exits(0).bytes());
     shell.run("put k0 again").exits(0);
     shell.run("delete k0").exits(0);
-    shell.run("import undo").exits(4).says("\"k0\" has changed since the diff");
+    shell.run("import undo").exits(4).says("\"k0\" is missing, but either it was deleted again");
     shell.run("get k0").exits(1);
     shell.run("get k1").exits(0);
 }
@@ -83,4 +84,100 @@ fn an_import_that_cannot_print_its_summary_has_not_failed() {
     shell.write("in", records("k", 2));
     let full = File::options().write(true).open("/dev/full").unwrap();
     Ran::of(shell.command(["import", "in"]).stdout(full)).exits(0).says("can't be printed");
+}
+
+#[test]
+fn a_key_that_holds_an_earlier_line_in_doubt_may_have_been_edited() {
+    let Ring { shell, nodes: _nodes } = &Ring::start(3);
+    let (line, start) = ("import --checkpoint mark", records("k", 1));
+    let rest = lines(&[("copy", "on shelf"), ("copy", "lent")]);
+    kill_import(shell, line, [&start, &rest], "copy");
+    shell.run_with_input("import", lines(&[("copy", "on shelf")])).exits(0);
+    shell.run_with_input(line, start + &rest).exits(4).says("line 3 is left out");
+    assert_eq!(shell.run("get copy").text(), "on shelf");
+}
+
+/// Leaves the checkpoint of a run that was killed with every line in doubt.
+fn put_in_doubt(node: &StandIn, shell: &Shell, line: &str) {
+    node.world().refuse_put = Some(|_, _| Some(400));
+    shell.run(line).says("Stopped");
+    node.world().refuse_put = None;
+    let mut saved: serde_json::Value = serde_json::from_str(&shell.read("mark")).unwrap();
+    saved["state"]["reach"] = 10_000.into();
+    shell.write("mark", saved.to_string());
+}
+
+#[test]
+fn a_change_in_doubt_leaves_a_key_that_holds_the_value_of_its_base() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", lines(&[("a", "old")])).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", lines(&[("a", "new")])).exits(0);
+    shell.run("export --out monday --since full").exits(0);
+    shell.run("import full").exits(0);
+    put_in_doubt(&node, &shell, "import monday --checkpoint mark");
+    shell.run("import monday --checkpoint mark").exits(4).says("line 1 is left out");
+    assert_eq!(node.value("a"), "old");
+}
+
+#[test]
+fn a_missing_key_that_the_ring_cannot_vouch_for_is_not_said_to_exist() {
+    let (node, shell) = StandIn::start();
+    shell.write("in", records("k", 2));
+    let line = "import in --if-absent --checkpoint mark --json";
+    put_in_doubt(&node, &shell, line);
+    shell.run_with_input("import", lines(&[("k0", "other")])).exits(0);
+    node.world().horizon = 2;
+    let summary = shell.run(line).exits(4).says("line 2 is left out").json();
+    assert_eq!([&summary["existing"], &summary["outdated"]], [1, 1]);
+}
+
+fn undo_a_delete(node: &StandIn, shell: &Shell) -> Ran {
+    shell.run_with_input("import", records("k", 1)).exits(0);
+    shell.run("export --out all").exits(0);
+    node.world().records.clear();
+    shell.run_with_input("import", shell.run("diff all --undo").exits(0).bytes())
+}
+
+#[test]
+fn an_undo_file_claims_no_change_where_the_ring_cannot_tell() {
+    let (node, shell) = StandIn::start();
+    node.world().horizon = 2;
+    undo_a_delete(&node, &shell).exits(4).says("can no longer tell").says("make a new undo file");
+}
+
+#[test]
+fn an_undo_file_undoes_a_delete_that_a_rounded_cursor_lies_before() {
+    let (node, shell) = StandIn::start();
+    node.world().deletion = Some(("k0", 5));
+    undo_a_delete(&node, &shell).exits(0);
+    assert_eq!(node.world().records.len(), 1);
+}
+
+#[test]
+fn a_pipe_that_ends_early_keeps_its_checkpoint() {
+    for (tail, code) in [("", 0), ("{\"key\":", 4)] {
+        let (node, shell) = StandIn::start();
+        run_piped(&shell, "import --checkpoint mark", records("k", 1) + tail).exits(code);
+        shell.run_with_input("import", lines(&[("k0", "edited")])).exits(0);
+        run_piped(&shell, "import --checkpoint mark", records("k", 2)).exits(4).says("line 1 is left out");
+        assert_eq!(node.value("k0"), "edited");
+        assert_eq!(node.world().records.len(), 2);
+    }
+}
+
+#[test]
+fn every_change_to_a_checkpoint_is_synced_with_its_folder() {
+    let (_node, shell) = StandIn::start();
+    shell.write("in", records("k", 1));
+    fs::create_dir(shell.path("state")).unwrap();
+    let mut command = std::process::Command::new("strace");
+    command.args(["-yo", "calls", "-e", "trace=/^rename,/^unlink,fsync", env!("CARGO_BIN_EXE_ringkeep")]);
+    command.args(["import", "in", "--checkpoint", "state/mark", "--node", &shell.node]);
+    Ran::of(command.current_dir(shell.path("")).env("HOME", shell.path(""))).exits(0);
+    let calls = shell.read("calls");
+    let changes = calls.lines().zip(calls.lines().skip(1)).filter(|(call, _)| call.contains("state/mark\""));
+    let synced =
+        Vec::from_iter(changes.map(|(_, next)| next.starts_with("fsync") && next.contains("/state>")));
+    assert!(synced.len() > 2 && !synced.contains(&false), "{calls}");
 }

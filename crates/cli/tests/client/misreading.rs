@@ -15,6 +15,11 @@ fn nothing_is_stored_from_compressed_input_that_fails_its_checksum() {
     damaged[sound.len() - 8] ^= 1;
     shell.write("copy.gz", &damaged);
     shell.run("import copy.gz").exits(2).says("none of it was used");
+    shell.write("all.gz", &damaged);
+    for command in ["import", "diff --undo"] {
+        let ran = shell.run(&format!("{command} all.gz --ignore-manifest"));
+        assert_eq!(ran.exits(2).says("none of it was used").text(), "");
+    }
     shell.run_with_input("import", &damaged).exits(2);
     run_piped(&shell, "import", &damaged).exits(2);
     assert!(node.world().records.is_empty());
@@ -32,11 +37,13 @@ fn a_flag_for_a_file_is_refused_where_there_is_none() {
 #[test]
 fn a_table_whose_header_is_in_doubt_is_refused() {
     let tar = format!("{:\0<257}{:\0<255}title,id\nEmma,1\n", "books.csv", "ustar  ");
-    let joined = format!("id,title\n{}title,id\nEmma,2\n", "1,Kokoro\n".repeat(30));
+    let joined = |header| format!("id,title\n{}{header}\nEmma,2\n", "1,Kokoro\n".repeat(30));
     for (input, cause) in [
         ("Sorted by:,ID\nid,into\n1,3\n", "lines 1 and 2 could each be the header"),
         (&tar, "tar archive"),
-        (&joined, "line 32 is a header"),
+        (&joined("title,id"), "line 32 is a header"),
+        (&joined("name,id"), "line 32 is a header"),
+        (&joined("id,year,title"), "line 32 is a header"),
     ] {
         Shell::new("127.0.0.1:1".into())
             .run_with_input("import --dry-run --key-field id", input)

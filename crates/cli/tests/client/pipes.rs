@@ -81,3 +81,14 @@ fn an_interrupt_that_ends_a_pipe_stores_no_half_line() {
         ring.shell.run("get last").exits(1);
     }
 }
+
+#[test]
+fn a_line_that_may_be_left_out_cancels_none_before_it() {
+    let last = r#"{"key":"k","value":"third","change":"added","if_absent":true}"#;
+    let (node, shell) = crate::stand_in::StandIn::start();
+    let sound = r#"{"key":"k","value":"first"} {"key":"k","value":"second"} "#.replace(' ', "\n");
+    run_piped(&shell, "import", sound + last).exits(4);
+    assert_eq!(node.value("k"), "second");
+    run_piped(&shell, "import", "key,value\nk,1\nk,2\nk,3").exits(4);
+    assert_eq!(node.value("k"), "2");
+}

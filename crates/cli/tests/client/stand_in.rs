@@ -54,6 +54,10 @@ pub struct World {
     pub is_outdated: bool,
     /// Like a ring that keeps no trails.
     pub takes_no_keys: bool,
+    /// Deletions up to this tick may be forgotten. Every cursor has the tick 1.
+    pub horizon: u64,
+    /// A key, and the tick at which it was deleted.
+    pub deletion: Option<(&'static str, u64)>,
     /// Fields that replace those of a sound node's status.
     pub status: serde_json::Map<String, Value>,
 }
@@ -82,7 +86,7 @@ impl StandIn {
             .route("/v1/status", get(status))
             .route("/v1/leave", post(leave))
             .route("/v1/announce", post(StatusCode::NO_CONTENT))
-            .route("/v1/changes", get(changes))
+            .route("/v1/changes", get(changes).post(changes))
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(put_one))
             .route("/v1/batch/get", post(look_up))
@@ -178,10 +182,13 @@ async fn leave(world: State<Shared>, headers: HeaderMap) -> Reply<Value> {
     Ok(status)
 }
 
-async fn changes() -> Json<Value> {
+async fn changes(State(world): State<Shared>) -> Json<Value> {
+    let change =
+        |(key, tick)| json!({ "key": key, "version": "1", "revision": 2, "deleted": true, "tick": tick });
+    let changes = Vec::from_iter(world.lock().unwrap().deletion.map(change));
     let steps = vec![(Id::MIN, Since::Tick { tick: Tick(1), recovered_at: 0 })];
     let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Lineage(0), serial: 0, steps });
-    Json(json!({ "changes": [], "cursor": cursor, "lagging": [], "reread": [], "caught_up": true }))
+    Json(json!({ "changes": changes, "cursor": cursor, "lagging": [], "reread": [], "caught_up": true }))
 }
 
 async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {
@@ -192,10 +199,13 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
     let mut world = world.lock().unwrap();
     let results = batch.records.into_iter().map(|put| {
         world.puts += 1;
+        let deleted_at = world.deletion.filter(|(key, _)| put.key.0 == key).map_or(0, |(_, tick)| tick);
         let refused = world.refuse_put.and_then(|refuse| refuse(world.puts, &put));
         let refused = refused.or(((put.if_absent || put.if_absent_since.is_some())
             && world.records.contains_key(&Id::of_key(&put.key.0)))
         .then_some(412));
+        let refused = refused
+            .or(put.if_absent_since.filter(|since| *since < world.horizon.max(deleted_at)).and(Some(412)));
         if refused.is_none() {
             world.records.insert(Id::of_key(&put.key.0), put);
         }

@@ -112,7 +112,6 @@ pub fn register(folder: &Path, earlier: &Path, sha256: &str) -> anyhow::Result<(
     let text = [folder, base_name, sha256.as_bytes(), name_of(&token)].join(&0);
     for (file, text) in [(&token, Vec::new()), (&mark, text)] {
         checkpoint::replace(file, &text).inspect_err(|_| drop(fs::remove_file(&token)))?;
-        File::open(folder_of(file))?.sync_all()?;
     }
     let _ = old_token.map(fs::remove_file);
     Ok(())

@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 
 use super::{Counts, Pinned, Scope};
 use crate::checkpoint::folder_of;
+use crate::compression;
 
 /// Seams cut an export into about this many stretches of the ring, which `import` reads at once.
 pub const STRETCHES_MAX: usize = 512;
@@ -110,6 +111,11 @@ impl Manifest {
 
     /// The manifest beside an export, if there is one, once the export has been seen to match it.
     pub fn checked(export: &Pinned, trust: Trust) -> anyhow::Result<Option<Manifest>> {
+        if trust.ignore_manifest {
+            compression::check(export.whole()).with_context(|| {
+                format!("{} can't be unpacked to its end, so none of it was used", export.path.display())
+            })?;
+        }
         let manifest = Manifest::load(&export.path).and_then(|manifest| {
             manifest.iter().filter(|_| !trust.ignore_manifest).try_for_each(|it| it.check(export))?;
             Ok(manifest)

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
+use ringkeep_json::Blob;
 
 use super::{Export, Form, Source};
 use crate::backup::{Backup, ScopeOptions, Trust};
+use crate::feed::Moment;
 use crate::http::Client;
-use crate::moment::Moment;
 use crate::retry::{Patience, backoff};
 use crate::{Exit, words};
 
@@ -46,7 +47,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         (false, false) => Form::Report,
     };
     let mut export = Export::new(scope.part.span());
-    let moment = if args.undo { now(&client, &scope.prefix.0, args.patience).await? } else { None };
+    let moment = if args.undo { now(&client, &scope.prefix, args.patience).await? } else { None };
     let source =
         Source { moment: moment.map(Arc::new), ..Source::new(client, scope.prefix, form, args.patience) };
     export.copy(source, Some(&backup)).await?;
@@ -56,10 +57,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 }
 
 /// `None` if the node or the ring is too old to have the feed.
-async fn now(client: &Client, prefix: &[u8], patience: Patience) -> anyhow::Result<Option<Moment>> {
+async fn now(client: &Client, prefix: &Blob, patience: Patience) -> anyhow::Result<Option<Moment>> {
     let (began, mut failures) = (Instant::now(), 0);
     loop {
-        match Moment::ask(client, prefix).await {
+        match Moment::ask(client, &prefix.0).await {
             Err(error) if error.has_code("mixed_ring") || error.status() == Some(404) => {
                 words::note(
                     "Until the ring requires 0.4.0, these lines also bring back a record that is deleted again.",
@@ -70,7 +71,11 @@ async fn now(client: &Client, prefix: &[u8], patience: Patience) -> anyhow::Resu
                 tokio::time::sleep(backoff(failures)).await;
                 failures += 1;
             }
-            cursor => return Moment::of(&cursor?).context("the node's cursor can't be read").map(Some),
+            cursor => {
+                let mut moment = Moment::of(&cursor?).context("the node's cursor can't be read")?;
+                moment.catch_up(client, prefix, patience.limit()).await?;
+                return Ok(Some(moment));
+            }
         }
     }
 }

@@ -12,8 +12,8 @@ use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId, Value};
 use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
+use crate::feed::Moment;
 use crate::http::{Client, Request};
-use crate::moment::Moment;
 use crate::retry::{Patience, backoff};
 use crate::words;
 

@@ -6,9 +6,11 @@ mod coverage;
 pub mod follow;
 pub mod history;
 mod index;
+mod moment;
 pub mod revert;
 mod source;
 
+pub(crate) use moment::Moment;
 use std::time::{Duration, SystemTime};
 
 use ringkeep_json::{Change, Changes, IdSpan};

@@ -35,7 +35,7 @@ impl Altered {
         })?;
         if altered > 0 {
             words::note(&format!(
-                "Left {} as the ring has them now, which is not as the input has them. To overwrite them, import it again.",
+                "Left {} as the ring has them now, which is not as the input has them. To overwrite them, import it again with --restart.",
                 words::count(altered, "key")
             ));
         }

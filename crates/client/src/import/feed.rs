@@ -23,8 +23,8 @@ use super::returned::Returned;
 use super::{Job, Mode};
 use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen};
 use crate::compression::{self, WINDOW_MAX, unpacked};
+use crate::feed::Moment;
 use crate::input::{Pair, Parsed, Reader};
-use crate::moment::Moment;
 use crate::progress::Progress;
 
 /// With the record limit of 1 MiB, this bounds what waits between the two threads.
@@ -61,14 +61,12 @@ pub struct Source {
     /// Unknown for a pipe.
     pub size: Option<u64>,
     /// Whether another program writes it, and may stop at any byte.
-    is_pipe: bool,
+    pub is_pipe: bool,
     /// What `bytes` reads, if no checksum vouches for that yet.
     unchecked: Option<File>,
     pub tally: Arc<Tally>,
     /// Given if it holds changes, whose base has been imported again and compared with the ring.
     pub returned: Option<Returned>,
-    /// Whether it holds changes, none of whose keys has been edited.
-    pub fits_base: bool,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
     seams: Option<(Pinned, Vec<Seam>)>,
@@ -104,7 +102,6 @@ impl Source {
             is_pipe: false,
             tally: Arc::default(),
             returned: None,
-            fits_base: false,
             unchecked: None,
             seams: None,
         }
@@ -185,14 +182,13 @@ pub struct Feed {
     start: Done,
     /// From before the lines were sent that `start` is in doubt of.
     moment: Option<Moment>,
-    fits_base: bool,
     pub audit: Audit,
 }
 
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
-        let Source { is_pipe, fits_base, .. } = source;
+        let is_pipe = source.is_pipe;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -211,7 +207,6 @@ impl Feed {
             mark: Mark::default(),
             start: Done::default(),
             moment: None,
-            fits_base,
             audit,
         })
     }
@@ -263,11 +258,12 @@ impl Feed {
                 xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
             let was_stored = self.start.has(mark) && !self.is_named_by_base(&key)?;
-            // A line's own condition guards it, and so does the check of a base.
-            let is_guarded = self.seen.is_some() || self.fits_base && self.is_replacement;
+            // Only these conditions fail for a key that was written, and then put back as it had been.
+            let is_guarded = matches!(self.seen, Some(Seen::Version(_) | Seen::AbsentSince(_)));
             let is_in_doubt = self.start.doubts(mark) && !is_guarded && !self.is_named_by_base(&key)?;
-            if is_in_doubt && value.is_some() && self.mode != Mode::Collect {
-                self.seen = self.moment.as_ref().and_then(|moment| moment.absence(&key));
+            if is_in_doubt {
+                let moment = self.moment.as_ref().filter(|_| value.is_some() && self.mode != Mode::Collect);
+                self.seen = moment.and_then(|moment| moment.absence(&key));
             }
             let was_stored = was_stored || is_in_doubt && self.seen.is_none();
             let (key, value) = (key.into(), value.map(|it| Value { bytes: it.into(), is_set: self.is_set }));

@@ -38,7 +38,20 @@ pub struct Flight {
     pub sent: Timing,
     /// From when the entries' keys may have reached a node, if they went with any.
     pub keyed_from: Option<Since>,
-    pub reply: Result<Vec<Outcome>, HttpError>,
+    pub reply: Result<Vec<Answer>, HttpError>,
+}
+
+pub struct Answer {
+    /// Whether the line's condition failed. The outcome is then that of reading its key.
+    pub is_refused: bool,
+    pub outcome: Outcome,
+}
+
+impl Answer {
+    fn all(outcomes: Vec<Outcome>) -> Vec<Answer> {
+        let answer = |outcome: Outcome| Answer { is_refused: outcome.status == CONDITION_FAILED, outcome };
+        outcomes.into_iter().map(answer).collect()
+    }
 }
 
 pub struct Sender {
@@ -52,7 +65,7 @@ pub struct Sender {
 impl Sender {
     pub async fn look_up(self, entries: Vec<Entry>) -> Flight {
         let mut sent = Timing::now();
-        let reply = self.send(&get(&entries), &mut sent).await;
+        let reply = self.send(&get(&entries), &mut sent).await.map(Answer::all);
         Flight { entries, sent, keyed_from: None, reply }
     }
 
@@ -81,7 +94,7 @@ impl Sender {
         entries: &[Entry],
         first_try: Option<Since>,
         sent: &mut Timing,
-    ) -> Result<Vec<Outcome>, HttpError> {
+    ) -> Result<Vec<Answer>, HttpError> {
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
         let if_version = |entry: &Entry| match &entry.seen {
             Some(Seen::Version(version)) => Some(version.clone()),
@@ -124,18 +137,19 @@ impl Sender {
                 &BatchDelete { records: entries.iter().map(delete).collect() },
             ),
         };
-        let mut outcomes =
-            self.send(&Request { may_repeat: first_try.is_some(), first_try, ..request }, sent).await?;
-        self.excuse_those_done(entries, &mut outcomes).await;
-        Ok(outcomes)
+        let request = Request { may_repeat: first_try.is_some(), first_try, ..request };
+        let mut answers = Answer::all(self.send(&request, sent).await?);
+        self.read_refused(entries, &mut answers).await;
+        Ok(answers)
     }
 
-    /// A line's own condition also fails where an earlier run has applied the line. The record then shows it.
-    async fn excuse_those_done(&self, entries: &[Entry], outcomes: &mut [Outcome]) {
+    /// A line's own condition also fails where an earlier run has applied the line, or where the ring has forgotten
+    /// for how long the key has been missing.
+    async fn read_refused(&self, entries: &[Entry], answers: &mut [Answer]) {
         let refused: Vec<_> = entries
             .iter()
-            .zip(outcomes)
-            .filter(|(_, outcome)| outcome.status == CONDITION_FAILED && self.mode != Mode::IfAbsent)
+            .zip(answers)
+            .filter(|(entry, answer)| answer.is_refused && entry.seen.is_some())
             .collect();
         if refused.is_empty() {
             return;
@@ -145,13 +159,7 @@ impl Sender {
         let found = self.send(&request, &mut Timing::now()).await.unwrap_or_else(|error| {
             vec![failure(if error.is_passing() { 503 } else { 400 }, error.to_string()); refused.len()]
         });
-        for ((entry, outcome), found) in refused.into_iter().zip(found) {
-            if !matches!(found.status, 200 | 404) {
-                *outcome = found;
-            } else if is_held(entry, &found, self.mode) {
-                *outcome = Outcome { status: 204, ..Outcome::default() };
-            }
-        }
+        refused.into_iter().zip(found).for_each(|((_, answer), found)| answer.outcome = found);
     }
 }
 

@@ -61,6 +61,11 @@ impl Entry {
         [self.was_stored, self.value.is_some() && !self.was_stored, first_try.is_some(), goes_without_key]
     }
 
+    /// Whether a later line of its key makes it needless. One that may be left out replaces no write.
+    fn gives_way_to(&self, later: &Entry) -> bool {
+        self.was_stored && !self.is_in_doubt || later.seen.is_none() && !later.is_in_doubt
+    }
+
     /// What it adds to a set.
     pub fn members(&self) -> Vec<&[u8]> {
         match &self.value {
@@ -79,7 +84,7 @@ pub struct Ledger {
     ready: VecDeque<Entry>,
     /// Each key with a write under way, and the lines that wait for it.
     busy: HashMap<Bytes, VecDeque<Entry>>,
-    /// Whether a key's lines add up. Otherwise only the newest waits.
+    /// Whether a key's lines add up.
     collects: bool,
     /// The lines that have been folded into the entry at a mark.
     folded: BTreeMap<Mark, Vec<Mark>>,
@@ -122,11 +127,10 @@ impl Ledger {
                 self.ready.push_back(entry);
             }
             Slot::Occupied(mut slot) => {
-                let replaced = slot.get_mut().pop_back_if(|_| !self.collects);
+                let gives_way = |earlier: &mut Entry| !self.collects && earlier.gives_way_to(&entry);
+                let replaced = Vec::from_iter(std::iter::from_fn(|| slot.get_mut().pop_back_if(gives_way)));
                 slot.get_mut().push_back(entry);
-                if let Some(replaced) = replaced {
-                    self.forget(&replaced);
-                }
+                replaced.iter().for_each(|it| self.forget(it));
             }
         }
     }
@@ -152,7 +156,9 @@ impl Ledger {
         self.forget(entry);
         let mut waiting = self.busy.remove(&entry.key).unwrap_or_default();
         let Some(mut next) = waiting.pop_front() else { return };
-        self.fold(&mut next, &mut waiting);
+        if self.collects {
+            self.fold(&mut next, &mut waiting);
+        }
         self.busy.insert(next.key.clone(), waiting);
         self.ready.push_front(next);
     }

@@ -48,6 +48,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many records a run may read beyond its checkpoint. A kill leaves them in doubt.
 const UNSAVED_RECORDS_MAX: u64 = 10_000;
 const TROUBLE_INTERVAL: Duration = Duration::from_secs(30);
+const UNSURE: &str = "either it was deleted again meanwhile, or the ring can no longer tell";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -160,7 +161,7 @@ pub async fn apply(
     if args.dry_run {
         return dry_run(source, &args);
     }
-    let (size, tally) = (source.size, Arc::clone(&source.tally));
+    let (size, is_pipe, tally) = (source.size, source.is_pipe, Arc::clone(&source.tally));
     let ring = client.ring().await?;
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
     let base = changes.and_then(|manifest| manifest.find_base(&args.file, |_| false));
@@ -169,7 +170,6 @@ pub async fn apply(
     // That may have waited for a killed run, so the ring is compared only now.
     if let Some(manifest) = changes {
         let returned = base::check(&client, &args, manifest).await.map_err(refusal_for_base)?;
-        source.fits_base = true;
         source.returned = rerun.has_base_run_again().then_some(returned);
     }
     let feed = Feed::new(source, &args, progress.clone())?;
@@ -190,6 +190,7 @@ pub async fn apply(
         reach: 0,
         began: Instant::now(),
         outdated: 0,
+        has_unsure_lines: false,
     };
     let (fed, reading) = feed.spawn(import.start.clone());
     let result = import.drive(fed).await;
@@ -202,18 +203,23 @@ pub async fn apply(
     }
     import.pump.client.note_all_answered();
     let altered = import.pump.altered.report()?;
-    import.resume.as_ref().map(Resume::finish).transpose()?;
+    import.resume.iter().try_for_each(|resume| resume.save(import.stored(), Duration::ZERO))?;
     rerun.finish();
     let findings = reading.join().expect("the reader has ended well").report();
     if import.outdated > 0 && import.mode != Mode::Revert {
         let lines = count(import.outdated, "line");
         words::note(&format!("Left out {lines}, named above. `diff` shows what those records hold now."));
     }
+    if import.has_unsure_lines && import.mode != Mode::Revert {
+        words::note("To bring back those that are missing, make a new undo file, or pass --if-absent.");
+    }
     import.outdated += altered;
     // A failure would call for another run, which would start from the top.
     if let Err(error) = import.report(json, &findings) {
         words::note(&format!("The writes are done, but their summary can't be printed: {error}"));
     }
+    // A pipe also ends when its writer fails, and the same command is then run again.
+    import.resume.iter().filter(|_| !is_pipe).try_for_each(Resume::finish)?;
     let exit = verdict(&import.tally, import.read.records);
     Ok(if import.outdated > 0 { Exit::Problems } else { exit })
 }
@@ -285,6 +291,8 @@ struct Import {
     began: Instant,
     /// Lines whose records have changed since their diff or an interrupted run.
     outdated: u64,
+    /// Whether some of those were left out only as the ring could not vouch for their missing keys.
+    has_unsure_lines: bool,
 }
 
 impl Import {
@@ -301,49 +309,49 @@ impl Import {
                 return ending;
             }
             tokio::select! {
-                            count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
-                                // What was read after an interrupt may be cut short.
-                                if interrupts.next().now_or_never().is_some() {
-                                    return Ok(Exit::Interrupted);
-                                }
-                                if count == 0 {
-                                    ending = Some(Ok(Exit::Done));
-                                }
-                                for item in fed.drain(..) {
-                                    match item {
-                                        Ok(Fed { entry, after }) => {
-                                            self.read = after;
-                                            self.pump.ledger.admit(entry);
-                                        }
-                                        Err(error) => ending = Some(Err(error)),
-                                    }
-                                }
-                                if self.read.records > self.reach {
-                                    self.reach = self.read.records + UNSAVED_RECORDS_MAX;
-                                    self.save_running()?;
-                                }
+                count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
+                    // What was read after an interrupt may be cut short.
+                    if interrupts.next().now_or_never().is_some() {
+                        return Ok(Exit::Interrupted);
+                    }
+                    if count == 0 {
+                        ending = Some(Ok(Exit::Done));
+                    }
+                    for item in fed.drain(..) {
+                        match item {
+                            Ok(Fed { entry, after }) => {
+                                self.read = after;
+                                self.pump.ledger.admit(entry);
                             }
-                            Some(flight) = self.pump.flights.join_next() => {
-                                let landed = self.pump.handle_landed(flight?);
-                                self.report_outdated();
-                                landed?;
-                            }
-                            () = interrupts.next() => return Ok(Exit::Interrupted),
-                            _ = ticks.tick() => {
-                                self.pump.ledger.handle_time(Instant::now());
-                                self.pump.send(true);
-                                self.show_progress();
-                                let is_due = complained.is_none_or(|at| at.elapsed() >= TROUBLE_INTERVAL);
-                                if let Some(trouble) = self.pump.trouble.take().filter(|_| is_due) {
-                                    self.progress.note(&format!("Still trying: {trouble}"));
-                                    complained = Some(Instant::now());
-                                }
-                                if saved.elapsed() >= SAVE_INTERVAL {
-            self.save_running()?;
-                                    saved = Instant::now();
-                                }
-                            }
+                            Err(error) => ending = Some(Err(error)),
                         }
+                    }
+                    if self.read.records > self.reach {
+                        self.reach = self.read.records + UNSAVED_RECORDS_MAX;
+                        self.save_running()?;
+                    }
+                }
+                Some(flight) = self.pump.flights.join_next() => {
+                    let landed = self.pump.handle_landed(flight?);
+                    self.report_outdated();
+                    landed?;
+                }
+                () = interrupts.next() => return Ok(Exit::Interrupted),
+                _ = ticks.tick() => {
+                    self.pump.ledger.handle_time(Instant::now());
+                    self.pump.send(true);
+                    self.show_progress();
+                    let is_due = complained.is_none_or(|at| at.elapsed() >= TROUBLE_INTERVAL);
+                    if let Some(trouble) = self.pump.trouble.take().filter(|_| is_due) {
+                        self.progress.note(&format!("Still trying: {trouble}"));
+                        complained = Some(Instant::now());
+                    }
+                    if saved.elapsed() >= SAVE_INTERVAL {
+                        self.save_running()?;
+                        saved = Instant::now();
+                    }
+                }
+            }
             self.pump.send(ending.is_some());
         }
     }
@@ -358,9 +366,11 @@ impl Import {
             self.tally.bad_lines.fetch_add(lines, Relaxed);
             self.progress.note(&why);
         }
-        for Entry { key, line, .. } in self.pump.outdated.drain(..) {
+        for (Entry { key, line, .. }, is_unsure) in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
             self.progress.note(&match self.mode {
+                Mode::Revert if is_unsure => format!("{key} is left missing: {UNSURE}"),
+                _ if is_unsure => format!("line {line} is left out: {key} is missing, but {UNSURE}"),
                 Mode::Revert => format!("{key} is left as it is: it has just changed"),
                 _ if line == self.tally.unended_line.load(Relaxed) => {
                     format!("line {line} is left out: it has no line end, and {key} holds another value")
@@ -368,6 +378,7 @@ impl Import {
                 _ => format!("line {line} is left out: {key} has changed since the diff"),
             });
             self.outdated += 1;
+            self.has_unsure_lines |= is_unsure;
         }
     }
 

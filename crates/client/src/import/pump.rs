@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use ringkeep_json::Outcome;
 use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -13,9 +12,10 @@ use tokio::time::timeout;
 use super::Mode;
 use super::altered::Altered;
 use super::brake::Brake;
-use super::flight::{CONDITION_FAILED, Flight, Sender, Timing, is_held};
+use super::flight::{Answer, CONDITION_FAILED, Flight, Sender, Timing, is_held};
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
+use crate::backup::Seen;
 use crate::http::{Client, Foreign, HttpError, Since};
 use crate::words;
 
@@ -37,12 +37,12 @@ pub struct Pump {
     pub trouble: Option<String>,
     /// Records that were not stored because their keys exist.
     pub kept: u64,
-    /// Lines whose records have changed since their diff, until the caller takes them.
-    pub outdated: Vec<Entry>,
+    /// Lines whose records have changed since their diff, and whether they only may have, until the caller takes them.
+    pub outdated: Vec<(Entry, bool)>,
     /// How many lines the ring has turned down for good, and why, until the caller takes them.
     pub bad: Vec<(u64, String)>,
     pub altered: Altered,
-    /// Keys that hold a line that was in doubt, so their later lines undo no edit.
+    /// Keys under which this run has stored a line that was in doubt, so their later lines undo no edit.
     settled: HashSet<Bytes>,
     mode: Mode,
     pub client: Client,
@@ -145,19 +145,19 @@ impl Pump {
             results.len(),
             entries.len()
         );
-        if results.iter().flat_map(|it| &it.problem).any(|problem| problem.code == "overloaded") {
+        if results.iter().flat_map(|it| &it.outcome.problem).any(|problem| problem.code == "overloaded") {
             self.window.handle_overload(sent, now);
         } else {
             self.window.handle_stored(load, sent, tail, now);
         }
-        match results.iter().all(|outcome| outcome.status >= 500) {
+        match results.iter().all(|it| it.outcome.status >= 500) {
             true => self.brake.handle_refused(now),
             false => self.brake.handle_served(),
         }
         // One line's failure must not hide that the others are stored.
         let mut result = Ok(());
-        for (entry, outcome) in entries.into_iter().zip(results) {
-            result = result.and(self.handle_outcome(entry, outcome, keyed_from));
+        for (entry, answer) in entries.into_iter().zip(results) {
+            result = result.and(self.handle_answer(entry, answer, keyed_from));
         }
         result
     }
@@ -185,19 +185,18 @@ impl Pump {
         entries.into_iter().try_for_each(|entry| self.retry(entry, error, keyed_from))
     }
 
-    fn handle_outcome(
+    fn handle_answer(
         &mut self,
         entry: Entry,
-        outcome: Outcome,
+        Answer { is_refused, outcome }: Answer,
         keyed_from: Option<Since>,
     ) -> anyhow::Result<()> {
-        let is_refused = outcome.status == CONDITION_FAILED;
-        let is_altered = match outcome.problem {
-            _ if entry.was_stored && self.mode == Mode::IfAbsent && outcome.status == 200 => false,
-            _ if entry.was_stored && matches!(outcome.status, 200 | 404) => {
-                !is_held(&entry, &outcome, self.mode)
-            }
-            Some(_) if is_refused => false,
+        let was_read = (entry.was_stored || is_refused) && matches!(outcome.status, 200 | 404);
+        let is_missing = outcome.status == 404;
+        let differs = match outcome.problem {
+            _ if was_read && self.mode == Mode::IfAbsent => is_missing,
+            _ if was_read => !is_held(&entry, &outcome, self.mode),
+            _ if outcome.status == CONDITION_FAILED => self.mode != Mode::IfAbsent,
             Some(problem)
                 if self.mode == Mode::Collect && (problem.code == "wrong_kind" || problem.status == 413) =>
             {
@@ -222,8 +221,8 @@ impl Pump {
             None => bail!("line {}: the node answered {}", entry.line, outcome.status),
         };
         self.ledger.handle_stored(&entry);
-        let is_altered = is_altered || is_refused && entry.is_in_doubt && self.mode != Mode::IfAbsent;
-        if entry.is_in_doubt && !is_altered && entry.value.is_some() && self.mode == Mode::Overwrite {
+        let is_altered = differs && (entry.was_stored || entry.is_in_doubt);
+        if entry.is_in_doubt && !entry.was_stored && !is_refused && self.mode == Mode::Overwrite {
             self.settled.insert(entry.key.clone());
         }
         // Where lines add up, a later one makes up for none that is missing.
@@ -232,10 +231,10 @@ impl Pump {
                 .note(&entry, is_altered)
                 .context("can't note which records have changed; is there room in TMPDIR?")?;
         }
-        match (is_refused, self.mode == Mode::IfAbsent) {
-            (true, true) => self.kept += 1,
-            (true, false) if !is_altered => self.outdated.push(entry),
-            _ => {}
+        self.kept += u64::from(is_refused && !differs && self.mode == Mode::IfAbsent);
+        if differs && !is_altered {
+            let is_unsure = is_missing && matches!(entry.seen, Some(Seen::AbsentSince(_)));
+            self.outdated.push((entry, is_unsure));
         }
         Ok(())
     }

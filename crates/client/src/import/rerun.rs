@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use super::Job;
 use super::resume::usual_stem;
 use crate::backup::dependents::files_in;
-use crate::checkpoint::folder_of;
+use crate::checkpoint::{self, folder_of};
 
 pub struct Rerun {
     /// How the names of the flags begin that changes to this file have left.
@@ -37,7 +37,10 @@ impl Rerun {
 
     /// Empties the flag, so that a key which this run writes again is not written by the next one too.
     pub fn watch_base(&self) {
-        let _ = self.base_flag.as_ref().map(File::create);
+        let _ = self
+            .base_flag
+            .as_ref()
+            .map(|flag| checkpoint::replace(flag, b"").or_else(|_| checkpoint::remove(flag)));
     }
 
     pub fn finish(&self) {

@@ -13,8 +13,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::ledger::Mark;
 use super::{Job, Mode, SAVE_INTERVAL};
 use crate::backup::dependents::files_in;
+use crate::feed::Moment;
 use crate::http::{Client, Since};
-use crate::moment::Moment;
 use crate::progress::Progress;
 use crate::{checkpoint, words};
 
@@ -216,7 +216,7 @@ fn usual_paths(file: &Path, ring: &str, options: &str) -> anyhow::Result<(PathBu
 pub fn usual_stem(file: &Path, ring: &str) -> anyhow::Result<PathBuf> {
     let folder =
         dirs::state_dir().or_else(dirs::data_local_dir).context("there is no home folder")?.join("ringkeep");
-    fs::create_dir_all(&folder).with_context(|| format!("can't create {}", folder.display()))?;
+    checkpoint::create_folder(&folder).with_context(|| format!("can't create {}", folder.display()))?;
     let name = xxh3_128(&[file.canonicalize()?.as_os_str().as_encoded_bytes(), ring.as_bytes()].concat());
     Ok(folder.join(format!("import-{name:032x}")))
 }

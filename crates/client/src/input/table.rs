@@ -251,9 +251,10 @@ impl Table {
             ),
             None if line.number == self.header_line || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
             None if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
-            None if self.is_reordered_header(&cells) => {
+            None if self.is_other_header(&cells) => {
                 return Err(io::Error::other(format!(
-                    "line {} is a header with the columns in another order; give each table a file of its own",
+                    "line {} is a header with other columns, or in another order; give each table a file of its own. \
+                     If it is a row, rename the key's column",
                     line.number
                 )));
             }
@@ -298,10 +299,17 @@ impl Table {
             && header_names(cells) == self.names
     }
 
-    fn is_reordered_header(&self, cells: &[String]) -> bool {
-        let is_at = |name: &String, cell: &String| name.eq_ignore_ascii_case(cell.trim());
-        self.names.iter().all(|name| cells.iter().any(|cell| is_at(name, cell)))
-            && !self.names.iter().zip(cells).all(|(name, cell)| is_at(name, cell))
+    /// The key's name alone makes no header, as a cell may be the language `id`.
+    fn is_other_header(&self, cells: &[String]) -> bool {
+        let place = |name: &String| {
+            cells.iter().position(|cell| name.eq_ignore_ascii_case(cell.trim().trim_matches('"')))
+        };
+        let Some(key) = self.names.get(self.key).and_then(place) else { return false };
+        let shares_more =
+            self.names.iter().filter(|name| !name.is_empty()).filter_map(place).any(|at| at != key);
+        let has_only_words = cells[..filled_len(cells)].iter().all(|cell| cell.contains(char::is_alphabetic))
+            && !cells.get(self.key).is_some_and(|cell| cell.contains(char::is_numeric));
+        shares_more || key != self.key && has_only_words && (self.value.is_none() || self.is_index)
     }
 
     fn record(&self, mut cells: Vec<String>) -> Result<Pair, String> {

@@ -1,0 +1,71 @@
+//! A place in every range's order of changes, by which a later put can tell whether a missing key was deleted since.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use ringkeep_core::{Cursor, FeedStart, Id, Since};
+use ringkeep_json::{Blob, Changes, ChangesRequest, cursor_text, parse_cursor};
+
+use super::source::Source;
+use crate::backup::Seen;
+use crate::http::{Client, HttpError, Request};
+
+pub struct Moment {
+    cursor: Cursor,
+    /// The ticks of the deletions that are above the cursor, and yet no later than this moment.
+    deletions: BTreeMap<Id, u64>,
+}
+
+impl Moment {
+    /// The feed's cursor for now. A confined token needs the `prefix`.
+    pub async fn ask(client: &Client, prefix: &[u8]) -> Result<String, HttpError> {
+        let mut path = String::from("/v1/changes?values=false");
+        if let Some(text) = prefix.utf8_chunks().next().map(|it| it.valid()).filter(|it| !it.is_empty()) {
+            path += &format!("&prefix={}", percent_encode(text.as_bytes(), NON_ALPHANUMERIC));
+        }
+        Ok(client.send(&Request::get(path)).await?.json::<Changes>()?.cursor)
+    }
+
+    pub fn of(cursor: &str) -> Option<Moment> {
+        let Ok(FeedStart::At(cursor)) = parse_cursor(Some(cursor)) else { return None };
+        Some(Moment { cursor, deletions: BTreeMap::new() })
+    }
+
+    /// Moves it past every deletion so far. In a large ring, a cursor is rounded down to before some of them.
+    pub async fn catch_up(
+        &mut self,
+        client: &Client,
+        prefix: &Blob,
+        patience: Duration,
+    ) -> anyhow::Result<()> {
+        // By its own serial, the node that gave the cursor would go on from the ticks that it has not rounded.
+        let mut cursor = cursor_text(&Cursor { serial: !self.cursor.serial, ..self.cursor.clone() });
+        let (mut source, mut continues) = (Source::new(client), false);
+        loop {
+            let request = ChangesRequest {
+                cursor: Some(cursor),
+                prefix: Some(prefix.clone()),
+                values: Some(false),
+                continues: Some(continues),
+                ..ChangesRequest::default()
+            };
+            let reply = source.next(request, patience).await?;
+            self.deletions
+                .extend(reply.changes.iter().filter_map(|it| Some((Id::of_key(&it.key.0), it.tick?))));
+            if reply.caught_up {
+                return Ok(());
+            }
+            (cursor, continues) = (reply.cursor, true);
+        }
+    }
+
+    /// The condition that the key has been missing ever since. There is none if its range was down.
+    pub fn absence(&self, key: &[u8]) -> Option<Seen> {
+        let (steps, id) = (&self.cursor.steps, Id::of_key(key));
+        match steps[steps.partition_point(|(first, _)| *first <= id) - 1].1 {
+            Since::Tick { tick, .. } => Some(Seen::AbsentSince(*self.deletions.get(&id).unwrap_or(&tick.0))),
+            _ => None,
+        }
+    }
+}
