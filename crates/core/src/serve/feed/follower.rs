@@ -8,7 +8,7 @@ use std::time::Duration;
 use rangemap::RangeInclusiveMap;
 
 use super::queue::{Queue, REPLY_LEN_MAX, Spans, in_turn, parts};
-use super::rounding::{STEPS_SHORT, lowest, round_down, ticks};
+use super::rounding::{STEPS_SHORT, gap, lowest, round_down, share, ticks};
 use crate::types::{Id, Interest, Record, Since, Span, Tick, Time, kept, ms, secs};
 use crate::wire::ChangePage;
 
@@ -49,6 +49,8 @@ pub(super) struct Follower {
     pub awaited_len: usize,
     /// The latest of its pages'.
     pub forgotten_until: Tick,
+    /// How much of the ring's changes a full reply would hold, to go by the last.
+    reply_seconds: f64,
     steps: Option<(Time, Vec<(Id, Since)>)>,
 }
 
@@ -76,6 +78,7 @@ impl Follower {
             turn: Id::MIN,
             awaited_len: 0,
             forgotten_until: Tick::default(),
+            reply_seconds: f64::INFINITY,
             steps: None,
         }
     }
@@ -260,11 +263,16 @@ impl Follower {
     /// The next records, and the spans that they are the whole of.
     pub fn give(&mut self, limit: usize) -> (Vec<Record>, Vec<Span>) {
         let (mut records, mut reread, from) = (Vec::new(), Vec::new(), self.turn);
+        let mut gained = 0.0;
         for span in self.fresh.front(from, limit) {
             let taken = self.fresh.take(span);
             records.extend(taken.records.into_values());
             taken.whole.iter().for_each(|whole| push_joined(&mut reread, whole.into()));
             let reached = Vec::from_iter(self.within(span).map(|(part, reach)| (part.range(), reach.since)));
+            for (part, since) in &reached {
+                gained +=
+                    share(part.into()) * self.given.get(part.start()).map_or(0.0, |had| gap(*since, *had));
+            }
             self.given.extend(reached);
             self.owed.remove(span.range());
             self.turn = span.last.next();
@@ -274,13 +282,17 @@ impl Follower {
             .filter(|id| from.distance_to(*id) <= from.distance_to(self.turn.previous()))
             .unwrap_or(self.turn);
         self.overdue.clone_from(&self.urged);
+        // A few records say little of the ring's rate.
+        let is_busy = records.len() > STEPS_SHORT.min(limit / 2);
+        self.reply_seconds =
+            if is_busy { gained * limit as f64 / records.len() as f64 } else { f64::INFINITY };
         (records, reread)
     }
 
     pub fn steps(&mut self, now: Time) -> Vec<(Id, Since)> {
         self.steps.take_if(|(at, _)| now - *at >= STEPS_LIFE || self.given.len() <= 4 * STEPS_SHORT);
         let places = || Vec::from_iter(self.given.iter().map(|(span, since)| (span.into(), *since)));
-        self.steps.get_or_insert_with(|| (now, round_down(&places()))).1.clone()
+        self.steps.get_or_insert_with(|| (now, round_down(&places(), self.reply_seconds))).1.clone()
     }
 }
 

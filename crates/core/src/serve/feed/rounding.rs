@@ -15,13 +15,15 @@ pub(super) fn share(span: Span) -> f64 {
     ((span.last.0 - span.first.0) >> 64) as u64 as f64 / u64::MAX as f64
 }
 
-/// `places` must tile the ring.
-pub(super) fn round_down(places: &[(Span, Since)]) -> Vec<(Id, Since)> {
+/// `places` must tile the ring. A full reply holds `reply_seconds` of the ring's changes, and most of the next must be
+/// new, or a follower that goes from node to node would never catch up.
+pub(super) fn round_down(places: &[(Span, Since)], reply_seconds: f64) -> Vec<(Id, Since)> {
+    let repeats_max = REPEATS_MAX.min(reply_seconds / 4.0);
     let mut steps = Vec::from_iter(places.iter().map(|(span, since)| (span.first, *since)));
     let mut tolerance = TOLERANCE_MIN;
     while steps.len() > STEPS_SHORT {
         let (fewer, repeats) = join(places, tolerance);
-        if repeats > REPEATS_MAX && steps.len() <= CURSOR_STEPS_MAX {
+        if repeats > repeats_max && steps.len() <= CURSOR_STEPS_MAX {
             break;
         }
         (steps, tolerance) = (fewer, 4.0 * tolerance);
@@ -64,7 +66,7 @@ pub(super) fn lowest(one: Since, other: Since) -> Since {
     if is_comparable { one.min(other) } else { Since::Ever }
 }
 
-fn gap(since: Since, lower: Since) -> f64 {
+pub(super) fn gap(since: Since, lower: Since) -> f64 {
     match ticks(since, lower) {
         Some((high, low)) => (high - low).as_secs_f64(),
         None if since == lower => 0.0,
@@ -81,12 +83,16 @@ mod tests {
     }
 
     /// The steps for so many ranges, and the seconds of the ring's changes that they repeat.
-    fn rounded(ranges: u128, mut since: impl FnMut(u128) -> Since) -> (usize, f64) {
+    fn rounded(ranges: u128, since: impl FnMut(u128) -> Since) -> (usize, f64) {
+        rounded_for(f64::INFINITY, ranges, since)
+    }
+
+    fn rounded_for(reply_seconds: f64, ranges: u128, mut since: impl FnMut(u128) -> Since) -> (usize, f64) {
         let width = u128::MAX / ranges;
         let span =
             |n| Span::new(Id(n * width), if n + 1 == ranges { Id::MAX } else { Id((n + 1) * width - 1) });
         let places = Vec::from_iter((0..ranges).map(|n| (span(n), since(n))));
-        let steps = round_down(&places);
+        let steps = round_down(&places, reply_seconds);
         let repeats = places.iter().map(|&(span, exact)| {
             let (_, step) = steps[steps.partition_point(|(first, _)| *first <= span.first) - 1];
             assert_eq!(lowest(exact, step), step, "a step is ahead of a range");
@@ -110,6 +116,12 @@ mod tests {
             _ => at(86_400.0 + 3.0 * rng.f64(), 0),
         });
         assert!(steps <= STEPS_SHORT && repeats <= REPEATS_MAX, "{steps} steps repeat {repeats} s");
+    }
+
+    #[test]
+    fn most_of_a_busy_rings_next_reply_is_new() {
+        let (_, repeats) = rounded_for(5.0, 250, |n| at((n * 7 % 20) as f64, 0));
+        assert!(repeats < 2.5, "{repeats} s are repeated");
     }
 
     #[test]
