@@ -70,7 +70,7 @@ The limit covers a revert that neither a clock nor a peer gives away. A peer tha
 Nor is "until it is found out" short. A revert that crosses no pulse, with both clocks, leaves no peer that has seen the run further on. Only a write to a forgotten key or the next pass shows it, and an idle pass comes every 300 s.
 
 **The quorum of laggards stands.** Leases, a witness outside the roster and word from the entry node all fail alike: cut that node off too, in both worlds, and promise 9 still has O and B serve.
-So does an owner of 0.3.0 with a quorum of that release. The rest are [bugs](../docs/known-issues.md).
+So does an owner of 0.3.0 with a quorum of that release. The rest are [bugs](../README.md#known-issues).
 
 | case | why it is no limit | fix | test |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Where the docs disagreed
 
 **Found by** an independent listing of every promise in the docs, which showed 21 places where two pages, or a page and the promises, differed.
-Each was settled against the code. No promise was weakened: what breaks one is a [known issue](../docs/known-issues.md).
+Each was settled against the code. No promise was weakened: what breaks one is a [known issue](../README.md#known-issues).
 
 | # | the disagreement | verdict |
 | --- | --- | --- |
