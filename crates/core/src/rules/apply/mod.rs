@@ -159,7 +159,8 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
     // A delete or an edit that finds its work done still wants it so, and undoing the last writer must not undo that.
     let was_granted = *applied || matches!(written.edited, Some(Edited::Members { .. }));
-    if *applied && (existed || version.is_some()) || was_granted && write.writer != trail.writer {
+    let follows_another = trail.tick > Tick(0) && write.writer != trail.writer;
+    if *applied && (existed || version.is_some()) || was_granted && follows_another {
         trail.note_change(tick, turn.time, write.writer.clone(), existed);
     } else if !kept("a-write-that-changes-nothing-is-noted") {
         return Ok((next, written));

@@ -214,3 +214,9 @@ fn only_another_writers_second_delete_is_a_change() {
         assert_eq!((trail.writer.as_deref(), trail.tick), (Some(second), Tick(TODAY + step)));
     }
 }
+
+#[test]
+fn a_delete_of_a_key_that_never_was_is_no_change() {
+    let delete = Write { writer: Some("bot".into()), ..write(Change::Delete, &[]) };
+    assert_eq!(history(&[delete]).0.trail.unwrap().time(), None);
+}
