@@ -1,7 +1,7 @@
 //! No way by which records come fills a disk.
 
 use ringkeep_core::wire::{Errand, ToRecovery};
-use ringkeep_core::{Id, Intake, Span, Table, Tuning};
+use ringkeep_core::{Failure, Id, Intake, Span, Table, Tuning};
 use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 const VALUE_LEN: usize = 1_000;
@@ -148,6 +148,29 @@ fn a_seat_that_is_spent_by_the_decision_adopts_its_draft_once_it_has_room() -> C
         ring.run_for(15 * SECOND)?;
         assert!(held(&ring, spent) <= before + RESERVE_RECORDS && ring.version(0, "k0")?.is_some());
         ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_ring_takes_only_so_many_deletes_of_absent_keys_until_their_graves_go() -> Checked {
+    for seed in 0..8 {
+        let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };
+        let mut ring = Ring::formed(seed, Settings { tuning, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+        ring.fill(10)?;
+        (0..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
+        for round in 0..2 {
+            ring.run_for(150 * SECOND)?;
+            let tags = Vec::from_iter((0..200).map(|n| ring.begin_write(0, &format!("{round}/{n}"), false)));
+            let refusals = Vec::from_iter(ring.wait_for(&tags)?.into_iter().filter_map(Result::err));
+            assert!(refusals.iter().all(|refusal| *refusal == Failure::NoRoom), "{refusals:?}");
+            assert!((20..80).contains(&held(&ring, 0)), "{} rows", held(&ring, 0));
+            assert!(ring.delete(0, &format!("k{round}"))?.is_ok());
+        }
+        (0..3).for_each(|m| ring.world.set_intake(m, Intake::Open));
+        ring.run_for(5 * SECOND)?;
+        assert!(ring.delete(0, "absent")?.is_ok());
+        ring.read_back()?;
     }
     Ok(())
 }

@@ -82,9 +82,7 @@ impl Keeper {
         let mut is_needed = |key, is_removal| {
             let probe = Probe::of(key);
             let hidden = view.runs.iter().rev().find_map(|run| run.find(key, probe));
-            // Removals are what must free room, so they are worth a wait for the device.
-            let patience = if is_removal { Patience::Full } else { Patience::None };
-            let hidden = hidden.map(|(table, block)| table.row_len_in(block, key, patience));
+            let hidden = hidden.map(|(table, block)| table.row_len_in(block, key));
             garbage += hidden.map_or(0, |len| len + if is_removal { HEADER_LEN } else { 0 }) as u64;
             // A power cut may bring back an earlier journal without the later, and salvage would read it.
             let is_in_two = || sealed.iter().filter(|journal| journal.find(key, probe).is_some()).count() > 1;

@@ -85,11 +85,11 @@ impl Table {
         self.offsets[next - 1]..self.offsets.get(next).copied().unwrap_or(self.listing.rows_len)
     }
 
-    /// The length of `key`'s row in `block`. It is a guess where the block can't be read with that patience.
-    pub fn row_len_in(&self, block: Range<u32>, key: Key, patience: Patience) -> usize {
+    /// The length of `key`'s row in `block`. It is a guess where the block is damaged.
+    pub fn row_len_in(&self, block: Range<u32>, key: Key) -> usize {
         let mut bytes = [0; BLOCK_LEN];
         let Some(bytes) = bytes.get_mut(..block.len()) else { return block.len() };
-        let read = self.file.read(block.start.into(), bytes, patience);
+        let read = self.file.read(block.start.into(), bytes, Patience::Full);
         match read.and_then(|()| value_in(&self.file, block.start.into(), bytes, key)) {
             Ok(row) => row.map_or(0, |value| HEADER_LEN + value.map_or(0, <[u8]>::len)),
             Err(_) => block.len().min((self.listing.rows_len / self.listing.rows) as usize),

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use ringkeep_store::{CRAMPED_GARBAGE_SHARE, Reader, Reserve, is_full};
@@ -28,12 +29,26 @@ pub struct Meter {
     cap: u64,
     /// What the reserve has held and still needs. It may take that back even from a disk that is nearly full.
     owned: Mutex<u64>,
+    /// The least that the folder has needed. One that starts over its cap is held to this instead.
+    need_min: AtomicU64,
+    /// What batches may take, and still leave room for the next flush and the next step of a merge.
+    headroom: AtomicI64,
 }
 
 impl Meter {
     pub fn new(reader: Reader, data: Pinned, cap: u64) -> Meter {
         let reserve = reserve_in(&data);
-        Meter { reader, owned: Mutex::new(reserve.held()), data, reserve, cap }
+        let (need_min, headroom) = (u64::MAX.into(), 0.into());
+        Meter { reader, owned: Mutex::new(reserve.held()), data, reserve, cap, need_min, headroom }
+    }
+
+    /// A batch is written twice, to a journal and to tables.
+    pub fn has_room_for(&self, batch_len: u64) -> bool {
+        2 * batch_len as i64 <= self.headroom.load(Ordering::Relaxed)
+    }
+
+    pub fn note_committed(&self, batch_len: u64) {
+        self.headroom.fetch_sub(2 * batch_len as i64, Ordering::Relaxed);
     }
 
     /// How much may be written between two measurements.
@@ -78,6 +93,10 @@ impl Meter {
         *owned = wanted.min(held.max(*owned));
 
         let free = if is_refused { 0 } else { room.saturating_sub(held) };
+        let need_min = self.need_min.fetch_min(used + reserved, Ordering::Relaxed).min(used + reserved);
+        let left = (held + free).min(self.cap.max(need_min).saturating_sub(used));
+        let headroom = left.saturating_sub(store.flush_bytes + store.merge_bytes + RESERVE_MIN);
+        self.headroom.store(headroom.try_into().unwrap_or(i64::MAX), Ordering::Relaxed);
         let is_displaced = self.data.is_displaced();
         let space = Space { used: used + held, reserved, held, free, lacks_files, is_displaced, ..disk };
         self.reader.set_cramped(space.is_cramped(self.cap));

@@ -40,6 +40,7 @@ const JOURNAL_FILL_MAX: u64 = 200;
 /// The ballast is looked at once this much has been written, as a look costs a third of a short batch.
 const UNWATCHED_MAX: u64 = 64 << 10;
 const BATCH_OVERHEAD: u64 = 4 << 10;
+const ROW_OVERHEAD: u64 = 32;
 const EVENTS_MAX: usize = 128;
 const ROOM_POLL: Duration = Duration::from_millis(2);
 
@@ -117,19 +118,30 @@ struct Syncer {
 }
 
 impl Syncer {
+    /// Replaced rows take room until they are merged, so writes that outran the merges would fill the disk.
+    fn wait_for_upkeep(&self, batch_len: u64) {
+        let lacks_room = || !self.meter.has_room_for(batch_len);
+        self.gauges.is_batch_waiting.store(lacks_room(), Ordering::SeqCst);
+        let awaits_room = || lacks_room() && self.gauges.is_batch_waiting.load(Ordering::SeqCst);
+        while (self.reader.journal_fill() >= JOURNAL_FILL_MAX || awaits_room()) && !self.report.is_closed() {
+            let _ = self.nudge.try_send(());
+            thread::sleep(ROOM_POLL);
+        }
+    }
+
     fn run(mut self, batches: std_mpsc::Receiver<Batch>) {
         let (mut unmeasured, mut unwatched, mut ballast) = (0, 0, self.meter.reserve.ballast());
         for batch in batches {
             let started = Instant::now();
-            while self.reader.journal_fill() >= JOURNAL_FILL_MAX && !self.report.is_closed() {
-                let _ = self.nudge.try_send(());
-                thread::sleep(ROOM_POLL);
-            }
+            let values = batch.iter().map(|(_, value)| value.as_ref().map_or(0, |value| value.len() as u64));
+            let stored_len = BATCH_OVERHEAD + values.map(|len| len + ROW_OVERHEAD).sum::<u64>();
+            self.wait_for_upkeep(stored_len);
             if let Err(fault) = commit(&mut self.writer, batch.iter()) {
                 let _ = self.report.blocking_send(DiskEvent::Fault(to_core(fault)));
                 return;
             }
             let _ = self.report.blocking_send(DiskEvent::Synced(started.elapsed()));
+            self.meter.note_committed(stored_len);
             let len = self.gauges.note_written(batch.iter());
             (unmeasured, unwatched) = (unmeasured + len, unwatched + len + BATCH_OVERHEAD);
             let ballast_before = ballast;

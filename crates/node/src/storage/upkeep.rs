@@ -1,7 +1,7 @@
 //! Background care of the store: flushing, merging, measuring and scrubbing it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -35,6 +35,8 @@ pub struct Gauges {
     pub written: AtomicU64,
     /// What the records take now.
     pub record_bytes: AtomicU64,
+    /// A batch lacks room. The upkeep lets it go once there is none left to free.
+    pub is_batch_waiting: AtomicBool,
 }
 
 impl Gauges {
@@ -97,8 +99,13 @@ impl Upkeep {
                 }
                 review_at = Instant::now() + INTERVAL;
             }
+            let is_batch_waiting = self.gauges.is_batch_waiting.load(Ordering::SeqCst);
             let wait = match self.work() {
                 Ok(true) => Duration::ZERO,
+                Ok(false) if is_batch_waiting => {
+                    self.gauges.is_batch_waiting.store(false, Ordering::SeqCst);
+                    Duration::ZERO
+                }
                 Ok(false) => review_at.saturating_duration_since(Instant::now()),
                 Err(fault) => break fault,
             };

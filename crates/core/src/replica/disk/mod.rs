@@ -516,7 +516,9 @@ impl Disk {
     }
 
     pub fn is_congested(&self) -> bool {
+        // A batch is stored beside the rows that it replaces, so it must fit the reserve even if nothing grows.
         self.rows.backlog() > self.tuning.disk_backlog_max
+            || self.room.is_spent() && self.rows.backlog() as u64 > self.tuning.spent_reserve / 2
     }
 
     pub fn fault(&self) -> Option<&StoreError> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Summary, Time, secs};
+use crate::types::{Record, Summary, Time, codec, secs};
 
 /// What a record takes on the disk besides its key and its value.
 const ROW_LEN: u64 = 100;
@@ -29,6 +29,10 @@ impl Room {
         len(wanted).saturating_sub(len(own))
     }
 
+    pub fn taken_by(record: &Record) -> u64 {
+        ROW_LEN + (record.len() + record.trail.as_deref().map_or(0, codec::encoded_len)) as u64
+    }
+
     fn fits_copy(&self, len: u64) -> bool {
         self.for_copies.is_none_or(|room| len <= room.saturating_sub(self.promised))
     }
@@ -50,6 +54,10 @@ impl Room {
 
     pub fn set_spent(&mut self, is_spent: bool, reserve: u64) {
         self.reserve = self.reserve.or(Some(reserve)).filter(|_| is_spent);
+    }
+
+    pub(super) fn is_spent(&self) -> bool {
+        self.reserve.is_some()
     }
 
     pub fn may_grow_by(&self, len: u64) -> bool {

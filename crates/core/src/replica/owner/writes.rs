@@ -86,6 +86,13 @@ impl Requests {
             }
             Err(refusal) => return self.answer(env, client, *refusal),
         };
+        if !claim.admits_change(env, tip.as_ref(), record.as_ref()) {
+            // As with a put: a spent member soon loses its seat if the ring can spare it.
+            return match claim.bearings.is_ring_short_of_hosts {
+                true => self.answer(env, client, Outcome::NoRoom),
+                false => self.hold(env, job),
+            };
+        }
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
         }

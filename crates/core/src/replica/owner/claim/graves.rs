@@ -65,7 +65,8 @@ impl Claim {
         let mut put_off = due.get(STEP_GRAVES).copied();
         for &id in due.iter().take(STEP_GRAVES).rev() {
             // A write to a cold row would be missing from the owner's own copy.
-            if env.disk.cell(id).is_some() {
+            if let Some(cell) = env.disk.cell(id) {
+                self.note_purged(cell.record.as_ref());
                 env.cx.modes.note(Mode::GravePurged);
                 requests.purge(env, self, id);
             } else {

@@ -16,6 +16,7 @@ pub mod phase;
 mod plan;
 mod reboots;
 mod refresh;
+mod room;
 mod seal;
 mod steer;
 mod sweeps;
@@ -63,6 +64,8 @@ pub(in crate::replica::owner) struct Claim {
     pub vetting: Vetting,
     /// When to sweep the whole span again.
     pub pass_at: Time,
+    /// What writes have added since the range began to lack room, less what they have freed.
+    grown_without_room: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +143,7 @@ impl Claim {
             bearings: Bearings::new(env.cx.now),
             vetting: Vetting::default(),
             pass_at: Time::NEVER,
+            grown_without_room: 0,
         }
     }
 
