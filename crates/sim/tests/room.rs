@@ -156,7 +156,8 @@ fn a_seat_that_is_spent_by_the_decision_adopts_its_draft_once_it_has_room() -> C
 fn a_full_ring_takes_only_so_many_deletes_of_absent_keys_until_their_graves_go() -> Checked {
     for seed in 0..8 {
         let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };
-        let mut ring = Ring::formed(seed, Settings { tuning, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+        let mut ring =
+            Ring::formed(seed, Settings { tuning, trails_from: Some(0), ..Settings::default() }, 0..3)?;
         ring.fill(10)?;
         (0..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
         for round in 0..2 {
@@ -164,7 +165,8 @@ fn a_full_ring_takes_only_so_many_deletes_of_absent_keys_until_their_graves_go()
             let tags = Vec::from_iter((0..200).map(|n| ring.begin_write(0, &format!("{round}/{n}"), false)));
             let refusals = Vec::from_iter(ring.wait_for(&tags)?.into_iter().filter_map(Result::err));
             assert!(refusals.iter().all(|refusal| *refusal == Failure::NoRoom), "{refusals:?}");
-            assert!((20..80).contains(&held(&ring, 0)), "{} rows", held(&ring, 0));
+            // Three nodes make four spans, each with an eighth of the reserve, and a grave counts over 100 bytes.
+            assert!((20..=10 + 4 * 25).contains(&held(&ring, 0)), "{} rows", held(&ring, 0));
             assert!(ring.delete(0, &format!("k{round}"))?.is_ok());
         }
         (0..3).for_each(|m| ring.world.set_intake(m, Intake::Open));

@@ -133,7 +133,7 @@ impl Syncer {
         let (mut unmeasured, mut unwatched, mut ballast) = (0, 0, self.meter.reserve.ballast());
         for batch in batches {
             let started = Instant::now();
-            let values = batch.iter().map(|(_, value)| value.as_ref().map_or(0, |value| value.len() as u64));
+            let values = batch.values().map(|value| value.as_ref().map_or(0, |value| value.len() as u64));
             let stored_len = BATCH_OVERHEAD + values.map(|len| len + ROW_OVERHEAD).sum::<u64>();
             self.wait_for_upkeep(stored_len);
             if let Err(fault) = commit(&mut self.writer, batch.iter()) {
