@@ -4,7 +4,6 @@ Time ran out before these were mended. The ideas come from reading, and are unte
 
 | bug | idea |
 | --- | --- |
-| Returning members of 0.3.0 answer no call, so their range is emptied. | Send each called node `Read::of_route` too, as `clearance.rs` does. |
 | `recover` can end while its order can act. | `Stock::recovering` lists drafts, not agents in their roll call. List those too, and wait for them. |
 | Old members outlive a recovery, and `check` names no split. | `refuse` in `member.rs` should answer `Recovered` under a recovery's fence. |
 | A listed member that returns on an older disk, or was hollow when listed, passes for the same copy. | Put each member's `Progress` in the plan. |

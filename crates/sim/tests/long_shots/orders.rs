@@ -328,13 +328,17 @@ fn a_range_whose_full_members_return_after_the_order_is_left_alone() -> Checked 
     let (mut ring, range) = Range::filled(3, 6)?;
     (1..4).for_each(|m| ring.world.set_intake(m, Intake::Full));
     ring.run_for(3 * SECOND)?;
+    return_after_the_order(&mut ring, &range)
+}
+
+fn return_after_the_order(ring: &mut Ring, range: &Range) -> Checked {
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
     ring.run_for(15 * SECOND)?;
     let orders = ring.draft_orders(0, &[range.span])?;
     assert_eq!(ring.give_orders(0, &orders)?, 1);
     ring.world.cuts.clear();
     ring.run_for(20 * SECOND)?;
-    range.assert_whole(&mut ring)
+    range.assert_whole(ring)
 }
 
 #[test]
@@ -363,4 +367,17 @@ fn a_successor_of_an_earlier_release_with_no_copy_holds_up_no_recovery() -> Chec
     assert!(ring.recover(0, range.span)?);
     assert_eq!(range.service(&mut ring)?, Service::Served);
     Ok(())
+}
+
+#[test]
+fn a_range_whose_members_of_an_earlier_release_return_after_the_order_is_left_alone() -> Checked {
+    let (mut ring, range) = Range::filled(3, 6)?;
+    for m in 1..4 {
+        ring.world.crash(m);
+        ring.world.machines[m].lacks = Features::DRAFTS;
+        ring.world.start(m);
+        ring.run_for(10 * SECOND)?;
+    }
+    ring.world.screen(1..4, is!(Recovery(_)));
+    return_after_the_order(&mut ring, &range)
 }

@@ -12,7 +12,7 @@ use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::rules::recovery::Motion;
 use crate::types::{Contact, Doubts, Id, RecoveryOrder, Sender, Span, Time, kept, ms, secs};
-use crate::wire::{Done, Errand, Hold, ToRecovery};
+use crate::wire::{Done, Errand, Hold, Read, Report, ToMember, ToRecovery};
 
 /// From when this node was seen. A span that nobody held may have come back since, and left no trace here.
 const ORDER_LIFE: Duration = secs(90);
@@ -35,6 +35,8 @@ pub(super) struct Agent {
     /// In this stage.
     calls: u32,
     call_at: Time,
+    /// Whether a node that answers no call has shown that it has a seat.
+    has_mute_member: bool,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,7 @@ impl Agent {
             awaited: BTreeSet::new(),
             calls: 0,
             call_at: env.cx.now,
+            has_mute_member: false,
             order,
         }
     }
@@ -103,6 +106,12 @@ impl Agent {
             (Stage::Pledging, Done::Pledged) => _ = self.awaited.remove(&from.id()),
             _ => {}
         }
+    }
+
+    pub fn handle_report(&mut self, from: &Sender, report: &Report) {
+        self.has_mute_member |= report.route.as_ref().is_some_and(|route| {
+            route.roster.seat_of(from.id()).is_some() && route.roster.epoch >= self.order.plan.epoch
+        });
     }
 
     /// False once it has sealed the draft, or given up. The operator's next order then begins anew.
@@ -130,6 +139,7 @@ impl Agent {
 
     fn must_give_up(&self, env: &Env) -> bool {
         let is_stalled = match &self.stage {
+            _ if self.has_mute_member => return true,
             Stage::FirstCall => return false,
             Stage::Merging(merge) => merge.is_stalled(),
             _ => self.calls * CALL_INTERVAL > LEASE,
@@ -171,6 +181,14 @@ impl Agent {
 
     fn call(&self, env: &mut Env) {
         self.roll.whom_to_call(env, &self.order).iter().for_each(|node| self.send(env, node, Errand::Call));
+        for node in self.roll.whom_to_read(env) {
+            // The span may have had several rosters. A node is likeliest to be in the one just before it.
+            let nearest = if self.span().contains(node.id()) { node.id() } else { self.span().last };
+            let parts = self.span().divide(FIRST_CALLS.into());
+            for id in [nearest, parts[self.calls as usize % parts.len()].first] {
+                env.cx.send(&node.contact, ToMember::Read(Read::of_route(self.nonce, id, false)));
+            }
+        }
         for party in self.parties.iter().filter(|party| self.awaited.contains(&party.peer.id())) {
             let errand = match &self.stage {
                 Stage::Holding(motion) => Errand::Hold(Box::new(Hold {

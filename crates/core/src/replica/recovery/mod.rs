@@ -27,7 +27,7 @@ use crate::replica::disk::Disk;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
 use crate::types::{Doubts, RecoveryOrder, Sender};
-use crate::wire::ToRecovery;
+use crate::wire::{Report, ToRecovery};
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -64,6 +64,13 @@ impl Recovery {
                 }
             }
             ToRecovery::Tally { span, motion } => decision::handle_tally(env, &from.contact, span, motion),
+        }
+    }
+
+    pub fn handle_report(&mut self, from: &Sender, report: &Report) {
+        if let Some(agent) = self.agents.iter_mut().find(|agent| agent.nonce == report.tag) {
+            agent.handle_report(from, report);
+            self.stir();
         }
     }
 

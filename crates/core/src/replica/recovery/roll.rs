@@ -113,7 +113,8 @@ impl Roll {
         self.iter().flat_map(|node| &node.slots).map(epoch).max().unwrap_or(0)
     }
 
-    pub fn whom_to_call(&self, env: &Env, order: &RecoveryOrder) -> Vec<Contact> {
+    /// The nodes that may hold the span, or could be seated.
+    fn candidates(&self, env: &Env) -> Vec<Peer> {
         let (mut successors, own) = (Vec::new(), env.ring.successors());
         for peer in env.ring.clockwise(self.span.last).chain(&own) {
             if successors.len() == SUCCESSORS_CALLED {
@@ -128,9 +129,20 @@ impl Roll {
         let seats = self.rosters().into_iter().flat_map(|roster| &roster.seats);
         // A node that could not be given a seat may still have one.
         let near = env.ring.clockwise(self.span.last).filter(|peer| env.ring.dead_since(peer.id()).is_none());
-        let near = near.take(NEIGHBOURS_CALLED).chain(&own);
-        let peers =
-            seats.chain(&successors).chain(near).chain([&env.cx.me]).map(|peer| env.latest_contact(peer));
+        // With no table, members that return show only as this node's neighbours.
+        let predecessor = env.ring.predecessor();
+        let near = near.take(NEIGHBOURS_CALLED).chain(&own).chain(&predecessor);
+        let all = seats.chain(&successors).chain(near).chain([&env.cx.me]);
+        BTreeMap::from_iter(all.map(|peer| (peer.id(), env.latest(peer)))).into_values().collect()
+    }
+
+    /// Release 0.3.0 answers no call, so its nodes are asked as a client would ask them.
+    pub fn whom_to_read(&self, env: &Env) -> Vec<Peer> {
+        self.candidates(env).into_iter().filter(|peer| !peer.supports(Features::DRAFTS)).collect()
+    }
+
+    pub fn whom_to_call(&self, env: &Env, order: &RecoveryOrder) -> Vec<Contact> {
+        let peers = self.candidates(env).into_iter().map(|peer| env.latest_contact(&peer));
         let all = peers.chain(order.plan.others.iter().copied()).chain(self.peers().map(|peer| peer.contact));
         BTreeMap::from_iter(all.map(|node| (node.id(), node))).into_values().collect()
     }
