@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use hyper::Method;
-use ringkeep_json::{AWAITS_ROOM, LACKS_HEIRS, Phase, Status};
+use ringkeep_json::{AWAITS_ROOM, HAS_SET_ASIDE, LACKS_HEIRS, Phase, Status};
 use serde_json::json;
 
 use crate::Exit;
@@ -16,8 +16,6 @@ use crate::words::{self, print_json, print_lines};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How many times `--timeout` a leave may be held up, before the command stops following it.
 const HELD_UP_TIMEOUTS: u32 = 4;
-const SET_ASIDE: &str = "the node's data folder has records that a recovery set aside, which may be their last copy; \
-    with the node stopped, save them with `ringkeep set-aside`, and delete them with its --discard";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -29,8 +27,10 @@ pub struct Args {
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     ensure!(client.node_count() == 1, "name the one node that is to leave with --node");
     let before = client.status().await?;
-    ensure!(!awaits_room(&before), "the node can't leave yet. {AWAITS_ROOM}");
-    ensure!(!before.has_set_aside, "{SET_ASIDE}, and then leave");
+    // A node of an earlier release would not refuse.
+    if let Some(reason) = before.reason_to_stay() {
+        anyhow::bail!(reason);
+    }
     let first: Status = client.send(&Request::new(Method::POST, "/v1/leave")).await?.json()?;
     let (id, name) = (first.id, words::short(first.id));
     words::note(&format!(
@@ -39,7 +39,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     ));
     if !args.no_wait {
         let last = follow(&client, first).await?;
-        ensure!(!last.has_set_aside, "node {name} has left the ring and stopped, but {SET_ASIDE}");
+        ensure!(!last.has_set_aside, "node {name} has left the ring and stopped, but {HAS_SET_ASIDE}");
         if last.problems.iter().any(|problem| problem.contains("store.damaged")) {
             words::note(
                 "Its damaged store may have the last copy of some records. Keep the data folder, and tell the ring's operator.",
@@ -52,10 +52,6 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         print_lines(&[format!("Node {name} has left the ring and stopped.")])?;
     }
     Ok(Exit::Done)
-}
-
-fn awaits_room(status: &Status) -> bool {
-    status.problems.iter().any(|problem| problem == AWAITS_ROOM)
 }
 
 /// What keeps the node from leaving, and may need a person. A copy can rightly take days, so it is not among these.
@@ -95,7 +91,7 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
         let has_left = last.process.as_ref().is_some_and(|process| process.has_left == Some(true));
         match client.status().await {
             Ok(status) if status.id == last.id && status.leaving => {
-                ensure!(!awaits_room(&status), "the node is still leaving, and is held up. {AWAITS_ROOM}");
+                ensure!(!status.awaits_room(), "the node is still leaving, and is held up. {AWAITS_ROOM}");
                 for problem in status.problems.iter().filter(|problem| !last.problems.contains(problem)) {
                     progress.note(problem);
                 }

@@ -51,8 +51,8 @@ pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
 pub use sets::{BatchPatch, KeyPatch, Patch, Patched, Set, SetPage, Value, members_of};
 pub use status::{
-    AWAITS_ROOM, Counters, LACKS_HEIRS, Location, NOT_READY, Outage, Peer, Peers, Phase, Position, Process,
-    Range, Status, problems,
+    AWAITS_ROOM, Counters, HAS_SET_ASIDE, LACKS_HEIRS, Location, NOT_READY, Outage, Peer, Peers, Phase,
+    Position, Process, Range, Status, problems,
 };
 
 /// An error, as `application/problem+json` (RFC 9457).

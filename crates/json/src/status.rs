@@ -6,7 +6,7 @@ use ringkeep_core::{self as core, Intake, RangePhase};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{RecoveryRisk, RingId};
+use super::{Bounds, RecoveryRisk, RingId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Peer {
@@ -85,6 +85,9 @@ pub struct Status {
     pub disk_stalled: bool,
     /// Whether the disk holds records that a recovery passed over.
     pub has_set_aside: bool,
+    /// Where it takes part in a recovery that may yet take effect.
+    #[serde(default)]
+    pub recovering: Vec<Bounds>,
     pub known_peers: u32,
     pub counters: Counters,
     /// Known only of the node that was asked.
@@ -307,6 +310,9 @@ impl From<&core::Status> for Status {
             takes_ranges: status.me.intake == Intake::Open,
             disk_stalled: status.disk_stalled,
             has_set_aside: status.has_set_aside,
+            recovering: (status.stock.ordered.iter().chain(&status.stock.recovering))
+                .map(|span| Bounds { start: RingId(span.first.previous()), end: RingId(span.last) })
+                .collect(),
             known_peers: status.known_peers,
             process: None,
             counters: Counters {
@@ -376,6 +382,21 @@ fn describe_stalls(status: &core::Status) -> Option<String> {
 /// The problem of a node that knows no better reason.
 pub const NOT_READY: &str =
     "This node takes no requests yet. If that lasts, see that it can reach its peers.";
+
+pub const HAS_SET_ASIDE: &str = "the node's data folder has records that a recovery set aside, which may be their last copy; \
+    with the node stopped, save them with `ringkeep set-aside`, and delete them with its --discard";
+
+impl Status {
+    pub fn awaits_room(&self) -> bool {
+        self.problems.iter().any(|problem| problem == AWAITS_ROOM)
+    }
+
+    /// Why it must not leave yet, if it has records that a recovery passed over.
+    pub fn reason_to_stay(&self) -> Option<String> {
+        let lacks_room = self.awaits_room().then(|| format!("the node can't leave yet. {AWAITS_ROOM}"));
+        lacks_room.or_else(|| self.has_set_aside.then(|| format!("{HAS_SET_ASIDE}, and then leave")))
+    }
+}
 
 pub const AWAITS_ROOM: &str = "A recovery passed over records of this node, which may be their last copy. It can't drop their \
     ranges, or leave, until it has room to set them aside. Keep its data folder, and raise --max-disk or free some space.";

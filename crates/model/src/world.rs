@@ -377,7 +377,7 @@ impl World {
         let (node, disk, owner) = self.copy.take()?;
         let (mut owner, member) = (owner?, &mut self.members[node]);
         let RosterInfo { epoch, seats, .. } = &*owner.roster;
-        let next = RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..*owner.roster };
+        let next = RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..(*owner.roster).clone() };
         let next = owner.draw_up(next);
         member.disk = disk;
         owner.run_on();
@@ -460,7 +460,8 @@ impl World {
             .map(|seat| seat.boot.0.max(seat.contact.addr.port().into()))
             .chain([lead.into(), self.left.moves.into()]);
         let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
-        let next = RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster };
+        let next =
+            RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..(*owner.roster).clone() };
         let next = owner.draw_up(next.tentative_if(self.left.withdrawals > 0));
         // Taking every member for full only allows more.
         succession::check(&owner.roster, &next, self.left.replicas, |_| true).ok()?;

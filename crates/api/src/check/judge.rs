@@ -257,6 +257,14 @@ impl Judge<'_> {
         for stretch in &census.stretches {
             let bounds = Some((stretch.start, stretch.end));
             let seats: Vec<&Peer> = stretch.seats.iter().collect();
+            let split_off = distinct(stretch.split_off());
+            if !split_off.is_empty() {
+                let detail = format!(
+                    "is split: word of a recovery has not reached {}, where old records may be served",
+                    names(&split_off)
+                );
+                self.report(FindingKind::OutOfStep, bounds, detail, &split_off);
+            }
             if stretch.service == Service::Lost {
                 let (range, detail) = lost::describe(census, stretch);
                 // The seats get a second look, as the range may have been moving while they were asked.

@@ -256,6 +256,9 @@ pub(super) async fn invitations(State(service): Shared) -> Result<Json<Vec<Invit
 pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<Status>), Refusal> {
     // Read first, since a node that holds little may be gone a moment later.
     let before = described(&service).await?;
+    if let Some(reason) = before.reason_to_stay() {
+        return Err(Refusal::new(StatusCode::CONFLICT, "cannot_leave", reason));
+    }
     service.node.leave().await.map_err(|error| Refusal::new(StatusCode::CONFLICT, "cannot_leave", error))?;
     Ok((StatusCode::ACCEPTED, Json(Status { leaving: true, leave_waits: true, ..before })))
 }

@@ -42,6 +42,7 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     assert!(place.status(1).unwrap().problems.concat().contains("aside"));
     let leave = place.run(&format!("leave {}", place.at(1)));
     assert!(!leave.status.success() && String::from_utf8_lossy(&leave.stderr).contains("and then leave"));
+    assert_eq!(place.send(1, "POST /v1/leave", ""), 409);
     assert!(missed.terminate().success());
     let set_aside = place.ok("set-aside --data node1");
     let mut set_aside: Vec<_> = set_aside.lines().collect();
@@ -283,4 +284,24 @@ fn an_order_whose_kind_was_changed_on_the_way_is_refused() {
         let body = Recover { first: lost.end, last: lost.end, intact, order };
         assert_eq!(place.send(0, "POST /v1/recover", &serde_json::to_string(&body).unwrap()), status);
     }
+}
+
+#[test]
+fn the_command_outlasts_its_orders_when_the_quorum_comes_back() {
+    let place = Place::founded(3);
+    let ring = place.ring(3);
+    place.load(0, 100);
+    ring[1..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
+    let _newcomers = [3, 4].map(|node| place.node(node));
+    place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
+    let mut command = place.spawn(&format!("recover --data node0 --yes {}", place.at(3)), "recover");
+    place.until("it has an order", || place.status(0).is_some_and(|it| !it.recovering.is_empty()));
+    signal(ring[0].pid(), Signal::STOP);
+    ring[1..].iter().for_each(|node| signal(node.pid(), Signal::CONT));
+    place.settle(1..5);
+    std::thread::sleep(Duration::from_secs(10));
+    assert!(!place.read("recover.log").contains("Recovered"), "the paused agent has its order still");
+    signal(ring[0].pid(), Signal::CONT);
+    assert!(command.wait().success() && place.read("recover.log").contains("Recovered"));
+    assert_eq!(place.status(0).unwrap().recovering, []);
 }

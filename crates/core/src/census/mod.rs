@@ -10,11 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use rangemap::RangeInclusiveSet;
 
 use crate::rules::Votes;
+use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Id, Peer, RangePhase, RangeStatus, Span, Standing, Status, Vote, is_excused};
 
 pub struct Census<'a> {
     nodes: BTreeMap<Id, &'a Status>,
     epoch_max: u64,
+    clocks: Option<(u64, u64)>,
     /// They tile the ring.
     pub stretches: Vec<Stretch<'a>>,
 }
@@ -93,7 +95,7 @@ impl<'a> Census<'a> {
         }
         let stocks = nodes.values().map(|status| status.stock.epoch_max);
         let epoch_max = stocks.chain(stretches.iter().map(|stretch| stretch.epoch)).max().unwrap_or(0);
-        Census { nodes, epoch_max, stretches }
+        Census { clocks: plan::middle_clocks(&nodes), nodes, epoch_max, stretches }
     }
 
     pub fn with(&self, service: Service) -> impl Iterator<Item = &Stretch<'a>> {
@@ -180,6 +182,15 @@ impl<'a> Stretch<'a> {
 
     pub fn copies(&self) -> impl Iterator<Item = &Held<'a>> {
         self.members.iter().chain(&self.older)
+    }
+
+    /// The nodes that go by a roster from before its recovery, and have not heard of that.
+    pub fn split_off(&self) -> impl Iterator<Item = &'a Peer> {
+        let is_unaware = |copy: &&Held| {
+            is_a_recovery_ahead(self.epoch, copy.newest().0)
+                && !copy.is(|it| it.is_blank || it.is_half_recovered || it.sealed_into.is_some())
+        };
+        self.older.iter().filter(is_unaware).map(|copy| copy.node)
     }
 
     /// Whether some members have yet to find that they are no quorum. Until then they can't say what is at risk.

@@ -6,6 +6,15 @@ use super::{Census, Held, Stretch};
 use crate::rules::succession::may_write;
 use crate::types::{Features, Id, Intake, Peer, RecoveryPlan, Risk, Span, Status, kept};
 
+/// Each host counts once.
+pub(super) fn middle_clocks(nodes: &BTreeMap<Id, &Status>) -> Option<(u64, u64)> {
+    let by_host: BTreeMap<_, _> =
+        nodes.values().filter_map(|it| Some((&it.me.host, it.stock.wall_clock?))).collect();
+    let mut clocks = Vec::from_iter(by_host.into_values());
+    clocks.sort_unstable();
+    Some((clocks[clocks.len().checked_sub(1)? / 2], clocks[clocks.len() / 2]))
+}
+
 impl Stretch<'_> {
     fn has_full_member(&self) -> bool {
         self.members.iter().any(|member| member.is(|it| !it.is_hollow))
@@ -110,6 +119,7 @@ impl<'a> Census<'a> {
             epoch_max: self.epoch_max,
             members,
             full_members: full_members.map(|member| member.node.id()).collect(),
+            clocks: self.clocks,
             merges,
             runs: others.values().map(|(_, node)| node.boot).collect(),
             others: others.into_values().map(|(_, node)| node.contact).collect(),

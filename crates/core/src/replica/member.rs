@@ -9,6 +9,7 @@ use crate::replica::names::Names;
 use crate::replica::{aside, dropped, recovery};
 use crate::rules::descent::{Verdict, salt_of};
 use crate::rules::pedigrees::Account;
+use crate::rules::succession::is_a_recovery_ahead;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
     Absences, Ballot, Contact, Id, Pedigree, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick,
@@ -16,7 +17,7 @@ use crate::types::{
 };
 use crate::wire::{
     Accept, Class, Content, Contents, Leg, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,
-    SweepEcho, TickReport, ToEntry, ToMember, ToOwner, Unproven,
+    SweepEcho, TickReport, ToElection, ToEntry, ToMember, ToOwner, Unproven,
 };
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
@@ -72,9 +73,20 @@ pub(super) fn has_ended(env: &Env, span: Span, epoch: u64) -> bool {
     env.disk.history.shows_ended(env.disk.slots.fence_max(span), epoch)
 }
 
+/// Takes the vote of a node that goes by that epoch, wherever a fence shows a recovery since.
+pub(super) fn tell_of_recovery(env: &mut Env, to: &Contact, span: Span, epoch: u64) {
+    for (span, slot) in env.disk.slots.parts(span) {
+        if let Some(Slot::Fence(fence)) = slot
+            && env.disk.history.shows_recovered(fence, epoch)
+        {
+            env.cx.send(to, ToElection::Recovered { span, fence });
+        }
+    }
+}
+
 fn refuse(env: &mut Env, from: &Contact, span: Span, ballot: Ballot, reason: Refusal) {
     if matches!(reason, Refusal::Fenced(_)) && has_ended(env, span, ballot.epoch) {
-        return;
+        return tell_of_recovery(env, from, span, ballot.epoch);
     }
     env.send_synced(env.disk.slots_barrier(), from, ToOwner::Refused { span, epoch: ballot.epoch, reason });
 }
@@ -467,8 +479,21 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
     recovery::parts_open_to(env, span, roster).into_iter().for_each(|part| take_in(env, part, roster));
 }
 
+/// A recovery's roster doesn't know the members that it did without, so the first of them to hear of it tells the rest.
+fn tell_fellows(env: &mut Env, span: Span, old: &Holding, new: &Roster) {
+    if is_a_recovery_ahead(new.epoch, old.newest_roster().epoch) {
+        for seat in &old.newest_roster().seats {
+            if !env.cx.is_me(seat) && new.seat_of(seat.id()).is_none() {
+                let fellow = env.latest_contact(seat);
+                env.cx.send(&fellow, ToMember::Installed { span, roster: new.clone() });
+            }
+        }
+    }
+}
+
 fn take_in(env: &mut Env, span: Span, roster: &Roster) {
     if roster.seat_of(env.cx.me.id()).is_none() {
+        env.disk.slots.pieces(span).iter().for_each(|(part, old)| tell_fellows(env, *part, old, roster));
         return env.disk.slots.update(span, |holding| holding.supersede(roster));
     }
     for (part, slot) in env.disk.slots.parts(span) {
@@ -519,8 +544,9 @@ fn is_suspect(env: &Env, old: &Holding, new: &Roster) -> bool {
 /// doubt, may lack writes that only this node has, so the records are first set aside, a batch's worth at a time.
 /// The rest stays as it was, and its roster is sent again.
 fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state: bool) -> Option<Span> {
+    tell_fellows(env, span, old, new);
     let took_part =
-        old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.recovered_at == new.recovered_at);
+        old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.has_same_recoveries(new, span));
     if took_part && !is_suspect(env, old, new) {
         return Some(span);
     }

@@ -296,7 +296,7 @@ impl Replica {
     }
 
     pub fn take_stock(&mut self, cx: &mut Context, ring: &mut Overlay) -> Stock {
-        ranges::take_stock(&self.holdings.env(cx, ring))
+        ranges::take_stock(&self.holdings.env(cx, ring), &self.recovery)
     }
 
     /// The slots, claims and misgivings, for a person who is debugging.

@@ -5,7 +5,7 @@ use rangemap::RangeInclusiveSet;
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::replica::recovery::is_under_way;
+use crate::replica::recovery::{Recovery, is_under_way};
 use crate::rules::recovery::may_have_written;
 use crate::types::{Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock};
 
@@ -107,7 +107,7 @@ fn absences(env: &Env, span: Span) -> Vec<(Span, u64)> {
 }
 
 /// Call it after [`report`], which cuts the digest index where the ranges end.
-pub(crate) fn take_stock(env: &Env) -> Stock {
+pub(crate) fn take_stock(env: &Env, recovery: &Recovery) -> Stock {
     let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
     let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
     let unslotted =
@@ -119,6 +119,8 @@ pub(crate) fn take_stock(env: &Env) -> Stock {
             .map(|draft| draft.motion.roster.epoch)
             .fold(env.disk.slots.epoch_max(Span::ALL), u64::max),
         recovering: env.disk.drafts.all.iter().filter(|it| is_under_way(env, it)).map(|it| it.span).collect(),
+        ordered: recovery.ordered(),
+        wall_clock: Some(env.cx.mark().0 / 1_000_000),
         loose,
         salvaged: unslotted.clone().flat_map(|part| env.disk.stretches(part)).collect(),
         salvaged_absences: unslotted.flat_map(|part| absences(env, part)).collect(),

@@ -235,7 +235,7 @@ impl Holding {
     /// an epoch with each start, until it outranked the ring.
     pub fn resume_alone(&mut self, me: &Peer) {
         if self.awaits_the_ring() && kept("a-lone-node-gains-no-epochs") {
-            self.roster = Roster::new(RosterInfo { seats: vec![me.clone()], ..*self.roster });
+            self.roster = Roster::new(RosterInfo { seats: vec![me.clone()], ..(*self.roster).clone() });
         }
         self.note_ring_heard(false);
     }

@@ -14,6 +14,7 @@ pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
 const LEAPS_BEGAN: u64 = 1_767_225_600;
 /// A clock that is wrong by decades must leave room for later epochs.
 const LEAPS_MAX: u64 = 1 << 30;
+const CLOCK_GAP_MAX: Duration = Duration::from_secs(60);
 
 /// When a recovery was ordered, by its operator's clock, or later.
 pub(crate) fn time_of_recovery(recovered_at: u64) -> Tick {
@@ -64,6 +65,9 @@ pub struct RecoveryPlan {
     /// The members that have every record. One that loses its disk is soon a member again, but not of these.
     #[cbor(n(9), default, skip_if = "Vec::is_empty")]
     pub full_members: Vec<Id>,
+    /// The middle two of the hosts' wall clocks, in seconds since 1970. Release 0.4.0 tells none.
+    #[n(10)]
+    pub clocks: Option<(u64, u64)>,
 }
 
 /// What the ring's authority signs.
@@ -113,6 +117,13 @@ pub struct Doubts {
 impl RecoveryOrder {
     /// It leaves room below the highest epoch that a roster may have.
     pub(crate) const EPOCH_MAX: u64 = 3 << 61;
+    /// From when its agent was seen, until the first roll call must have ended. A span that nobody held may have come
+    /// back since, and left no trace there.
+    pub(crate) const LIFE: Duration = Duration::from_secs(90);
+    /// How long a node stands still with no word from the agent, unless it has pledged. After that it seals nothing.
+    pub(crate) const LEASE: Duration = Duration::from_secs(10);
+    /// An agent that has not run for so long acts on no order. A hold may take one lease to come, and lasts another.
+    pub const SILENCE_MAX: Duration = Self::LIFE.saturating_add(Self::LEASE.saturating_mul(2));
 }
 
 impl RecoveryPlan {
@@ -138,10 +149,19 @@ impl RecoveryPlan {
         plan
     }
 
+    /// The time by the middle one of the hosts' clocks and the operator's. Or else how far the operator's is from it:
+    /// either may be the wrong one.
+    pub fn date(&self, operators: Duration, walk_time: Duration) -> Result<Duration, Duration> {
+        let Some((low, high)) = self.clocks else { return Ok(operators) };
+        let middle = operators.max(Duration::from_secs(low)).min(Duration::from_secs(high));
+        let gap = middle.abs_diff(operators);
+        if gap <= CLOCK_GAP_MAX.saturating_add(walk_time) { Ok(middle) } else { Err(gap) }
+    }
+
     /// The order to carry this plan out, unless it is worse than the one that the operator agreed to, or the span has
     /// been recovered since.
     ///
-    /// Two recoveries may share no node, so only the operator's clock can tell which is the later.
+    /// Two recoveries may share no node, so only a [date](Self::date) can tell which is the later.
     pub fn order(&self, span: Span, agreed: &RecoveryPlan, since_1970: Duration) -> Option<RecoveryOrder> {
         let plan = self.with_others_of(agreed);
         let is_agreed = self.risk <= agreed.risk

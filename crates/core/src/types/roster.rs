@@ -5,9 +5,10 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use minicbor::{Decode, Encode};
+use rangemap::RangeInclusiveMap;
 
 use crate::types::codec::{self, Shared};
-use crate::types::{Boot, Features, Id, Peer, PeerInfo, TickBounds, kept};
+use crate::types::{Boot, Features, Id, Peer, PeerInfo, Span, TickBounds, kept};
 
 /// The nodes that hold a span during one epoch.
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
@@ -36,6 +37,29 @@ pub struct RosterInfo {
     /// What the epoch starts with, once the range keeps trails. Set it by [`RosterInfo::with_ticks`].
     #[n(7)]
     pub ticks: Option<TickBounds>,
+    #[cbor(n(8), default, skip_if = "Spared::is_empty")]
+    pub spared: Spared,
+}
+
+/// The spans that have a roster's `recovered_at` only through a merge, each with its own latest recovery.
+#[derive(Clone, Default, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Spared(#[n(0)] Vec<(Span, u64)>);
+
+/// Any more count as recovered, which only sets more records aside.
+const SPARED_MAX: usize = 4;
+
+/// Earlier releases pass a roster on without it, and that is still the same roster.
+impl PartialEq for Spared {
+    fn eq(&self, _: &Spared) -> bool {
+        true
+    }
+}
+
+impl Spared {
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 pub type Roster = Shared<RosterInfo>;
@@ -58,6 +82,7 @@ impl RosterInfo {
             serving: true,
             recovered_at: 0,
             ticks: None,
+            spared: Spared::default(),
         }
     }
 
@@ -111,6 +136,25 @@ impl RosterInfo {
     /// Whether a recovery drew it up.
     pub fn is_recovery(&self) -> bool {
         self.recovered_at == self.epoch
+    }
+
+    /// The latest recovery that each part of a span has itself been through.
+    fn recoveries(&self, span: Span) -> RangeInclusiveMap<Id, u64> {
+        let spared = self.spared.0.iter().filter_map(|(part, at)| Some((span.overlap(*part)?.range(), *at)));
+        [(span.range(), self.recovered_at)].into_iter().chain(spared).collect()
+    }
+
+    /// For the roster that two claims merge into.
+    pub fn descending_from(self, parents: [(Span, &RosterInfo); 2]) -> RosterInfo {
+        let recovered_at = parents[0].1.recovered_at.max(parents[1].1.recovered_at);
+        let all = RangeInclusiveMap::from_iter(parents.iter().flat_map(|(span, it)| it.recoveries(*span)));
+        let spared = all.iter().filter(|(_, at)| **at < recovered_at).map(|(part, at)| (part.into(), *at));
+        RosterInfo { recovered_at, spared: Spared(spared.take(SPARED_MAX).collect()), ..self }
+    }
+
+    /// Whether no recovery of that span lies between the two.
+    pub fn has_same_recoveries(&self, other: &RosterInfo, span: Span) -> bool {
+        self.recovered_at == other.recovered_at || self.recoveries(span) == other.recoveries(span)
     }
 
     pub fn seat_of(&self, id: Id) -> Option<u8> {

@@ -80,6 +80,12 @@ pub struct Stock {
     /// The spans in which salvage has shown which keys were absent, and the latest epoch of that.
     #[cbor(n(6), default)]
     pub salvaged_absences: Vec<(Span, u64)>,
+    /// The spans for which it is carrying out an order.
+    #[cbor(n(7), default, skip_if = "Vec::is_empty")]
+    pub ordered: Vec<Span>,
+    /// In seconds since 1970.
+    #[n(8)]
+    pub wall_clock: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -59,9 +59,11 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
         // Its engine passes over what it can't read, and doesn't say.
         return OldStore::salvage(&damaged, new).map(|()| false);
     }
-    let (folder, mut rows) = (DiskFolder::lock(&damaged)?, 0);
+    let (folder, mut rows, mut has_set_aside) = (DiskFolder::lock(&damaged)?, 0, false);
+    let turn = Row::of_set_aside_turn();
     let salvaged = ringkeep_store::salvage(&folder, |key, value| {
         rows += 1;
+        has_set_aside |= key.kind() == Table::SetAside as u8 || key == Key::new(turn.table as u8, turn.id.0);
         match Table::SALVAGED.into_iter().find(|(from, _)| *from as u8 == key.kind()) {
             // A tombstone that was swept still tells when its key was absent.
             Some((Table::Tombstones, _)) if value.is_none() => Ok(()),
@@ -79,7 +81,13 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     }
     let (row, value) = Row::of_unharmed(|table| salvaged.unharmed(table as u8));
     new.add(Key::new(row.table as u8, row.id.0), Some(&value))?;
-    Ok(failed_reads == 0)
+    let lacks_set_aside = has_set_aside && salvaged.unharmed(Table::SetAside as u8).ne([0..=u128::MAX]);
+    if lacks_set_aside {
+        tracing::warn!(
+            "the damage may have hit set-aside records, which have no replicas; tell the ring's operator"
+        );
+    }
+    Ok(failed_reads == 0 && !lacks_set_aside)
 }
 
 pub(super) fn note_read_whole(data: &Path) -> io::Result<()> {

@@ -353,3 +353,20 @@ fn salvage_keeps_digests_and_tombstones_apart_and_swept_tombstones_too() {
         assert_eq!(read(&store, table), rows(table, 0..count));
     }
 }
+
+#[test]
+fn a_damaged_store_stays_if_the_damage_may_have_hit_set_aside_records() {
+    for (records, set_aside_records, stays) in [(10, 5000, true), (5000, 10, false)] {
+        let folder = tempdir().unwrap();
+        let data = folder.path();
+        let mut store = open(data, None, false).unwrap();
+        commit(&mut store.writer, &rows(Table::Records, 0..records)).unwrap();
+        commit(&mut store.writer, &rows(Table::SetAside, 0..set_aside_records)).unwrap();
+        store.keeper.flush().unwrap();
+        drop(store);
+        flip(&file_ending(data, "table"), 500_000);
+        set_aside(data).unwrap();
+        read_all(data);
+        assert_eq!(discard_salvaged(data).unwrap() == [data.join(DAMAGED)], stays);
+    }
+}

@@ -1,9 +1,11 @@
 //! A recovery does what the operator was shown, once.
 
+use std::time::Duration;
+
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::wire::ToRecovery;
 use ringkeep_core::{
-    Failure, Features, Id, Intake, RangePhase, Risk, Span, Table, Version, decode_set_aside,
+    Failure, Features, Id, Intake, RangePhase, RecoveryOrder, Risk, Span, Table, Version, decode_set_aside,
 };
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, World, is};
 
@@ -380,4 +382,75 @@ fn a_range_whose_members_of_an_earlier_release_return_after_the_order_is_left_al
     }
     ring.world.screen(1..4, is!(Recovery(_)));
     return_after_the_order(&mut ring, &range)
+}
+
+#[test]
+fn an_order_whose_agent_sleeps_through_its_life_does_nothing() -> Checked {
+    let (mut ring, range) = Range::filled(3, 7)?;
+    (1..4).for_each(|m| ring.world.crash(m));
+    ring.run_for(10 * SECOND)?;
+    let orders = ring.draft_orders(0, &[range.span])?;
+    assert_eq!(ring.give_orders(0, &orders)?, 1);
+    assert_eq!(ring.world.machines[4].status().unwrap().stock.ordered, [range.span]);
+    ring.world.pause(4);
+    ring.run_for(RecoveryOrder::SILENCE_MAX.as_secs() * SECOND)?;
+    ring.world.resume(4);
+    ring.run_for(30 * SECOND)?;
+    assert_eq!(range.service(&mut ring)?, Service::Lost);
+    Ok(())
+}
+
+#[test]
+fn an_order_is_dated_by_the_hosts_and_not_at_all_if_the_operator_is_far_from_them() -> Checked {
+    let (mut ring, range) = Range::filled(3, 7)?;
+    ring.run_for(100 * SECOND)?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    let plan = ring.draft_orders(0, &[range.span])?.remove(0).plan;
+    let now = ring.world.machines[0].status().unwrap().stock.wall_clock.unwrap();
+    let date = |own| plan.date(Duration::from_secs(own), Duration::ZERO).ok().map(|it| it.as_secs());
+    assert_eq!([now - 100, now + 100].map(date), [None; 2]);
+    assert!((now - 15..=now + 1).contains(&date(now + 40).unwrap()));
+    Ok(())
+}
+
+/// Full members are asked to take no seat, so only the range's successor is told of the recovery.
+#[test]
+fn word_of_a_recovery_reaches_old_members_that_return_after_their_owner() -> Checked {
+    let (mut ring, mut range) = Range::filled(3, 6)?;
+    (1..4).for_each(|m| ring.world.set_intake(m, Intake::Full));
+    ring.run_for(3 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, range.span)?);
+    range.write(&mut ring)?;
+    let statuses = Vec::from_iter(ring.world.machines.iter_mut().filter_map(|it| it.status()));
+    let split_off = Census::take(&statuses).stretches.iter().map(|it| it.split_off().count()).max();
+    assert_eq!(split_off, Some(3));
+    // Whatever the old owner tells them as it retires is lost.
+    ring.world.screen([2, 3], is!(Member(Installed { .. })));
+    ring.world.cuts.clear();
+    ring.wait(|ring| ring.range_at(1, &range.keys[0]).is_none())?;
+    ring.world.lift_snares();
+    ring.run_for(30 * SECOND)?;
+    for m in [2, 3] {
+        assert_eq!(ring.version(m, &range.keys[0])?, range.versions[0]);
+        assert_eq!(ring.range_at(m, &range.keys[0]), None);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_range_that_only_merged_with_a_recovered_one_is_not_set_aside() -> Checked {
+    let (mut ring, range) = Range::filled(3, 8)?;
+    let next = Span::new(range.span.last.next(), ring.world.machines[4].id());
+    (3..5).for_each(|m| ring.world.destroy(m));
+    assert!(ring.recover(0, next)?);
+    ring.settle()?;
+    ring.world.crash(1);
+    ring.wait(|ring| ring.range_at(2, &range.keys[0]).is_some_and(|it| it.epoch > 1 << 32))?;
+    ring.world.start(1);
+    ring.settle()?;
+    assert!(!ring.world.machines[1].status().unwrap().has_set_aside);
+    range.assert_whole(&mut ring)
 }

@@ -15,7 +15,6 @@ use self::misgiving::{Misgiving, patience};
 use crate::replica::env::Env;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
 use crate::replica::{member, recovery};
-use crate::rules::Slot;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{
     Contact, Id, Mark, Neighbourhood, Peer, Roster, Sender, Span, Stall, Time, kept, ms, secs,
@@ -196,13 +195,7 @@ impl Election {
                         );
                     }
                 }
-                for (span, slot) in env.disk.slots.parts(route.span) {
-                    if let Some(Slot::Fence(fence)) = slot
-                        && env.disk.history.shows_recovered(fence, route.roster.epoch)
-                    {
-                        env.cx.send(&from.contact, ToElection::Recovered { span, fence });
-                    }
-                }
+                member::tell_of_recovery(env, &from.contact, route.span, route.roster.epoch);
                 owner.handle_announcement(env, &from.contact, route.span, held_epoch);
             }
             ToElection::Recovered { span, fence } => env.disk.slots.update(span, |holding| {

@@ -11,11 +11,9 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::rules::recovery::Motion;
-use crate::types::{Contact, Doubts, Id, RecoveryOrder, Sender, Span, Time, kept, ms, secs};
+use crate::types::{Contact, Doubts, Id, RecoveryOrder, Sender, Span, Time, kept, ms};
 use crate::wire::{Done, Errand, Hold, Read, Report, ToMember, ToRecovery};
 
-/// From when this node was seen. A span that nobody held may have come back since, and left no trace here.
-const ORDER_LIFE: Duration = secs(90);
 const CALL_INTERVAL: Duration = ms(250);
 /// Calls are counted, not timed, so that a pause can't pass for a roll call.
 const FIRST_CALLS: u32 = 12;
@@ -49,10 +47,15 @@ enum Stage {
     Sealed,
 }
 
-pub(super) fn may_begin(env: &Env, order: &RecoveryOrder) -> bool {
+fn is_live(env: &Env, order: &RecoveryOrder) -> bool {
     let (boot, seen_at) = order.plan.seen;
     boot == env.cx.me.boot
-        && (env.cx.pace.real_now() - RealTime::from_micros(seen_at) < ORDER_LIFE || !kept("an-order-expires"))
+        && (env.cx.pace.real_now() - RealTime::from_micros(seen_at) < RecoveryOrder::LIFE
+            || !kept("an-order-expires"))
+}
+
+pub(super) fn may_begin(env: &Env, order: &RecoveryOrder) -> bool {
+    is_live(env, order)
         && order.plan.epoch < order.epoch_min
         && order.epoch_min < RecoveryOrder::EPOCH_MAX
         && env.archive.lineage().is_some()
@@ -140,7 +143,7 @@ impl Agent {
     fn must_give_up(&self, env: &Env) -> bool {
         let is_stalled = match &self.stage {
             _ if self.has_mute_member => return true,
-            Stage::FirstCall => return false,
+            Stage::FirstCall => return !is_live(env, &self.order),
             Stage::Merging(merge) => merge.is_stalled(),
             _ => self.calls * CALL_INTERVAL > LEASE,
         };

@@ -26,7 +26,7 @@ use self::question::Question;
 use crate::replica::disk::Disk;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Doubts, RecoveryOrder, Sender};
+use crate::types::{Doubts, RecoveryOrder, Sender, Span};
 use crate::wire::{Report, ToRecovery};
 
 #[derive(Default)]
@@ -49,6 +49,10 @@ impl Recovery {
             self.stir();
         }
         is_taken
+    }
+
+    pub fn ordered(&self) -> Vec<Span> {
+        self.agents.iter().map(Agent::span).collect()
     }
 
     pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToRecovery) {

@@ -12,11 +12,10 @@ use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::rules::{Cell, Holding, Slot};
-use crate::types::{Contact, Id, Intake, Span, Stamp, Summary, codec, kept, secs};
+use crate::types::{Contact, Id, Intake, RecoveryOrder, Span, Stamp, Summary, codec, kept};
 use crate::wire::{Done, Errand, Hold, Presence, ToRecovery};
 
-/// How long a node stands still with no word from the agent, unless it has pledged. After that it seals nothing.
-pub(super) const LEASE: Duration = secs(10);
+pub(super) const LEASE: Duration = RecoveryOrder::LEASE;
 /// A span with more has only its summary sent.
 const LISTED_BUCKETS_MAX: u64 = 2;
 const SHORTFALLS_MAX: usize = 4;

@@ -11,7 +11,7 @@ use crate::replica::disk::rows::Rows;
 use crate::replica::disk::{Disk, Drafts, Meta, Stored};
 use crate::rules::Slot;
 use crate::rules::recovery::shortfall::Shortfall;
-use crate::types::{Id, Span, Stamp, Table, Unharmed, kept};
+use crate::types::{Id, Row, Span, Stamp, Table, Unharmed, kept};
 
 /// Removes a table's rows, and returns them.
 fn drain<T: for<'a> Decode<'a, ()>>(rows: &mut Rows, table: Table) -> BTreeMap<Id, T> {
@@ -46,6 +46,13 @@ fn spared_stamps(rows: &mut Rows, buckets: &mut BTreeMap<Id, BucketRow>) -> Vec<
         records.overlapping(span.range()).filter_map(move |part| Some((span.overlap(part.into())?, stamp)))
     };
     stamps.into_iter().flat_map(spared).collect()
+}
+
+impl Row {
+    /// It shows that a store has set records aside, even if damage has taken them all.
+    pub fn of_set_aside_turn() -> Row {
+        Row { table: Table::Meta, id: Meta::SetAsideTurn.row() }
+    }
 }
 
 impl AsOf {

@@ -4,7 +4,7 @@ use super::Claim;
 use super::catch_up::state::CatchUp;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Ballot, Id, Roster, RosterInfo, Span, TickBounds, Time};
+use crate::types::{Ballot, Id, Roster, Span, TickBounds, Time};
 
 impl Owner {
     /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
@@ -35,8 +35,8 @@ impl Owner {
         } else {
             let later = if left.roster.epoch > right.roster.epoch { &*left } else { &*right };
             let seats = later.followers.iter().map(|follower| follower.peer.clone()).collect();
-            let recovered_at = left.roster.recovered_at.max(right.roster.recovered_at);
-            let next = RosterInfo { recovered_at, ..later.draw_up(env, seats) };
+            let parents = [(left.span, &*left.roster), (right.span, &*right.roster)];
+            let next = later.draw_up(env, seats).descending_from(parents);
             let ticks = [next.ticks, left.ticks_for_seal(), right.ticks_for_seal()];
             let next = Roster::new(next.with_ticks(ticks.into_iter().flatten().reduce(TickBounds::across)));
             left.seal_into(env, next.clone());

@@ -45,6 +45,7 @@ impl Claim {
             nonce: env.cx.rng.u64(..),
             lead: seats.iter().position(|seat| env.cx.is_me(seat)).expect("an owner keeps its seat") as u8,
             seats,
+            spared: self.roster.spared.clone(),
             ..*self.roster
         };
         let is_tentative = self.may_regret(env, &next);

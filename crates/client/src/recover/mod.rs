@@ -1,8 +1,11 @@
 //! `recover`: the operator's way out when ranges have lost their quorum for good.
 
+mod outstanding;
+
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -12,6 +15,7 @@ use ringkeep_json::{Blob, Bounds, Check, Doubts, LostRange, Recover, RingId};
 use ringkeep_net::Authority;
 use serde_json::json;
 
+use self::outstanding::Outstanding;
 use crate::Exit;
 use crate::check::{describe_lost, is_intact, walk};
 use crate::http::{Client, Request};
@@ -105,7 +109,9 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         .filter(is_wanted)
         .filter(|range| range.outdated.is_empty() && can_be_seated(&check, range))
     {
-        tasks.push(Task { range, agreed: plan_of(range)?, is_over: false });
+        let agreed = plan_of(range)?;
+        date(&agreed, &check)?;
+        tasks.push(Task { range, agreed, is_over: false });
     }
     if !tasks.is_empty() {
         warning(&tasks).iter().for_each(|line| note(line));
@@ -115,7 +121,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         if tasks.iter().any(|task| task.agreed.members.is_empty()) {
             tokio::time::sleep(SECOND_LOOK.saturating_sub(seen_at.elapsed())).await;
         }
-        (check, doubts) = carry_out(&client, &authority, &mut tasks, doubtful).await?;
+        let mut outstanding = Outstanding::default();
+        let result = carry_out(&client, &authority, &mut tasks, doubtful, &mut outstanding).await;
+        // An error ends no order that was given before it.
+        outstanding.await_end(&client).await;
+        (check, doubts) = result?;
     }
 
     let is_of_concern = |bounds| args.range.is_empty() || listed.iter().any(|it| overlaps(it, bounds));
@@ -178,6 +188,19 @@ fn plan_of(range: &LostRange) -> anyhow::Result<RecoveryPlan> {
     codec::decode(&plan.0).context("the node's plan can't be read")
 }
 
+/// The time for an order, since 1970, just after that walk.
+fn date(plan: &RecoveryPlan, check: &Check) -> anyhow::Result<Duration> {
+    let (own, walk_time) =
+        (UNIX_EPOCH.elapsed().unwrap_or_default(), Duration::from_millis(check.elapsed_ms));
+    plan.date(own, walk_time).map_err(|gap| {
+        anyhow::anyhow!(
+            "this machine's clock is {} s from that of most of the ring's hosts. Of two recoveries the later must \
+             win, so set the wrong clocks right, and run this again",
+            gap.as_secs()
+        )
+    })
+}
+
 async fn walk_until_explained(client: &Client) -> anyhow::Result<Check> {
     let began = Instant::now();
     loop {
@@ -222,17 +245,19 @@ fn confirm() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Walks the ring and gives orders, until every range serves or nothing has moved for a while. Returns the last walk,
-/// and the keys in doubt for which spans were left alone.
+/// Walks the ring and gives orders, until every range serves or nothing has moved for a while, and no order
+/// can still act. Returns the last walk, and the keys in doubt for which spans were left alone.
 async fn carry_out(
     client: &Client,
     authority: &Authority,
     tasks: &mut [Task<'_>],
     doubtful: Option<Doubtful>,
+    outstanding: &mut Outstanding,
 ) -> anyhow::Result<(Check, Doubts)> {
     let (mut doubts, mut left_alone) = (Doubts::default(), Vec::<Span>::new());
     let mut progress = Progress::spinner();
     let (began, mut moved_at) = (Instant::now(), Instant::now());
+    let mut is_ending = false;
     loop {
         let check = match walk(client).await {
             Err(error) if error.is_passing() && moved_at.elapsed() < PATIENCE => {
@@ -266,10 +291,17 @@ async fn carry_out(
             }
         }
         if left == 0 || moved_at.elapsed() > PATIENCE || began.elapsed() > RECOVERY_TIME_MAX {
-            return Ok((check, doubts));
+            if std::mem::replace(&mut is_ending, true) {
+                return Ok((check, doubts));
+            }
+            progress.update(None, "waiting until no order can act".to_owned());
+            outstanding.await_end(client).await;
+            // Only a walk that begins now shows what came of them.
+            continue;
         }
+        is_ending = false;
         progress.update(None, format!("recovering {}", count(left, "range")));
-        for (span, found) in give(client, authority, orders).await? {
+        for (span, found) in give(client, authority, orders, outstanding).await? {
             left_alone.push(span);
             doubts.count = doubts.count.saturating_add(found.count);
             doubts.deleted = doubts.deleted.saturating_add(found.deleted);
@@ -285,14 +317,19 @@ async fn give(
     client: &Client,
     authority: &Authority,
     orders: Vec<RecoveryOrder>,
+    outstanding: &mut Outstanding,
 ) -> anyhow::Result<Vec<(Span, Doubts)>> {
     let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
+    let outstanding = Mutex::new(outstanding);
     let give = async |mut order: RecoveryOrder| {
         let (first, last, mut keys) = (RingId(order.span.first), RingId(order.span.last), Vec::new());
         loop {
             let signed = Blob(authority.sign_order(Boot(boot), &codec::encode(&order)).into());
             let body = Recover { first, last, intact: order.is_intact, order: signed };
-            let page: Doubts = match client.send(&Request::post("/v1/recover", &body)).await {
+            let reply = client.send(&Request::post("/v1/recover", &body)).await;
+            let is_answered = !reply.as_ref().is_err_and(|error| error.is_passing());
+            outstanding.lock().unwrap_or_else(PoisonError::into_inner).note(&order, is_answered);
+            let page: Doubts = match reply {
                 Err(error) if !error.is_passing() && !error.has_code("range_changed") => {
                     return Err(error).with_context(|| format!("can't recover {}", words::arc(first, last)));
                 }
