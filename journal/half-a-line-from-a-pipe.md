@@ -13,12 +13,8 @@ The finder's script then passed 300 of 300 for each command.
 **The first fix spared `import`,** on the ground that the next import mends half a value. An independent test of it showed two ways in which that is false. `--if-absent` keeps the half value.
 And with the key in the last column, `t/150` cut to `t/15` overwrites a record that the file never names. The line is now bad in both.
 
-**Open.** An independent test of that second fix showed that it compares text, and not columns. So it leaves out a whole row such as `7,Jane Eyre,1847`, with exit 4, and misses a cut key that ends in U+3000.
-It should ask whether the key is the last column; there was no time. `known_issue_a_piped_last_row_*` shows the first.
+That still let half a value through, so the line is now [bad for every import](half-a-value-from-a-pipe.md).
 
-**Not chosen.** Calling the line bad for every `import`. Many sound files have no last line end, and are piped in by `curl` or `cat`. No byte tells them from a writer that died alone,
-so a plain `import` still stores that writer's half value. The writer's own exit code shows the failure, and the next import mends the value.
-
-**Cost.** A piped command takes 250 ms longer. `printf key | ringkeep delete --from -` now needs a line end, and so does a piped table that ends in a key.
+**Cost.** A piped command takes 250 ms longer. `printf key | ringkeep delete --from -` now needs a line end, and so does a piped table.
 
 **Tests.** `crates/cli/tests/client/pipes.rs`. Each of the others fails without its fix.

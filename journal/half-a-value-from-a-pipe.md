@@ -6,8 +6,8 @@
 
 **Cause.** An unended line was bad only if its text ended like its key.
 
-**Fix.** It is bad if the key is the last column. Otherwise it is named, and stored only under a missing key.
+**Fix.** Such a line is bad, unless it is JSON. A first fix still stored it under a missing key, which left half a value with exit 0.
 
-**Cost.** A whole unended line replaces nothing. A missing key can still get half a value.
+**Cost.** A sound table with no last line end loses its last row if it is piped, with exit 4. It must be saved first, or piped through `awk 1`.
 
 **Test.** `crates/cli/tests/client/pipes.rs`.

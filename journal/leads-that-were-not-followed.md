@@ -12,5 +12,4 @@ Five more were [tried at the end](leads-that-were-tried.md).
 | A second Enter as one signs in to the status page starts a second loop of refreshes. Its two figures for a nearly full disk disagree, and its check doesn't say what to do. | The page's code for these has not changed. |
 | `revoke` listed nodes that never existed, in a ring with joiners of 0.2.0. `invite` with a retired key exits 0. `leave` on a node that is shut out says to add hosts. | Seen once each by independent tests of the commands. |
 | At R = 7, beside leaves, a few puts ended unknown after 1.5 s though their owner lived. | Three of 65 recorded runs on a crowded machine. A script aimed at it showed none. It may be [a slow owner](a-slow-owner-drops-a-long-write.md). |
-| A disk that is cloned during an export has the newest token, and not those changes, so it may free their base. | Only read. |
 | `authority retire` waits 5 s for notices to spread, and took 3.1 s among 30 nodes on lossy lines. | A much larger ring may always need `--now`. |

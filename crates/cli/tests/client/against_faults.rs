@@ -107,6 +107,14 @@ fn an_import_that_a_release_began_is_resumed() {
     let (node, shell) = StandIn::start();
     shell.run_with_input("import", "key,value\na,1\nb,2\n").exits(0);
     shell.write("mark", SAVED);
+    // That run may have been killed after it stored `c`, which was then deleted.
+    shell
+        .run_with_input("import --checkpoint mark", "key,value\na,1\nb,2\nc,3\n")
+        .exits(4)
+        .says("line 4 is left out");
+    assert_eq!(node.value("c"), "");
+    // As 0.3.0 and 0.4.0 write it when they stop with every write answered.
+    shell.write("mark", SAVED.replace(r#""at":"#, r#""doubt":{"secs":0,"nanos":0},"at":"#));
     shell.run_with_input("import --checkpoint mark", "key,value\na,1\nb,2\nc,3\n").exits(0);
     assert_eq!(node.value("c"), "3");
     assert_eq!(node.world().puts, 3);

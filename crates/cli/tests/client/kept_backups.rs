@@ -113,6 +113,25 @@ fn an_earlier_clone_of_a_disk_does_not_answer_for_it() {
 }
 
 #[test]
+fn a_clone_from_during_an_export_does_not_answer_for_its_disk() {
+    let (node, shell) = with_backup(10);
+    let names = || fs::read_dir(shell.path("usb")).unwrap().map(|file| file.unwrap().file_name());
+    ["usb", "clone"].iter().for_each(|folder| fs::create_dir(shell.path(folder)).unwrap());
+    let pages = node.world().pages;
+    node.world().lost_from = Some(ringkeep_core::Id::MIN);
+    let mut export = shell.spawn("export --out usb/monday --since full");
+    crate::shell::wait_until("it lists", || node.world().pages > pages);
+    for token in names().filter(|name| name.to_string_lossy().starts_with(".ringkeep")) {
+        fs::write(shell.path("clone").join(token), "").unwrap();
+    }
+    node.world().lost_from = None;
+    assert!(export.wait(std::time::Duration::from_secs(90)).unwrap().success());
+    fs::rename(shell.path("usb"), shell.path("first")).unwrap();
+    fs::rename(shell.path("clone"), shell.path("usb")).unwrap();
+    shell.run("export --out full").exits(2).says("not mounted");
+}
+
+#[test]
 fn another_disk_does_not_answer_for_one_that_a_release_listed() {
     let (_node, shell, _) = unmarked();
     shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());

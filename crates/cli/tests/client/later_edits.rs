@@ -181,3 +181,35 @@ fn every_change_to_a_checkpoint_is_synced_with_its_folder() {
         Vec::from_iter(changes.map(|(_, next)| next.starts_with("fsync") && next.contains("/state>")));
     assert!(synced.len() > 2 && !synced.contains(&false), "{calls}");
 }
+
+#[test]
+fn an_undo_file_of_a_ring_with_no_feed_brings_records_back_only_if_told_to() {
+    let (node, shell) = StandIn::start();
+    node.world().has_no_feed = true;
+    undo_a_delete(&node, &shell).exits(4).says("pass --if-absent");
+    assert!(node.world().records.is_empty());
+    shell.run_with_input("import --if-absent", shell.run("diff all --undo").bytes()).exits(0);
+    assert_eq!(node.world().records.len(), 1);
+}
+
+#[test]
+fn a_lost_terminal_leaves_no_line_in_doubt_and_does_not_stop_nohup() {
+    for (disposition, code) in [("--default-signal=HUP", 130), ("--ignore-signal=HUP", 3)] {
+        let (node, shell) = StandIn::start();
+        shell.run_with_input("import", lines(&[("k1", "old")])).exits(0);
+        shell.write("in", records("k", 2));
+        node.world().refuse_put = Some(|_, put| (put.key.0 == "k1").then_some(503));
+        let mut command = std::process::Command::new("env");
+        command.args([disposition, env!("CARGO_BIN_EXE_ringkeep"), "import", "in", "--node", &shell.node]);
+        command
+            .args(["--checkpoint", "mark", "--retry-for", "10"])
+            .current_dir(shell.path(""))
+            .env("HOME", shell.path(""));
+        let mut import = ringkeep_load::ring::Process::spawn(command).unwrap();
+        wait_until("it has begun", || !node.value("k0").is_empty());
+        import.signal(rustix::process::Signal::HUP);
+        assert_eq!(import.wait(std::time::Duration::from_secs(60)).unwrap().code(), Some(code));
+        node.world().refuse_put = None;
+        shell.run("import in --checkpoint mark").exits(0).says("Carrying on");
+    }
+}

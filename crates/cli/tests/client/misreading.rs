@@ -41,6 +41,8 @@ fn a_table_whose_header_is_in_doubt_is_refused() {
     for (input, cause) in [
         ("Sorted by:,ID\nid,into\n1,3\n", "lines 1 and 2 could each be the header"),
         (&tar, "tar archive"),
+        (&tar.replace("ustar  ", "\0\0\0\0\0\0\0"), "tar archive"),
+        ("i\0d\0\n\0", "UTF-16"),
         (&joined("title,id"), "line 32 is a header"),
         (&joined("name,id"), "line 32 is a header"),
         (&joined("id,year,title"), "line 32 is a header"),
@@ -63,4 +65,16 @@ fn empty_columns_at_the_end_change_no_record() {
     assert_empty_columns_change_nothing("", "key, value\na, \"Kokoro\"\n");
     assert_empty_columns_change_nothing(" --no-header", "a,Kokoro\n");
     assert_empty_columns_change_nothing(" --no-header --key-field 1", "a,Emma,\nb,Kokoro,1914\n");
+}
+
+#[test]
+fn a_padded_title_is_no_record() {
+    let shell = Shell::new("127.0.0.1:1".into());
+    let sheet = "Catalog,,\nSpring,,\n,,\nid,title,year\n1,,\n2,Emma,\n";
+    let ran = shell.run_with_input("import --dry-run --key-field id", sheet.repeat(2));
+    assert_eq!(ran.exits(4).says("line 7 is bad").says("line 8 is bad").text().lines().count(), 4);
+    let line = "import --dry-run --no-header --key-field 1";
+    shell.run_with_input(line, "Catalog,,\n2,Emma,\n").exits(2).says("remove any title");
+    shell.run_with_input(&format!("{line} --delimiter ,"), "1,,\n2,Emma,\n").exits(0);
+    shell.run_with_input(line, "1,,\n2,,\n").exits(0);
 }

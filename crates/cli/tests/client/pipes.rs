@@ -21,7 +21,7 @@ fn half_a_key_from_a_pipe_deletes_nothing() {
     let ring = Ring::start(3);
     let shell = &ring.shell;
     for cut in ["14\n15", "key,value\n14,x\n15,"] {
-        run_piped(shell, "import", "key,value\n14,x\n15,whole").exits(0);
+        run_piped(shell, "import", "key,value\n14,x\n15,whole\n").exits(0);
         run_piped(shell, "delete --from -", cut).exits(4).says("it has no line end");
         shell.run("get 14").exits(1);
         assert_eq!(shell.run("get 15").exits(0).text(), "whole");
@@ -35,7 +35,7 @@ fn half_a_key_from_a_pipe_deletes_nothing() {
 }
 
 #[test]
-fn half_a_line_from_a_pipe_is_stored_only_if_the_next_import_would_mend_it() {
+fn half_a_line_from_a_pipe_is_not_stored() {
     let ring = Ring::start(3);
     let shell = &ring.shell;
     shell.run("put t/15 kept").exits(0);
@@ -43,20 +43,12 @@ fn half_a_line_from_a_pipe_is_stored_only_if_the_next_import_would_mend_it() {
     run_piped(shell, "import --key-field id", cut).exits(4).says("it has no line end");
     assert_eq!(shell.run("get t/15").exits(0).text(), "kept");
     shell.run("get t/149").exits(0);
-    run_piped(shell, "import --if-absent", "key,value\nt/1,The Mill").exits(4).says("it has no line end");
-    shell.run("get t/1").exits(1);
-}
-
-#[test]
-fn a_piped_last_row_with_no_end_is_stored_but_replaces_no_record() {
-    let ring = Ring::start(3);
-    let import =
-        run_piped(&ring.shell, "import --key-field id", "id,title,year\n6,Romola,1863\n7,Jane Eyre,1847");
-    import.exits(0);
-    run_piped(&ring.shell, "import --key-field id", "id,title,year\n7,Jane Eyre,18")
-        .exits(4)
-        .says("line 2 is left out");
-    ring.shell.run("get 7").exits(0).says("1847");
+    for line in ["import", "import --if-absent"] {
+        run_piped(shell, line, "key,value\nt/1,The Mill").exits(4).says("it has no line end");
+        shell.run("get t/1").exits(1);
+    }
+    run_piped(shell, "import", "key,value\nt/15,ke").exits(4).says("it has no line end");
+    assert_eq!(shell.run("get t/15").exits(0).text(), "kept");
 }
 
 #[test]

@@ -54,6 +54,7 @@ pub struct World {
     pub is_outdated: bool,
     /// Like a ring that keeps no trails.
     pub takes_no_keys: bool,
+    pub has_no_feed: bool,
     /// Deletions up to this tick may be forgotten. Every cursor has the tick 1.
     pub horizon: u64,
     /// A key, and the tick at which it was deleted.
@@ -182,13 +183,16 @@ async fn leave(world: State<Shared>, headers: HeaderMap) -> Reply<Value> {
     Ok(status)
 }
 
-async fn changes(State(world): State<Shared>) -> Json<Value> {
+async fn changes(State(world): State<Shared>) -> Reply<Value> {
+    if world.lock().unwrap().has_no_feed {
+        return Err(refusal(404));
+    }
     let change =
         |(key, tick)| json!({ "key": key, "version": "1", "revision": 2, "deleted": true, "tick": tick });
     let changes = Vec::from_iter(world.lock().unwrap().deletion.map(change));
     let steps = vec![(Id::MIN, Since::Tick { tick: Tick(1), recovered_at: 0 })];
     let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Lineage(0), serial: 0, steps });
-    Json(json!({ "changes": changes, "cursor": cursor, "lagging": [], "reread": [], "caught_up": true }))
+    Ok(Json(json!({ "changes": changes, "cursor": cursor, "lagging": [], "reread": [], "caught_up": true })))
 }
 
 async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {

@@ -48,6 +48,11 @@ pub enum Seen {
     AbsentSince(u64),
 }
 
+impl Seen {
+    /// Missing in a ring that noted no deletions. Nothing can show that it has stayed so, and its line is not sent.
+    pub const UNDATED: Seen = Seen::AbsentSince(0);
+}
+
 fn serialize_true<S: serde::Serializer>(serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bool(true)
 }

@@ -63,7 +63,7 @@ async fn now(client: &Client, prefix: &Blob, patience: Patience) -> anyhow::Resu
         match Moment::ask(client, &prefix.0).await {
             Err(error) if error.has_code("mixed_ring") || error.status() == Some(404) => {
                 words::note(
-                    "Until the ring requires 0.4.0, these lines also bring back a record that is deleted again.",
+                    "Until the ring requires 0.4.0, it can't tell whether a record is deleted again, so only `import --if-absent` brings deleted ones back.",
                 );
                 return Ok(None);
             }

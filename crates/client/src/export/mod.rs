@@ -155,7 +155,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         Some(output) => output.finish(&manifest, base)?,
         None => base.into_iter().try_for_each(Backup::check_in_place)?,
     }
-    args.manifest.map(|path| manifest.save(&path)).transpose()?;
+    args.manifest.iter().try_for_each(|path| manifest.save(path))?;
+    // A disk that was cloned meanwhile has the first token, and not these changes.
+    base.into_iter()
+        .try_for_each(|base| protect(base, name.as_deref().or(args.manifest.as_deref()), true))?;
 
     let (seconds, counts) = (started.elapsed().as_secs_f64(), backup.map(|_| counts));
     if json && name.is_some() {

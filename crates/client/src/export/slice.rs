@@ -135,7 +135,7 @@ impl Source {
                 Some(moment) => {
                     moment.absence(&old.key).context("a range was down as the diff began; run it again")?
                 }
-                None => Seen::Absent,
+                None => Seen::UNDATED,
             };
             self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, old.value, new, seen);
             anyhow::Ok(())

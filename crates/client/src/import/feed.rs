@@ -33,8 +33,8 @@ const QUEUED_RECORDS_MAX: usize = 64;
 const KEYLESS_NAMED_MAX: u64 = 3;
 /// Ctrl-C ends a pipe's writer too, perhaps in the middle of a line. The interrupt must be seen before that end.
 const PIPE_END_DELAY: Duration = Duration::from_millis(250);
-const UNENDED: &str =
-    "it has no line end, so the program that wrote to the pipe may have stopped in the middle of it";
+const UNENDED: &str = "it has no line end, so the program that wrote to the pipe may have stopped in the middle of it; \
+     if it is whole, import it with a line end, or from a file";
 
 /// Counts that the reading thread keeps up to date.
 #[derive(Default)]
@@ -52,8 +52,6 @@ pub struct Tally {
     pub deletions: AtomicU64,
     /// Lines of changes that don't say what they replace.
     pub bare_changes: AtomicU64,
-    /// The number of a pipe's last line, if its value may be cut short.
-    pub unended_line: AtomicU64,
 }
 
 pub struct Source {
@@ -124,7 +122,8 @@ impl Source {
         let is_packed;
         (self.bytes, is_packed) = compression::open(file, WINDOW_MAX)?;
         if is_packed {
-            let mut spool = tempfile::tempfile()?;
+            let mut spool = tempfile::tempfile()
+                .map_err(|error| io::Error::other(format!("TMPDIR takes no file: {error}")))?;
             zstd::stream::copy_encode(&mut self.bytes, &mut spool, 1)?;
             spool.rewind()?;
             self.bytes = Box::new(spool);
@@ -216,24 +215,14 @@ impl Feed {
             let Some((key, value)) = self.writes.pop_front() else {
                 let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
                 let (before, next) = (*before, reader.next_line()?);
-                // The next plain import mends half a value. Half a key names another record.
-                let can_be_mended = self.mode == Mode::Overwrite && !reader.ends_in_key();
                 let may_be_cut = self.is_pipe && reader.may_be_cut_short();
                 match next {
-                    Some((line, _)) if may_be_cut && !can_be_mended => {
+                    Some((line, _)) if may_be_cut => {
                         self.take_line(before + line, Parsed::Bad(UNENDED.into()));
                     }
                     Some((line, parsed)) => {
                         self.take_line(before + line, parsed);
                         self.readers.rotate_left(1);
-                        if may_be_cut && !self.writes.is_empty() {
-                            self.seen = Some(Seen::Absent);
-                            self.tally.unended_line.store(self.line, Ordering::Relaxed);
-                            self.progress.note(&format!(
-                                "line {} may be cut short, for lack of a line end, so it replaces no record",
-                                self.line
-                            ));
-                        }
                     }
                     None => drop(self.readers.pop_front()),
                 }
@@ -265,7 +254,8 @@ impl Feed {
                 let moment = self.moment.as_ref().filter(|_| value.is_some() && self.mode != Mode::Collect);
                 self.seen = moment.and_then(|moment| moment.absence(&key));
             }
-            let was_stored = was_stored || is_in_doubt && self.seen.is_none();
+            let was_stored =
+                was_stored || is_in_doubt && self.seen.is_none() || self.seen == Some(Seen::UNDATED);
             let (key, value) = (key.into(), value.map(|it| Value { bytes: it.into(), is_set: self.is_set }));
             return Ok(Some(Entry {
                 key,

@@ -372,9 +372,6 @@ impl Import {
                 Mode::Revert if is_unsure => format!("{key} is left missing: {UNSURE}"),
                 _ if is_unsure => format!("line {line} is left out: {key} is missing, but {UNSURE}"),
                 Mode::Revert => format!("{key} is left as it is: it has just changed"),
-                _ if line == self.tally.unended_line.load(Relaxed) => {
-                    format!("line {line} is left out: it has no line end, and {key} holds another value")
-                }
                 _ => format!("line {line} is left out: {key} has changed since the diff"),
             });
             self.outdated += 1;

@@ -221,7 +221,8 @@ impl Pump {
             None => bail!("line {}: the node answered {}", entry.line, outcome.status),
         };
         self.ledger.handle_stored(&entry);
-        let is_altered = differs && (entry.was_stored || entry.is_in_doubt);
+        let is_altered =
+            differs && (entry.was_stored || entry.is_in_doubt) && entry.seen != Some(Seen::UNDATED);
         if entry.is_in_doubt && !entry.was_stored && !is_refused && self.mode == Mode::Overwrite {
             self.settled.insert(entry.key.clone());
         }

@@ -36,9 +36,9 @@ pub struct Done {
     read: Mark,
     #[serde(default)]
     gaps: BTreeSet<u64>,
-    /// The others before this may have been stored too.
+    /// The others before this may have been stored too. Releases up to 0.4.0 did not note it.
     #[serde(default)]
-    reach: u64,
+    reach: Option<u64>,
     /// The feed's cursor from before any of those was sent.
     #[serde(default)]
     cursor: Option<String>,
@@ -50,11 +50,11 @@ impl Done {
     }
 
     pub fn doubts(&self, record: Mark) -> bool {
-        record.records < self.reach && !self.has(record)
+        Some(record.records) < self.reach && !self.has(record)
     }
 
     pub fn reaching(self, reach: u64) -> Done {
-        Done { reach: reach.max(self.reach), ..self }
+        Done { reach: Some(reach).max(self.reach), ..self }
     }
 
     pub fn moment(&self) -> Option<Moment> {
@@ -102,6 +102,14 @@ struct Saved {
     /// For how long after that the run's writes may be begun.
     #[serde(default = "doubt_time")]
     doubt: Duration,
+}
+
+impl Saved {
+    /// A run that noted no reach may have stored any line, unless it stopped with every write answered.
+    fn into_done(self) -> Done {
+        let is_unbounded = self.done.reach.is_none() && !self.doubt.is_zero();
+        self.done.reaching(if is_unbounded { u64::MAX } else { 0 })
+    }
 }
 
 fn doubt_time() -> Duration {
@@ -156,7 +164,7 @@ impl Resume {
                 doubt = doubt.max(saved.doubt.saturating_sub(saved.at.elapsed().unwrap_or_default()));
             }
             match saved {
-                Some(saved) if saved.job == job => (path, start) = (found, Some(saved.done)),
+                Some(saved) if saved.job == job => (path, start) = (found, Some(saved.into_done())),
                 Some(saved) if saved.job.starts_with(&subject) => {}
                 _ => outdated.push(found),
             }
@@ -164,6 +172,9 @@ impl Resume {
         let start = start.filter(|_| !args.restart);
         if let Some(done) = &start {
             progress.note(&format!("Carrying on after {}.", words::count(done.count(), "record")));
+            if done.reach == Some(u64::MAX) {
+                progress.note("An earlier release did not note how far it got, so the rest is only compared. --if-absent stores the missing keys.");
+            }
         } else if was_interrupted && !args.restart {
             progress.note(
                 "Starting over: the file, the options or the ring differ from the interrupted import's.",
@@ -175,8 +186,8 @@ impl Resume {
             tokio::time::sleep(doubt).await;
         }
         outdated.iter().filter(|&it| *it != path).try_for_each(|it| checkpoint::remove(it))?;
-        let mut start = start.unwrap_or_default();
-        if start.reach <= start.mark.records {
+        let mut start = start.unwrap_or_default().reaching(0);
+        if start.reach <= Some(start.mark.records) {
             let key_prefix = args.input.key_prefix.as_deref().unwrap_or_default().as_bytes();
             let asking = Moment::ask(client, args.prefix.as_ref().map_or(key_prefix, |it| &it.0));
             start.cursor = tokio::time::timeout(CURSOR_WAIT, asking).await.ok().and_then(Result::ok);

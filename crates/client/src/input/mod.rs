@@ -118,8 +118,6 @@ pub struct Reader {
     lines: Lines,
     layout: Layout,
     options: InputOptions,
-    /// Whether the latest line may end in one of its keys.
-    ends_in_key: bool,
 }
 
 impl Reader {
@@ -140,7 +138,7 @@ impl Reader {
         let text = Decoded::new(BufReader::with_capacity(1 << 16, source), encoding);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, text));
         let layout = layout(&mut lines, options.format.or_else(|| format_of(name)), options)?;
-        Ok(Reader { lines, layout, options: options.clone(), ends_in_key: false })
+        Ok(Reader { lines, layout, options: options.clone() })
     }
 
     /// The next line that is not blank, and its number.
@@ -151,10 +149,6 @@ impl Reader {
     /// Whether the latest line could be the start of a longer one. JSON shows its own end.
     pub fn may_be_cut_short(&mut self) -> bool {
         !matches!(self.layout, Layout::Json) && self.lines.took_unended()
-    }
-
-    pub fn ends_in_key(&self) -> bool {
-        self.ends_in_key
     }
 
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
@@ -173,11 +167,6 @@ impl Reader {
             (_, Layout::Json, None) => json::key_and_value(text, options.wants_keys),
             (_, Layout::Json, Some(field)) => json::whole(text, field, options.value_field.as_deref()),
             (_, Layout::Dump(dialect), _) => dump::record(*dialect, text, options),
-        };
-        let is_key_last = matches!(&self.layout, Layout::Table(table) if table.is_key_last());
-        self.ends_in_key = match &parsed {
-            Ok(Parsed::Records(_) | Parsed::Totals(_)) => is_key_last,
-            other => matches!(other, Ok(Parsed::Spanning(..))),
         };
         Ok(Some((number, parsed.and_then(|parsed| self.finish(parsed)).unwrap_or_else(Parsed::Bad))))
     }
@@ -247,8 +236,8 @@ fn format_of(name: &Path) -> Option<Format> {
 fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> anyhow::Result<Layout> {
     let Some(first) = lines.next_filled()? else { return Ok(Layout::Json) };
     ensure!(
-        !["\0ustar\0", "\0ustar  \0"].iter().any(|mark| first.text.contains(mark)),
-        "this is a tar archive; unpack it, and name one of its files"
+        !first.text.contains('\0'),
+        "its first line has NUL bytes. If it is a tar archive, unpack it; if it is UTF-16, pass --encoding utf-16le or utf-16be"
     );
     let text = first.text.trim_start();
     let dump = dump::recognise(text);

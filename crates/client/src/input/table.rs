@@ -55,12 +55,14 @@ impl Table {
         }
         if options.no_header
             && options.delimiter.is_none()
-            && table.as_ref().is_some_and(|table| table.width == 1)
+            && let Some(table) =
+                table.as_ref().filter(|table| table.width == 1 || table.is_padded_cell(&seen[0]))
             && let Some(second) = lines.next_filled()?
         {
             let readings = readings(&second.text, lines, likely, options)?;
             ensure!(
-                readings.iter().all(|(_, row)| row.fault.is_some() || row.cells.len() == 1),
+                table.width > 1 && table.is_padded_cell(&second)
+                    || readings.iter().all(|(_, row)| row.fault.is_some() || row.cells.len() == 1),
                 "the first line has one cell, and line {} may have more; remove any title, or pass --delimiter",
                 second.number
             );
@@ -118,10 +120,6 @@ impl Table {
         self.spare = self.width.saturating_sub(filled);
         self.width -= self.spare;
         Ok(())
-    }
-
-    pub fn is_key_last(&self) -> bool {
-        self.key + 1 == self.width
     }
 
     fn headed(
@@ -258,6 +256,9 @@ impl Table {
                     line.number
                 )));
             }
+            None if last_line.is_none() && self.may_be_title(line, lines)? => {
+                Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
+            }
             None if is_totals(&cells) => self.record(cells).map_or_else(Parsed::Bad, Parsed::Totals),
             None => self.record(cells).into(),
         };
@@ -292,6 +293,29 @@ impl Table {
         (self.width == 1 || row.cells.iter().any(holds_delimiter))
             && (delimiter == '\t' || is_row(&first))
             && 2 * lines().filter(is_row).count() > lines().count()
+    }
+
+    /// As a spreadsheet saves a title.
+    fn is_padded_cell(&self, line: &Line) -> bool {
+        let split = || self.dialect.split(&line.text, &mut Lines::new(io::empty()));
+        line.text.ends_with(self.dialect.delimiter)
+            && split().is_ok_and(|row| row.fault.is_none() && filled_len(&row.cells) <= 1)
+    }
+
+    fn may_be_title(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {
+        if self.names.len() < 2 || !self.is_padded_cell(line) {
+            return Ok(false);
+        }
+        let mut below = Vec::new();
+        while below.len() < TITLE_LINES_MAX
+            && below.last().is_none_or(|last| self.is_padded_cell(last))
+            && let Some(next) = lines.next()?
+        {
+            below.push(next);
+        }
+        let next = below.last().map(|last| self.dialect.split(&last.text, &mut Lines::new(io::empty())));
+        lines.put_back(below);
+        Ok(next.transpose()?.is_some_and(|row| self.is_header(&row.cells)))
     }
 
     fn is_header(&self, cells: &[String]) -> bool {
