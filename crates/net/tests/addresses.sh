@@ -153,3 +153,34 @@ for number in 1 2 3 4; do
     eventually "when all are renumbered, node $number learns its address" is_at "moved$number" "203.0.113.4$number:7402"
 done
 eventually "they find each other by the seed's name" carries_records moved2 moved4
+
+# Arguments: the machine, and its port. The node has no label, and a machine ID of its own.
+start_unlabelled() {
+    echo "$1" >"$1.id"
+    # shellcheck disable=SC2016
+    ip netns exec "$1" sh -c 'mount --bind "$0" /etc/machine-id || mount --bind "$0" /proc/sys/kernel/random/boot_id; exec "$@"' \
+        "$1.id" "$ringkeep" node --data "$1" --invite office.invite --listen "0.0.0.0:$2" "${@:3}" >>"$1.log" 2>&1 &
+}
+
+on router nft flush chain ip router narrow
+"$ringkeep" init --data desk1 --replicas 3 >/dev/null
+"$ringkeep" invite --data desk1 --out office.invite >/dev/null
+for number in 1 2 3; do
+    # The third has no forward, so no visitor tells it the router's address.
+    home "desk$number" "5$number" "$((number < 3 ? 7450 + number : 7459))"
+done
+start_unlabelled desk1 7451
+start_unlabelled desk2 7452 --join 192.168.1.51:7451
+start_unlabelled desk3 7453 --join 192.168.1.51:7451 --advertise 192.168.1.53:7453
+eventually "an office's machines form a ring" carries_records desk1 desk3
+eventually "it is whole" on desk1 "$ringkeep" check
+server visitor 203.0.113.50/24
+start_unlabelled visitor 7402 --gateway --join 203.0.113.100:7451
+eventually "a gateway from outside is served" carries_records visitor visitor
+for number in 1 2; do
+    eventually "machine $number takes the router's address" is_at "desk$number" "203.0.113.100:745$number"
+done
+ip -n visitor link set eth down
+eventually "the office takes writes after the visit" carries_records desk3 desk1
+ip -n desk1 link set eth down
+eventually "the one that kept its private address reaches the other with no hairpin" carries_records desk3 desk2

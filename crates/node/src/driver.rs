@@ -499,7 +499,10 @@ impl<'a> Driver<'a> {
             }
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
             Notice::Remembered(peers) => {
-                self.remember(|state| state.peers = peers.iter().map(SavedPeer::of).collect())
+                let lan = self.core.lan();
+                self.remember(|state| {
+                    (state.peers, state.lan) = (peers.iter().map(SavedPeer::of).collect(), lan)
+                })
             }
             Notice::Slept => {
                 self.around.transport.ask_if_put_out(self.core.remembered_peers());
@@ -538,7 +541,8 @@ impl<'a> Driver<'a> {
     fn move_to(&mut self, addr: SocketAddr) {
         tracing::info!("peers now reach this node at {addr}");
         self.core.set_address(self.now(), addr);
-        self.remember(|state| state.public_ip = Some(addr.ip()));
+        let lan = self.core.lan();
+        self.remember(|state| (state.public_ip, state.lan) = (Some(addr.ip()), lan));
     }
 
     fn set_put_out(&mut self, is_put_out: bool) {

@@ -48,6 +48,9 @@ pub(crate) struct State {
     pub lineage: Option<u64>,
     /// Where peers last saw the node, to start from when no seed answers.
     pub public_ip: Option<IpAddr>,
+    /// A machine, and the private address at which the node counted as a host on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lan: Option<(u64, IpAddr)>,
     /// Through which it finds its ring again, should its store be emptied and its seeds be gone.
     #[serde(default)]
     pub peers: Vec<SavedPeer>,
@@ -305,6 +308,7 @@ impl Folder {
             boots: 0,
             lineage: None,
             public_ip: None,
+            lan: None,
             peers: Vec::new(),
             is_port_closed: false,
         };

@@ -117,7 +117,17 @@ impl Life {
             host: self.args.host.clone().unwrap_or_else(|| format!("machine-{:012x}", link.machine >> 16)),
             machine: self.args.host.is_none().then_some(link.machine),
             intake: Intake::Open,
-            profile: Some(Profile { zone: self.args.zone.as_deref().map(Into::into), ..Profile::default() }),
+            profile: Some(Profile {
+                zone: self.args.zone.as_deref().map(Into::into),
+                machine: self.args.host.is_some().then_some(link.machine),
+                lan_ip: self
+                    .folder
+                    .state
+                    .lan
+                    .filter(|(machine, _)| *machine == link.machine)
+                    .map(|(_, ip)| ip),
+                ..Profile::default()
+            }),
         };
         let mut defaults = Config::new(me, link.transport.replicas(), fastrand::u64(..));
         defaults.tuning.lanes = if self.args.gateway { crate::crew::lanes() } else { 0 };

@@ -24,6 +24,8 @@ pub enum Fate {
 pub struct Machine {
     pub contact: Contact,
     pub host: usize,
+    /// It has no label, even where the others have.
+    pub is_unlabelled: bool,
     pub gateway: bool,
     /// What its next run says that it is.
     pub release: Release,
@@ -63,6 +65,7 @@ impl Machine {
         Machine {
             contact,
             host,
+            is_unlabelled: false,
             gateway: false,
             release: Release::CURRENT,
             lacks: Features(0),

@@ -162,3 +162,17 @@ fn an_owner_that_wakes_excuses_no_living_member_beside_an_emptied_one() -> Check
     serve_every_key(&mut ring, 0)?;
     ring.finish()
 }
+
+#[test]
+fn a_member_that_is_given_the_dead_ones_address_goes_on_taking_writes() -> Checked {
+    let mut ring =
+        Ring::formed(1, Settings { replicas: 3, names_hosts: false, ..Settings::default() }, 0..3)?;
+    ring.fill(KEYS)?;
+    ring.world.crash(2);
+    ring.run_for(30 * SECOND)?;
+    ring.world.crash(1);
+    ring.world.move_to(1, ring.world.machines[2].contact.addr);
+    ring.world.start(1);
+    ring.run_for(10 * SECOND)?;
+    serve_every_key(&mut ring, 0)
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ringkeep_core::census::{Census, Service, Voters};
-use ringkeep_core::placement::{REGION_MS, provider_network};
+use ringkeep_core::placement::{REGION_MS, by_host, provider_network};
 use ringkeep_core::{Id, Peer, Position};
 use ringkeep_json::{Domain, Loss};
 
@@ -58,8 +58,9 @@ pub(super) fn worst_losses(ring: &[&Peer], census: &Census) -> Vec<Loss> {
     };
     let provider =
         |peer: &Peer| provider_network(peer.contact.addr.ip()).map(|(at, bits)| format!("{at}/{bits}"));
+    let host = |nodes: Vec<&Peer>| (nodes[0].host.clone(), nodes.iter().map(|it| places[&it.id()]).collect());
     let kinds = [
-        (Domain::Host, by_name(ring, |peer| Some(peer.host.clone()))),
+        (Domain::Host, by_host(ring.iter().copied()).into_iter().map(host).collect()),
         (Domain::Zone, by_name(ring, |peer| peer.zone().map(Into::into))),
         (Domain::Provider, by_name(ring, provider)),
         (Domain::Region, regions(ring)),
@@ -124,7 +125,7 @@ mod tests {
             |(at, members): (u128, &[u8; 3])| settled_range((Id(at), Id(at + 1)), members.map(node).to_vec());
         let ranges: Vec<RangeStatus> = (0..).zip(rosters).map(range).collect();
         let status = |me: &Peer| {
-            let held = ranges.iter().filter(|range| range.members.contains(me));
+            let held = ranges.iter().filter(|range| range.members.iter().any(|it| it.id() == me.id()));
             Status { ranges: held.cloned().collect(), ..bare_status(me.clone(), 3) }
         };
         let statuses: Vec<Status> = ring.iter().map(status).collect();
@@ -150,6 +151,16 @@ mod tests {
         };
         // By host and by zone. Node 5 has not answered.
         assert_eq!([worst(&[0, 4]), worst(&[0, 1]), worst(&[0, 5])], [[0, 0], [0, 1], [1, 1]]);
+    }
+
+    #[test]
+    fn a_node_without_a_label_goes_with_the_host_at_its_address() {
+        let mut beside = PeerInfo { machine: Some(7), ..(*node(2)).clone() };
+        beside.contact.addr.set_ip(node(0).contact.addr.ip());
+        assert_eq!(
+            losses_in(vec![node(0), Peer::new(beside), node(4)], &[[0, 2, 4]])[0],
+            ("h0".into(), 2, 1)
+        );
     }
 
     #[test]

@@ -10,7 +10,7 @@ mod stopwatches;
 mod timekeeper;
 mod trace;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use self::lanes::Lanes;
@@ -23,6 +23,7 @@ use crate::context::Context;
 use crate::context::config::Config;
 use crate::context::ring_clock::KeptTime;
 use crate::context::routes::Routes;
+use crate::placement::lan_ip_after_move;
 use crate::relays::Relays;
 use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
@@ -30,8 +31,9 @@ use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::{Directory, Overlay};
 use crate::serve::{Entry, Feed, Grants, Queued};
 use crate::types::{
-    Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
-    Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, ms, secs,
+    Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, PeerInfo,
+    Position, Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, ms,
+    secs,
 };
 
 /// The roles look over their work this often, and sooner when one of them has set the alarm.
@@ -85,6 +87,7 @@ impl Node {
         if let Some(position) = config.me.position().or(saved_position) {
             config.me.set_position(position);
         }
+        config.me.set_lan_ip(lan_ip_at(config.me.contact.addr, &config.me, &disk));
         let mut cx = Context::new(config, now);
         let mut remembered: Vec<Contact> = disk.meta(Meta::RememberedPeers).unwrap_or_default();
         // In a young ring, rosters may be on the disk before that list is whole.
@@ -99,6 +102,11 @@ impl Node {
         }
         let relays = Relays::new(&mut cx, disk.slots.holds_any());
         let mut ring = Overlay::new(&mut cx, remembered, disk.slots.holds_any());
+        if cx.me.lan_ip().is_some() {
+            // Its fellows are remembered at the router's address, which may lead nowhere from inside.
+            let seats = disk.slots.held(Span::ALL).take(1).flat_map(|(_, holding)| &holding.roster.seats);
+            seats.filter_map(|seat| seat.lan_contact()).for_each(|contact| ring.add_seed(&mut cx, contact));
+        }
         if relays.is_waiting() {
             ring.depart(&mut cx);
         }
@@ -515,10 +523,15 @@ impl Node {
 
     pub fn set_address(&mut self, now: Time, addr: SocketAddr) {
         self.set_time(now);
-        let intake = self.cx.me.intake;
         if addr != self.cx.me.contact.addr {
-            self.ring.republish(&mut self.cx, addr, intake);
+            let lan_ip = lan_ip_at(addr, &self.cx.me, self.replica.disk());
+            self.ring.move_to(&mut self.cx, addr, lan_ip);
         }
+    }
+
+    /// Its machine ID and LAN address, for the next run. A roster that an earlier release draws up leaves them out.
+    pub fn lan(&self) -> Option<(u64, IpAddr)> {
+        self.cx.me.machine_id().zip(self.cx.me.lan_ip())
     }
 
     /// The table of peers as it is now, which is cheap to take.
@@ -555,4 +568,8 @@ impl Node {
     pub fn has_trails(&self) -> bool {
         self.replica.disk().has_trails()
     }
+}
+
+fn lan_ip_at(addr: SocketAddr, me: &PeerInfo, disk: &Disk) -> Option<IpAddr> {
+    lan_ip_after_move(me, addr.ip(), disk.slots.held(Span::ALL).map(|(_, holding)| &*holding.roster))
 }

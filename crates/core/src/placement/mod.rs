@@ -4,6 +4,7 @@
 //! changes only when one of those records does.
 
 mod fit;
+mod hosts;
 mod interim;
 mod orderers;
 mod set;
@@ -14,6 +15,8 @@ mod zones;
 use smallvec::SmallVec;
 
 pub use self::fit::{Sample, better_position, fit_position};
+pub(crate) use self::hosts::stands_for;
+pub use self::hosts::{by_host, lan_ip_after_move};
 pub use self::interim::interim;
 pub(crate) use self::orderers::{may_be_central, relief, seated_orderers};
 pub use self::orderers::{orderers, orderers_if_well};
@@ -48,16 +51,8 @@ pub fn replicas<'a>(
     count: usize,
     is_eligible: impl Fn(&Peer) -> bool,
 ) -> Vec<Peer> {
-    let mut candidates = Candidates::new();
-    let hosts = window(count);
-    for peer in clockwise {
-        if candidates.len() >= hosts {
-            break;
-        }
-        if is_eligible(peer) && !candidates.iter().any(|other| other.shares_host(peer)) {
-            candidates.push(peer);
-        }
-    }
+    let candidates =
+        hosts::first_of_each(clockwise.into_iter().filter(|peer| is_eligible(peer)), window(count));
     if candidates.len() <= count || count < 2 {
         return candidates.into_iter().take(count).cloned().collect();
     }
@@ -103,14 +98,8 @@ pub fn distinct_hosts<'a>(
     count: usize,
     is_eligible: impl Fn(&Peer) -> bool,
 ) -> Vec<Peer> {
-    let mut chosen: Vec<Peer> = Vec::with_capacity(count);
-    for peer in peers {
-        if chosen.len() == count {
-            break;
-        }
-        if is_eligible(peer) && !chosen.iter().any(|other| other.shares_host(peer)) {
-            chosen.push(peer.clone());
-        }
-    }
-    chosen
+    hosts::first_of_each(peers.into_iter().filter(|peer| is_eligible(peer)), count)
+        .into_iter()
+        .cloned()
+        .collect()
 }

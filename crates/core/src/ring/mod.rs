@@ -37,7 +37,7 @@ mod tests;
 mod view;
 mod weather;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Deref;
 
 pub(crate) use self::access::{Access, Errand, Snapshot};
@@ -182,6 +182,15 @@ impl Overlay {
     /// Changes this node's record, raises its incarnation even if nothing else differs, and spreads it.
     pub fn republish(&mut self, cx: &mut Context, addr: SocketAddr, intake: Intake) {
         self.step(cx, |_, env| Identity::revise(env, |me| (me.contact.addr, me.intake) = (addr, intake)));
+    }
+
+    pub fn move_to(&mut self, cx: &mut Context, addr: SocketAddr, lan_ip: Option<IpAddr>) {
+        self.step(cx, |_, env| {
+            Identity::revise(env, |me| {
+                me.contact.addr = addr;
+                me.set_lan_ip(lan_ip);
+            })
+        });
     }
 
     pub fn publish_fitness(&mut self, cx: &mut Context, fitness: Fitness) {

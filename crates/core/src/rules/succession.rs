@@ -1,8 +1,8 @@
 //! Which roster may follow which. An owner checks this before it seals, as a seal can't be undone.
 
-use std::collections::BTreeSet;
-use std::net::IpAddr;
+use smallvec::SmallVec;
 
+use crate::placement::{HOSTS_MAX, by_host};
 use crate::types::{Id, Peer, RosterInfo, hosts_min, kept, majority};
 
 /// Why a roster may not follow another.
@@ -28,41 +28,17 @@ pub enum Breach {
 
 /// How many of these nodes can fail apart from one another.
 pub fn count_hosts<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> usize {
-    first_of_each_host(nodes).count()
-}
-
-/// Each node that [shares a host](crate::PeerInfo::shares_host) with none that was given out before it. A whole
-/// ring is counted too, so this doesn't compare every pair.
-fn first_of_each_host<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> impl Iterator<Item = &'a Peer> {
-    #[derive(PartialEq, Eq, PartialOrd, Ord)]
-    enum Trait<'a> {
-        Machine(u64),
-        Address(IpAddr),
-        Label { label: &'a str, has_machine: bool },
-    }
-    let mut taken = BTreeSet::new();
-    nodes.into_iter().filter(move |node| {
-        let label = |has_machine| Trait::Label { label: &node.host, has_machine };
-        let own =
-            node.machine.map(|machine| [Trait::Machine(machine), Trait::Address(node.contact.addr.ip())]);
-        let is_shared = taken.contains(&label(false))
-            || match &own {
-                Some(own) => own.iter().any(|it| taken.contains(it)),
-                None => taken.contains(&label(true)),
-            };
-        if !is_shared {
-            taken.extend(own.into_iter().flatten().chain([label(node.machine.is_some())]));
-        }
-        !is_shared
-    })
+    let nodes: SmallVec<[&Peer; HOSTS_MAX]> = nodes.into_iter().collect();
+    // Every write asks this of its roster.
+    let are_apart = nodes.len() <= HOSTS_MAX
+        && (0..nodes.len()).all(|at| nodes[..at].iter().all(|other| !other.shares_host(nodes[at])));
+    if are_apart { nodes.len() } else { by_host(nodes).len() }
 }
 
 /// Rule 19: with three replicas or more, a range takes writes only while its members are on three hosts. One
 /// failure could otherwise take every disk that acknowledged a write.
 pub fn may_write<'a>(members: impl IntoIterator<Item = &'a Peer>, replicas: u8) -> bool {
-    replicas < 3
-        || first_of_each_host(members).nth(hosts_min(replicas) - 1).is_some()
-        || !kept("writes-need-three-hosts")
+    replicas < 3 || count_hosts(members) >= hosts_min(replicas) || !kept("writes-need-three-hosts")
 }
 
 /// Rule 19: whether one of several hosts has two seats, so that a quorum could be on too few of them.
@@ -122,7 +98,8 @@ mod tests {
                 node.contact.addr.set_ip([192, 0, 2, random.u8(..4)].into());
                 Peer::new(PeerInfo { machine: random.u64(..5).checked_sub(1), ..node })
             };
-            let (nodes, mut hosts) = (Vec::from_iter((0..6).map(node)), Vec::<&Peer>::new());
+            let (mut nodes, mut hosts) = (Vec::from_iter((0..6).map(node)), Vec::<&Peer>::new());
+            nodes.sort_by_key(|node| !node.is_labelled());
             for node in &nodes {
                 if !hosts.iter().any(|other| other.shares_host(node)) {
                     hosts.push(node);

@@ -137,7 +137,7 @@ pub struct PeerInfo {
     /// The failure domain, as shown to people.
     #[n(3)]
     pub host: String,
-    /// Set if the host was not named. Such nodes are one host if this or their IP address is equal.
+    /// Its machine ID, if the host was not named. `host.rs` says which nodes are one host.
     #[n(4)]
     pub machine: Option<u64>,
     #[n(5)]
@@ -201,14 +201,6 @@ impl PeerInfo {
     /// As the two nodes' positions have it, if both have one.
     pub fn round_trip_to(&self, other: &PeerInfo) -> Option<Duration> {
         Some(self.position()?.round_trip_to(other.position()?))
-    }
-
-    /// Whether one failure could take both nodes.
-    pub fn shares_host(&self, other: &PeerInfo) -> bool {
-        match (self.machine, other.machine) {
-            (Some(mine), Some(theirs)) => mine == theirs || self.contact.addr.ip() == other.contact.addr.ip(),
-            _ => self.host == other.host,
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a node's record says of its version and its whereabouts.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use minicbor::{Decode, Encode};
 
@@ -126,6 +126,12 @@ pub struct Profile {
     /// Where a hidden node is called.
     #[n(4)]
     pub relays: Option<Vec<SocketAddr>>,
+    /// The machine ID of a node whose host was named. Earlier releases take one in the record itself for no name.
+    #[n(5)]
+    pub machine: Option<u64>,
+    /// The private address at which it counted as a host, before it learned its router's.
+    #[n(6)]
+    pub lan_ip: Option<IpAddr>,
 }
 
 impl Default for Profile {
@@ -136,6 +142,8 @@ impl Default for Profile {
             zone: None,
             release: Release::CURRENT,
             relays: None,
+            machine: None,
+            lan_ip: None,
         }
     }
 }

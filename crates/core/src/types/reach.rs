@@ -63,9 +63,13 @@ impl PeerInfo {
         self.profile.as_ref().and_then(|profile| profile.relays.as_deref()).unwrap_or_default()
     }
 
-    /// Whether this is the same record as one that has lost its relays on the way, through release 0.3.0.
+    /// Whether this is the same record as one that has lost its relays or signs of its host, through an earlier release.
     pub(crate) fn restores(&self, other: &PeerInfo) -> bool {
-        !self.relays().is_empty() && other.relays().is_empty() && self == other
+        let has_more = || {
+            !self.relays().is_empty() && other.relays().is_empty()
+                || self.host_signs().count() > other.host_signs().count()
+        };
+        self == other && has_more()
     }
 
     /// `None` says that the node is open.

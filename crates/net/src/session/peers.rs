@@ -181,6 +181,10 @@ impl Sessions {
         Some((addr_from(peer.heard_from), peer.boot))
     }
 
+    pub fn lan_contact_of(&self, peer: &Contact) -> Option<Contact> {
+        self.directory.find(name_of(&peer.key)).filter(|record| record.contact == *peer)?.lan_contact()
+    }
+
     /// Other nodes that were heard lately, in random order.
     pub fn live_peers(&self, now: Tick) -> Vec<Contact> {
         self.heard_since(now.saturating_sub(MAPPING_LIFE)).map(|(peer, _)| peer).collect()

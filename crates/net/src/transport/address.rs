@@ -136,8 +136,8 @@ impl Shared {
 
     pub async fn dial(&self, to: Contact) -> std::io::Result<tokio::net::TcpStream> {
         let (addr, from) = {
-            let state = self.state.lock();
-            (state.housemates.inside(state.sessions.me.addr, to, self.now()).addr, state.source_for(to.addr))
+            let mut state = self.state.lock();
+            (state.inside(to, self.now()).addr, state.source_for(to.addr))
         };
         self.sockets.connect(addr, from).await
     }

@@ -100,7 +100,8 @@ impl Shared {
         let (now, mut paths) = (self.now(), self.paths(state, &to, cargo));
         let mut to = Contact { addr: paths[0].to, ..to };
         if paths[0].relay.is_none() {
-            to = state.housemates.inside(state.sessions.me.addr, state.around_stale_flows(to, now), now);
+            to = state.around_stale_flows(to, now);
+            to = state.inside(to, now);
             paths[0].to = to.addr;
         }
         let room = state.sessions.prepare(&to, len_max, now);

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use ringkeep_core::{Contact, NodeKey};
 use rustc_hash::FxHashMap;
 
+use super::State;
 use super::address::{Scope, scope};
 use crate::session::{TICKS_A_SECOND, Tick};
 
@@ -52,10 +53,21 @@ impl Housemates {
         self.note(heard, HEARD_LIFE, now);
         Contact { addr: announced, ..heard }
     }
+}
 
-    pub fn inside(&self, me: SocketAddr, to: Contact, now: Tick) -> Contact {
-        let is_housemate = to.addr.ip() == me.ip() && scope(me.ip()) == Scope::World;
-        let known = is_housemate.then(|| self.0.get(&to.key)).flatten().filter(|(_, until)| now < *until);
-        known.map_or(to, |&(addr, _)| Contact { addr, ..to })
+impl State {
+    /// Where to send to a peer. This node may not know its router's address, if only the peer has met an outsider.
+    pub fn inside(&mut self, to: Contact, now: Tick) -> Contact {
+        let me = self.sessions.me.addr.ip();
+        if scope(to.addr.ip()) != Scope::World || to.addr.ip() != me && scope(me) != Scope::Site {
+            return to;
+        }
+        if let Some(&(addr, _)) = self.housemates.0.get(&to.key).filter(|(_, until)| now < *until) {
+            return Contact { addr, ..to };
+        }
+        let Some(inside) = self.sessions.lan_contact_of(&to) else { return to };
+        // The table forgets a peer that is held dead.
+        self.housemates.note(inside, GREETED_LIFE, now);
+        inside
     }
 }

@@ -370,8 +370,7 @@ impl Transport {
 
     /// The address that this node dials for a peer, which for one behind the same router is on the LAN.
     pub fn route_to(&self, peer: Contact) -> SocketAddr {
-        let state = self.shared.state.lock();
-        state.housemates.inside(state.sessions.me.addr, peer, self.shared.now()).addr
+        self.shared.state.lock().inside(peer, self.shared.now()).addr
     }
 
     /// Has the seed ask other peers to dial this node's address. Needs no `recv`.

@@ -239,16 +239,18 @@ impl World {
 
     pub(crate) fn config(&mut self, m: usize) -> Config {
         let (machine, settings) = (&self.machines[m], &self.settings);
+        let is_labelled = settings.names_hosts && !machine.is_unlabelled;
         let mut me = PeerInfo {
             contact: machine.contact,
             boot: Boot(self.rng.u64(1..)),
             // The real node guesses from a wall clock, which may be wrong.
             incarnation: if self.rng.bool() { machine.starts } else { self.rng.u64(..4) },
-            host: format!("h{}", machine.host),
-            machine: (!settings.names_hosts).then_some(machine.host as u64),
+            host: format!("{}{}", if machine.is_unlabelled { "m" } else { "h" }, machine.host),
+            machine: (!is_labelled).then_some(machine.host as u64),
             intake: Intake::Open,
             profile: Some(Profile {
                 release: machine.release,
+                machine: is_labelled.then_some(machine.host as u64),
                 features: Features(Features::CURRENT.0 & !machine.lacks.0),
                 ..Profile::default()
             }),

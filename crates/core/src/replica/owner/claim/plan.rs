@@ -5,7 +5,7 @@
 //! is hollow until swept, so a step keeps a majority that has the records.
 
 use crate::placement;
-use crate::rules::succession::count_hosts;
+use crate::rules::succession::{count_hosts, may_write};
 use crate::types::{Id, Peer, hosts_min, kept, majority};
 use crate::wire::Priority;
 
@@ -138,7 +138,13 @@ impl Situation<'_> {
             let trial = without(&seats, member);
             // Writes wait while a host has two seats, so one of them goes before its replacement has the records.
             let is_doubled = trial.iter().any(|seat| seat.shares_host(&member.peer));
-            if (trial.len() >= wanted.len() || is_doubled) && self.may_shrink(&seats, &trial) {
+            // On too few hosts they would be refused all the same, so that would only cost a copy.
+            let is_in_vain = is_doubled
+                && member.is_ready
+                && !member.peer.intake.is_closed()
+                && seats.len() <= self.replicas.into()
+                && !may_write(&trial, self.replicas);
+            if (trial.len() >= wanted.len() || is_doubled) && !is_in_vain && self.may_shrink(&seats, &trial) {
                 seats = trial;
             }
         }
@@ -275,6 +281,12 @@ mod tests {
     fn of_two_members_on_one_host_the_one_that_lacks_the_records_is_dropped() {
         assert_eq!(step(7, "a1 b10? b20 c30", "").unwrap(), "a1 b20 c30");
         assert_eq!(step(5, "a1 b10? b20 c30 d40", "").unwrap(), "a1 b20 c30 d40");
+    }
+
+    #[test]
+    fn members_that_come_to_count_as_too_few_hosts_keep_their_copies() {
+        assert_eq!(step(7, "a1 a2 a3 a4 a5 a6 b7", ""), None);
+        assert_eq!(step(5, "a1 a2 a3 a4 a5", "b6+").unwrap(), "a1 a3 a4 a5 b6");
     }
 
     #[test]

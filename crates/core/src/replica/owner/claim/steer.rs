@@ -71,11 +71,25 @@ impl Claim {
         let is_migrating = !env.cx.has_signed_for_three() && !self.bearings.is_ring_short_of_hosts;
         !succession::may_write(members(), env.cx.config.replicas)
             && (!is_migrating || count_hosts(members()) < self.followers.len())
+            && (self.followers.len() < hosts_min(env.cx.config.replicas) || !self.shares_only_old_addresses())
+    }
+
+    /// Whether the members are on distinct hosts but for the last address of an excused one, which may have gone to
+    /// another machine since. It has no vote, so no write rests on its being elsewhere.
+    fn shares_only_old_addresses(&self) -> bool {
+        let members = || self.followers.iter().map(|follower| &follower.peer).zip(&self.roster.seats);
+        members().enumerate().all(|(at, (one, seat))| {
+            members().take(at).all(|(other, other_seat)| match is_excused(seat) || is_excused(other_seat) {
+                true => !one.shares_machine(other),
+                false => !one.shares_host(other),
+            })
+        })
     }
 
     /// Writes wait while it does, which is only until the roster has shrunk.
     pub fn seats_a_host_twice(&self) -> bool {
         succession::seats_a_host_twice(&self.followers.iter().map(|it| &it.peer).collect::<Vec<_>>())
+            && !self.shares_only_old_addresses()
     }
 
     pub fn could_own(&self, env: &Env, follower: &Follower) -> bool {
@@ -243,6 +257,7 @@ impl Claim {
         for news in &around.successors {
             let is_older = |known: &&mut Follower| {
                 known.peer.boot == news.boot && known.peer.incarnation < news.incarnation
+                    || news.restores(&known.peer)
             };
             if let Some(follower) = self.follower_mut(news.id()).filter(is_older) {
                 follower.peer = news.clone();

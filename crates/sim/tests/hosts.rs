@@ -1,0 +1,85 @@
+//! Which nodes count as one host, and what a change in that may cost.
+
+use std::collections::BTreeSet;
+
+use ringkeep_core::{Failure, Table};
+use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+
+const KEYS: usize = 60;
+/// A simulated port names a region, from this one up.
+const PORT_FIRST: u16 = 7000;
+
+fn records_of(ring: &Ring, m: usize) -> usize {
+    ring.world.machines[m].disk.ids(Table::Records).len()
+}
+
+fn move_to(ring: &mut Ring, m: usize, ip: [u8; 4], port: u16) {
+    ring.world.move_to(m, (ip, port).into());
+}
+
+fn restart(ring: &mut Ring, m: usize) -> Checked {
+    ring.world.crash(m);
+    ring.world.start(m);
+    ring.run_for(60 * SECOND)
+}
+
+#[test]
+fn a_machine_with_a_labelled_node_and_an_unlabelled_one_holds_each_record_once() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), [0, 1, 2, 2])?;
+    ring.fill(KEYS)?;
+    ring.world.machines[3].is_unlabelled = true;
+    restart(&mut ring, 3)?;
+    let held = [2, 3].map(|m| BTreeSet::from_iter(ring.world.machines[m].disk.ids(Table::Records)));
+    assert!(held[0].is_disjoint(&held[1]));
+    assert_eq!([records_of(&ring, 0), records_of(&ring, 1)], [KEYS; 2]);
+    ring.finish()
+}
+
+/// Five machines without labels that hold five copies, and a port for each.
+fn five_machines() -> Checked<(Ring, Vec<(usize, u16)>)> {
+    let mut ring =
+        Ring::formed(1, Settings { replicas: 5, names_hosts: false, ..Settings::default() }, 0..5)?;
+    ring.fill(KEYS)?;
+    ring.run_for(30 * SECOND)?;
+    Ok((ring, (0..5).zip(PORT_FIRST..).collect()))
+}
+
+#[test]
+fn an_offices_machines_keep_their_copies_and_take_writes_once_they_learn_their_routers_address() -> Checked {
+    let (mut ring, ports) = five_machines()?;
+    // A simulated machine answers at one address only, so all at once would lose each other.
+    for (m, port) in ports {
+        move_to(&mut ring, m, [203, 0, 0, 1], port);
+        ring.run_for(3 * SECOND)?;
+    }
+    ring.run_for(60 * SECOND)?;
+    for m in 0..5 {
+        assert_eq!(ring.put(m, "k0")?.err(), None, "through {m}");
+        restart(&mut ring, m)?;
+        assert_eq!([0, 1, 2, 3, 4].map(|m| records_of(&ring, m)), [KEYS; 5]);
+    }
+    Ok(())
+}
+
+/// A doubled seat is dropped while three hosts remain, and owners learn of the moves one at a time.
+#[test]
+#[should_panic = "copies were dropped"]
+fn known_issue_homes_that_are_moved_behind_one_address_keep_only_three_copies() {
+    homes_that_are_moved_behind_one_address_keep_their_copies().unwrap();
+}
+
+fn homes_that_are_moved_behind_one_address_keep_their_copies() -> Checked {
+    let (mut ring, ports) = five_machines()?;
+    for (m, port) in ports {
+        // Another machine has no claim to the private address at which the node was seated.
+        ring.world.crash(m);
+        ring.world.machines[m].host += 5;
+        move_to(&mut ring, m, [203, 0, 0, 1], port);
+    }
+    (0..5).for_each(|m| ring.world.start(m));
+    (0..5).for_each(|m| ring.introduce(m));
+    ring.run_for(120 * SECOND)?;
+    assert_eq!(ring.put(0, "k0")?, Err(Failure::TooFewHosts));
+    assert_eq!([0, 1, 2, 3, 4].map(|m| records_of(&ring, m)), [KEYS; 5], "copies were dropped");
+    Ok(())
+}
