@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::{Request, Uri};
@@ -27,7 +27,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 pub enum Transport {
     Plain(Client<HttpConnector, Full<Bytes>>),
     Tls(Client<HttpsConnector<HttpConnector>, Full<Bytes>>),
-    Proxied(Client<HttpsConnector<Tunnel<HttpConnector>>, Full<Bytes>>),
+    Proxied(Client<HttpsConnector<Tunnel<HttpsConnector<HttpConnector>>>, Full<Bytes>>),
 }
 
 impl Transport {
@@ -36,16 +36,25 @@ impl Transport {
     }
 
     pub fn new(node: &Uri, ca_file: Option<&Path>, timeout: Duration) -> anyhow::Result<Transport> {
+        Transport::through(&Matcher::from_env(), node, ca_file, timeout)
+    }
+
+    fn through(
+        proxies: &Matcher,
+        node: &Uri,
+        ca_file: Option<&Path>,
+        timeout: Duration,
+    ) -> anyhow::Result<Transport> {
         // A proxy could read the token in plain HTTP, so that never goes through one.
         if node.scheme_str() != Some("https") {
             return Ok(Transport::plain(timeout));
         }
         let tls =
             HttpsConnectorBuilder::new().with_tls_config(tls_config(ca_file)?).https_only().enable_http1();
-        Ok(match Matcher::from_env().intercept(node).filter(|_| !is_loopback(node)) {
+        Ok(match proxies.intercept(node).filter(|_| !is_loopback(node)) {
             None => Transport::Tls(pool().build(tls.wrap_connector(tcp(timeout)))),
             Some(proxy) => {
-                let mut tunnel = Tunnel::new(proxy.uri().clone(), tcp(timeout));
+                let mut tunnel = Tunnel::new(proxy.uri().clone(), way_to(proxy.uri(), ca_file, timeout)?);
                 if let Some(credentials) = proxy.basic_auth() {
                     tunnel = tunnel.with_auth(credentials.clone());
                 }
@@ -61,6 +70,27 @@ impl Transport {
             Transport::Proxied(client) => client.request(request),
         }
     }
+}
+
+/// An `https` proxy gets its password only through TLS. The system's roots must vouch for it, as `ca_file` is for nodes.
+fn way_to(
+    proxy: &Uri,
+    ca_file: Option<&Path>,
+    timeout: Duration,
+) -> anyhow::Result<HttpsConnector<HttpConnector>> {
+    let config = match proxy.scheme_str() {
+        Some("https") => {
+            tls_config(None).context("can't check the proxy's certificate; set SSL_CERT_FILE")?
+        }
+        // It goes unused, and the system may have no roots.
+        Some("http") => tls_config(ca_file)?,
+        _ => bail!("a proxy must be http:// or https://; change HTTPS_PROXY, or list the node in NO_PROXY"),
+    };
+    Ok(HttpsConnectorBuilder::new()
+        .with_tls_config(config)
+        .https_or_http()
+        .enable_http1()
+        .wrap_connector(tcp(timeout)))
 }
 
 fn tcp(timeout: Duration) -> HttpConnector {
@@ -105,4 +135,22 @@ fn roots(path: &Path) -> anyhow::Result<RootCertStore> {
     }
     ensure!(!roots.is_empty(), "it holds no PEM certificate");
     Ok(roots)
+}
+
+#[tokio::test]
+async fn only_a_plain_http_proxy_is_sent_its_password_in_the_clear() {
+    use tokio::io::AsyncReadExt;
+    const TLS_HANDSHAKE: u8 = 0x16;
+    for (scheme, expected) in [("http", Some(b'C')), ("https", Some(TLS_HANDSHAKE)), ("socks5", None)] {
+        let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = format!("{scheme}://user:password@{}", proxy.local_addr().unwrap());
+        let (proxies, node) =
+            (Matcher::builder().https(address).build(), Uri::from_static("https://node.invalid"));
+        let mut first_byte = None;
+        if let Ok(transport) = Transport::through(&proxies, &node, None, CONNECT_TIMEOUT) {
+            tokio::spawn(transport.send(Request::get(node).body(Full::default()).unwrap()));
+            first_byte = Some(proxy.accept().await.unwrap().0.read_u8().await.unwrap());
+        }
+        assert_eq!(first_byte, expected, "{scheme}");
+    }
 }
