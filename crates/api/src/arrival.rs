@@ -317,6 +317,13 @@ impl Dated {
         self.lock().awake_since(now)
     }
 
+    /// Whether the client has closed its end, if only for sending.
+    pub fn has_hung_up(&self) -> bool {
+        let socket = self.lock();
+        rustix::event::poll(&mut [PollFd::new(&socket.stream, PollFlags::RDHUP)], Some(&Timespec::default()))
+            == Ok(1)
+    }
+
     /// When bytes last went either way.
     pub fn moved_at(&self) -> Instant {
         self.lock().moved_at

@@ -117,6 +117,12 @@ impl Metrics {
         waits.observe(wait.as_secs_f64());
     }
 
+    /// For those that a port turns away itself.
+    pub fn count_refused(&self, operation: Operation, keys: usize) {
+        let ([_, refused, _], _) = &self.requests[operation as usize];
+        refused.inc_by(keys as u64);
+    }
+
     pub fn render(
         &self,
         status: Option<&Status>,

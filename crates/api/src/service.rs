@@ -81,7 +81,7 @@ pub(crate) struct Service {
     /// A permit for each item of a batch that is with the node.
     pub batch_room: Arc<Semaphore>,
     /// Connections that have had a long turn pass this one at a time, and all sockets are polled between.
-    pub turnstile: tokio::sync::Mutex<()>,
+    turnstile: tokio::sync::Mutex<()>,
     /// A permit for each byte of `PAGES_LEN_MAX`.
     page_room: Semaphore,
     lobby: Lobby,
@@ -121,6 +121,12 @@ impl Service {
         key.inspect(|key| self.lookout.note(key, &answer));
         self.metrics.record(operation, &answer, started.elapsed());
         expect(answer)
+    }
+
+    /// Lets other clients be served, after a long turn.
+    pub async fn stand_back(&self) {
+        let _turn = self.turnstile.lock().await;
+        tokio::task::yield_now().await;
     }
 
     /// Whether a listing may read ahead, and keep no other waiting.

@@ -2,6 +2,7 @@
 
 mod common;
 mod framings;
+mod guards;
 mod http2;
 mod tries;
 

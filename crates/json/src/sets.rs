@@ -1,7 +1,7 @@
 //! Values of either kind, and the edits of sets and counters.
 
 use bytes::Bytes;
-use ringkeep_core::{Change, Checksum, Edit, Id, Members};
+use ringkeep_core::{Change, Checksum, Edit, Id, Members, VALUE_LEN_MAX};
 use serde::de::SeqAccess;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_untagged::UntaggedEnumVisitor;
@@ -38,8 +38,12 @@ impl<'de> Deserialize<'de> for MemberList {
             while let Some(Blob(member)) = items.next_element()? {
                 list.bytes.extend(member);
                 list.ends.push(list.bytes.len() as u32);
-                if list.bytes.len() + list.ends.len() > ringkeep_core::VALUE_LEN_MAX {
-                    return Err(de::Error::custom(ringkeep_core::Misfit::SetTooLarge));
+                if list.bytes.len() + list.ends.len() > VALUE_LEN_MAX {
+                    while let Some(de::IgnoredAny) = items.next_element()? {}
+                    return Ok(MemberList {
+                        bytes: vec![0; VALUE_LEN_MAX],
+                        ends: vec![VALUE_LEN_MAX as u32],
+                    });
                 }
             }
             Ok(list)
@@ -49,6 +53,9 @@ impl<'de> Deserialize<'de> for MemberList {
 }
 
 /// Any number of members, in any order.
+///
+/// A list that is longer than any value is not kept or sorted. It is read as one member that is too long as well, so that
+/// the check of its length refuses that item, and not its whole batch.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(from = "MemberList")]
 pub struct Set(pub Members);

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use bytes::Bytes;
-use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
+use ringkeep_core::{Answer, Change, Condition, Failure, Members, Record, VALUE_LEN_MAX, Written};
 use ringkeep_json::{
     BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPatch, BatchPut, BatchReply, Blob, Delete, KeyPatch,
     Outcome, Put, Value,
@@ -23,6 +23,7 @@ use super::sets::{change_of, patched};
 use super::tries::Tries;
 use super::{Due, Permitted, Shared};
 use crate::expected::expect;
+use crate::metrics::Operation;
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, write};
@@ -30,8 +31,8 @@ use crate::service::{Service, write};
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
 /// A batch waits for room for this part of the deadline at most.
 const WAIT_PARTS: u32 = 4;
-/// Short binary members take much more room in JSON.
-const SET_GROWTH_MAX: usize = 6;
+/// Once a batch has gone through so much of values, the thread that serves every client turns to the others.
+const TURN_BYTES: usize = 1 << 20;
 
 /// With how long the last fifth of the items held it up, so that a client can tell a few slow ones from a queue.
 type Reply = ([(&'static str, String); 1], Json<BatchReply>);
@@ -50,34 +51,55 @@ pub(super) async fn get(
 ) -> Result<Reply, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
+    let full = || {
+        Refusal::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "reply_full",
+            "the reply is full; ask for this key again",
+        )
+    };
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
-    run(service, &permit, deadline, actions, &[], |answer| {
+    run(&service, &permit, deadline, actions, &[], |answer| {
         let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
-        let weight =
-            if record.is_set() { SET_GROWTH_MAX * record.value.len() } else { weight(&record.value) };
-        if weighed + weight > REPLY_VALUE_BYTES_MAX {
-            let detail = "the reply is full; ask for this key again";
-            return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "reply_full", detail));
+        // Weighing goes through every byte, so it comes last, and only one value is weighed in vain.
+        if weighed + record.value.len() > REPLY_VALUE_BYTES_MAX {
+            return Err(full());
         }
         if !lease.resize(held + record.value.len()) {
+            service.metrics.count_refused(Operation::Get, 1);
             return Err(Failure::Overloaded.into());
         }
-        (held, weighed) = (held + record.value.len(), weighed + weight);
+        (held, weighed) = (held + record.value.len(), weighed + weight(&record));
+        if weighed > REPLY_VALUE_BYTES_MAX {
+            return Err(full());
+        }
         let (value, version) = (Some(Value::of(&record)), Some(record.version.to_string()));
         Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, ..Outcome::default() })
     })
     .await
 }
 
-/// A value's length, or more if JSON's escapes make it longer than base64 would.
-fn weight(value: &[u8]) -> usize {
+/// A value's length, or more if its JSON is longer than base64 would be.
+fn weight(record: &Record) -> usize {
+    let member_len = |member: &[u8]| match text_len(member) {
+        Some(len) => len + r#""","#.len(),
+        None => member.len().div_ceil(3) * 4 + r#"{"base64":""},"#.len(),
+    };
+    let json_len = match record.is_set() {
+        true => Members::each_in(&record.value).map(member_len).sum(),
+        false => text_len(&record.value).unwrap_or(0),
+    };
+    record.value.len().max(json_len * 3 / 4)
+}
+
+/// With JSON's escapes. `None` if it is not text.
+fn text_len(value: &[u8]) -> Option<usize> {
     let escaped_len = |byte| match byte {
         b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 2,
         ..b' ' => r"\u0000".len(),
         _ => 1,
     };
-    let text_len: usize = str::from_utf8(value).map_or(0, |text| text.bytes().map(escaped_len).sum());
-    value.len().max(text_len * 3 / 4)
+    str::from_utf8(value).ok().map(|text| text.bytes().map(escaped_len).sum())
 }
 
 /// Write many records
@@ -96,7 +118,7 @@ pub(super) async fn put(
     drop(body);
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
     let actions = records.into_iter().map(|put| put_action(put, tries));
-    run(service, &permit, deadline, actions, &unseen, |answer| {
+    run(&service, &permit, deadline, actions, &unseen, |answer| {
         let written: Written = expect(answer)?;
         let version = written.version.map(|version| version.to_string());
         Ok(Outcome { status: put_status(&written)?.as_u16(), version, ..Outcome::default() })
@@ -124,7 +146,7 @@ pub(super) async fn delete(
         let write = write(valid_key(key.0)?, Change::Delete, conditions);
         tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
     });
-    run(service, &permit, deadline, actions, &unseen, |answer| match expect::<Written>(answer)?.applied {
+    run(&service, &permit, deadline, actions, &unseen, |answer| match expect::<Written>(answer)?.applied {
         true => Ok(Outcome { status: StatusCode::NO_CONTENT.as_u16(), ..Outcome::default() }),
         false => Err(Refusal::condition_failed()),
     })
@@ -149,7 +171,7 @@ pub(super) async fn patch(
         let write = write(valid_key(key.0)?, change_of(patch)?, Vec::new());
         tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
     });
-    run(service, &permit, deadline, actions, &unseen, |answer| {
+    run(&service, &permit, deadline, actions, &unseen, |answer| {
         let written: Written = expect(answer)?;
         let (patched, version) = (patched(&written)?, written.version.map(|version| version.to_string()));
         Ok(Outcome { status: StatusCode::OK.as_u16(), patched, version, ..Outcome::default() })
@@ -173,9 +195,14 @@ fn put_action(put: Put, tries: Tries) -> Result<Action, Refusal> {
     tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
 }
 
+fn refuse_all(service: &Service, actions: impl Iterator<Item = Result<Action, Refusal>>) -> Refusal {
+    actions.flatten().for_each(|action| service.metrics.count_refused(action.operation(), 1));
+    Failure::Overloaded.into()
+}
+
 /// `unseen` says of each write whether it may be a later try, unknown to its client.
 async fn run(
-    service: Arc<Service>,
+    service: &Arc<Service>,
     permit: &Permit,
     deadline: Deadline,
     actions: impl ExactSizeIterator<Item = Result<Action, Refusal>>,
@@ -188,16 +215,16 @@ async fn run(
     }
     let mut lease = service.pool.lease();
     if !lease.resize_if_next(actions.len() * BOOKKEEPING_BYTES) {
-        return Err(Failure::Overloaded.into());
+        return Err(refuse_all(service, actions));
     }
     let failed =
         |Refusal(problem)| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
     let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
     let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
-        return Err(Failure::Overloaded.into());
+        return Err(refuse_all(service, actions));
     };
-    let mut sequencer = Sequencer::for_batch(&service);
+    let mut sequencer = Sequencer::for_batch(service);
     for (place, action) in actions.enumerate() {
         match action.and_then(|mut action| Ok(permit.admit(&mut action).map(|()| action)?)) {
             Ok(action) => sequencer.submit((0, place as u32), action, deadline),
@@ -205,6 +232,7 @@ async fn run(
         }
     }
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
+    let mut turn_bytes = 0;
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] = outcome(answer)
@@ -215,6 +243,11 @@ async fn run(
         lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());
         if left >= results.len() / 5 {
             mostly_done_after = deadline.arrived.elapsed();
+        }
+        turn_bytes += results[place as usize].value.as_ref().map_or(0, |value| value.bytes.len());
+        if turn_bytes >= TURN_BYTES {
+            turn_bytes = 0;
+            service.stand_back().await;
         }
     }
     let tail = deadline.arrived.elapsed().saturating_sub(mostly_done_after).as_millis();

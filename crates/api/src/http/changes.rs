@@ -17,6 +17,7 @@ use ringkeep_node::{Deadline, Moment};
 
 use super::refusal::{Refusal, parse_json};
 use super::{Due, Permitted, Shared, packing};
+use crate::arrival::Dated;
 use crate::expected::expect;
 use crate::permit::Permit;
 use crate::service::Service;
@@ -37,6 +38,7 @@ pub(super) async fn by_query(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
+    Extension(socket): Extension<Dated>,
     headers: HeaderMap,
     query: Result<Query<ChangesQuery>, QueryRejection>,
 ) -> Result<Response, Refusal> {
@@ -46,7 +48,7 @@ pub(super) async fn by_query(
     }
     let request =
         ChangesRequest { cursor, prefix: prefix.map(|it| Blob(it.into())), values, limit, wait, continues };
-    Ok(packing::json(&headers, &follow(&service, &permit, request, deadline).await?))
+    Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline).await?))
 }
 
 /// Follow changes, with the parameters in the body
@@ -59,16 +61,18 @@ pub(super) async fn by_body(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
+    Extension(socket): Extension<Dated>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Refusal> {
     let request = if body.is_empty() { ChangesRequest::default() } else { parse_json(&body)? };
-    Ok(packing::json(&headers, &follow(&service, &permit, request, deadline).await?))
+    Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline).await?))
 }
 
 async fn follow(
     service: &Service,
     permit: &Permit,
+    socket: &Dated,
     request: ChangesRequest,
     mut deadline: Deadline,
 ) -> Result<Changes, Refusal> {
@@ -93,8 +97,9 @@ async fn follow(
         let found: Result<ringkeep_core::Changes, _> = expect(service.node.call_by(request, deadline).await)?;
         let ringkeep_core::Changes { records, reread, forgotten_until, lagging, is_caught_up, cursor } =
             found?;
-        // Its token may have been withdrawn, which the next request will show.
-        let must_return = !std::sync::Arc::ptr_eq(&tokens, &service.credentials.get());
+        // Its token may have been withdrawn, which the guard judges. A client that has gone must not keep a place.
+        let must_return =
+            !std::sync::Arc::ptr_eq(&tokens, &service.credentials.get()) || socket.has_hung_up();
         if !records.is_empty() || !reread.is_empty() || must_return || Moment::now() >= until {
             return Ok(Changes {
                 changes: records.into_iter().map(|record| Change::new(record, values)).collect(),

@@ -1,7 +1,8 @@
 //! `If-Match` and `If-None-Match`, by RFC 9110, section 13.
 
-use axum::http::{HeaderMap, HeaderName, header};
-use ringkeep_core::{Condition, Version};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use ringkeep_core::{Condition, Record, Version};
 
 use super::refusal::Refusal;
 
@@ -24,6 +25,16 @@ impl Preconditions {
             Tags::Listed { strong, weak } => Condition::VersionNotIn([strong, weak].concat()),
         });
         Ok(Preconditions { if_match, if_none_match })
+    }
+
+    /// The reply to a read that they keep from its record.
+    pub fn bar_read(self, request: &HeaderMap, record: Option<&Record>) -> Option<Response> {
+        let fails =
+            |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(record));
+        match fails(self.if_match) {
+            true => Some(failure(request).into_response()),
+            false => fails(self.if_none_match).then(|| StatusCode::NOT_MODIFIED.into_response()),
+        }
     }
 
     pub fn all(self) -> Vec<Condition> {

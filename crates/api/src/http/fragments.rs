@@ -13,6 +13,7 @@ use memchr::memchr;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::HEADER_BYTES_MAX;
+use super::heads::HeadRoom;
 
 /// More than hyper reads ahead.
 const AHEAD_LEN_MAX: usize = 4 * HEADER_BYTES_MAX;
@@ -117,18 +118,23 @@ impl Fragments {
         }
     }
 
-    pub fn watch<R>(&self, reader: R) -> Watched<'_, R> {
-        Watched { reader, fragments: self }
+    pub fn watch<'a, 'p, R>(&'a self, reader: R, head_room: &'a HeadRoom<'p>) -> Watched<'a, 'p, R> {
+        Watched { reader, fragments: self, head_room }
     }
 }
 
-pub(super) struct Watched<'a, R> {
+pub(super) struct Watched<'a, 'p, R> {
     reader: R,
     fragments: &'a Fragments,
+    head_room: &'a HeadRoom<'p>,
 }
 
-impl<R: AsyncRead + Unpin> AsyncRead for Watched<'_, R> {
+impl<R: AsyncRead + Unpin> AsyncRead for Watched<'_, '_, R> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        // Hyper reads on only once it has used all that it can, so what is still ahead is part of a head.
+        if !self.head_room.may_hold(self.fragments.lock().ahead.len()) {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
         let filled = buf.filled().len();
         ready!(Pin::new(&mut self.reader).poll_read(cx, buf))?;
         self.fragments.note(&buf.filled()[filled..]);

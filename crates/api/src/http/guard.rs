@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -16,7 +16,7 @@ use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
 use ringkeep_json::fence::UNTIL_HEADER;
 use ringkeep_json::tries::IDEMPOTENCY_KEY_HEADER;
-use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
+use ringkeep_json::{BATCH_BODY_MAX, BATCH_ITEMS_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
 use tokio::time::timeout;
 
@@ -24,9 +24,11 @@ use super::inbound::Inbound;
 use super::refusal::Refusal;
 use super::tries::{self, Past, Tries};
 use super::{Port, keys, receipts, site, token};
+use crate::access::Tokens;
 use crate::arrival::Dated;
 use crate::listener::Activity;
 use crate::memory::{ALLOWANCE, Lease};
+use crate::metrics::Operation;
 use crate::permit::{Permit, Right};
 
 /// Unless a handler says otherwise, a browser may not run, embed or keep a reply.
@@ -104,19 +106,86 @@ async fn pass(
     mut lease: Lease,
     request: Request<Inbound>,
     had_fragment: bool,
-    past: Option<&mut Past>,
+    mut past: Option<&mut Past>,
 ) -> Result<Response, Refusal> {
     let (head, body) = request.into_parts();
-    refuse_unclear_host(&head)?;
+    let checked = check(port, caller, &mut lease, &head, body, had_fragment, past.as_deref_mut()).await;
+    let (call, body) = checked.inspect_err(|Refusal(problem)| {
+        if problem.status == StatusCode::SERVICE_UNAVAILABLE {
+            let body = past.and_then(|it| it.body.as_deref()).unwrap_or_default();
+            count_refusal(port, &head.method, head.uri.path(), body);
+        }
+    })?;
     let needs = right_needed(&head.method, head.uri.path());
-    let admit = || admit(port, caller, &head, needs).inspect_err(|_| port.service.metrics.denied.inc());
+    let _busy = (needs > Right::None).then(|| Busy::begin(caller));
+    // The replies to writes are small, and must not be turned into "not applied".
+    match needs {
+        Right::Read => read(port, caller, &call, &head, &body, lease).await,
+        _ => route(port, caller, &call, &head, &body).await,
+    }
+}
+
+/// Lasts while a request waits for the ring.
+struct Busy<'a>(&'a Caller);
+
+impl Busy<'_> {
+    fn begin(caller: &Caller) -> Busy<'_> {
+        if caller.busy.fetch_add(1, Relaxed) == 0 {
+            caller.activity.set_busy(true);
+        }
+        Busy(caller)
+    }
+}
+
+impl Drop for Busy<'_> {
+    fn drop(&mut self) {
+        if self.0.busy.fetch_sub(1, Relaxed) == 1 {
+            self.0.activity.set_busy(false);
+        }
+    }
+}
+
+/// Handlers count the requests that reach them. A batch whose body has not been read counts as one key.
+pub(super) fn count_refusal(port: &Port, method: &Method, path: &str, body: &[u8]) {
+    #[derive(serde::Deserialize)]
+    struct Batch {
+        #[serde(alias = "keys")]
+        records: Vec<serde::de::IgnoredAny>,
+    }
+    let items = || serde_json::from_slice(body).map_or(1, |it: Batch| it.records.len().min(BATCH_ITEMS_MAX));
+    let (operation, count) = match path {
+        "/v1/batch/get" => (Operation::Get, items()),
+        "/v1/batch/put" | "/v1/batch/patch" => (Operation::Put, items()),
+        "/v1/batch/delete" => (Operation::Delete, items()),
+        "/v1/keys" | "/v1/list" => (Operation::Scan, 1),
+        _ if !path.starts_with(keys::PATH) && !path.starts_with(super::sets::PATH) => return,
+        _ if method.is_safe() => (Operation::Get, 1),
+        _ if method == Method::DELETE => (Operation::Delete, 1),
+        _ => (Operation::Put, 1),
+    };
+    port.service.metrics.count_refused(operation, count);
+}
+
+/// Returns the body too.
+async fn check(
+    port: &Port,
+    caller: &Caller,
+    lease: &mut Lease,
+    head: &Parts,
+    body: Inbound,
+    had_fragment: bool,
+    past: Option<&mut Past>,
+) -> Result<(Call, Bytes), Refusal> {
+    refuse_unclear_host(head)?;
+    let needs = right_needed(&head.method, head.uri.path());
+    let admit = || admit(port, caller, head, needs).inspect_err(|_| port.service.metrics.denied.inc());
     admit()?;
     if needs > Right::None {
         caller.activity.note_admitted();
     }
     let first_copy =
         if needs == Right::Write { port.clock.refuse_second_copy(&head.headers) } else { Ok(()) };
-    refuse_unread_parts(&head, had_fragment)?;
+    refuse_unread_parts(head, had_fragment)?;
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
     let read_whole = match head.method {
@@ -124,7 +193,7 @@ async fn pass(
         ref method => {
             let max =
                 if matches!(*method, Method::POST | Method::PATCH) { BATCH_BODY_MAX } else { VALUE_LEN_MAX };
-            Box::pin(body.read(max, &mut lease, arrival, limit.wait_max())).await
+            Box::pin(body.read(max, lease, arrival, limit.wait_max())).await
         }
     };
     // After the body, or the connection would close. Before any refusal that another copy of the write might not meet.
@@ -133,7 +202,7 @@ async fn pass(
     if let Some(past) = past {
         past.body = Some(body.clone());
     }
-    receipts::refuse_altered(&head, &body)?;
+    receipts::refuse_altered(head, &body)?;
     // A read that is late undoes nothing, so its time starts now.
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
     let fence = if needs == Right::None { None } else { port.clock.limit_in(&head.headers)? };
@@ -154,19 +223,7 @@ async fn pass(
     if needs == Right::Write && deadline.is_too_late() {
         return Err(Failure::Overdue.into());
     }
-    let call = Call { permit, deadline, tries };
-    if needs > Right::None && caller.busy.fetch_add(1, Relaxed) == 0 {
-        caller.activity.set_busy(true);
-    }
-    // The replies to writes are small, and must not be turned into "not applied".
-    let response = match needs {
-        Right::Read => read(port, &call, &head, &body, lease).await,
-        _ => route(port, &call, &head, &body).await,
-    };
-    if needs > Right::None && caller.busy.fetch_sub(1, Relaxed) == 1 {
-        caller.activity.set_busy(false);
-    }
-    response
+    Ok((Call { permit, deadline, tries }, body))
 }
 
 /// An address may come to lead to another ring while a command runs, as when a balancer stands before two.
@@ -194,8 +251,9 @@ fn host_of(head: &Parts) -> Option<&[u8]> {
 /// HTTP/1.1 gives such a put an empty value, but its sender may only have forgotten the length, or the value. In
 /// HTTP/2, a proxy may end the stream of an upload that broke off as if it were whole.
 fn refuse_put_with_no_length(head: &Parts) -> Result<(), Refusal> {
-    let has_length =
-        [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
+    // The HTTP/2 library takes a blank length for 0.
+    let states = |name| head.headers.get(name).is_some_and(|value| !value.is_empty());
+    let has_length = states(header::CONTENT_LENGTH) || states(header::TRANSFER_ENCODING);
     if head.method == Method::PUT && !has_length {
         let detail = "send the value with its Content-Length, which is 0 for an empty one";
         return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail));
@@ -251,7 +309,13 @@ pub(super) struct Call {
 }
 
 /// Nearly all requests are for one key, and the router would cost those a dozen allocations.
-async fn route(port: &Port, call: &Call, head: &Parts, body: &Bytes) -> Result<Response, Refusal> {
+async fn route(
+    port: &Port,
+    caller: &Caller,
+    call: &Call,
+    head: &Parts,
+    body: &Bytes,
+) -> Result<Response, Refusal> {
     if head.uri.path().starts_with(keys::PATH) {
         return keys::serve(&port.service, call, head, body).await;
     }
@@ -259,6 +323,7 @@ async fn route(port: &Port, call: &Call, head: &Parts, body: &Bytes) -> Result<R
     request.extensions_mut().insert(call.deadline);
     request.extensions_mut().insert(call.permit.clone());
     request.extensions_mut().insert(call.tries);
+    request.extensions_mut().insert(caller.arrival.clone());
     let Ok(mut response) = Box::pin(port.router.call(request)).await;
     match response.extensions_mut().remove() {
         Some(refusal) if response.status().is_server_error() => Err(refusal),
@@ -266,27 +331,50 @@ async fn route(port: &Port, call: &Call, head: &Parts, body: &Bytes) -> Result<R
     }
 }
 
+/// A read may wait for long, so what it has found leaves only under a permit that still stands.
+async fn route_read(
+    port: &Port,
+    caller: &Caller,
+    call: &Call,
+    head: &Parts,
+    body: &Bytes,
+) -> Result<Response, Refusal> {
+    let mut renewed = None;
+    loop {
+        let call = renewed.as_ref().unwrap_or(call);
+        let response = route(port, caller, call, head, body).await;
+        let permit =
+            admit(port, caller, head, Right::Read).inspect_err(|_| port.service.metrics.denied.inc())?;
+        if permit == call.permit {
+            return response;
+        }
+        renewed = Some(Call { permit, ..*call });
+    }
+}
+
 async fn read(
     port: &Port,
+    caller: &Caller,
     call: &Call,
     head: &Parts,
     body: &Bytes,
     lease: Lease,
 ) -> Result<Response, Refusal> {
-    let response = route(port, call, head, body).await?;
+    let response = route_read(port, caller, call, head, body).await?;
     match size(&response) <= ALLOWANCE {
         true => Ok(response),
-        false => Box::pin(lease_reply(port, call, head, body, lease, response)).await,
+        false => Box::pin(lease_reply(port, caller, call, head, body, lease, response)).await,
     }
 }
 
-fn size(response: &Response) -> usize {
+pub(super) fn size(response: &Response) -> usize {
     response.body().size_hint().lower() as usize
 }
 
 /// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
 async fn lease_reply(
     port: &Port,
+    caller: &Caller,
     call: &Call,
     head: &Parts,
     body: &Bytes,
@@ -294,16 +382,20 @@ async fn lease_reply(
     mut response: Response,
 ) -> Result<Response, Refusal> {
     let expiry = call.deadline.answer_by;
+    let overloaded = || {
+        count_refusal(port, &head.method, head.uri.path(), body);
+        Refusal::from(Failure::Overloaded)
+    };
     while !lease.resize_if_next(size(&response)) {
         let wanted = size(&response);
         drop(response);
         lease.resize(body.len().min(wanted));
         if !lease.resize_in_turn(wanted, call.deadline.begin_by).await {
-            return Err(Failure::Overloaded.into());
+            return Err(overloaded());
         }
-        response = timeout(expiry.left(), route(port, call, head, body))
+        response = timeout(expiry.left(), route_read(port, caller, call, head, body))
             .await
-            .map_err(|_| Failure::Overloaded)??;
+            .map_err(|_| overloaded())??;
     }
     let (mut head, body) = response.into_parts();
     head.extensions.insert(IsLeased);
@@ -331,7 +423,7 @@ fn writes_many(path: &str) -> bool {
     matches!(path, "/v1/batch/put" | "/v1/batch/delete" | "/v1/batch/patch")
 }
 
-fn right_needed(method: &Method, path: &str) -> Right {
+pub(super) fn right_needed(method: &Method, path: &str) -> Right {
     match method.is_safe() {
         true if site::is_public(path) => Right::None,
         false if !matches!(path, "/v1/batch/get" | "/v1/list" | "/v1/changes") => Right::Write,
@@ -356,17 +448,21 @@ fn heeds_prefixes(path: &str) -> bool {
         )
 }
 
+pub(super) fn permit_in(headers: &HeaderMap, tokens: &Tokens, caller: &Caller) -> Arc<Permit> {
+    let credentials =
+        headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
+    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
+    tokens.permit_of(token.map(|(_, token)| token.trim_ascii()), caller.is_owner)
+}
+
 fn admit(port: &Port, caller: &Caller, head: &Parts, needs: Right) -> Result<Arc<Permit>, Refusal> {
-    let (tokens, headers) = (&port.service.credentials.get().tokens, &head.headers);
+    let tokens = &port.service.credentials.get().tokens;
     if !tokens.are_needed() && is_foreign(head, &port.name, needs) {
         let detail =
             "without --token-file, this port answers only to localhost, and to no other site's pages";
         return Err(Refusal::new(StatusCode::FORBIDDEN, "foreign_origin", detail));
     }
-    let credentials =
-        headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
-    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
-    let permit = tokens.permit_of(token.map(|(_, token)| token.trim_ascii()), caller.is_owner);
+    let permit = permit_in(&head.headers, tokens, caller);
     if needs > Right::None && !heeds_prefixes(head.uri.path()) {
         permit.check(b"")?;
     }

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, he
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Condition, Failure, Id, Misfit, Record, Request, Version, Written};
+use ringkeep_core::{Change, Failure, Id, Misfit, Record, Request, Version, Written};
 use ringkeep_json::{KEY_ID_HEADER, RingId};
 use ringkeep_node::Deadline;
 
@@ -101,15 +101,11 @@ async fn get(service: &Service, call: &Call, head: &Parts) -> Result<Response, R
     if record.version.is_of_a_set() {
         return Ok((etag(Some(record.version)), Refusal::from(Misfit::IsSet)).into_response());
     }
-    let fails =
-        |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
     let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
     headers.extend(etag(Some(record.version)).0);
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache, no-transform"));
-    Ok(if fails(conditions.if_match) {
-        (headers, failure(&head.headers)).into_response()
-    } else if fails(conditions.if_none_match) {
-        (StatusCode::NOT_MODIFIED, headers).into_response()
+    Ok(if let Some(barred) = conditions.bar_read(&head.headers, Some(&record)) {
+        (headers, barred).into_response()
     } else {
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::CONTENT_LENGTH, len.into());

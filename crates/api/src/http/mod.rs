@@ -8,6 +8,7 @@ mod described;
 mod fence;
 mod fragments;
 mod guard;
+mod heads;
 mod inbound;
 mod keys;
 mod listing;
@@ -36,11 +37,12 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use self::fragments::Fragments;
+use self::heads::{HeadRoom, LONG_HEADS_MAX};
 use self::inbound::Inbound;
 use self::refusal::Refusal;
 use crate::listener::Client;
@@ -52,6 +54,8 @@ const HEADER_WAIT: Duration = Duration::from_secs(60);
 const HEADER_BYTES_MAX: usize = 64 << 10;
 /// How HTTP/2 begins, with TLS and without.
 const OPENING: &[u8] = b"PRI ";
+const NO_ROOM_FOR_HEAD: &[u8] =
+    b"HTTP/1.1 431 Request Header Fields Too Large\r\nretry-after: 1\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
 
 type Shared = axum::extract::State<Arc<Service>>;
 /// Set by `guard`, from when the request arrived.
@@ -66,7 +70,8 @@ pub(crate) struct Port {
     name: String,
     clock: fence::Clock,
     /// A permit for each byte that streams of HTTP/2 may hold.
-    stream_room: Semaphore,
+    stream_room: Arc<Semaphore>,
+    long_heads: Semaphore,
 }
 
 impl Port {
@@ -110,7 +115,8 @@ impl Port {
             router: TowerToHyperService::new(router),
             name,
             clock,
-            stream_room: Semaphore::new(streams::ROOM_BYTES),
+            stream_room: Semaphore::new(streams::ROOM_BYTES).into(),
+            long_heads: Semaphore::new(LONG_HEADS_MAX),
         })
     }
 
@@ -148,26 +154,33 @@ impl Port {
     /// HTTP/1.1.
     async fn serve_in_turn(&self, caller: &guard::Caller, client: &mut Client, opening: &[u8]) {
         let (fragments, mut stopping) = (Fragments::default(), client.stopping.clone());
+        let head_room = HeadRoom::new(&self.long_heads);
         let handler = service_fn(|request: axum::http::Request<_>| {
             let request = request.map(Inbound::One);
             let had_fragment = fragments.is_in_next(request.method(), request.body().len());
+            head_room.may_hold(0);
             guard::handle(self, caller, client.pool.lease(), request, had_fragment).map(Ok::<_, Infallible>)
         });
-        let (reader, writer) = tokio::io::split(&mut client.stream);
-        let stream = tokio::io::join(fragments.watch(opening.chain(reader)), writer);
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_WAIT)
-            .max_buf_size(HEADER_BYTES_MAX)
-            .half_close(true)
-            .serve_connection(TokioIo::new(stream), handler);
-        let mut connection = std::pin::pin!(connection);
-        tokio::select! {
-            _ = &mut connection => {}
-            _ = stopping.changed() => {
-                connection.as_mut().graceful_shutdown();
-                let _ = connection.await;
+        {
+            let (reader, writer) = tokio::io::split(&mut client.stream);
+            let stream = tokio::io::join(fragments.watch(opening.chain(reader), &head_room), writer);
+            let connection = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(HEADER_WAIT)
+                .max_buf_size(HEADER_BYTES_MAX)
+                .half_close(true)
+                .serve_connection(TokioIo::new(stream), handler);
+            let mut connection = std::pin::pin!(connection);
+            tokio::select! {
+                _ = &mut connection => {}
+                _ = stopping.changed() => {
+                    connection.as_mut().graceful_shutdown();
+                    let _ = connection.await;
+                }
             }
+        }
+        if head_room.has_refused() {
+            let _ = client.stream.write_all(NO_ROOM_FOR_HEAD).await;
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Notices a `#` in the path of an HTTP/2 request. As [in HTTP/1.1](super::fragments), the library cuts it off unseen.
 //!
-//! A path is spelt out the first time that it is sent, so this needs no table of fields. Any later request could refer
-//! to it, so none is served. The library judges whether the frames are sound.
+//! A path is spelt out the first time that it is sent, so of the table of fields this needs only which entries are named
+//! `:path`. Any later request could refer to such a path, so none is served. The library judges whether the frames are sound.
 
 use bytes::Buf;
 
@@ -26,11 +26,20 @@ pub(super) struct Paths {
     skip: usize,
     frame: Vec<u8>,
     block: Vec<u8>,
+    /// A bit for each entry of the dynamic table, the newest lowest, which is set if its name is not `:path`. The table
+    /// has 4,096 bytes, and an entry takes at least 32.
+    other_names: u128,
 }
 
 impl Default for Paths {
     fn default() -> Paths {
-        Paths { first_fragment: None, skip: PREFACE_LEN, frame: Vec::new(), block: Vec::new() }
+        Paths {
+            first_fragment: None,
+            skip: PREFACE_LEN,
+            frame: Vec::new(),
+            block: Vec::new(),
+            other_names: 0,
+        }
     }
 }
 
@@ -61,6 +70,10 @@ impl Paths {
         }
     }
 
+    pub fn unfinished_len(&self) -> usize {
+        self.frame.len() + self.block.len()
+    }
+
     fn fill_to(&mut self, len: usize, bytes: &mut &[u8]) -> bool {
         let wanted = len.saturating_sub(self.frame.len()).min(bytes.len());
         self.frame.extend_from_slice(&bytes[..wanted]);
@@ -77,7 +90,7 @@ impl Paths {
         if flags & END_HEADERS == 0 {
             return Some(false);
         }
-        let found = spells_a_fragment(&self.block);
+        let found = spells_a_fragment(&self.block, &mut self.other_names);
         empty(&mut self.block);
         found
     }
@@ -89,7 +102,7 @@ fn empty(buffer: &mut Vec<u8>) {
 }
 
 /// RFC 7541 has the encoding, in sections 5 and 6.
-fn spells_a_fragment(mut block: &[u8]) -> Option<bool> {
+fn spells_a_fragment(mut block: &[u8], other_names: &mut u128) -> Option<bool> {
     while let Some(first) = block.first() {
         let (prefix_bits, is_literal) = match first.leading_zeros() {
             0 => (7, false),
@@ -97,12 +110,17 @@ fn spells_a_fragment(mut block: &[u8]) -> Option<bool> {
             2 => (5, false),
             _ => (4, true),
         };
+        let enters_table = first.leading_zeros() == 1;
         let index = integer(&mut block, prefix_bits)?;
         if is_literal {
             let may_be_path = match index {
                 0 => decoded(string(&mut block)?)? == b":path",
-                _ => PATH_INDEXES.contains(&index) || index >= DYNAMIC_FROM,
+                1..DYNAMIC_FROM => PATH_INDEXES.contains(&index),
+                _ => other_names.unbounded_shr((index - DYNAMIC_FROM) as u32) & 1 == 0,
             };
+            if enters_table {
+                *other_names = *other_names << 1 | u128::from(!may_be_path);
+            }
             let value = string(&mut block)?;
             if may_be_path && decoded(value).map(|path| path.starts_with(b"/") && path.contains(&b'#'))? {
                 return Some(true);
@@ -161,7 +179,7 @@ fn only_a_path_has_a_fragment_however_it_is_framed_and_split() {
             frame(CONTINUATION, END_HEADERS | PADDED, 3, &field[3..]),
         ]
         .concat();
-        assert_eq!(spells_a_fragment(field), Some(true));
+        assert_eq!(spells_a_fragment(field, &mut 0), Some(true));
         for size in 1..=bytes.len() {
             let mut paths = Paths::default();
             bytes.chunks(size).for_each(|chunk| paths.note(chunk));

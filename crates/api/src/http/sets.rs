@@ -4,14 +4,14 @@ use std::borrow::Cow;
 
 use axum::extract::State;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Edited, Members, Misfit, Record, Request, Written};
+use ringkeep_core::{Change, Edited, Members, Misfit, Record, Request, VALUE_LEN_MAX, Written};
 use ringkeep_json::{Blob, LIST_LIMIT_MAX, Patch, Patched, SetPage};
 
-use super::conditions::failure;
+use super::conditions::{Preconditions, failure};
 use super::described::{ConditionParams, KeyParam, TryParams};
 use super::guard::Call;
 use super::keys::{apply, etag, key_of};
@@ -40,7 +40,8 @@ impl From<Misfit> for Refusal {
 
 pub(super) fn change_of(patch: Patch) -> Result<Change, Refusal> {
     let refusal = || Refusal::bad_request("send either `increment`, or one or both of `add` and `remove`");
-    patch.into_edit().map(Change::Edit).ok_or_else(refusal)
+    let edit = patch.into_edit().ok_or_else(refusal)?;
+    if edit.payload_len() > VALUE_LEN_MAX { Err(Misfit::SetTooLarge.into()) } else { Ok(Change::Edit(edit)) }
 }
 
 /// `None` if a condition failed.
@@ -80,24 +81,32 @@ pub(super) async fn patch(
 #[utoipa::path(get, path = "/v1/sets/{key}", operation_id = "members", tag = "records",
     params(
         KeyParam,
-        ("after" = Option<String>, Query, description = "The last page's `next`: any bytes, percent-encoded."),
+        ConditionParams,
+        ("after" = Option<String>, Query, description = "The last page's `next`: any bytes, percent-encoded. Leave it out at first."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "Defaults to 1,000."),
     ),
     responses(
         (status = 200, description = "One page.", body = SetPage, headers(("ETag" = String))),
+        (status = 304, description = "`If-None-Match` names the set's version.", headers(("ETag" = String))),
         (status = 409, description = "The key holds a plain value."),
+        (status = 412, description = "`If-Match` does not name the set's version."),
     ))]
 pub(super) async fn members(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
     uri: Uri,
+    headers: HeaderMap,
 ) -> Result<Response, Refusal> {
     let (key, (after, limit)) = (key_of(&uri)?, parse_query(uri.query().unwrap_or_default())?);
+    let conditions = Preconditions::parse(&headers)?;
     permit.check(&key)?;
     let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
     if record.as_ref().is_some_and(|record| !record.is_set()) {
         return Err(Misfit::IsPlain.into());
+    }
+    if let Some(barred) = conditions.bar_read(&headers, record.as_ref()) {
+        return Ok((etag(record.map(|it| it.version)), barred).into_response());
     }
     let (version, value) = record.map_or_else(Default::default, |it| (Some(it.version), it.value));
     let mut rest = Members::each_in(&value).skip_while(|member| Some(*member) <= after.as_deref());

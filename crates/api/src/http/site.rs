@@ -41,7 +41,12 @@ const ASSETS: &[(&str, &str, &str)] = &[
 ];
 
 pub(super) fn is_public(path: &str) -> bool {
-    matches!(path, "/healthz" | "/readyz" | "/openapi.json") || ASSETS.iter().any(|asset| asset.0 == path)
+    matches!(path, "/healthz" | "/readyz") || is_file(path)
+}
+
+/// All replies with one of these share its bytes.
+pub(super) fn is_file(path: &str) -> bool {
+    path == "/openapi.json" || ASSETS.iter().any(|asset| asset.0 == path)
 }
 
 pub(super) fn routes() -> Router<Arc<Service>> {

@@ -6,20 +6,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::listener::PATIENCE;
 
-/// About what the library keeps for a stream.
-const REPLY_BYTES: usize = 1 << 10;
 /// When memory is short, a client must take this much between two looks.
 const STRAINED_BYTES_MIN: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Ledger {
+    replies: AtomicUsize,
     cost: AtomicUsize,
     /// The bytes of all the bodies so far, and of those that have been sent or given up. They wrap.
     given: AtomicUsize,
     gone: AtomicUsize,
+}
+
+impl Ledger {
+    pub fn replies(&self) -> usize {
+        self.replies.load(Relaxed)
+    }
 }
 
 #[derive(Default)]
@@ -36,7 +42,11 @@ impl Backlog {
         self.ledger.clone()
     }
 
-    /// The memory that no other lease covers.
+    pub fn replies(&self) -> usize {
+        self.ledger.replies()
+    }
+
+    /// The memory that neither the streams' room nor another lease covers.
     pub fn cost(&self) -> usize {
         self.ledger.cost.load(Relaxed)
     }
@@ -57,14 +67,16 @@ pub(super) struct Unsent {
     bytes: Bytes,
     cost: usize,
     ledger: Arc<Ledger>,
+    _room: OwnedSemaphorePermit,
 }
 
 impl Unsent {
-    pub fn new(bytes: Bytes, is_leased: bool, ledger: Arc<Ledger>) -> Unsent {
-        let cost = REPLY_BYTES + if is_leased { 0 } else { bytes.len() };
+    /// `cost` is what `room` and the bytes' own lease leave uncovered.
+    pub fn new(bytes: Bytes, room: OwnedSemaphorePermit, cost: usize, ledger: Arc<Ledger>) -> Unsent {
+        ledger.replies.fetch_add(1, Relaxed);
         ledger.cost.fetch_add(cost, Relaxed);
         ledger.given.fetch_add(bytes.len(), Relaxed);
-        Unsent { bytes, cost, ledger }
+        Unsent { bytes, cost, ledger, _room: room }
     }
 }
 
@@ -86,6 +98,7 @@ impl Buf for Unsent {
 impl Drop for Unsent {
     fn drop(&mut self) {
         self.advance(self.bytes.len());
+        self.ledger.replies.fetch_sub(1, Relaxed);
         self.ledger.cost.fetch_sub(self.cost, Relaxed);
     }
 }

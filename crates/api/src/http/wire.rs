@@ -71,6 +71,10 @@ impl<'a> Wire<'a> {
         self.lock().paths.first_fragment
     }
 
+    pub fn unfinished_head_len(&self) -> usize {
+        self.lock().paths.unfinished_len()
+    }
+
     pub fn unsent_len(&self) -> usize {
         self.lock().unsent.len()
     }

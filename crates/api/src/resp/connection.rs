@@ -131,10 +131,7 @@ impl Connection {
             }
             if self.pipeline.has_had_its_turn() {
                 let service = self.service.clone();
-                self.standing_back = Some(Box::pin(async move {
-                    let _turn = service.turnstile.lock().await;
-                    tokio::task::yield_now().await;
-                }));
+                self.standing_back = Some(Box::pin(async move { service.stand_back().await }));
             }
             if commands_left == 0 || self.standing_back.is_some() {
                 break;

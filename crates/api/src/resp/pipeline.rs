@@ -130,6 +130,7 @@ impl Pipeline {
                 // With one key, nearly all of that has been leased as input.
                 let lease = if actions.len() == 1 { Lease::take_over } else { Lease::resize };
                 if !lease(&mut self.lease, self.held_bytes + bytes) {
+                    actions.iter().for_each(|it| self.service.metrics.count_refused(it.operation(), 1));
                     return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, arrived);
                 }
                 let mut gathering = Gathering::new(shape, actions.len());

@@ -35,7 +35,7 @@ pub struct Archive {
     pub fetched_bytes: usize,
     /// A scan that would cover this ID fails.
     pub unlistable: Option<Id>,
-    /// Calls for the keys that start with `stuck`, which are never answered.
+    /// Follows, and calls for the keys that start with `stuck`. Only a test answers them.
     pub stuck: Vec<oneshot::Sender<Answer>>,
     /// Values that another client puts, one just after each get, under its key.
     pub rivals: Vec<Bytes>,
@@ -146,6 +146,10 @@ pub fn start(flags: &[&str]) -> Ports {
         while let Some(Command::Call(request, _, reply)) =
             std::future::poll_fn(|cx| inbox.lock().unwrap().commands.poll_recv(cx)).await
         {
+            if let Request::Follow(_) = request {
+                archive.lock().unwrap().stuck.push(reply);
+                continue;
+            }
             if let Request::Get { key }
             | Request::Measure { key }
             | Request::Write(Write { key, .. })

@@ -9,6 +9,7 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::common::{Ports, start};
+use crate::guards::{SOON, stuck_call};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -27,7 +28,7 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 }
 
 fn head_with(stream: u32, flags: u8, method: &str, key: &str, more: &[(&str, &str)]) -> Vec<u8> {
-    let path = format!("/v1/keys/{key}");
+    let path = if key.starts_with('/') { key.into() } else { format!("/v1/keys/{key}") };
     let fields = [&[(":method", method), (":scheme", "http"), (":path", &path)], more].concat();
     let spell = |(name, value): (&str, &str)| {
         [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
@@ -247,4 +248,97 @@ async fn a_client_that_never_opens_its_window_is_closed_when_memory_is_short() {
     let closed =
         tokio::time::timeout(Duration::from_secs(8), raw.reader.read_to_end(&mut Vec::new())).await.is_ok();
     assert!(closed && crate::buffered_bytes(&ports).await < 1 << 20);
+}
+
+#[tokio::test]
+async fn a_blank_length_is_no_length() {
+    let mut raw = Raw::open(&start(&[]), &[]).await;
+    raw.send([put_head(1, "k", ""), frame(DATA, END_STREAM, 1, b"")]);
+    assert_eq!(raw.outcomes(1).await, [411]);
+}
+
+#[tokio::test]
+async fn a_read_of_a_set_heeds_its_conditions() {
+    let ports = start(&[]);
+    let mut raw = Raw::open(&ports, &[]).await;
+    let set = crate::guards::set_of(&["a".into()]);
+    let own = format!("\"{}\"", set.version);
+    for (stream, condition, expected) in [
+        (1, ("if-match", "\"other\""), 412),
+        (3, ("if-match", &*own), 200),
+        (5, ("if-none-match", &own), 304),
+        (7, ("if-none-match", "\"other\""), 200),
+    ] {
+        let fields = [(":authority", "localhost"), condition];
+        raw.send([head_with(stream, END_STREAM, "GET", "/v1/sets/stuck", &fields)]);
+        stuck_call(&ports).await.send(Ok(ringkeep_core::Response::Value(Some(set.clone())))).unwrap();
+        assert_eq!(raw.outcomes(1).await, [expected]);
+    }
+}
+
+#[tokio::test]
+async fn a_hash_under_a_name_from_the_table_is_a_fragment_only_in_a_path() {
+    let mut raw = Raw::open(&start(&[]), &[]).await;
+    let get = |stream, fields: &[u8]| {
+        frame(HEADERS, END_STREAM | END_HEADERS, stream, &[b"\x82\x86\x01\x09localhost", fields].concat())
+    };
+    // The first enters `:path` and `x` in the table, where they are then 63 and 62.
+    raw.send([get(1, b"\x44\x0a/v1/keys/k\x40\x01x\x04/a#1"), get(3, b"\xbf\x0f\x2f\x04/a#2")]);
+    raw.send([get(5, b"\x0f\x30\x0c/v1/keys/k#3")]);
+    assert_eq!(raw.outcomes(3).await, [404, 404, 400]);
+}
+
+#[tokio::test]
+async fn a_follower_that_resets_its_stream_waits_no_longer() {
+    let ports = start(&[]);
+    let mut raw = Raw::open(&ports, &[]).await;
+    raw.send([head(1, END_STREAM, "GET", "/v1/changes?cursor=all&wait=300")]);
+    let mut call = stuck_call(&ports).await;
+    raw.send([frame(RESET, 0, 1, &[0, 0, 0, 8])]);
+    tokio::time::timeout(SOON, call.closed()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_with_no_token_gets_few_streams_and_none_of_the_pool() {
+    let path = std::env::temp_dir().join(format!("ringkeep-stranger-{}", std::process::id()));
+    std::fs::write(&path, "sesame").unwrap();
+    let ports = start(&["--token-file", path.to_str().unwrap()]);
+    std::fs::remove_file(&path).unwrap();
+    for (token, served) in [("Bearer guess", 16), ("Bearer sesame", 300)] {
+        let mut raw = Raw::open(&ports, NO_WINDOW).await;
+        let fields = [(":authority", "localhost"), ("authorization", token)];
+        raw.send((0..300).map(|n| head_with(2 * n + 1, END_STREAM, "GET", "/openapi.json", &fields)));
+        assert_eq!(raw.outcomes(300).await, [vec![200; served], vec![REFUSED_STREAM; 300 - served]].concat());
+        let ask = "GET /metrics HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer sesame\r\n\r\n";
+        assert!(crate::exchange(ports.http, ask).await.contains("\nringkeep_client_buffer_bytes 0\n"));
+    }
+}
+
+#[tokio::test]
+async fn short_replies_past_the_ports_room_are_refused_and_end_no_connection() {
+    let (ports, mut clients, mut outcomes) = (start(&[]), Vec::new(), Vec::new());
+    ports.archive.lock().unwrap().put("k", vec![0; 16_000]);
+    for _ in 0..4 {
+        let mut raw = Raw::open(&ports, NO_WINDOW).await;
+        let heads: Vec<u8> = (0..2000).flat_map(|n| head(2 * n + 1, END_STREAM, "GET", "k")).collect();
+        raw.reader.write_all(&heads).await.unwrap();
+        outcomes.extend(raw.outcomes(2000).await);
+        clients.push(raw);
+    }
+    assert!(outcomes.iter().all(|it| [200, 503, REFUSED_STREAM].contains(it)));
+    assert!((48 << 20..96 << 20).contains(&(16_000 * outcomes.iter().filter(|it| **it == 200).count())));
+    for raw in &mut clients {
+        raw.send([delete(4001, "other")]);
+        assert!(matches!(raw.outcomes(1).await[..], [204 | REFUSED_STREAM]));
+    }
+}
+
+#[tokio::test]
+async fn any_number_of_excess_streams_are_refused_and_the_rest_answered() {
+    let mut raw = Raw::open(&start(&[]), &[]).await;
+    let heads: Vec<u8> = (0..4000).flat_map(|n| put_head(2 * n + 1, "k", "1")).collect();
+    raw.reader.write_all(&heads).await.unwrap();
+    assert_eq!(raw.outcomes(4000 - 2048).await, [REFUSED_STREAM; 4000 - 2048]);
+    raw.send([frame(DATA, END_STREAM, 1, b"v")]);
+    assert_eq!(raw.outcomes(1).await, [201]);
 }
