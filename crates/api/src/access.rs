@@ -24,6 +24,16 @@ impl Tokens {
             == permit
     }
 
+    /// Takes over the permits of `old` that are unchanged, and withdraws the rest, which waiting requests may hold.
+    pub fn succeed(&mut self, old: &Tokens) {
+        for (digest, permit) in old.0.iter().flatten() {
+            match self.0.as_mut().and_then(|permits| permits.get_mut(digest)) {
+                Some(new) if new == permit => *new = permit.clone(),
+                _ => permit.withdraw(),
+            }
+        }
+    }
+
     pub fn are_needed(&self) -> bool {
         self.0.is_some()
     }

@@ -65,7 +65,10 @@ impl Current {
     /// A bad certificate keeps no token alive, and a bad token file holds no certificate back.
     pub fn reload(&self) -> Result<(), StartError> {
         let ((source, current), old) = (&*self.0, self.get());
-        let (tokens, tls) = (source.read_tokens(), source.read_tls());
+        let (mut tokens, tls) = (source.read_tokens(), source.read_tls());
+        if let Ok(tokens) = &mut tokens {
+            tokens.succeed(&old.tokens);
+        }
         current.store(Arc::new(Credentials {
             tokens: tokens.as_ref().unwrap_or(&old.tokens).clone(),
             tls: tls.as_ref().unwrap_or(&old.tls).clone(),

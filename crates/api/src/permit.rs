@@ -1,6 +1,6 @@
 //! What one token may do, and how a token file says so.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 use ringkeep_core::{WRITER_LEN_MAX, Write};
@@ -23,6 +23,8 @@ pub(crate) struct Permit {
     pub name: Option<Box<str>>,
     /// With any, it reaches only the keys that begin with one, and nothing else on the node.
     pub prefixes: Vec<Vec<u8>>,
+    /// Set once its token is gone, or has another permit.
+    withdrawn: OnceLock<()>,
 }
 
 /// Why a confined token is refused.
@@ -34,15 +36,16 @@ impl Permit {
     /// For a client that has no token.
     pub fn nameless(right: Right) -> &'static Arc<Permit> {
         static PERMITS: LazyLock<[Arc<Permit>; 3]> = LazyLock::new(|| {
-            [Right::None, Right::Read, Right::Write]
-                .map(|right| Arc::new(Permit { right, name: None, prefixes: Vec::new() }))
+            [Right::None, Right::Read, Right::Write].map(|right| {
+                Arc::new(Permit { right, name: None, prefixes: Vec::new(), withdrawn: OnceLock::new() })
+            })
         });
         &PERMITS[right as usize]
     }
 
     /// From the words after a token. An error repeats none of them, as one may be part of the secret.
     pub fn parse<'a>(right: Right, words: impl Iterator<Item = &'a str>) -> Result<Permit, String> {
-        let mut permit = Permit { right, name: None, prefixes: Vec::new() };
+        let mut permit = Permit { right, name: None, prefixes: Vec::new(), withdrawn: OnceLock::new() };
         for word in words {
             match word.split_once('=') {
                 Some(("name", _)) if permit.name.is_some() => return Err("has two names".into()),
@@ -65,6 +68,14 @@ impl Permit {
         }
         let prefixes = self.prefixes.iter().map(|prefix| percent_encode(prefix, ESCAPED).to_string());
         Err(Confined(prefixes.collect::<Vec<_>>().join(" or ")))
+    }
+
+    pub fn withdraw(&self) {
+        self.withdrawn.get_or_init(|| ());
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.withdrawn.get().is_some()
     }
 
     pub fn sign(&self, write: &mut Write) -> Result<(), Confined> {

@@ -22,6 +22,7 @@ use crate::expected::Measure;
 use crate::memory::Pool;
 use crate::merged::Merged;
 use crate::metrics::Operation;
+use crate::permit::Permit;
 use crate::service::{Service, value_bytes};
 use crate::swap::Swap;
 use crate::write_window::WriteWindow;
@@ -87,6 +88,7 @@ enum State {
 
 struct Step {
     merged: Merged,
+    permit: Arc<Permit>,
     state: State,
     /// Whether it started before the step ahead of it had ended.
     overlapped: bool,
@@ -94,8 +96,8 @@ struct Step {
 }
 
 impl Step {
-    fn new(merged: Merged) -> Step {
-        Step { merged, state: State::Waiting, overlapped: false, swap: None }
+    fn new(merged: Merged, permit: &Arc<Permit>) -> Step {
+        Step { merged, permit: permit.clone(), state: State::Waiting, overlapped: false, swap: None }
     }
 
     fn request(&self) -> Request {
@@ -220,7 +222,7 @@ impl Sequencer {
     }
 
     /// Nothing starts until the next poll, so that what arrives together can merge.
-    pub fn submit(&mut self, tag: Tag, action: Action, deadline: Deadline) {
+    pub fn submit(&mut self, tag: Tag, action: Action, deadline: Deadline, permit: &Arc<Permit>) {
         self.unanswered += 1;
         let is_overdue = deadline.is_too_late();
         if is_overdue || self.service.node.is_too_busy_for(&deadline) {
@@ -231,7 +233,9 @@ impl Sequencer {
         }
         let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
         let mut merged = Merged::new(tag, action, deadline);
-        if let Some(Step { state: State::Waiting, merged: last, .. }) = steps.back_mut() {
+        if let Some(Step { state: State::Waiting, merged: last, permit: its, .. }) = steps.back_mut()
+            && Arc::ptr_eq(its, permit)
+        {
             self.waiting_bytes -= last.action.bytes();
             let unmerged = last.absorb(merged);
             self.waiting_bytes += last.action.bytes();
@@ -247,7 +251,7 @@ impl Sequencer {
         // A swap may end with its read, which a read-only node would answer.
         let is_swap = matches!(action, Action::Write(Write { wants_previous: true, .. }))
             && !self.service.node.is_read_only();
-        steps.push_back(Step { swap: is_swap.then(Box::default), ..Step::new(merged) });
+        steps.push_back(Step { swap: is_swap.then(Box::default), ..Step::new(merged, permit) });
     }
 
     /// The next answer, in any order, or `None` once all have been given.
@@ -311,7 +315,9 @@ impl Sequencer {
             let is_get = step.merged.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 let bytes = step.merged.action.bytes();
-                if let Some(failure) = self.endings.bar_to(&step.merged.action) {
+                // It has waited until its token was gone. The client's next try is told so.
+                let withdrawn = step.permit.is_withdrawn().then_some(Failure::Overdue);
+                if let Some(failure) = withdrawn.or_else(|| self.endings.bar_to(&step.merged.action)) {
                     self.waiting_bytes -= bytes;
                     step.state = State::Answered(Err(failure));
                     return self.deliver(key.clone());
@@ -410,7 +416,7 @@ impl Sequencer {
                 self.service.metrics.record(operation, &answer, wait);
                 self.answers.push_back((tag, answer));
             });
-            again.into_iter().rev().for_each(|merged| lane.steps.push_front(Step::new(merged)));
+            again.into_iter().rev().for_each(|merged| lane.steps.push_front(Step::new(merged, &step.permit)));
         }
         if lane.steps.is_empty() {
             self.lanes.remove(&key);

@@ -203,7 +203,7 @@ fn refuse_all(service: &Service, actions: impl Iterator<Item = Result<Action, Re
 /// `unseen` says of each write whether it may be a later try, unknown to its client.
 async fn run(
     service: &Arc<Service>,
-    permit: &Permit,
+    permit: &Arc<Permit>,
     deadline: Deadline,
     actions: impl ExactSizeIterator<Item = Result<Action, Refusal>>,
     unseen: &[bool],
@@ -227,7 +227,7 @@ async fn run(
     let mut sequencer = Sequencer::for_batch(service);
     for (place, action) in actions.enumerate() {
         match action.and_then(|mut action| Ok(permit.admit(&mut action).map(|()| action)?)) {
-            Ok(action) => sequencer.submit((0, place as u32), action, deadline),
+            Ok(action) => sequencer.submit((0, place as u32), action, deadline, permit),
             Err(problem) => results[place] = failed(problem),
         }
     }

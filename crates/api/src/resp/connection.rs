@@ -275,7 +275,7 @@ impl Connection {
         if self.session.permit.right > Right::None {
             self.stall = None;
         }
-        self.pipeline.push(plan, self.session.dialect, arrived);
+        self.pipeline.push(plan, self.session.dialect, &self.session.permit, arrived);
     }
 
     fn quit(&mut self, error: String) {

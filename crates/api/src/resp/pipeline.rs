@@ -15,6 +15,7 @@ use super::plan::Plan;
 use super::reply::{Dialect, Gathering, Reply, Shape};
 use super::sets::Question;
 use crate::memory::{Lease, Pool};
+use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, value_bytes};
 use smallvec::smallvec;
@@ -38,6 +39,8 @@ struct Slot {
     dialect: Dialect,
     bytes: usize,
     writes: bool,
+    /// For a read of records, the permit that must still stand when its reply leaves.
+    reader: Option<Arc<Permit>>,
     /// Whether it found the pipeline empty, as the first of a client's batch does.
     leads: bool,
     pushed_at: Moment,
@@ -106,7 +109,7 @@ impl Pipeline {
         self.sequencer.stalled_since(now).map_or(now, |since| since.max(arrived))
     }
 
-    pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Moment) {
+    pub fn push(&mut self, plan: Plan, dialect: Dialect, permit: &Arc<Permit>, arrived: Moment) {
         let deadline = self.service.resp_limit.counted_from(arrived);
         self.lone_get = match &plan {
             Plan::Keys(Shape::Value, actions) if self.is_empty() => Some((actions[0].key().clone(), arrived)),
@@ -131,19 +134,28 @@ impl Pipeline {
                 let lease = if actions.len() == 1 { Lease::take_over } else { Lease::resize };
                 if !lease(&mut self.lease, self.held_bytes + bytes) {
                     actions.iter().for_each(|it| self.service.metrics.count_refused(it.operation(), 1));
-                    return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, arrived);
+                    return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, permit, arrived);
                 }
                 let mut gathering = Gathering::new(shape, actions.len());
                 gathering.question = question;
                 let number = self.first + self.slots.len() as u64;
                 for (action, place) in actions.into_iter().zip(0..) {
-                    self.sequencer.submit((number, place), action, deadline);
+                    self.sequencer.submit((number, place), action, deadline, permit);
                 }
                 (Progress::Gathering(gathering), bytes)
             }
         };
         self.held_bytes += bytes;
-        self.slots.push_back(Slot { progress, dialect, bytes, writes, leads, pushed_at: Moment::now() });
+        let reader = (!writes && !matches!(progress, Progress::Done(_))).then(|| permit.clone());
+        self.slots.push_back(Slot {
+            progress,
+            dialect,
+            bytes,
+            writes,
+            reader,
+            leads,
+            pushed_at: Moment::now(),
+        });
     }
 
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
@@ -193,6 +205,9 @@ impl Pipeline {
                 },
                 Progress::Gathering(_) => break,
             };
+            if slot.reader.as_ref().is_some_and(|permit| permit.is_withdrawn()) {
+                reply = Failure::Overdue.into();
+            }
             let Slot { dialect, bytes, leads, .. } = *slot;
             self.slots.pop_front();
             if let (Some(unpushed), true, Reply::Error(_)) = (resender, leads, &reply)

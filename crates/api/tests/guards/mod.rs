@@ -178,3 +178,49 @@ async fn statuses(ports: &Ports, batch: &str, body: &str) -> Vec<u16> {
         serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap();
     reply.results.iter().map(|outcome| outcome.status).collect()
 }
+
+#[tokio::test]
+async fn what_waits_in_a_pipeline_or_a_batch_ends_with_its_token() {
+    let path = std::env::temp_dir().join(format!("ringkeep-queued-{}", std::process::id()));
+    let record = Record::new("stuck".into(), "secret".into(), Version { boot: Boot(1), serial: 1 });
+    let written = Response::Written(ringkeep_core::Written {
+        applied: true,
+        version: None,
+        existed: Some(true),
+        previous: None,
+        edited: None,
+    });
+    let body = r#"{"records":[{"key":"stuck","if_version":"a"},{"key":"stuck","if_version":"b"}]}"#;
+    let head = "POST /v1/batch/delete HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer bot\r\nContent-Length";
+    for (tokens, stands) in [("other", false), ("bot prefix=public/", false), ("bot\nother", true)] {
+        for is_batch in [false, true] {
+            std::fs::write(&path, "bot").unwrap();
+            let ports = start(&["--token-file", path.to_str().unwrap()]);
+            let (port, request, first) = match is_batch {
+                true => (ports.http, format!("{head}: {}\r\n\r\n{body}", body.len()), written.clone()),
+                false => (
+                    ports.resp,
+                    "AUTH bot\r\nGET stuck\r\nDEL stuck\r\n".into(),
+                    Response::Value(Some(record.clone())),
+                ),
+            };
+            let (mut reply, call) = (tokio::spawn(exchange(port, request)), stuck_call(&ports).await);
+            std::fs::write(&path, tokens).unwrap();
+            (ports.reload)().unwrap();
+            std::fs::remove_file(&path).unwrap();
+            call.send(Ok(first)).unwrap();
+            let (reply, has_written) = tokio::select! {
+                reply = &mut reply => (reply.unwrap(), false),
+                write = stuck_call(&ports) => {
+                    write.send(Ok(written.clone())).unwrap();
+                    (reply.await.unwrap(), true)
+                }
+            };
+            assert_eq!(
+                (has_written, reply.contains("secret")),
+                (stands, stands && !is_batch),
+                "{tokens}: {reply}"
+            );
+        }
+    }
+}
