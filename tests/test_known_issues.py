@@ -153,3 +153,19 @@ def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> N
             failures = offer(ring, 20_000 + flood, "resp", 3)["failures"]
             with the_bug():
                 assert "unknown" not in failures
+
+
+def test_writes_that_a_port_refuses_count_among_the_rings_failures(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    for _ in range(50):
+        assert node.http("PUT", "/v1/keys/k", b"v", {"Ringkeep-Until": "1.1"}).status == 503
+    name, rates = "ringkeep_ring_failures_per_second ", list[float]()
+
+    def has_walked_the_ring() -> bool:
+        lines = node.http("GET", "/metrics?ring=true").body.decode().splitlines()
+        rates.extend(float(line.removeprefix(name)) for line in lines if line.startswith(name))
+        return bool(rates)
+
+    wait_for(has_walked_the_ring, "the ring's figures")
+    with the_bug():
+        assert rates[0] > 0

@@ -145,7 +145,7 @@ async fn only_a_plain_http_proxy_is_sent_its_password_in_the_clear() {
         let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = format!("{scheme}://user:password@{}", proxy.local_addr().unwrap());
         let (proxies, node) =
-            (Matcher::builder().https(address).build(), Uri::from_static("https://node.invalid"));
+            (Matcher::builder().https(address).build_lossy(), Uri::from_static("https://node.invalid"));
         let mut first_byte = None;
         if let Ok(transport) = Transport::through(&proxies, &node, None, CONNECT_TIMEOUT) {
             tokio::spawn(transport.send(Request::get(node).body(Full::default()).unwrap()));
