@@ -298,6 +298,30 @@ fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
     Ok(())
 }
 
+/// The put stands for one that its socket held in the snapshot. The driver ends the run once time is seen to be missed.
+#[test]
+fn a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock() -> Checked {
+    for seed in 0..4 {
+        let story = || -> Checked<(Ring, String, usize)> {
+            let (mut ring, key) = ring(seed, 0..6)?;
+            let gateway = add_gateway(&mut ring);
+            ring.run_for(20 * SECOND)?;
+            assert!(ring.put(gateway, &key)?.is_ok());
+            Ok((ring, key, gateway))
+        };
+        let (mut ring, key, gateway) = story()?;
+        let before = ring.version(OWNER, &key)?;
+        ring.run_for(2 * SECOND)?;
+        ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
+        ring.world.screen([gateway], is!(Time(_)));
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(3 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, before, "seed {seed}");
+        ring.world.lift_snares();
+    }
+    Ok(())
+}
+
 /// The owner's reading comes at once, and is held for over half of the write's time.
 #[test]
 fn a_slow_poll_counts_only_once_against_a_write() -> Checked {

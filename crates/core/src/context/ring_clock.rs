@@ -16,6 +16,8 @@ const PROBATION: Duration = secs(5);
 const WAY_TIME_MAX: Duration = secs(600);
 /// Few writes are older, so a break need not say for longer which keys it is for.
 const BREAK_LIFE_MICROS: i64 = 60_000_000;
+/// No machine is saved and put back within this.
+const WAY_TIME_UNREMARKED: Duration = ms(1800);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
 /// Clocks that may be this close agree.
@@ -33,11 +35,15 @@ pub(crate) struct Due {
     time_allowed: Duration,
     /// `None` for what only reads.
     key: Option<Id>,
+    /// When it got its ID.
+    named_at: RealTime,
+    /// How long it may take to leave this machine.
+    sending_time: Duration,
 }
 
 impl Due {
-    pub fn for_key(self, key: Option<Id>) -> Due {
-        Due { key, ..self }
+    pub fn for_write(self, key: Id, named_at: RealTime, sending_time: Duration) -> Due {
+        Due { key: Some(key), named_at, sending_time, ..self }
     }
 }
 
@@ -87,6 +93,8 @@ pub(crate) struct RingClock {
     /// A later time that one member has told, and when. Writes are held to it until a poll has settled the matter.
     warning: Option<(RingTime, RealTime)>,
     doubt: Option<Doubt>,
+    /// When the last poll that has ended began.
+    checked_at: RealTime,
 }
 
 impl RingClock {
@@ -269,6 +277,7 @@ impl RingClock {
 
     /// For a poll in which nobody was asked before `began`.
     pub fn note_poll(&mut self, began: RealTime, has_asked_fellows: bool) {
+        self.checked_at = began;
         self.warning.take_if(|(_, at)| *at <= began && has_asked_fellows);
     }
 
@@ -368,6 +377,8 @@ impl RingClock {
         self.is_set().then_some(Date {
             begin_by: self.at(now + left),
             outset: Some(self.outset(due)),
+            way_ms_max: (self.checked_at <= due.named_at)
+                .then(|| (WAY_TIME_UNREMARKED + due.sending_time).as_millis() as u32),
             left_ms: left.as_millis() as u32,
             // The receiver needs some of the time for its own error.
             error_ms: error
@@ -383,7 +394,7 @@ impl RingClock {
             return (Duration::ZERO, Duration::ZERO);
         }
         if self.is_set && kept("a-date-tells-the-time") {
-            self.hear(RingTime(date.begin_by.0.wrapping_sub(u64::from(date.left_ms) * 1000)), now);
+            self.hear(date.made_at(), now);
         }
         let left = Duration::from_micros(date.begin_by.lead_over(self.latest(now)).max(0) as u64);
         self.wants_check |= left.is_zero();

@@ -8,7 +8,7 @@
 //! Times come here as arguments. `node/timekeeper.rs` gathers them.
 
 use crate::types::{Id, Span, kept, majority};
-use crate::wire::{Break, Outset, RingTime, Timeline, TimelineName};
+use crate::wire::{Break, Date, Outset, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
@@ -36,6 +36,18 @@ impl TimelineName {
     /// Whether a member that keeps `theirs`, and is `lead` ahead, has saved nothing in this clock's future.
     pub fn is_vouched_by(self, theirs: TimelineName, lead: i64) -> bool {
         self.is(theirs) && (lead <= LEAD_UNHEEDED_MICROS || !kept("a-voucher-is-not-ahead"))
+    }
+}
+
+impl Date {
+    pub fn made_at(self) -> RingTime {
+        RingTime(self.begin_by.0.wrapping_sub(u64::from(self.left_ms) * 1000))
+    }
+
+    /// Whether its sender may have had the write applied, under another ID, and forgotten that.
+    pub fn is_stale(self, now: RingTime) -> bool {
+        self.way_ms_max.is_some_and(|max| now.lead_over(self.made_at()) > i64::from(max) * 1000)
+            && kept("a-stale-date-is-refused")
     }
 }
 

@@ -82,4 +82,7 @@ pub struct Date {
     #[n(2)] pub error_ms: Option<u16>,
     /// From 0.4.1 on.
     #[n(3)] pub outset: Option<Outset>,
+    /// If it seems to take longer on its way, the sender may have been put back to before it first sent this write.
+    /// `None` once the sender has checked its clock since the write got its ID.
+    #[n(4)] pub way_ms_max: Option<u32>,
 }

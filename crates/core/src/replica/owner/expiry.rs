@@ -13,6 +13,12 @@ pub(super) fn expired(cx: &Context) -> Outcome {
     Outcome::Expired { clock: cx.ring_clock.reading(cx.pace.real_now()).as_micros() }
 }
 
+/// A node that is put back with its memory takes its sockets' writes again. Only its clock shows that, by lagging.
+pub(super) fn is_stale(cx: &Context, expiry: Option<Expiry>) -> bool {
+    let now = cx.ring_clock.at(cx.pace.real_now());
+    matches!(expiry, Some(Expiry::At { date: Some(date), .. }) if cx.ring_clock.is_set() && date.is_stale(now))
+}
+
 /// The time from which a request must not be begun.
 pub(super) fn expires_at(cx: &mut Context, key: Id, expiry: Option<Expiry>) -> RealTime {
     let now = cx.pace.real_now();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::client::{Client, refusal};
-use super::expiry::{expired, expires_at};
+use super::expiry::{expired, expires_at, is_stale};
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
@@ -69,7 +69,10 @@ impl Requests {
         Some(Job {
             client,
             id: command.id(),
-            expires_at: expires_at(env.cx, command.id(), submit.expiry),
+            expires_at: match is_stale(env.cx, submit.expiry) {
+                true => env.cx.pace.real_now(),
+                false => expires_at(env.cx, command.id(), submit.expiry),
+            },
             len: OVERHEAD + command.len(),
             command,
             resend: submit.resend,

@@ -121,7 +121,10 @@ impl Forward {
             Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
             _ => None,
         };
-        let begin_by = begin_by.for_key(matches!(command, Command::Write(_)).then_some(id));
+        let begin_by = match command {
+            Command::Write(_) => begin_by.for_write(id, now, 2 * env.cx.uplink.wait_for(command.len())),
+            _ => begin_by,
+        };
         Forward {
             tag,
             serials: SmallVec::new(),
