@@ -75,6 +75,8 @@ pub struct Driver<'a> {
     missed: Duration,
     /// When the ports were last told to set later fences apart from earlier ones.
     fences_parted_at: Moment,
+    /// Peers have shown that the machine was frozen, which looks the same as being put back to a snapshot.
+    was_frozen: bool,
     lost_time: Detector,
     sleeper: Sleeper,
     /// While lanes are open. If the system gives no threads, this one runs their shifts.
@@ -115,6 +117,7 @@ impl<'a> Driver<'a> {
             origin: Moment::now(),
             missed: Duration::ZERO,
             fences_parted_at: Moment::default(),
+            was_frozen: false,
             lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
             strain: Strain::of_this_thread(),
@@ -217,6 +220,7 @@ impl<'a> Driver<'a> {
             (self.origin, self.missed) = (self.origin + missed, self.missed + missed);
         }
         if missed > MISSED_UNREMARKED_MAX {
+            self.was_frozen |= self.core.can_date_writes();
             tracing::warn!(
                 "this machine's clock missed {missed:.1?} by its peers', as when a virtual machine is paused"
             );
@@ -319,6 +323,9 @@ impl<'a> Driver<'a> {
         }
         self.core.flush(now);
         self.follow_ring_clock(now);
+        if self.was_frozen {
+            return Break(Stop::LostTime);
+        }
         if let Some(batch) = self.core.poll_batch() {
             if self.core.has_trails()
                 && let Err(fault) = self.around.folder.allow_trails()
