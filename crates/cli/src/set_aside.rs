@@ -37,6 +37,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let read = folder.read_set_aside(|record| {
         if ringkeep_core::is_reserved(&record.key) {
             return ControlFlow::Continue(());
+        } else if record.is_grave() {
+            // Not among the lines, or an import of them would delete what the ring has stored since.
+            let _ =
+                writeln!(io::stderr(), "deleted on this node: {:?}", String::from_utf8_lossy(&record.key));
+            return ControlFlow::Continue(());
         }
         let (value, mut line) = (ringkeep_json::Value::of(&record), Vec::new());
         Line::new(Blob(record.key), Some(value), None, None).write(&mut line);

@@ -367,6 +367,7 @@ fn describe_doubts(doubts: &Doubts) -> Vec<String> {
     ));
     lines.extend(
         [
+            "A key is also named if its copies differ, and an earlier release left one with no date.",
             "Nothing was changed in their ranges. Run this again with one of:",
             "  --doubtful keep       to serve them all, so that any that were deleted come back;",
             "  --doubtful set-aside  to serve none. `ringkeep set-aside` then reads them on the new members.",

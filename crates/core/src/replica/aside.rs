@@ -56,7 +56,9 @@ pub(super) fn take(env: &mut Env, unproven: Unproven, span: Span, needed: bool) 
     let last = records.last().filter(|_| (records.len() as u64) < total).map_or(span.last, |(id, ..)| *id);
     let done = Span::new(span.first, last);
     records.retain(|(id, stamp, _)| is_unproven(env, Some(unproven), *id, *stamp));
-    if records.iter().any(|(.., record)| !record.is_grave()) {
+    // A member that the recovery did without may have acknowledged deletes since.
+    let is_kept = |record: &Record| !record.is_grave() || matches!(unproven, Unproven::All);
+    if records.iter().any(|(.., record)| is_kept(record)) {
         // Until the store has merged, a moved record takes room twice.
         env.disk.awaits_room = env.cx.me.intake == Intake::Spent;
         if env.disk.awaits_room {
@@ -68,7 +70,7 @@ pub(super) fn take(env: &mut Env, unproven: Unproven, span: Span, needed: bool) 
         if !needed {
             env.disk.replace_record(id, Some(&record), None);
         }
-        if !record.is_grave() {
+        if is_kept(&record) {
             env.disk.set_aside(id, stamp, record);
         }
     }

@@ -370,3 +370,17 @@ fn a_damaged_store_stays_if_the_damage_may_have_hit_set_aside_records() {
         assert_eq!(discard_salvaged(data).unwrap() == [data.join(DAMAGED)], stays);
     }
 }
+
+#[test]
+#[should_panic(expected = "the first store's records are left out")]
+fn known_issue_a_second_salvage_reads_only_the_last_damaged_store() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    read_all(data);
+    set_aside(data).unwrap();
+    for file in fs::read_dir(data.join(DAMAGED)).unwrap() {
+        fs::write(file.unwrap().path(), "").unwrap();
+    }
+    assert_eq!(read_all(data)[4].len(), 2000, "the first store's records are left out");
+}

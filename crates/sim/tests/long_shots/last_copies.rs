@@ -506,3 +506,27 @@ fn a_key_whose_grave_was_lost_with_a_batch_is_named_though_its_old_row_is_unharm
     assert!(doubts.deleted == 1 && doubts.keys.iter().any(|key| key[..] == *keys[0].as_bytes()));
     Ok(())
 }
+
+/// A table has lost its digests and its first records. An older table has both, and they match.
+#[test]
+fn a_key_whose_deletion_was_lost_together_with_its_digest_is_named() -> Checked {
+    let settings = Settings { tuning: Tuning::default(), trails_from: Some(0), ..Settings::default() };
+    let (mut ring, span, keys) = filled_with(settings)?;
+    let (mut rows, id) = (ring.world.machines[3].disk.salvage(), Id::of_key(keys[0].as_bytes()));
+    assert!(ring.delete(0, &keys[0])?.is_ok());
+    (1..3).for_each(|m| ring.world.destroy(m));
+    ring.world.crash(3);
+    rows.extend([Row::of_unharmed(|table| match table {
+        Table::Records => vec![0..=id.0 - 1, id.0 + 1..=u128::MAX],
+        _ => Vec::new(),
+    })]);
+    ring.world.replace_disk(3, rows);
+    ring.world.start(3);
+    ring.world.offer_seed(3, 0);
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    let order = RecoveryOrder { doubtful: None, ..ring.draft_orders(0, &[span])?.remove(0) };
+    assert!(!ring.carry_out(0, std::slice::from_ref(&order))?, "the deleted key is back");
+    assert_eq!(ring.doubts_about(0, &order)?.keys, [keys[0].as_bytes().to_vec().into()]);
+    Ok(())
+}

@@ -1,5 +1,6 @@
 //! A recovery does what the operator was shown, once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ringkeep_core::census::{Census, Service};
@@ -374,6 +375,11 @@ fn a_successor_of_an_earlier_release_with_no_copy_holds_up_no_recovery() -> Chec
 #[test]
 fn a_range_whose_members_of_an_earlier_release_return_after_the_order_is_left_alone() -> Checked {
     let (mut ring, range) = Range::filled(3, 6)?;
+    run_an_earlier_release(&mut ring)?;
+    return_after_the_order(&mut ring, &range)
+}
+
+fn run_an_earlier_release(ring: &mut Ring) -> Checked {
     for m in 1..4 {
         ring.world.crash(m);
         ring.world.machines[m].lacks = Features::DRAFTS;
@@ -381,7 +387,7 @@ fn a_range_whose_members_of_an_earlier_release_return_after_the_order_is_left_al
         ring.run_for(10 * SECOND)?;
     }
     ring.world.screen(1..4, is!(Recovery(_)));
-    return_after_the_order(&mut ring, &range)
+    Ok(())
 }
 
 #[test]
@@ -453,4 +459,53 @@ fn a_range_that_only_merged_with_a_recovered_one_is_not_set_aside() -> Checked {
     ring.settle()?;
     assert!(!ring.world.machines[1].status().unwrap().has_set_aside);
     range.assert_whole(&mut ring)
+}
+
+#[test]
+fn a_delete_that_old_members_took_behind_a_cut_is_set_aside() -> Checked {
+    let (mut ring, range) = Range::filled_with(Settings { trails_from: Some(0), ..Settings::default() }, 7)?;
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    ring.run_for(30 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, range.span)? && ring.delete(1, &range.keys[0])?.is_ok());
+    ring.world.cuts.clear();
+    ring.run_for(60 * SECOND)?;
+    let rows = ring.world.machines[1].disk.copy().into_iter().filter(|(row, _)| row.table == Table::SetAside);
+    let graves = rows.map(|(_, row)| decode_set_aside(&row).unwrap().1).filter(|it| it.is_grave());
+    assert_eq!(Vec::from_iter(graves.map(|it| it.key)), [range.keys[0].as_bytes()]);
+    Ok(())
+}
+
+/// Members of each kind return at each step. If the range serves before the first roll call ends, it must be left alone.
+/// Whatever comes of it, all nodes must soon answer alike.
+#[test]
+fn members_of_any_kind_return_at_any_step_of_a_recovery() -> Checked {
+    for kind in [Some(Intake::Open), Some(Intake::Full), Some(Intake::Closed), None] {
+        let mut outcomes = BTreeSet::new();
+        for step in 0..8 {
+            let (mut ring, range) = Range::filled_with(far_apart(), 6)?;
+            if kind.is_none() {
+                run_an_earlier_release(&mut ring)?;
+            }
+            ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+            kind.into_iter().for_each(|intake| (1..4).for_each(|m| ring.world.set_intake(m, intake)));
+            ring.run_for(15 * SECOND)?;
+            ring.allow_loss();
+            let orders = ring.draft_orders(0, &[range.span])?;
+            assert_eq!(ring.give_orders(0, &orders)?, 1);
+            ring.run_for(step * 700 * MS)?;
+            ring.world.cuts.clear();
+            let serves_in_time = ring.get(0, &range.keys[0])?.is_ok() && {
+                let agent = ring.world.machines[4].status().unwrap().stock;
+                !agent.ordered.is_empty() && agent.recovering.is_empty()
+            };
+            ring.run_for(60 * SECOND)?;
+            let versions: Vec<_> = (0..6).map(|m| ring.version(m, &range.keys[0])).collect::<Checked<_>>()?;
+            let due = if serves_in_time { range.versions[0] } else { versions[0] };
+            assert_eq!(versions, [due; 6], "{kind:?}, step {step}");
+            outcomes.insert(due.is_some());
+        }
+        assert_eq!(outcomes.len(), 2, "{kind:?}: the steps don't span the recovery");
+    }
+    Ok(())
 }

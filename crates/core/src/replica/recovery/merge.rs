@@ -274,7 +274,7 @@ impl Merge {
         }
     }
 
-    /// The latest stamp at which any copy may have seen a key absent, unless the order keeps such keys.
+    /// The latest stamp at which any copy may have seen a key absent.
     fn suspects(&self, parties: &Roll, listings: &Listings, id: Id, traces: &[Trace]) -> Option<Stamp> {
         let suspects = |(party, own): (&Presence, &Trace)| {
             let node = party.peer.id();
@@ -282,10 +282,13 @@ impl Merge {
             let survey = digest.map(|it| (node, it.bucket.first));
             let own = survey.and_then(|it| self.surveys.filled(it)?.trace(id, own)).unwrap_or(*own);
             suspected_absence(&own, survey.and_then(|it| self.surveys.unfilled(it)), party.as_of)
+                .max(digest.and_then(|it| it.traceless_absence(id)))
         };
-        let is_asked =
-            !self.intact_only && self.doubtful != Some(Doubtful::Keep) && kept("a-recovery-names-its-doubts");
-        is_asked.then(|| parties.iter().zip(traces).filter_map(suspects).max())?
+        parties.iter().zip(traces).filter_map(suspects).max()
+    }
+
+    fn looks_for_doubts(&self) -> bool {
+        !self.intact_only && self.doubtful != Some(Doubtful::Keep) && kept("a-recovery-names-its-doubts")
     }
 
     /// Begins the surveys that a span needs. If one has yet to end, the span is read again after it.
@@ -314,10 +317,15 @@ impl Merge {
         for (&id, traces) in keys {
             let proven =
                 Vec::from_iter(filled.iter().filter_map(|(holder, it)| it.trace(id, &traces[*holder])));
-            let newest = parties.survivors_at(id).newest_record(traces, &proven, self.intact_only);
-            let is_in_doubt = self.suspects(parties, listings, id, traces).is_some_and(|at| {
-                parties.survivors_at(id).is_in_doubt(traces, &proven, at) && !is_the_rings_own(id)
-            });
+            let survivors = parties.survivors_at(id);
+            let may_be_deleted = || {
+                self.suspects(parties, listings, id, traces)
+                    .is_some_and(|at| survivors.is_in_doubt(traces, &proven, at))
+            };
+            let is_in_doubt = self.looks_for_doubts()
+                && (may_be_deleted() || survivors.is_guessed(traces, &proven))
+                && !is_the_rings_own(id);
+            let newest = survivors.newest_record(traces, &proven, self.intact_only);
             let (have, mut lack): (Vec<_>, Vec<_>) =
                 nodes.iter().zip(traces).partition(|(_, it)| it.record == newest);
             if is_in_doubt {

@@ -2,7 +2,7 @@
 
 use super::shortfall::Shortfall;
 use super::{Survivors, Trace};
-use crate::types::{Stamp, kept};
+use crate::types::{Id, Stamp, kept};
 
 /// What a salvaged digest still tells if it is never filled: its counts, against those of a merge of its bucket.
 #[derive(Clone, Debug)]
@@ -60,7 +60,32 @@ pub fn suspected_absence(own: &Trace, unfilled: Option<&Headcount>, latest: Opti
     }
 }
 
+impl Shortfall {
+    /// The copy's floor may be lost as well, so such a deletion may be later than anything.
+    pub fn traceless_absence(&self, id: Id) -> Option<Stamp> {
+        self.blind.iter().any(|span| span.contains(id)).then(|| Stamp::first(u64::MAX))
+    }
+}
+
 impl Survivors<'_> {
+    /// Whether a merge keeps a key, and has to guess between a record with no date and another copy's state.
+    pub fn is_guessed(&self, traces: &[Trace], proven: &[Trace]) -> bool {
+        let is_dated = |place: usize, it: &Trace| {
+            self.date(self.0[place].1, it).or(it.as_of).is_some()
+                || proven.iter().any(|proof| proof.record == it.record)
+        };
+        let copies = || traces.iter().enumerate();
+        let has_rival = |undated: &Trace| {
+            copies().any(|(place, it)| {
+                it.record != undated.record
+                    && (it.record.is_some() || is_dated(place, it))
+                    && (undated.has_trail || !it.has_trail)
+            })
+        };
+        copies().any(|(place, it)| it.record.is_some() && !is_dated(place, it) && has_rival(it))
+            && self.is_live(traces, proven)
+    }
+
     fn is_live(&self, traces: &[Trace], proven: &[Trace]) -> bool {
         let newest = self.clone().newest_record(traces, proven, false);
         newest.is_some() && traces.iter().any(|it| it.record == newest && !it.is_grave)

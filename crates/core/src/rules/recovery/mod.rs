@@ -281,6 +281,14 @@ mod tests {
         let absent = Trace { as_of: Some(Stamp::first(9)), ..Trace::default() };
         assert_eq!([dated, absent].map(|other| newest(undated, other)), [Some(0); 2]);
         assert_eq!(newest(undated, Trace { has_trail: true, ..dated }), Some(1));
+        let is_guessed = |other| {
+            Survivors(vec![(&*node, Some(&hollow)), (&*node, None)]).is_guessed(&[undated, other], &[])
+        };
+        assert_eq!([dated, absent].map(is_guessed), [true; 2]);
+        assert_eq!(
+            [undated, Trace::default(), Trace { has_trail: true, ..dated }].map(is_guessed),
+            [false; 3]
+        );
         let in_whole_bucket = Trace { as_of: Some(Stamp::first(4)), ..undated };
         assert_eq!([dated, absent].map(|other| newest(in_whole_bucket, other)), [Some(1); 2]);
     }

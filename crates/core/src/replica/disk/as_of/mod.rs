@@ -34,12 +34,17 @@ pub(super) struct BucketRow {
     parts: Vec<(Id, Option<Stamp>)>,
     /// For an unmatched row, whether salvage found it of the same batch as the unharmed records.
     is_unharmed: bool,
+    /// For one that it did not, where records were harmed too. A deletion there may have left no trace.
+    blind: Vec<Span>,
 }
 
 impl<C> Encode<C> for BucketRow {
     fn encode<W: encode::Write>(&self, e: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
         e.encode(self.summary)?.encode(&self.parts)?;
-        if self.is_unharmed { e.bool(true)?.ok() } else { Ok(()) }
+        if self.is_unharmed || !self.blind.is_empty() {
+            e.bool(self.is_unharmed)?.encode(&self.blind)?;
+        }
+        Ok(())
     }
 }
 
@@ -50,6 +55,7 @@ impl<'b, C> Decode<'b, C> for BucketRow {
             summary,
             parts: if d.position() < d.input().len() { d.decode()? } else { Vec::new() },
             is_unharmed: d.position() < d.input().len() && d.bool()?,
+            blind: if d.position() < d.input().len() { d.decode()? } else { Vec::new() },
         })
     }
 }
@@ -130,6 +136,6 @@ impl AsOf {
             parts.extend(self.stamps.gaps(&bucket.range()).map(|gap| (*gap.end(), None)));
             parts.sort();
         }
-        BucketRow { summary, parts, is_unharmed: false }
+        BucketRow { summary, parts, is_unharmed: false, blind: Vec::new() }
     }
 }

@@ -38,7 +38,14 @@ fn spared_stamps(rows: &mut Rows, buckets: &mut BTreeMap<Id, BucketRow>) -> Vec<
         Some((span, full_floor(span, slot.holding()?, drafts.as_ref()?)?))
     };
     let mut stamps = Vec::from_iter(drain(rows, Table::SalvagedSlots).into_iter().filter_map(floor));
-    buckets.iter_mut().for_each(|(first, row)| row.is_unharmed = is_spared(&digests, *first));
+    // Damage that has no bounds spares only single rows, and singles out no key.
+    let is_bounded = records.iter().any(|ids| ids.start() < ids.end());
+    for (first, row) in buckets.iter_mut() {
+        row.is_unharmed = is_spared(&digests, *first);
+        if let Some(bucket) = row.span(*first).filter(|_| is_bounded && !row.is_unharmed) {
+            row.blind = records.gaps(&bucket.range()).map(|gap| (&gap).into()).collect();
+        }
+    }
     let buckets = buckets.iter().filter(|(_, row)| row.is_unharmed);
     stamps.extend(buckets.flat_map(|(first, row)| row.stamps(*first)));
     stamps.sort_by_key(|(_, stamp)| *stamp);
@@ -72,9 +79,12 @@ impl AsOf {
         }
         for (first, row) in drain(rows, Table::UnmatchedBuckets).into_iter().chain(buckets) {
             let Some(bucket) = row.span(first) else { continue };
-            if read_summary(rows, bucket) == row.summary || !kept("only-a-whole-bucket-denies-keys") {
+            let is_whole =
+                read_summary(rows, bucket) == row.summary || !kept("only-a-whole-bucket-denies-keys");
+            if is_whole {
                 proven.extend(row.stamps(first));
-            } else {
+            }
+            if !is_whole || !row.blind.is_empty() {
                 rows.put(Table::UnmatchedBuckets, first, &row);
             }
         }
@@ -108,6 +118,7 @@ impl Disk {
             live: row.summary.live(),
             graves: row.summary.graves,
             is_unharmed: row.is_unharmed,
+            blind: row.blind.clone(),
             stamps: row.stamps(bucket.first).collect(),
         };
         let mut all = Vec::from_iter(self.buckets.as_of.unmatched(span).take(limit).map(whole));
