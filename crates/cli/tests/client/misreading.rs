@@ -78,3 +78,24 @@ fn a_padded_title_is_no_record() {
     shell.run_with_input(&format!("{line} --delimiter ,"), "1,,\n2,Emma,\n").exits(0);
     shell.run_with_input(line, "1,,\n2,,\n").exits(0);
 }
+
+#[test]
+#[should_panic(expected = "Imported 1 record")]
+fn known_issue_an_export_with_no_manifest_that_is_cut_between_lines_passes_for_whole() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 2)).exits(0);
+    let export = shell.run("export").exits(0).text();
+    run_piped(&shell, "import", export.split_inclusive('\n').next().unwrap()).exits(4);
+}
+
+#[test]
+#[should_panic(expected = "applied whatever the ring held")]
+fn known_issue_piped_changes_are_not_checked_against_their_base() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("old", 1)).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", records("new", 1)).exits(0);
+    let changes = shell.run("export --since full").exits(0).text();
+    node.world().records.clear();
+    run_piped(&shell, "import", changes).exits(2);
+}
