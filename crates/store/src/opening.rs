@@ -32,7 +32,7 @@ pub struct Store {
 
 /// Makes an empty store in an empty folder.
 pub fn create(folder: &dyn Folder) -> Result<()> {
-    Witness::create(folder)?;
+    Witness::create(folder, 0)?;
     Manifest::write(folder, &Facts::default(), &View { runs: Vec::new(), journals: Vec::new() })
 }
 
@@ -70,19 +70,14 @@ fn open_with(
         view.journals.push(Arc::new(Journal::new(NamedFile::open(&*folder, name)?, limits.journal_rows)));
         replay.read(&view.journals[view.journals.len() - 1])?;
     }
-    let witness = Witness::open(&*folder)?;
     let last_batch = replay.last_batch;
-    let witnessed = unless_torn(witness.batch_after(last_batch), is_final)?;
-    if let Some(Some(last_synced)) = witnessed {
-        return Err(Error::Damaged(format!("the journal ends at batch {last_batch} of {last_synced}")));
-    }
+    Witness::check(&*folder, last_batch, is_final)?;
 
     remove_unlisted(&*folder, &view)?;
     if folder.free_bytes()? < FREE_BYTES_MIN {
         return Err(Error::Failed("it is full".into()));
     }
 
-    let witness = if witnessed.is_some() { witness } else { Witness::create(&*folder)? };
     // That mends the sector, and a batch that was given up can't come back with a luckier read.
     for (journal, page) in replay.torn_pages {
         journal.file.file.write(page, &[0; PAGE])?;
@@ -98,7 +93,7 @@ fn open_with(
         tail.append(&mut Batch::default(), batch.values(old.file.name.salt))?;
     }
     Manifest::write(&*folder, &facts, &view)?;
-    witness.note(last_batch)?;
+    let witness = Witness::create(&*folder, last_batch)?;
 
     let reader = Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits, is_cramped: Arc::default() };
     let tail = Arc::new(Mutex::new(tail));

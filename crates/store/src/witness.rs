@@ -1,46 +1,71 @@
 //! The number of the last synced batch, kept outside the journal.
 //!
 //! A damaged last batch looks just like one that a power cut tore before it was synced. The witness tells them apart.
-//! It is written after each sync and not synced itself, so it can lag the journal but never lead it.
+//! It is synced after the journal and before the commit returns, so it lags only by a batch that nobody was told of.
+//! Batches take turns on two pages, and a power cut can tear only one.
 
-use crate::Result;
 use crate::files::{File, Folder, Patience, reading};
+use crate::journal::PAGE;
+use crate::{Error, Result};
 
 pub const NAME: &str = "witness";
 const DRAFT: &str = "witness.new";
 /// Over three years of 10,000 syncs a second.
 const BATCHES_MAX: u64 = 1 << 40;
+/// Releases up to 0.4.0 have only the first, and don't sync it.
+const OFFSETS: [u64; 2] = [0, PAGE as u64];
 
 pub struct Witness(Box<dyn File>);
 
+/// The number twice, once as its complement.
+fn entry(batch: u64) -> [[u8; 8]; 2] {
+    [batch, !batch].map(u64::to_be_bytes)
+}
+
+/// A word that can be no batch's number is noise from a power cut, and so are zeros. If the two differ, either may be right.
+fn numbers_in(entry: [[u8; 8]; 2]) -> Vec<u64> {
+    let [number, complement] = entry.map(u64::from_be_bytes);
+    let is_number = |it: &u64| number == !complement || (1..BATCHES_MAX).contains(it);
+    [number, !complement].into_iter().filter(is_number).collect()
+}
+
 impl Witness {
     /// Replaces any other, since a page that can't be read can't be written in part.
-    pub fn create(folder: &dyn Folder) -> Result<Witness> {
-        let witness = Witness(folder.create(DRAFT)?);
-        witness.note(0)?;
-        witness.0.sync()?;
+    pub fn create(folder: &dyn Folder, batch: u64) -> Result<Witness> {
+        let file = folder.create(DRAFT)?;
+        for offset in OFFSETS {
+            file.write(offset, entry(batch).as_flattened())?;
+        }
+        file.sync()?;
         folder.rename(DRAFT, NAME)?;
-        Ok(witness)
+        folder.sync()?;
+        Ok(Witness(file))
     }
 
-    pub fn open(folder: &dyn Folder) -> Result<Witness> {
-        folder.open(NAME).map(Witness).map_err(reading(NAME))
-    }
-
-    /// The batch that it knows to be synced, if that is after the journals' `last_batch`.
-    ///
-    /// It has the number twice, once as its complement. A word that can be no batch's number is noise from a power cut.
-    /// If the two differ, either may be the right one.
-    pub fn batch_after(&self, last_batch: u64) -> Result<Option<u64>> {
-        let mut words = [[0; 8]; 2];
-        self.0.read(0, words.as_flattened_mut(), Patience::Full).map_err(reading(NAME))?;
-        let [number, complement] = words.map(u64::from_be_bytes);
-        let numbers = [number, !complement];
-        let latest = numbers.into_iter().filter(|it| number == !complement || *it < BATCHES_MAX).max();
-        Ok(latest.filter(|latest| *latest > last_batch && !numbers.contains(&last_batch)))
+    /// Fails if a batch after the journals' `last_batch` was synced, or may have been.
+    pub fn check(folder: &dyn Folder, last_batch: u64, unreadable_is_torn: bool) -> Result<()> {
+        let file = folder.open(NAME).map_err(reading(NAME))?;
+        let pages = if file.size()? > OFFSETS[1] { 2 } else { 1 };
+        let mut torn = 0;
+        for offset in &OFFSETS[..pages] {
+            let mut entry = [[0; 8]; 2];
+            let numbers =
+                match file.read(*offset, entry.as_flattened_mut(), Patience::Full).map_err(reading(NAME)) {
+                    Err(Error::Unreadable(_)) if unreadable_is_torn => Vec::new(),
+                    read => read.map(|()| numbers_in(entry))?,
+                };
+            torn += usize::from(numbers.is_empty());
+            if let Some(synced) =
+                numbers.iter().max().filter(|it| **it > last_batch && !numbers.contains(&last_batch))
+            {
+                return Err(Error::Damaged(format!("the journal ends at batch {last_batch} of {synced}")));
+            }
+        }
+        if torn == OFFSETS.len() { Err(Error::Damaged(format!("{NAME} names no batch"))) } else { Ok(()) }
     }
 
     pub fn note(&self, batch: u64) -> Result<()> {
-        Ok(self.0.write(0, [batch, !batch].map(u64::to_be_bytes).as_flattened())?)
+        self.0.write(OFFSETS[(batch % 2) as usize], entry(batch).as_flattened())?;
+        Ok(self.0.sync()?)
     }
 }

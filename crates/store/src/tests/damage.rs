@@ -25,6 +25,11 @@ fn files_with_bytes(disk: &Disk) -> impl Iterator<Item = String> {
     disk.list().unwrap().into_iter().filter(|name| !name.ends_with(".void"))
 }
 
+/// As a power cut may leave that of an earlier release.
+fn tear_witness_of_one_page(disk: &Disk) {
+    disk.state().file("witness").cached = vec![0; 16];
+}
+
 /// Whether the harm was noticed, on opening or by the scrub. No read may be wrong meanwhile.
 fn is_noticed(disk: &Disk, rows: &Rows) -> bool {
     let outcome = reopen(disk).and_then(|store| {
@@ -73,7 +78,7 @@ fn a_file_that_is_missing_empty_cut_zeroed_or_unreadable_is_noticed() {
             let disk = disk.after_kill();
             harm(&disk, &name);
             // A power cut may leave the witness so, and the first page of a table may be void.
-            let is_harmless = (name == "witness" && nth >= 3) || (name.ends_with(".table") && nth == 4);
+            let is_harmless = (name == "witness" || name.ends_with(".table")) && nth == 4;
             assert!(is_noticed(&disk, &rows) || is_harmless, "harm {nth} to {name}");
         }
     }
@@ -90,7 +95,7 @@ fn a_journal_that_has_lost_its_tail_or_its_middle_is_refused() {
         assert!(matches!(reopen(&cut), Err(Error::Damaged(_))), "page {page}");
     }
     // Later batches give a hole away even if a power cut has torn the witness.
-    disk.state().file("witness").cached.fill(0);
+    tear_witness_of_one_page(&disk);
     disk.state().file(&newest).cached[PAGE + 40] ^= 1;
     let older = disk.list().unwrap().into_iter().find(|name| name.ends_with(".jnl")).unwrap();
     assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
@@ -247,7 +252,7 @@ fn a_passing_fault_of_several_pages_erases_no_batch() {
         let (disk, rows) = used_disk();
         let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
         // A power cut can leave the witness far behind.
-        disk.state().file("witness").cached.fill(0);
+        tear_witness_of_one_page(&disk);
         disk.state().file("witness").unreadable_page = is_witness_unreadable.then_some(0);
         disk.state().file(&newest).outage_from = Some(1);
         assert!(matches!(reopen(&disk), Err(Error::Unreadable(_))));
@@ -315,4 +320,27 @@ fn a_flipped_bit_in_the_witness_hides_no_cut_and_harms_no_whole_journal() {
         assert!(matches!(reopen(&cut), Err(Error::Damaged(_))), "bit {bit}");
         assert!(scan(&reopen(&whole).unwrap().reader, ALL).unwrap() == rows, "bit {bit}");
     }
+}
+
+#[test]
+fn the_loss_of_the_last_batch_in_a_power_cut_passes_for_no_torn_write() {
+    for seed in 0..40 {
+        let (disk, mut random) = (new_disk(), Rng::with_seed(seed));
+        let mut store = reopen(&disk).unwrap();
+        (0..=seed % 4).for_each(|n| commit(&mut store, &[(key(n), Some(vec![1; 100]))].into()).unwrap());
+        let disk = disk.after_power_cut(&mut random);
+        let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+        let last = disk.state().file(&newest).cached.windows(8).rposition(|it| it == [1; 8]).unwrap();
+        disk.state().file(&newest).cached[last] ^= 2;
+        assert!(matches!(reopen(&disk), Err(Error::Damaged(_))), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_zeroed_witness_hides_no_cut() {
+    let (disk, _) = used_disk();
+    let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+    disk.state().file("witness").cached.fill(0);
+    disk.state().file(&newest).cached.truncate(PAGE);
+    assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
 }

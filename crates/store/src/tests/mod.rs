@@ -135,7 +135,8 @@ fn removed_rows_stop_taking_space_and_a_merge_needs_little_room() {
         while store.keeper.merge_if_due(true).unwrap() {
             assert!(disk.state().bytes() <= room);
         }
-        let bytes = disk.state().bytes();
+        // The witness takes a page, however few the rows.
+        let bytes = disk.state().bytes() - crate::journal::PAGE;
         assert!(bytes as f64 <= 1_060_000.0 * share, "{bytes} bytes");
     }
 }
