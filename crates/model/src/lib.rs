@@ -15,6 +15,7 @@ pub mod lateness;
 pub mod logbook;
 mod member;
 mod owner;
+pub mod postmarks;
 pub mod recovery;
 pub mod serials;
 mod trails;

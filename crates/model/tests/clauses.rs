@@ -208,3 +208,11 @@ fn a_write_begins_late_without_any_one_clause() {
         assert!(finding.fault.is_some(), "{clause}");
     }
 }
+
+#[test]
+fn a_reverted_member_proves_an_old_value_without_either_clause() {
+    for clause in ["a-later-postmark-opens-an-inquiry", "a-vote-tells-its-progress"] {
+        let fault = ringkeep_model::postmarks::explore(move || remove_clause(Some(clause))).fault;
+        assert!(fault.is_some_and(|it| it.starts_with("a get is stale")), "safe without {clause}");
+    }
+}

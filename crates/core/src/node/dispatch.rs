@@ -148,6 +148,8 @@ impl Node {
             | Message::Recovery(_)
             | Message::Sounding(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
+            Message::Postmark(postmark) => self.replica.handle_postmark(&mut self.cx, from, postmark),
+            _ if self.replica.must_not_count(&message) => {}
             Message::Time(message) => self.timekeeper.handle(&mut self.cx, &self.ring, from, message),
             Message::Relaying(it) => self.relays.handle(&mut self.cx, &mut self.ring, from, it, false),
             Message::Parcel(message) => {

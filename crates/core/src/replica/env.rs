@@ -28,7 +28,7 @@ pub(crate) struct Holdings {
     old_runs: OldRuns,
     pacer: Pacer,
     line: LineJudge,
-    logbooks: Logbooks,
+    pub logbooks: Logbooks,
     /// Replies that show state which is not yet synced.
     withheld: Vec<(Barrier, Contact, Message)>,
 }

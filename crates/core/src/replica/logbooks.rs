@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use crate::replica::disk::Disk;
 use crate::rules::proof::logbook::{Logbook, Sightings};
-use crate::types::{Ballot, Id, Roster, Span};
+use crate::types::{Ballot, Id, Roster, Span, Time};
 use crate::wire::{Order, Seen};
 
 /// Ranges can have equal ballots, so each goes with its roster's nonce. The parts of a claim that splits share one.
@@ -13,12 +13,14 @@ type Term = (u64, Ballot);
 pub(crate) struct Logbooks {
     own: FxHashMap<Term, Logbook>,
     seen: FxHashMap<Term, Sightings>,
+    /// Until when this node suspects that it was put back.
+    pub in_doubt_until: Time,
 }
 
 impl Logbooks {
     pub fn open(disk: &Disk) -> Logbooks {
         let seen = promised(disk).map(|term| (term, Sightings::after_a_restart())).collect();
-        Logbooks { own: FxHashMap::default(), seen }
+        Logbooks { own: FxHashMap::default(), seen, in_doubt_until: Time(0) }
     }
 
     pub fn own(&mut self, roster: &Roster, ballot: Ballot) -> &mut Logbook {

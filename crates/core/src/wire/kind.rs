@@ -30,6 +30,7 @@ impl Message {
     pub fn kind(&self) -> Kind {
         match self {
             Message::Pulse(_)
+            | Message::Postmark(_)
             | Message::Sounding(_)
             | Message::Time(_)
             | Message::Relaying(_)

@@ -4,6 +4,7 @@ mod feed;
 mod kind;
 mod omission;
 mod parcel;
+mod postmark;
 mod pulse;
 mod recovery;
 mod relaying;
@@ -21,6 +22,7 @@ pub use self::feed::*;
 pub use self::kind::*;
 pub use self::omission::Omission;
 pub use self::parcel::*;
+pub use self::postmark::*;
 pub use self::pulse::*;
 pub use self::recovery::*;
 pub use self::relaying::*;
@@ -81,6 +83,8 @@ pub enum Message {
     Time(#[n(0)] TimeCheck),
     #[n(22)]
     Relaying(#[n(0)] Relaying),
+    #[n(23)]
+    Postmark(#[n(0)] Postmark),
 }
 
 macro_rules! message_from {

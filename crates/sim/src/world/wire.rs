@@ -28,7 +28,8 @@ pub(crate) struct Flight {
 
 impl Flight {
     pub fn weight(&self) -> u64 {
-        self.packet.messages.len().max(1) as u64
+        // A postmark is part of its packet's head.
+        self.packet.messages.iter().filter(|it| !matches!(it, Message::Postmark(_))).count().max(1) as u64
     }
 
     pub fn shard(&self, shards: u32) -> u32 {

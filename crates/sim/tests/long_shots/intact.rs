@@ -174,6 +174,7 @@ fn an_owner_with_no_quorum_seats_no_run_that_would_cost_a_vote() -> Checked {
     ring.world.snare([3], is!(Election(_)));
     // A fellow that heard how far the brief run got would rightly take the disk of before for an old one.
     ring.world.screen([0, 1, 3, 4, 5], is!(Pulse(it) if it.mine.progress.batches > it.batches_at_open));
+    ring.world.screen([0, 1, 3, 4, 5], is!(Postmark(_)));
     wipe(&mut ring, 3);
     ring.world.start(2);
     ring.run_for(1500 * MS)?;

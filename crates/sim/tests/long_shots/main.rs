@@ -14,6 +14,7 @@ mod orders;
 mod pedigrees;
 mod recovery;
 mod restarts;
+mod reverted_members;
 mod routes;
 mod settling;
 mod stale_copies;

@@ -234,6 +234,14 @@ impl Budget {
         true
     }
 
+    /// Counts bytes that go along with a message which has passed.
+    pub fn add_to(&mut self, message: &Message, len: usize, crosses_uplink: bool) {
+        self.spending.sent[message.kind() as usize] += len as u64;
+        if crosses_uplink {
+            self.charge(len);
+        }
+    }
+
     fn charge(&mut self, len: usize) {
         // A modem would have dropped what is further behind.
         self.backlog = (self.backlog + len as f64).min(self.gauge.rate);

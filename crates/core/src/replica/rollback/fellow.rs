@@ -90,6 +90,13 @@ impl Fellow {
         self.clock.is_none_or(|clock| now - clock.heard_at > wait)
     }
 
+    /// Only a pulse can say which life a run has. Returns whether the disk has been seen to move on.
+    pub fn note_batches(&mut self, boot: Boot, batches: u64) -> bool {
+        let known =
+            self.lives.last_mut().filter(|it| it.run == run_of(boot) && it.progress.batches < batches);
+        known.map(|known| known.progress.batches = batches).is_some()
+    }
+
     /// Lives are not ordered, as a late pulse would reverse them. Returns whether the disk has been seen to move on.
     pub fn note(&mut self, boot: Boot, pulse: &Pulse, now: RealTime) -> bool {
         let (run, reading, is_old) = (run_of(boot), pulse.mine, self.is_on_old_disk(boot, pulse));

@@ -20,6 +20,8 @@ pub(super) struct Inquiry {
     /// Those that find this node's clock behind.
     pub accusers: Vec<Id>,
     pub leap: Option<Leap>,
+    /// Whether a packet has come from this node's future.
+    pub has_lost_time: bool,
     pub deferred: Vec<(Sender, Message)>,
     pub ask_at: Time,
     pub end_at: Time,
@@ -59,6 +61,7 @@ impl Inquiry {
             answered,
             accusers,
             leap: None,
+            has_lost_time: false,
             deferred,
             ask_at: now,
             end_at: now + INQUIRY_TIME_MAX,
@@ -66,6 +69,12 @@ impl Inquiry {
             awake: Vec::new(),
             is_prolonged: false,
         }
+    }
+
+    /// The answers so far may be from before the node was put back.
+    pub fn begin_again(&mut self, now: Time, nonce: u32) {
+        (self.nonce, self.ask_at, self.end_at) = (nonce, now, now + INQUIRY_TIME_MAX);
+        self.answered.clear();
     }
 
     /// Returns whether it answers this inquiry.

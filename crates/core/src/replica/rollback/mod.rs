@@ -9,6 +9,7 @@ mod fellow;
 mod former;
 mod inquiry;
 mod offers;
+mod postmarks;
 mod set_clock;
 mod sole;
 mod vouchers;
@@ -21,6 +22,7 @@ use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
 use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
 use self::offers::Offers;
+use self::postmarks::Leaders;
 use self::set_clock::SetClock;
 use self::sole::SoleCopies;
 use crate::context::Context;
@@ -50,6 +52,7 @@ pub(super) struct Rollback {
     offers: Offers,
     sole: SoleCopies,
     set_clock: SetClock,
+    leaders: Leaders,
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
@@ -71,10 +74,8 @@ impl super::Replica {
     pub fn distrust_clock(&mut self, cx: &Context, leap: Duration) {
         let lead_max_ms = (leap / 2).clamp(secs(1), secs(LAG_MAX_S.into())).as_millis() as i64;
         let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, 0));
-        (inquiry.nonce, inquiry.leap) =
-            (cx.mark().0 as u32, Some(Leap { lead_max_ms, vouchers: Vec::new() }));
-        (inquiry.ask_at, inquiry.end_at) = (cx.now, cx.now + INQUIRY_TIME_MAX);
-        inquiry.answered.clear();
+        inquiry.begin_again(cx.now, cx.mark().0 as u32);
+        inquiry.leap = Some(Leap { lead_max_ms, vouchers: Vec::new() });
     }
 
     /// The process has not run for so long that an operator may have recovered its ranges.
@@ -124,6 +125,7 @@ impl Rollback {
             offers: Offers::load(env),
             sole,
             set_clock: SetClock::default(),
+            leaders: Leaders::default(),
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
             may_be_old: unseated(env).any(|holding| !holding.roster.is_founders_first()),

@@ -2,6 +2,7 @@
 //!
 //! That release takes whatever its owner sends, and can't say what it was sent. It and an owner that was put back with
 //! its memory would be a quorum before any other member could object. So they are asked first.
+//! An owner that has just found its clock behind does the same, as a laggard is no better a judge.
 
 use std::time::Duration;
 
@@ -25,7 +26,9 @@ pub(in crate::replica::owner) struct Vetting {
 impl Claim {
     /// The seats whose audits a round must wait for, as a bit set.
     pub(super) fn auditors(&self, env: &Env) -> u32 {
-        if self.roster.follows_descent() || !kept("a-mixed-roster-hears-its-upgraded-members") {
+        let is_mixed = !self.roster.follows_descent() && kept("a-mixed-roster-hears-its-upgraded-members");
+        let is_in_doubt = env.cx.now < env.logbooks.in_doubt_until && kept("an-owner-in-doubt-is-audited");
+        if !is_mixed && !is_in_doubt {
             return 0;
         }
         let can_audit = |it: &Follower| {

@@ -1,0 +1,92 @@
+//! A member goes back to a snapshot with its memory and both clocks, beside laggards that it is a quorum with.
+//! Nothing is screened, and only the owner's side knows what it has forgotten.
+
+use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings};
+
+const OWNER: usize = 0;
+const REVERTED: usize = 1;
+const SEEDS: u64 = 60;
+
+fn story(seed: u64, replicas: u8) -> Checked<(Ring, Vec<String>)> {
+    let settings =
+        Settings { replicas, trails_from: (!seed.is_multiple_of(4)).then_some(0), ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..usize::from(replicas))?;
+    let keys = Vec::from_iter(ring.keys_of(OWNER).take(1 + seed as usize % 5));
+    for key in &keys {
+        assert!(ring.put(OWNER, key)?.is_ok());
+    }
+    // Each seed takes its snapshot at another point between two pulses.
+    ring.run_for(30 * SECOND + seed * 250 * MS)?;
+    Ok((ring, keys))
+}
+
+fn between(one: &[usize], other: &[usize]) -> Vec<Cut> {
+    one.iter().flat_map(|a| other.iter().map(|b| Cut::Pair(*a, *b))).collect()
+}
+
+#[test]
+fn it_proves_no_old_value_while_the_owner_is_in_its_reach() -> Checked {
+    for seed in 0..SEEDS {
+        let replicas = [3, 5, 7][seed as usize % 3];
+        let (mut ring, keys) = story(seed, replicas)?;
+        let snapshot = story(seed, replicas)?.0.world.into_snapshot(REVERTED);
+        let first_laggard = usize::from(replicas) / 2 + 1;
+        let laggards = Vec::from_iter(first_laggard..usize::from(replicas));
+        let informed = Vec::from_iter((0..first_laggard).filter(|m| *m != REVERTED));
+        ring.world.cuts = vec![Cut::Apart(laggards.clone())];
+        for key in &keys {
+            assert!(ring.put(OWNER, key)?.is_ok());
+        }
+        ring.run_for(700 * MS + seed % 7 * 150 * MS)?;
+        ring.world.cuts = between(&informed, &laggards);
+        ring.world.revert(snapshot, Clocks::GoBack);
+        let entry = [first_laggard, REVERTED][seed as usize / 3 % 2];
+        let gets = Vec::from_iter(keys.iter().map(|key| ring.begin_get(entry, key)));
+        ring.wait_for(&gets)?;
+        ring.finish()?;
+        assert!(ring.world.totals().plights.has(Plight::RevertFoundOut), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_that_has_forgotten_nothing_stays_the_run_that_it_was() -> Checked {
+    let ((mut ring, keys), snapshot) = (story(1, 3)?, story(1, 3)?.0.world.into_snapshot(REVERTED));
+    let boot = |ring: &mut Ring| ring.world.machines[REVERTED].status().unwrap().me.boot;
+    let before = boot(&mut ring);
+    ring.run_for(SECOND)?;
+    ring.world.revert(snapshot, Clocks::GoBack);
+    assert!(ring.get(REVERTED, &keys[0])?.is_ok());
+    ring.run_for(5 * SECOND)?;
+    assert_eq!(boot(&mut ring), before);
+    ring.finish()
+}
+
+/// The owner forgets a put that machine 2 missed, and is sent another at once. Machine 1 has the first, and is slow.
+fn overwrite_through(entry: usize) -> Checked {
+    let ((mut ring, _), snapshot) = (story(1, 3)?, story(1, 3)?.0.world.into_snapshot(OWNER));
+    let key = ring.keys_of(OWNER).nth(10).unwrap();
+    ring.run_for(SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![2])];
+    assert!(ring.put(OWNER, &key)?.is_ok());
+    ring.run_for(20 * MS)?;
+    ring.world.cuts.clear();
+    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.pause(1);
+    (0..6).for_each(|_| _ = ring.begin_put_if_absent(entry, &key));
+    ring.run_for(200 * MS)?;
+    ring.world.resume(1);
+    ring.run_for(15 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_reverted_owner_that_is_sent_a_write_waits_for_a_slow_member() -> Checked {
+    overwrite_through(2)
+}
+
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn known_issue_a_reverted_owners_own_client_overwrites_with_a_laggard() {
+    overwrite_through(OWNER).unwrap();
+}
