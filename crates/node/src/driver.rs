@@ -334,6 +334,11 @@ impl<'a> Driver<'a> {
             }
             self.around.disk.commit(batch);
         }
+        if self.core.is_raised_and_alone()
+            && let Err(fault) = self.around.folder.bar_earlier_releases()
+        {
+            return Break(Stop::Disk(fault));
+        }
         if self.core.shows_lineage()
             && let Err(fault) = self.around.folder.use_permit_up()
         {

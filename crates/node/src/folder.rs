@@ -251,6 +251,11 @@ impl Folder {
         self.raise_format(FORMAT_WITH_TRAILS)
     }
 
+    /// For a store that release 0.3.0 would harm.
+    pub(crate) fn bar_earlier_releases(&mut self) -> Result<(), StoreError> {
+        self.raise_format(FORMAT_WITH_TRAILS)
+    }
+
     fn raise_format(&mut self, format: u32) -> Result<(), StoreError> {
         if self.state.format >= format {
             return Ok(());

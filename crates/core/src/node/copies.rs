@@ -3,7 +3,7 @@
 use super::Node;
 use crate::context::Context;
 use crate::context::config::REPLICAS_MIN;
-use crate::types::{Notice, Time};
+use crate::types::{Notice, Span, Time};
 
 /// Takes in how many other members the node knows of. Releases up to 0.3.0 let several keep one or two copies.
 pub(super) fn note_members(cx: &mut Context, others: usize) {
@@ -24,6 +24,13 @@ impl Node {
     /// Whether the ring is one node with one copy, and so must admit no member. `None` until this node can tell.
     pub fn is_ring_lone(&self) -> Option<bool> {
         (!self.cx.is_lone() || self.ring.is_joined()).then(|| self.cx.is_lone())
+    }
+
+    /// Whether this was a lone node, and has yet to grow. Release 0.3.0 would take its disk for old, and void its vote for good.
+    pub fn is_raised_and_alone(&self) -> bool {
+        let first = self.replica.disk().slots.held(Span::ALL).next();
+        self.cx.has_signed_for_three()
+            && first.is_some_and(|(_, it)| it.roster.size() == 1 && it.roster.serving)
     }
 
     /// The ring's authority has signed this count.
