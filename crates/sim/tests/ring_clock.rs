@@ -322,6 +322,20 @@ fn a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock() 
     Ok(())
 }
 
+#[test]
+fn once_trails_are_kept_a_node_of_0_3_0_only_reads() -> Checked {
+    let (mut ring, key) = ring(0, 0..6)?;
+    let gateway = add_gateway(&mut ring);
+    ring.run_for(10 * SECOND)?;
+    assert!(ring.put(gateway, &key)?.is_ok());
+    let before = ring.version(OWNER, &key)?;
+    go_back_to_0_3_0(&mut ring, gateway..gateway + 1)?;
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.put(gateway, &key)?.err(), Some(Failure::Unavailable));
+    assert_eq!(ring.version(gateway, &key)?, before);
+    Ok(())
+}
+
 /// The owner's reading comes at once, and is held for over half of the write's time.
 #[test]
 fn a_slow_poll_counts_only_once_against_a_write() -> Checked {

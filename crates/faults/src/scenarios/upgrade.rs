@@ -68,6 +68,7 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
     ensure!(!has_trails(trial, 0)?, "trails began unasked");
     order(trial, 1, &["require-version", "0.4.0", "--data", &key], None)?;
     let latecomer = trial.create()?;
+    trial.barred_binary = Some(old.clone());
     trial.spec(latecomer).binary = old;
     trial.start_and_question(latecomer, &trial.sample_keys())?;
     trial.await_complaint(latecomer, Duration::from_secs(30), &["requires Ringkeep 0.4.0"])?;
@@ -114,19 +115,24 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.kill(&[away]);
     trial.await_healed()?;
     trial.fault("require-version");
-    order(trial, 0, &["require-version", "0.4.0", "--data", &key], None)?;
     trial.barred_binary = Some(old.clone());
+    trial.spare_if_barred(laggard);
+    order(trial, 0, &["require-version", "0.4.0", "--data", &key], None)?;
     // Nodes act on it within a few seconds.
     std::thread::sleep(Duration::from_millis(rand::random_range(0..4000)));
     trial.kill(&[victim]);
-    trial.delete_all(&trial.members(), &doomed[..500])?;
+    trial.delete_all(&trial.all_but(&[laggard, away, victim]), &doomed[..500])?;
     trial.start_and_question(victim, &doomed[..32])?;
     trial.within(2 * HEALING, "every range keeps trails", |trial| {
         ensure!(has_trails(trial, 0)?, "some keep none");
         Ok(())
     })?;
     trial.await_healed()?;
-    trial.delete_all(&[0, laggard], &doomed[500..])?;
+    trial.delete_all(&[0], &doomed[500..])?;
+    let put = trial.command(laggard, &["put", "barred", "value"])?;
+    ensure!(!put.status.success(), "a node that drops idempotency keys has written");
+    order(trial, 0, &["put", "barred", "value"], None)?;
+    order(trial, 0, &["delete", "barred"], None)?;
 
     trial.stop(victim)?;
     trial.spec(victim).binary = old.clone();

@@ -41,7 +41,17 @@ impl Trial {
         self.note(format!("start {node} at {peer}"));
         self.counts.remove(&node);
         self.proven_ready.remove(&node);
-        self.ring.restart(node)
+        self.ring.restart(node)?;
+        self.spare_if_barred(node);
+        Ok(())
+    }
+
+    /// A barred release may only read, so the load goes elsewhere.
+    pub fn spare_if_barred(&self, node: usize) {
+        let spec = &self.ring.nodes[node].spec;
+        if self.barred_binary.as_ref() == Some(&spec.binary) {
+            self.ring.targets().remove(spec.endpoint);
+        }
     }
 
     pub fn leave(&mut self, nodes: &[usize]) -> Result<()> {

@@ -35,6 +35,11 @@ pub(super) struct Job {
 }
 
 impl Job {
+    /// Such a node drops idempotency keys, so any write of its may be a second try.
+    fn is_write_from_0_3_0(&self) -> bool {
+        matches!(self.expiry, Some(Expiry::At { date: None, .. })) && !self.only_asks()
+    }
+
     /// Whether it may be answered from an earlier attempt's note, but not begun.
     pub fn only_asks(&self) -> bool {
         self.expiry == Some(Expiry::ONLY_ASKING) && self.resend.is_some()
@@ -154,6 +159,14 @@ impl Requests {
                         .pages
                         .begin(env, claim, job.client, span, (limit, keys_only), filter.clone())
                         .is_some() => {}
+            Command::Write(_)
+                if job.is_write_from_0_3_0()
+                    && claim.roster.keeps_trails()
+                    && kept("trails-bar-writes-from-0-3-0") =>
+            {
+                self.answer(env, job.client, Outcome::Refused(None));
+                return true;
+            }
             Command::Write(_) if is_open && claim.lacks_hosts(env) => {
                 self.answer(env, job.client, Outcome::TooFewHosts);
                 return true;
