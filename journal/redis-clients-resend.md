@@ -9,7 +9,8 @@ if the pipeline's first reply starts with `TRYAGAIN` and a space.
 The node gave that reply whatever followed. It now puts a tab for the space where the refused command found its connection idle and writes may follow it.
 Another word would have broken every program that looks for `-TRYAGAIN`, and the word alone would give no reason. A client that names another library gets the space,
 since redis-py picks its exception by it. The cost is that a nameless client which splits at a space alone sees an unknown code there.
-If the network splits a pipeline exactly after its first command, and that is refused at once, the node still can't know that more follows.
+If the network splits a pipeline exactly after its first command, and that is refused at once, the node can't know that more follows. A reading of the limits brought that up again.
+So a client that names go-redis now always gets the tab, and no longer retries a lone refused command by itself (`nor_if_the_rest_of_go_redis_pipeline_*`). One that gives no name keeps the risk, as the tab would break other nameless clients.
 
 `no_refusal_has_go_redis_send_applied_writes_again` in `crates/api/tests/ports.rs` shows the replies. go-redis itself was not run.
 

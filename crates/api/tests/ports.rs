@@ -555,6 +555,18 @@ async fn no_refusal_has_go_redis_send_applied_writes_again() {
 }
 
 #[tokio::test]
+async fn nor_if_the_rest_of_go_redis_pipeline_comes_after_the_refusal() {
+    let ports = start(&[]);
+    let mut client = TcpStream::connect(ports.resp).await.unwrap();
+    client.write_all(b"CLIENT SETINFO LIB-NAME go-redis(,go1.22)\r\n").await.unwrap();
+    client.read_exact(&mut [0; 5]).await.unwrap();
+    client.write_all(b"GET refused\r\n").await.unwrap();
+    let mut reply = [0; 10];
+    client.read_exact(&mut reply).await.unwrap();
+    assert_eq!(&reply, b"-TRYAGAIN\t");
+}
+
+#[tokio::test]
 async fn no_key_is_touched_after_a_refused_select() {
     let ports = start(&[]);
     let replies =

@@ -117,7 +117,9 @@ impl Connection {
         for _ in 0..TURN_ROUNDS {
             let read = self.read(cx)?;
             let parsed = self.parse(&mut commands_left);
-            let resender = self.session.may_resend_pipelines.then(|| self.unpushed());
+            // The rest of a pipeline may still be on its way.
+            let unpushed = || if self.session.is_go_redis { Unpushed::Something } else { self.unpushed() };
+            let resender = self.session.may_resend_pipelines.then(unpushed);
             let answered = self.pipeline.advance(cx, &mut self.output, resender);
             let (wrote, flushed) = self.write(cx)?;
             if (parsed || answered) && self.session.permit.right > Right::None {

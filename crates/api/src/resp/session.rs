@@ -41,6 +41,7 @@ pub(super) struct Session {
     pub wants_other_database: bool,
     /// Whether it may be go-redis, which names itself only in some releases and settings.
     pub may_resend_pipelines: bool,
+    pub is_go_redis: bool,
 }
 
 impl Session {
@@ -58,6 +59,7 @@ impl Session {
             in_refused_transaction: false,
             wants_other_database: false,
             may_resend_pipelines: true,
+            is_go_redis: false,
             service,
         }
     }
@@ -157,7 +159,8 @@ impl Session {
             (b"getname", []) => self.name.clone().map_or(Reply::Null, Reply::Bulk),
             (b"setinfo", [attribute, value]) => {
                 if attribute.eq_ignore_ascii_case(b"lib-name") {
-                    self.may_resend_pipelines = value.starts_with(b"go-redis");
+                    self.is_go_redis = value.starts_with(b"go-redis");
+                    self.may_resend_pipelines = self.is_go_redis;
                 }
                 OK
             }
