@@ -2,7 +2,7 @@
 
 use ringkeep_core::wire::ring::OverlayMessage::{Part, Pulled};
 use ringkeep_core::wire::{self, Reply, ToOwner};
-use ringkeep_core::{Failure, Features, Message};
+use ringkeep_core::{Change, Edit, Failure, Features, Message, Request, TAG_LIFE, Tag, Write, reserved_key};
 use ringkeep_sim::{Checked, Clocks, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ENTRY: usize = 0;
@@ -320,6 +320,41 @@ fn a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock() 
         ring.world.lift_snares();
     }
     Ok(())
+}
+
+/// One member's clock runs at that rate, and a write to a busy key is tried again after 20 s.
+fn try_again_beside_a_clock_at(percent: u64) -> Checked {
+    for (fast, pause) in (0..3).flat_map(|m| [(m, 20 * MS), (m, SECOND)]) {
+        let mut ring = Ring::formed(0, Settings { latency: Latency::Flat(MS), ..Settings::default() }, 0..3)?;
+        ring.run_for(100 * SECOND)?;
+        let increment = |ring: &mut Ring, name: u64| {
+            let write = Write::new(reserved_key(0), Change::Edit(Edit::Increment(1)), Vec::new());
+            let tag = Some(Tag::new(&name.to_be_bytes(), &write, TAG_LIFE));
+            ring.ask((fast + 1) % 3, Request::Write(Write { tag, ..write }))
+        };
+        let (until, first) = (ring.world.now + 20 * SECOND, increment(&mut ring, 0)?);
+        assert!(first.is_ok());
+        ring.world.set_clock_rate(fast, percent);
+        while ring.world.now < until {
+            let name = ring.world.now;
+            increment(&mut ring, name)?.ok();
+            ring.run_for(pause)?;
+        }
+        let second = increment(&mut ring, 0)?;
+        assert!(second.is_err() || second == first, "a keyed write was applied twice");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slewed_clock_forgets_no_idempotency_key() -> Checked {
+    try_again_beside_a_clock_at(108)
+}
+
+#[test]
+#[should_panic(expected = "a keyed write was applied twice")]
+fn known_issue_a_clock_at_ten_times_its_rate_forgets_an_idempotency_key() {
+    try_again_beside_a_clock_at(1000).unwrap();
 }
 
 #[test]
