@@ -3,17 +3,19 @@
 use std::fmt;
 use std::fs;
 use std::io::{self, ErrorKind, IoSliceMut};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, Dir, FsWord, Mode, OFlags, RenameFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, FsWord, Mode, OFlags, RenameFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::fetched::Fetched;
+use crate::journal::PAGE;
 use crate::{Error, Reserve, Result};
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
@@ -38,6 +40,8 @@ pub trait File: Send + Sync {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Gives back blocks that the file system has set aside past the end, as XFS does while a file grows.
     fn trim(&self) -> io::Result<()>;
+    /// Frees whole pages, which then read as zeros, if the file system can.
+    fn discard(&self, pages: Range<u64>) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     /// Drops its clean pages from memory, so that the next read of each reaches the device.
     fn uncache(&self) -> io::Result<()>;
@@ -215,6 +219,14 @@ impl File for DiskFile {
         self.reserve.spend(0, || self.file.set_len(self.size()?))
     }
 
+    fn discard(&self, pages: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.file, flags, pages.start, pages.end - pages.start) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::NOSPC | Errno::DQUOT) => Ok(()),
+            done => Ok(done?),
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
@@ -285,6 +297,12 @@ impl NamedFile {
 
     pub fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> Result<()> {
         self.file.read(offset, into, patience).map_err(reading(self.name))
+    }
+
+    /// Frees the pages that lie wholly within `bytes`.
+    pub fn discard(&self, bytes: Range<u64>) -> Result<()> {
+        let pages = bytes.start.next_multiple_of(PAGE as u64)..bytes.end - bytes.end % PAGE as u64;
+        if pages.is_empty() { Ok(()) } else { Ok(self.file.discard(pages)?) }
     }
 
     pub fn damaged(&self, offset: u64) -> Error {

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::cursor::Cursor;
 use crate::files::{Folder, Name, NamedFile, Patience, Role, reading};
@@ -15,12 +15,15 @@ use crate::filter::Probe;
 use crate::journal::{Journal, PAGE};
 use crate::key::Key;
 use crate::manifest::{self, Facts, Manifest};
-use crate::policy::RUNS_MAX;
+use crate::policy::{Limits, RUNS_MAX};
 use crate::row::HEADER_LEN;
 use crate::table::{Builder, Table};
 use crate::view::{Reader, Run, View};
 use crate::writer::Tail;
 use crate::{Error, Result, voids, witness};
+
+/// A table's index takes at most one part in so many.
+const INDEX_PARTS: u64 = 8;
 
 /// Its output is the run just after its inputs.
 pub(crate) struct Merge {
@@ -41,9 +44,24 @@ pub struct Keeper {
     /// Files that readers may still have, and whether each is to be recycled or is removed already. Closing a
     /// removed file can be slow, so the last to drop one must not be a reader.
     pub(crate) retired: Vec<(Arc<NamedFile>, bool)>,
+    /// Those that readers may still have.
+    pub(crate) earlier_views: Vec<Weak<View>>,
 }
 
 impl Keeper {
+    pub(crate) fn new(
+        folder: Box<dyn Folder>,
+        facts: Facts,
+        view: View,
+        tail: Tail,
+        limits: Limits,
+    ) -> Keeper {
+        let reader =
+            Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits, is_cramped: Arc::default() };
+        let (merges, retired, earlier_views) = Default::default();
+        Keeper { folder, reader, tail: Arc::new(Mutex::new(tail)), facts, merges, retired, earlier_views }
+    }
+
     /// Flushes if a journal is full, and says whether it did.
     pub fn flush_if_due(&mut self) -> Result<bool> {
         let view = self.reader.view();
@@ -70,6 +88,8 @@ impl Keeper {
     }
 
     fn flush_sealed(&mut self) -> Result<()> {
+        let rows_len = self.reader.usage().flush_bytes;
+        self.make_room(rows_len + rows_len / INDEX_PARTS + self.reader.limits.journal_len(true))?;
         let mut view = View::clone(&self.reader.view());
         let sealed: Vec<_> = view.journals.drain(..view.journals.len() - 1).collect();
         let Some(age) = sealed.last().map(|journal| journal.file.name.age) else { return Ok(()) };
@@ -91,7 +111,7 @@ impl Keeper {
             hidden.is_some() || !is_removal || is_last_guard
         };
         let len = sealed.iter().map(|journal| journal.index.read().rows_len).sum();
-        while let Some(table) = self.write_table(&mut cursor, age, len, &mut is_needed)? {
+        while let Some(table) = self.write_table(&mut cursor, age, (len, self.table_len()), &mut is_needed)? {
             run.tables.push(table);
         }
         drop(cursor);
@@ -103,8 +123,14 @@ impl Keeper {
 
     /// Takes a step of a merge if any is due, and says whether it did. `is_quiet` if nothing is being written.
     pub fn merge_if_due(&mut self, is_quiet: bool) -> Result<bool> {
+        self.merge(None, is_quiet)
+    }
+
+    /// With `garbage_max`, any more than that is worth a merge of all runs.
+    pub(crate) fn merge(&mut self, garbage_max: Option<u64>, is_quiet: bool) -> Result<bool> {
+        let squeezed_len = self.squeezed_table_len()?;
         let mut view = View::clone(&self.reader.view());
-        if let Some(inputs) = self.choose_merge(&view, is_quiet) {
+        if let Some(inputs) = self.choose_merge(&view, garbage_max.or(squeezed_len), is_quiet) {
             let tables = view.runs[inputs.clone()].iter().flat_map(|run| &run.tables);
             let age = tables.map(|table| table.file.name.age).max().unwrap_or_default();
             let expected_garbage = if inputs.len() == view.runs.len() { self.facts.garbage } else { 0 };
@@ -114,8 +140,9 @@ impl Keeper {
         let Some(mut merge) = self.merges.pop() else { return Ok(false) };
         let mut cursor = Cursor::new(&[], &view.runs[merge.inputs.clone()], merge.next, Patience::Full)?;
         let len = view.runs[merge.inputs.clone()].iter().map(Run::bytes).sum();
+        let len_max = squeezed_len.unwrap_or_else(|| self.table_len());
         // A removal is needed only while an older run may have the row.
-        let table = self.write_table(&mut cursor, merge.age, len, |_, is_removal| {
+        let table = self.write_table(&mut cursor, merge.age, (len, len_max), |_, is_removal| {
             !is_removal || merge.inputs.start > 0
         })?;
         let freed = cursor.passed - table.as_ref().map_or(0, |table| table.listing.rows_len.into());
@@ -136,15 +163,19 @@ impl Keeper {
         self.publish(view).map(|()| true)
     }
 
-    fn choose_merge(&self, view: &View, is_quiet: bool) -> Option<Range<usize>> {
+    fn choose_merge(&self, view: &View, garbage_max: Option<u64>, is_quiet: bool) -> Option<Range<usize>> {
         let (limits, lens) = (self.reader.limits, view.runs.iter().map(Run::bytes).collect::<Vec<_>>());
         let first_free = self.merges.last().map_or(0, |merge| merge.inputs.end + 1);
-        if first_free == 0
-            && limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet, self.reader.is_cramped())
-        {
+        let is_wasteful = garbage_max.is_some_and(|max| self.facts.garbage > max)
+            || limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet, self.reader.is_cramped());
+        if first_free == 0 && is_wasteful {
             return Some(0..lens.len());
         }
         limits.alike(&lens[first_free..]).map(|runs| first_free + runs.start..first_free + runs.end)
+    }
+
+    pub(crate) fn table_len(&self) -> u64 {
+        self.reader.limits.table_len(self.reader.usage().table_bytes)
     }
 
     /// Writes the cursor's next rows as one table, unless none of them is needed. `left` is the most that it has.
@@ -152,10 +183,9 @@ impl Keeper {
         &self,
         cursor: &mut Cursor,
         age: u64,
-        left: u64,
+        (left, len_max): (u64, u64),
         mut is_needed: impl FnMut(Key, bool) -> bool,
     ) -> Result<Option<Arc<Table>>> {
-        let len_max = self.reader.limits.table_len(self.reader.usage().table_bytes);
         let mut table: Option<Builder> = None;
         while cursor.key().is_some() && table.as_ref().is_none_or(|table| table.len() < len_max) {
             let row = cursor.row()?;
@@ -188,7 +218,9 @@ impl Keeper {
             }
             self.retired.push((Arc::clone(file), is_recycled));
         }
+        self.earlier_views.push(Arc::downgrade(&old));
         drop(old);
+        self.earlier_views.retain(|view| view.strong_count() > 0);
         self.close_retired()
     }
 

@@ -21,6 +21,7 @@ mod reserve;
 mod row;
 mod salvage;
 mod scrub;
+mod squeeze;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -6,9 +6,8 @@
 //! More than one could hide any number of batches, so they are never written over.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
-
-use parking_lot::{Mutex, RwLock};
 
 use crate::files::{Folder, Name, NamedFile, Patience};
 use crate::journal::{Batch, Journal, PAGE};
@@ -48,7 +47,7 @@ pub fn open_past_torn_pages(folder: Box<dyn Folder>, owner: Option<String>, limi
 }
 
 fn open_with(
-    folder: Box<dyn Folder>,
+    mut folder: Box<dyn Folder>,
     owner: Option<String>,
     limits: Limits,
     is_final: bool,
@@ -65,7 +64,13 @@ fn open_with(
         let tables = listings.into_iter().map(|listing| Table::open(&*folder, listing).map(Arc::new));
         view.runs.push(Run { floor, tables: tables.collect::<Result<_>>()? });
     }
-    let mut replay = Replay { last_batch: facts.flushed, held_back: None, is_final, torn_pages: Vec::new() };
+    let mut replay = Replay {
+        last_batch: facts.flushed,
+        held_back: None,
+        is_final,
+        torn_pages: Vec::new(),
+        unused: Vec::new(),
+    };
     for &name in &journals {
         view.journals.push(Arc::new(Journal::new(NamedFile::open(&*folder, name)?, limits.journal_rows)));
         replay.read(&view.journals[view.journals.len() - 1])?;
@@ -74,6 +79,17 @@ fn open_with(
     Witness::check(&*folder, last_batch, is_final)?;
 
     remove_unlisted(&*folder, &view)?;
+    let need = FREE_BYTES_MIN + replay.held_back.as_ref().map_or(0, |(_, batch)| batch.bytes.len() as u64);
+    if let Some(newest) = view.journals.last().cloned()
+        && folder.free_bytes()? < need
+    {
+        for (journal, unused) in view.journals.iter().zip(replay.unused) {
+            journal.file.discard(unused)?;
+        }
+        let mut keeper = Keeper::new(folder, facts, view, Tail::new(newest, last_batch), limits);
+        keeper.make_room(need + limits.table_len_min)?;
+        (folder, facts, view) = (keeper.folder, keeper.facts, View::clone(&keeper.reader.view()));
+    }
     if folder.free_bytes()? < FREE_BYTES_MIN {
         return Err(Error::Failed("it is full".into()));
     }
@@ -95,20 +111,9 @@ fn open_with(
     Manifest::write(&*folder, &facts, &view)?;
     let witness = Witness::create(&*folder, last_batch)?;
 
-    let reader = Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits, is_cramped: Arc::default() };
-    let tail = Arc::new(Mutex::new(tail));
-    Ok(Store {
-        writer: Writer { tail: Arc::clone(&tail), witness, buffer: Batch::default() },
-        keeper: Keeper {
-            folder,
-            reader: reader.clone(),
-            tail,
-            facts,
-            merges: Vec::new(),
-            retired: Vec::new(),
-        },
-        reader,
-    })
+    let keeper = Keeper::new(folder, facts, view, tail, limits);
+    let writer = Writer { tail: Arc::clone(&keeper.tail), witness, buffer: Batch::default() };
+    Ok(Store { reader: keeper.reader.clone(), writer, keeper })
 }
 
 struct Replay {
@@ -119,6 +124,8 @@ struct Replay {
     is_final: bool,
     /// The pages after the last batch that can't be read.
     torn_pages: Vec<(Arc<Journal>, u64)>,
+    /// The bytes of each journal after its last batch.
+    unused: Vec<Range<u64>>,
 }
 
 fn unless_torn<T>(read: Result<T>, is_final: bool) -> Result<Option<T>> {
@@ -149,6 +156,7 @@ impl Replay {
                 journal.apply(&earlier);
             }
         }
+        self.unused.push(offset..size);
         for page in (offset..size).step_by(PAGE) {
             let bytes = &mut [0; PAGE][..PAGE.min((size - page) as usize)];
             let read = file.read(page, bytes, Patience::Full).and_then(|()| journal.head_at(page, size));

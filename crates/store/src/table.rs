@@ -85,6 +85,12 @@ impl Table {
         self.offsets[next - 1]..self.offsets.get(next).copied().unwrap_or(self.listing.rows_len)
     }
 
+    /// Frees the blocks before `floor`'s, and what an earlier file left after the index.
+    pub fn discard_all_but_rows_from(&self, floor: Key) -> Result<()> {
+        self.file.discard(0..self.block_from(floor).start.into())?;
+        self.file.discard(self.listing.len.into()..self.file.size()?)
+    }
+
     /// The length of `key`'s row in `block`. It is a guess where the block is damaged.
     pub fn row_len_in(&self, block: Range<u32>, key: Key) -> usize {
         let mut bytes = [0; BLOCK_LEN];

@@ -73,6 +73,8 @@ pub struct Usage {
     pub flush_bytes: u64,
     /// The most that a merge writes before it frees as much.
     pub merge_bytes: u64,
+    /// The part of that which it needs even if it works in place.
+    pub merge_step_bytes: u64,
     pub runs: usize,
     /// The newest journal's share of its limits, in percent. From 100 the [`crate::Keeper`] has work, and writers
     /// should wait for it if that grows by much.
@@ -151,6 +153,7 @@ impl Reader {
             journal_bytes: view.journals.iter().map(|journal| journal.index.read().len).sum(),
             flush_bytes: view.journals.iter().map(|journal| journal.index.read().rows_len).sum(),
             merge_bytes: (held + self.limits.table_len(table_bytes)).min(table_bytes),
+            merge_step_bytes: self.limits.table_len(table_bytes).min(table_bytes),
             runs: view.runs.len(),
             journal_fill: self.journal_fill(),
         }

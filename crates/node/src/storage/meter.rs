@@ -95,7 +95,9 @@ impl Meter {
         let free = if is_refused { 0 } else { room.saturating_sub(held) };
         let need_min = self.need_min.fetch_min(used + reserved, Ordering::Relaxed).min(used + reserved);
         let left = (held + free).min(self.cap.max(need_min).saturating_sub(used));
-        let headroom = left.saturating_sub(store.flush_bytes + store.merge_bytes + RESERVE_MIN);
+        // A large store's merge takes too long to wait for, and had better work in place.
+        let merge_bytes = store.merge_bytes.min(store.merge_step_bytes + 2 * IN_FLIGHT_BYTES);
+        let headroom = left.saturating_sub(store.flush_bytes + merge_bytes + RESERVE_MIN);
         self.headroom.store(headroom.try_into().unwrap_or(i64::MAX), Ordering::Relaxed);
         let is_displaced = self.data.is_displaced();
         let space = Space { used: used + held, reserved, held, free, lacks_files, is_displaced, ..disk };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -16,6 +17,7 @@ pub struct Inode {
     pub stored: Vec<u8>,
     dirty: BTreeSet<usize>,
     appended: usize,
+    holes: BTreeSet<usize>,
     pub unreadable_page: Option<usize>,
     /// A passing fault, of all pages from this one on.
     pub outage_from: Option<usize>,
@@ -37,6 +39,7 @@ pub struct State {
     /// Whether the device is read again after [`File::uncache`]. Most tests harm only what is cached.
     pub rereads: bool,
     pub is_cramped: bool,
+    pub size: Option<usize>,
 }
 
 fn apply(names: &mut BTreeMap<String, usize>, (gone, new): Renaming) {
@@ -59,7 +62,15 @@ impl State {
     }
 
     pub fn bytes(&self) -> usize {
-        self.names.values().map(|inode| self.inodes[*inode].cached.len()).sum()
+        self.names
+            .values()
+            .map(|inode| &self.inodes[*inode])
+            .map(|inode| inode.cached.len() - PAGE * inode.holes.len())
+            .sum()
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.size.map_or(usize::MAX, |size| size.saturating_sub(self.bytes()))
     }
 }
 
@@ -132,7 +143,7 @@ impl Folder for Disk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(u64::MAX)
+        Ok(self.state().free_bytes() as u64)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -211,6 +222,10 @@ impl File for Open {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let growth = (offset + bytes.len() as u64).saturating_sub(self.size()?);
+        if growth > self.0.free_bytes()? {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let (inode, start) = (&mut self.0.change()?.inodes[self.1], offset as usize);
         match inode.unreadable_page.map(|page| page * PAGE) {
             Some(bad) if start <= bad && bad + PAGE <= start + bytes.len() => inode.unreadable_page = None,
@@ -232,6 +247,16 @@ impl File for Open {
         if rereads && inode.dirty.is_empty() {
             inode.cached = inode.stored.clone();
         }
+        Ok(())
+    }
+
+    /// It reaches the disk at once, which is the worst case.
+    fn discard(&self, pages: Range<u64>) -> io::Result<()> {
+        let (inode, pages) = (&mut self.0.change()?.inodes[self.1], pages.start as usize..pages.end as usize);
+        for bytes in [&mut inode.cached, &mut inode.stored] {
+            bytes.iter_mut().take(pages.end).skip(pages.start).for_each(|byte| *byte = 0);
+        }
+        inode.holes.extend(pages.step_by(PAGE));
         Ok(())
     }
 

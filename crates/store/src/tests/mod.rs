@@ -1,6 +1,7 @@
 mod crashes;
 mod damage;
 mod disk;
+mod room;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;

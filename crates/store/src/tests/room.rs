@@ -1,0 +1,92 @@
+//! Room that is counted, and room that is lacking.
+
+use super::*;
+
+/// A store of which most is garbage, on a disk with no byte free.
+fn overfilled() -> (Disk, Store, Rows) {
+    let (disk, mut rows) = (new_disk(), Rows::new());
+    let mut store = open_whole(&disk).unwrap();
+    for round in 0..4 {
+        let changes = (0..500).map(|n| (key(n), (n % 7 != round).then(|| vec![round as u8; 1500]))).collect();
+        commit(&mut store, &changes).unwrap();
+        store.keeper.flush().unwrap();
+        rows = changed(rows, &changes);
+    }
+    commit(&mut store, &[(key(500), None)].into()).unwrap();
+    let size = disk.state().bytes();
+    disk.state().size = Some(size);
+    (disk, store, rows)
+}
+
+fn open_whole(disk: &Disk) -> Result<Store> {
+    open_past_torn_pages(Box::new(disk.clone()), None, Limits::default())
+}
+
+#[test]
+fn a_store_that_has_filled_its_disk_merges_in_place_and_goes_on() {
+    let (disk, _, mut rows) = overfilled();
+    let (mut store, mut random) = (open_whole(&disk).unwrap(), Rng::with_seed(1));
+    for _ in 0..100 {
+        let changes = (0..10).flat_map(|_| draw_changes(&mut random, 500)).collect();
+        commit(&mut store, &changes).unwrap();
+        store.keeper.flush().unwrap();
+        rows = changed(rows, &changes);
+    }
+    assert!(scan(&store.reader, ALL).unwrap() == rows);
+}
+
+#[test]
+fn a_power_cut_at_any_call_of_a_merge_in_place_loses_nothing() {
+    let ((full, _, rows), mut random) = (overfilled(), Rng::with_seed(1));
+    for call in 0..1000 {
+        let disk = full.after_kill();
+        disk.state().fail_from = Some(call);
+        if open_whole(&disk).is_ok() {
+            return assert!(call > 50, "only {call} calls");
+        }
+        let unlisted = disk.after_power_cut(&mut random);
+        unlisted.remove("manifest").unwrap();
+        assert!(damage::salvaged(&unlisted) == rows, "call {call}");
+        for disk in [disk.after_kill(), disk.after_power_cut(&mut random)] {
+            let store = open_whole(&disk).unwrap();
+            assert!(scan(&store.reader, ALL).unwrap() == rows, "call {call}");
+            assert_eq!(Scrub::default().step(&store.keeper, u64::MAX), Ok(true));
+        }
+    }
+    panic!("the store never opened");
+}
+
+#[test]
+fn a_merge_in_place_makes_no_hole_under_a_reader() {
+    let (disk, Store { reader, mut keeper, .. }, rows) = overfilled();
+    disk.state().size.iter_mut().for_each(|size| *size += 300_000);
+    let (mut found, mut merge) = (Rows::new(), Some(move || while keeper.merge_if_due(true).unwrap() {}));
+    std::thread::scope(|threads| {
+        let visit = |key, value: &[u8]| {
+            if let Some(merge) = merge.take() {
+                threads.spawn(merge);
+                std::thread::sleep(std::time::Duration::from_millis(500));
+            }
+            found.insert(key, value.to_vec());
+            ControlFlow::Continue(())
+        };
+        reader.scan(ALL, Patience::Full, visit).unwrap();
+    });
+    assert!(found == rows);
+}
+
+#[test]
+fn long_rows_that_short_ones_replace_free_their_room_though_they_are_cold() {
+    let disk = new_disk();
+    let mut store = open_whole(&disk).unwrap();
+    let value = |n: u64| vec![1; if n % 9 == 1 { 2000 } else { 60 }];
+    commit(&mut store, &(0..9000).map(|n| (key(n), Some(value(n)))).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    let before = store.reader.usage().table_bytes;
+    disk.state().is_cold = true;
+    let long = (1..9000u64).step_by(9).filter(|n| !n.is_multiple_of(5));
+    commit(&mut store, &long.map(|n| (key(n), Some(vec![1; 60]))).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    while store.keeper.merge_if_due(true).unwrap() {}
+    assert!(store.reader.usage().table_bytes < before / 2);
+}
