@@ -184,3 +184,18 @@ ip -n visitor link set eth down
 eventually "the office takes writes after the visit" carries_records desk3 desk1
 ip -n desk1 link set eth down
 eventually "the one that kept its private address reaches the other with no hairpin" carries_records desk3 desk2
+
+home original 60 7460
+home copy 61 7461
+start original --join moving.test:7402 --listen 0.0.0.0:7460
+original=$!
+eventually "a node with a forwarded port joins the second ring" is_at original 203.0.113.100:7460
+kill "$original"
+wait "$original"
+cp -a original copy
+start original --join moving.test:7402 --listen 0.0.0.0:7460
+eventually "it is back after its folder was copied" carries_records original moved2
+status=0
+on copy timeout "$patience" "$ringkeep" node --data copy --host copy --join moving.test:7402 --listen 0.0.0.0:7460 >copy.log 2>&1 || status=$?
+((status == 2)) || fail "a copy in the same home was not stopped"
+eventually "the copy has stopped, and the original serves" carries_records original moved2

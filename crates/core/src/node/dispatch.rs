@@ -104,6 +104,16 @@ impl Node {
     /// Only the receiver can tell whether a direct path works, so it tells the sender.
     fn handle_relayed(&mut self, origin: &Sender, via: Contact, message: &[u8]) {
         let (cx, message) = (&mut self.cx, minicbor::decode(message));
+        if origin.contact.key == cx.me.contact.key {
+            if origin.boot != cx.me.boot
+                && let Ok(Message::Overlay(message)) = message
+            {
+                self.replica.note_pause();
+                self.ring.note_go_between(via);
+                self.ring.handle_message(cx, origin, message);
+            }
+            return;
+        }
         // It was relayed because this node is late, and a detour would double the replies.
         if self.ring.is_in_upheaval(cx) && cx.links.seems_only_slow(origin.id(), cx.now) {
             cx.links.note_path_works(origin.id(), cx.now);

@@ -26,7 +26,7 @@ pub(super) struct Parts {
     pub broadcast: Broadcast,
     pub merge: Merge,
     pub sync: Sync,
-    identity: Identity,
+    pub identity: Identity,
     locator: Locator,
     next_tick: Time,
     ticks: u32,

@@ -32,6 +32,10 @@ pub(super) struct Identity {
     ousted: Option<Boot>,
     /// The other runs heard from, and when each was first.
     rivals: VecDeque<(Boot, Time)>,
+    /// The highest incarnation seen of the last other run that announced this node's IP address.
+    neighbour: Option<(Boot, u64)>,
+    /// A peer that passes messages on. Two copies behind one router may have no other way to each other.
+    pub go_between: Option<Contact>,
     is_stopped: bool,
 }
 
@@ -66,7 +70,28 @@ impl Identity {
         self.twin.take_if(|twin| twin.challenges_left == 0);
         if let Some(twin) = &mut self.twin {
             twin.challenges_left -= 1;
-            cx.send_direct(&twin.contact, OverlayMessage::Twin(TwinMessage::Challenge(twin.challenge)));
+            let (to, challenge) = (twin.contact, TwinMessage::Challenge(twin.challenge));
+            self.tell(cx, &to, challenge);
+        }
+    }
+
+    fn tell(&self, cx: &mut Context, to: &Contact, message: TwinMessage) {
+        if let Some(via) = &self.go_between {
+            cx.send_via(via, to, OverlayMessage::Twin(message.clone()));
+        }
+        cx.send_direct(to, OverlayMessage::Twin(message));
+    }
+
+    /// A run at this node's address is mostly an earlier one. If its record goes on rising, a peer is asked to call
+    /// there, and a copy that gets the call challenges this one.
+    fn knock(&mut self, env: &mut Env, record: &Peer) {
+        let seen = self.neighbour.filter(|(boot, _)| *boot == record.boot).map(|(_, seen)| seen);
+        self.neighbour = Some((record.boot, record.incarnation.max(seen.unwrap_or(0))));
+        if seen.is_some_and(|seen| seen < record.incarnation)
+            && let Some(via) = env.view.chord.random_contact(&mut env.cx.rng)
+        {
+            let knock = OverlayMessage::Correct { record: None, held_dead: None };
+            env.cx.send_via(&via, &record.contact, knock);
         }
     }
 
@@ -84,7 +109,7 @@ impl Identity {
         match message {
             OverlayMessage::Twin(TwinMessage::Challenge(challenge)) if !is_judge => {
                 let response = TwinMessage::Response { challenge, uptime_ms: uptime };
-                cx.send_direct(&from.contact, OverlayMessage::Twin(response));
+                self.tell(cx, &from.contact, response);
             }
             OverlayMessage::Twin(TwinMessage::Response { challenge, uptime_ms }) => {
                 if !is_judge || self.twin.as_ref().is_none_or(|twin| twin.challenge != challenge) {
@@ -94,7 +119,7 @@ impl Identity {
                     return self.give_way(cx, from);
                 }
                 self.ousted = Some(from.boot);
-                cx.send_direct(&from.contact, OverlayMessage::Twin(TwinMessage::Yield(from.boot)));
+                self.tell(cx, &from.contact, TwinMessage::Yield(from.boot));
             }
             OverlayMessage::Twin(TwinMessage::Yield(boot)) if boot == cx.me.boot => {
                 self.give_way(cx, from);
@@ -111,6 +136,9 @@ impl Identity {
         if record.contact != env.cx.me.contact || !record.relays().is_empty() {
             env.view.members.note_rival(record);
             self.challenge(env.cx, record.contact);
+        }
+        if record.contact.addr.ip() == env.cx.me.contact.addr.ip() {
+            self.knock(env, record);
         }
         self.refute(env, record.incarnation);
     }

@@ -184,6 +184,11 @@ impl Overlay {
         self.step(cx, |_, env| Identity::revise(env, |me| (me.contact.addr, me.intake) = (addr, intake)));
     }
 
+    /// That peer has passed on a message from a copy of this node.
+    pub fn note_go_between(&mut self, via: Contact) {
+        self.parts.identity.go_between = Some(via);
+    }
+
     pub fn move_to(&mut self, cx: &mut Context, addr: SocketAddr, lan_ip: Option<IpAddr>) {
         self.step(cx, |_, env| {
             Identity::revise(env, |me| {

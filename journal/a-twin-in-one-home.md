@@ -1,0 +1,15 @@
+# A copy of a folder that ran in the same home was never found out
+
+**Found by** an independent test of peers, on real processes.
+
+**How it showed.** A node had a forwarded port, and its folder was started on a second machine in the house too. Both ran on, and up to
+11 writes in 10 s ended unknown.
+
+**Cause.** Both announced the router's address and one port. Each took the other's record for an earlier run's, and rose above it. A
+challenge would have needed a hairpin.
+
+**Fix.** An earlier run's record does not go on rising. A node that sees one rise at its own IP address has a peer call there. The copy
+that gets the call challenges back through that peer, and the usual ruling stops the later one. The messages are not new, so a peer of
+any release passes them on.
+
+**Test.** The last part of `crates/net/tests/addresses.sh`.
