@@ -63,7 +63,13 @@ fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
         "host --dir ring --nodes 3 --invite invite --listen-ip 127.0.0.1 --base-port {}",
         place.base_port
     );
-    let mut host = place.spawn(&line, "host");
+    let mut unlabelled = place.spawn(&line, "unlabelled");
+    let host_of = |node| Some(place.status(node)?.host).filter(|host| !host.is_empty());
+    place.until("its nodes name one machine", || host_of(0).is_some() && host_of(0) == host_of(2));
+    assert!(unlabelled.terminate().success());
+
+    // Only a label sets it apart from the other hosts, which run on this machine too.
+    let mut host = place.spawn(&format!("{line} --host fleet"), "host");
     let _other_hosts = [3, 4].map(|node| place.node(node));
     place.settle(0..5);
     assert_eq!(place.status(0).unwrap().host, place.status(2).unwrap().host);
