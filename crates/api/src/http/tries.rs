@@ -25,21 +25,18 @@ pub(super) struct Tries {
 
 impl Tries {
     pub fn of(headers: &HeaderMap, deadline: Deadline, fence: Option<Moment>) -> Result<Tries, Refusal> {
+        // The core counts it on this node's clock too, so it needs no allowance.
+        let time_to_begin = deadline.begin_by - deadline.arrived;
         let Some(millis) = headers.get(FIRST_TRY_HEADER) else {
-            return Ok(Tries {
-                look_back: TAG_LIFE + (deadline.begin_by - deadline.arrived),
-                are_tracked: false,
-            });
+            return Ok(Tries { look_back: TAG_LIFE + time_to_begin, are_tracked: false });
         };
         let millis = millis.to_str().ok().and_then(|text| text.parse::<u32>().ok());
         let (millis, fence) = millis.zip(fence).ok_or_else(|| {
             Refusal::bad_request(format!("{FIRST_TRY_HEADER} takes milliseconds, and needs a fence"))
         })?;
-        let unused = least_elsewhere(fence - deadline.begin_by);
-        Ok(Tries {
-            look_back: Duration::from_millis(millis.into()).saturating_sub(unused),
-            are_tracked: true,
-        })
+        let age =
+            Duration::from_millis(millis.into()).saturating_sub(least_elsewhere(fence - deadline.arrived));
+        Ok(Tries { look_back: age + time_to_begin, are_tracked: true })
     }
 
     pub fn tag(self, write: Write, name: Option<&[u8]>) -> Result<Write, Refusal> {

@@ -45,6 +45,12 @@ impl Due {
     pub fn for_write(self, key: Id, named_at: RealTime, sending_time: Duration) -> Due {
         Due { key: Some(key), named_at, sending_time, ..self }
     }
+
+    /// With the same outset.
+    pub fn sooner_by(self, time: Duration) -> Due {
+        let by = RealTime::from_micros(self.by.as_micros().saturating_sub(time.as_micros() as u64));
+        Due { by, time_allowed: self.time_allowed.saturating_sub(time), ..self }
+    }
 }
 
 /// That a quorum may have saved writes in this clock's future. The node begins none until that is settled.

@@ -39,6 +39,10 @@ impl Tag {
         Tag { print: WriteTag(print.into()), look_back_ms }
     }
 
+    pub(crate) fn expiring_sooner_by(self, time: Duration) -> Tag {
+        Tag { look_back_ms: self.look_back_ms.saturating_sub(time.as_millis() as u32), ..self }
+    }
+
     pub fn look_back(self) -> Duration {
         Duration::from_millis(self.look_back_ms.into())
     }

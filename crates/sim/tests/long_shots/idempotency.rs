@@ -271,11 +271,6 @@ fn a_key_takes_them_after_plain_writes_to_others_have_pushed_out_its_notes() -> 
 }
 
 #[test]
-#[should_panic(expected = "CannotTell")]
-fn known_issue_a_long_deadline_refuses_them() {
-    a_quiet_key_takes_them_under_the_longest_deadline().unwrap();
-}
-
 fn a_quiet_key_takes_them_under_the_longest_deadline() -> Checked {
     let deadline = std::time::Duration::from_secs(600);
     let mut ring = Ring::formed(0, Settings { deadline, trails_from: Some(0), ..Settings::default() }, 0..3)?;

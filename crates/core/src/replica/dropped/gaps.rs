@@ -17,6 +17,8 @@ const STEP_GAP: Duration = ms(5);
 const ROUNDS: usize = 2;
 /// A member that is fetching notes asks again within this time.
 const DEMAND_LIFE: Duration = secs(1);
+/// An excerpt is too long for the budget to hold, and waits in the transport with clients' values.
+const QUEUE_MAX: Duration = ms(50);
 
 struct Gap {
     /// That of the key's latest record.
@@ -135,13 +137,11 @@ fn fellows(env: &Env, id: Id) -> Vec<Contact> {
 pub(crate) fn answer_recall(env: &mut Env, from: &Contact, id: Id, salt: u64) {
     // No request waits for any other node's question, and it comes again.
     let is_urgent = env.known_route(id).is_some_and(|it| it.roster.owner(it.ballot).0.id() == from.id());
-    if !is_urgent && !env.cx.budget.has_room(Class::Request) {
+    let has_room = env.cx.budget.has_room(Class::Request) && env.cx.uplink.wait_for(0) <= QUEUE_MAX;
+    if !is_urgent && !has_room {
         return;
     }
     let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) else { return };
     env.dropped.gaps.in_demand_until = env.cx.now + DEMAND_LIFE;
-    match is_urgent {
-        true => env.cx.send(from, recalled),
-        false => env.cx.send_bulk(from, recalled),
-    }
+    env.cx.send(from, recalled);
 }

@@ -22,6 +22,8 @@ pub(super) struct Attempt {
     pub is_rejected: bool,
     /// Only a write has one.
     pub expiry: Option<Expiry>,
+    /// How long before its write's deadline that is.
+    pub withheld: Duration,
     pub sent_at: Time,
     pub resent_at: Time,
     /// Whether the members have been seen to follow another owner.
@@ -43,6 +45,7 @@ impl Attempt {
             resend,
             receipts,
             expiry,
+            withheld: Duration::ZERO,
             sent_at,
             resent_at,
             is_overtaken: false,

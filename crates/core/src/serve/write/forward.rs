@@ -43,6 +43,7 @@ const HOLD_PARTS: u32 = 4;
 const HOLD_STEP: Duration = ms(50);
 /// An heir holds a write for 2 s, and its refusal must be back by the deadline.
 const STANDBY_TIME_MIN: Duration = ms(2800);
+const TAGGED_ATTEMPT_TIME: Duration = ms(15_000);
 
 #[derive(Debug)]
 pub(super) enum State {
@@ -280,7 +281,7 @@ impl Forward {
             self.undated = None;
             return self.send(env, owner, Some(Expiry::ONLY_ASKING));
         }
-        match owner.expiry(env, self.id, self.begin_by) {
+        match self.expiry_for(env, &owner) {
             Some(expiry) => {
                 self.undated = None;
                 self.send(env, owner, Some(expiry))
@@ -290,6 +291,20 @@ impl Forward {
                 Step::Waiting
             }
         }
+    }
+
+    /// The part of its time that a tagged write's next attempt is not given. An owner reckons a tag's age from the time
+    /// that is left, of which clocks' rates leave over a quarter in doubt.
+    fn withheld(&self, env: &Env) -> Duration {
+        let is_tagged = matches!(&self.command, Command::Write(write) if write.tag.is_some());
+        let left = env.cx.ring_clock.left(self.begin_by, env.cx.pace.real_now());
+        // A slow line needs longer, and the tag is then old in any case.
+        let given = TAGGED_ATTEMPT_TIME.max(2 * (env.cx.now - self.began));
+        ms(if is_tagged { left.saturating_sub(given).as_millis() as u64 } else { 0 })
+    }
+
+    fn expiry_for(&self, env: &mut Env, owner: &Target) -> Option<Expiry> {
+        owner.expiry(env, self.id, self.begin_by.sooner_by(self.withheld(env)))
     }
 
     pub fn awaits_clock_of(&self, run: &Sender) -> bool {
@@ -390,7 +405,8 @@ impl Forward {
         let serial = if self.serials.is_empty() { self.tag } else { env.cx.next_serial() };
         self.serials.push(serial);
         let after = if kept("attempts-share-an-id") { serial - self.tag } else { 0 };
-        Some(Attempt::new(env, serial, owner, expiry, birth.map(|birth| Resend { after, birth, silent })))
+        let resend = birth.map(|birth| Resend { after, birth, silent });
+        Some(Attempt { withheld: self.withheld(env), ..Attempt::new(env, serial, owner, expiry, resend) })
     }
 
     /// Gives the write to a silent owner's likely heir, which applies it as soon as it has taken over.
@@ -408,7 +424,7 @@ impl Forward {
             && let Some(heir) = silent.heir(env, self.id).filter(|heir| heir.leaves_trails(env, self.id))
             && (!is_conditional || self.search.answered().any(|it| it.id() == heir.id()))
             && self.resends.others.iter().all(|attempt| !attempt.owner.is_same_run(&heir))
-            && let expiry @ Some(_) = heir.expiry(env, self.id, self.begin_by)
+            && let expiry @ Some(_) = self.expiry_for(env, &heir)
             && let Some(attempt) = self.next_attempt(env, heir, expiry, Some(silent.boot))
         {
             env.cx.send(&attempt.owner.contact, self.compose(&attempt));
@@ -450,11 +466,15 @@ impl Forward {
     }
 
     fn compose(&self, attempt: &Attempt) -> Message {
+        let mut command = self.command.clone();
+        if let Command::Write(write) = &mut command {
+            write.tag = write.tag.map(|tag| tag.expiring_sooner_by(attempt.withheld));
+        }
         let submit = Submit {
             serial: attempt.serial,
             open_from: self.load.open_from,
             owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
-            command: self.command.clone(),
+            command,
             expiry: attempt.expiry,
             resend: attempt.resend,
         };
