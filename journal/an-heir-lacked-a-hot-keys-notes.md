@@ -7,6 +7,8 @@
 **Fix.** Meanwhile it asks the members about each tag: whether any write that led to a salt had it. One round trip settles that, however hot the key is. The answer counts only if the owner's own notes lead from that salt to its tip.
 A member that has seen the tag says nothing, so a second try waits for its note as before. There are two new messages, which earlier releases skip.
 
+One question for each write still left 3 failures in four joins, on a crowded machine. It is now repeated, and while excerpts are arriving the write is sent back to its entry node instead of failing.
+
 **Weighed.** Holding the handover until the heir has the notes does nothing for an heir that must take over.
 
 **Tests.** `a_hot_key_takes_them_as_a_distant_node_joins_and_comes_to_order_it`. The model has no members' memory, so `no_answer_about_a_tag_lets_a_second_try_be_applied` checks the rule against rival and forgotten histories.

@@ -1,12 +1,16 @@
 //! An owner that has restarted, joined late or missed accepts asks the members for the notes that it lacks.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
 use super::claim::Claim;
-use super::requests::{Job, WAIT_MAX};
+use super::requests::Job;
 use crate::replica::env::Env;
-use crate::types::{Id, Record, Time, secs};
+use crate::types::{Id, Record, Time, Write, ms, secs};
 use crate::wire::{Command, ToMember};
+
+const INQUIRY_TIME_MIN: Duration = ms(400);
 
 /// The latest question about a key.
 #[derive(Clone, Copy)]
@@ -32,8 +36,14 @@ impl Recalls {
             self.0.insert(job.id, Question { salt, known, until: env.cx.now + 2 * timeout });
             ask_members(env, claim, ToMember::Recall { id: job.id, salt });
         }
-        let ends = [Some(self.0[&job.id].until), ask_about_tag(env, claim, job, tip)];
-        ends.into_iter().flatten().any(|until| until < job.refuse_at && !env.cx.is_due(until))
+        let until = self.0[&job.id].until;
+        match &job.command {
+            // While notes are coming, a refusal is better than an answer: the entry node then tries again.
+            Command::Write(Write { tag: Some(tag), .. }) => {
+                ask_about_tag(env, claim, job, (tip, tag.print.name())) | !env.cx.is_due(until)
+            }
+            _ => until < job.refuse_at && !env.cx.is_due(until),
+        }
     }
 
     pub fn tidy(&mut self, now: Time) {
@@ -41,18 +51,16 @@ impl Recalls {
     }
 }
 
-/// Asks once for each try, and returns how long the answers have.
-fn ask_about_tag(env: &mut Env, claim: &Claim, job: &Job, tip: &Record) -> Option<Time> {
-    let Command::Write(write) = &job.command else { return None };
-    let name = write.tag?.print.name();
-    if let Some(until) = env.dropped.inquiry_ends_at(job.id, name).filter(|it| *it + WAIT_MAX > job.refuse_at)
-    {
-        return Some(until);
+/// Asks as often as the job has time for, since either message may be lost. Returns whether an answer is awaited.
+fn ask_about_tag(env: &mut Env, claim: &Claim, job: &Job, (tip, name): (&Record, u64)) -> bool {
+    if env.dropped.inquiry_ends_at(job.id, name).is_some_and(|until| !env.cx.is_due(until)) {
+        return true;
     }
-    let until = env.cx.now + (2 * claim.timeout(env)).min((job.refuse_at - env.cx.now) * 3 / 4);
-    let question = env.dropped.inquire((job.id, tip), name, until)?;
+    let until = env.cx.now + claim.timeout(env).max(INQUIRY_TIME_MIN);
+    let question = (until < job.refuse_at).then(|| env.dropped.inquire((job.id, tip), name, until));
+    let Some(question) = question.flatten() else { return false };
     ask_members(env, claim, ToMember::RecallTag(question));
-    Some(until)
+    !env.cx.is_due(until)
 }
 
 fn ask_members(env: &mut Env, claim: &Claim, question: ToMember) {
