@@ -1,7 +1,7 @@
 //! How records get to a node that lacks them: from whom, in what order, and how often.
 
 use rayon::prelude::*;
-use ringkeep_core::{Counters, Table};
+use ringkeep_core::{Counters, Table, Tuning};
 use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings};
 
 const NODES: usize = 9;
@@ -157,5 +157,22 @@ fn an_outage_is_copied_slowly_and_its_end_costs_next_to_nothing() -> Checked {
     ring.settle()?;
     let afterwards = received(&mut ring) - before - meanwhile;
     assert!(meanwhile < lost / 4 && afterwards < lost / 10, "{meanwhile} and {afterwards} of {lost}");
+    Ok(())
+}
+
+#[test]
+fn a_gentle_copy_is_paced_by_the_bytes_that_come() -> Checked {
+    const KEY_LEN: usize = 1_000;
+    let tuning = Tuning { outage_nodes_min: 2, ..Tuning::default() };
+    let settings =
+        Settings { replicas: 7, copy_rate: Some(4_000), table_capacity: 100, tuning, ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..12)?;
+    let tags: Vec<u64> = (0..300).map(|n| ring.begin_write(1, &format!("{n:.<KEY_LEN$}"), true)).collect();
+    ring.wait_for(&tags)?;
+    ring.run_for(60 * SECOND)?;
+    [0, 6].into_iter().for_each(|m| ring.world.destroy(m));
+    ring.run_for(30 * SECOND)?;
+    let held = |m: usize| ring.world.machines[m].disk.ids(Table::Records).len();
+    assert_eq!(ring.running().into_iter().map(held).sum::<usize>(), 7 * tags.len());
     Ok(())
 }

@@ -367,6 +367,9 @@ impl Election {
             let newcomers = seats.filter(|seat| holding.roster.seat_of(seat.id()).is_none());
             awaited.extend(newcomers.map(|seat| env.latest_contact(seat)));
         }
+        // A seal that is under way may lie in many slots.
+        awaited.sort_by_key(|newcomer| newcomer.id());
+        awaited.dedup();
         // Most seals are installed within a round trip, and need no reminder.
         for newcomer in std::mem::replace(&mut self.awaited, awaited) {
             if self.awaited.contains(&newcomer) {

@@ -38,9 +38,17 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, cx: &Context, len: usize) {
-        if let Some(rate) = cx.config.copy_rate {
-            let takes = Duration::from_micros(len as u64 * 1_000_000 / rate.max(1));
-            self.clear_at = self.clear_at.max(cx.now) + takes;
+        if let Some(takes) = micros_for(cx, len) {
+            self.clear_at = self.clear_at.max(cx.now) + Duration::from_micros(takes);
         }
     }
+
+    /// For what was charged ahead, and did not come.
+    pub fn refund(&mut self, cx: &Context, len: usize) {
+        self.clear_at = Time(self.clear_at.0.saturating_sub(micros_for(cx, len).unwrap_or(0)));
+    }
+}
+
+fn micros_for(cx: &Context, len: usize) -> Option<u64> {
+    cx.config.copy_rate.map(|rate| len as u64 * 1_000_000 / rate.max(1))
 }

@@ -85,6 +85,7 @@ struct Flight {
     may_double: bool,
     /// Whether the answer should be short enough to pass the source's queue.
     is_light: bool,
+    is_gentle: bool,
 }
 
 #[derive(Default)]
@@ -246,6 +247,10 @@ impl Puller {
     pub fn handle_chunk(&mut self, env: &mut Env, cache: &mut Cache, chunk: Chunk) {
         let Chunk { tag, span, stale, records, is_deflated, dates } = chunk;
         if let Some(flight) = self.land(tag) {
+            if flight.is_gentle {
+                let spared = flight.len.saturating_sub(records.len());
+                self.gentle_pace.refund(env.cx, spared * env.cx.config.tuning.gentle_copy_slowdown);
+            }
             let on_order = flight.len + self.on_order(flight.source, Priority::GENTLE);
             if let Some(window) = self.windows.get_mut(&flight.source).filter(|_| !flight.is_light) {
                 let round_trip = env.cx.links.timeout(flight.source);
@@ -426,7 +431,8 @@ impl Puller {
             env.cx.send(&source, ToTransfer::Pull(Pull { tag, span, have, priority }));
             QUEUE_LIFE + round_trip + 2 * window.latency
         };
-        if self.is_gentle(env, job) {
+        let is_gentle = self.is_gentle(env, job);
+        if is_gentle {
             self.gentle_pace.charge(env.cx, len * env.cx.config.tuning.gentle_copy_slowdown);
         }
         restep(&mut self.missing, span, Step::Wait);
@@ -443,6 +449,7 @@ impl Puller {
             give_up_at,
             may_double: true,
             is_light: len <= job.chunk_len / 4,
+            is_gentle,
         });
         Some(())
     }

@@ -47,12 +47,16 @@ impl Follower {
             return RECORDS_TIMEOUT;
         }
         let len = codec::encoded_len(&messages);
-        // A seal makes each digest ten times as long, and says nothing of how much the member lacks.
+        // A seal makes a sweep ten times as long, and says nothing of how much the member lacks.
+        let seals = messages
+            .iter()
+            .filter_map(|it| if let ToMember::Sweep(it) = it { it.seal.as_ref() } else { None });
+        let records_len = len - seals.map(codec::encoded_len).sum::<usize>();
         let (is_digest, was_long) = (matches!(means, Means::Digest | Means::Recheck), self.sweeps.is_long());
-        self.sweeps.sent_len += if is_digest { SHORT_MESSAGE_LEN } else { len };
+        self.sweeps.sent_len += if is_digest { SHORT_MESSAGE_LEN } else { records_len };
         let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), self.sweeps.timeouts);
         if !is_digest {
-            env.pacer.charge(env.cx, len);
+            env.pacer.charge(env.cx, records_len);
             timeout = 2 * timeout + env.cx.budget.transfer_time(len);
         }
         if !is_urgent && *means == Means::Copy
@@ -274,4 +278,30 @@ impl Claim {
         }
         self.sweep_own_disk(env, tag);
     }
+}
+
+#[test]
+fn a_seal_does_not_count_toward_the_upload_cap() {
+    use crate::replica::env::Bench;
+    use crate::types::{Roster, RosterInfo, test_peer};
+
+    let backlog = |is_sealing: bool| {
+        let mut bench = Bench::new();
+        bench.cx.config.copy_rate = Some(4_000);
+        let roster = Roster::new(RosterInfo::first((1..=7).map(|key| test_peer(key, "a")).collect()));
+        let env = &mut bench.env();
+        let holding = crate::rules::Holding::new(roster.clone(), false);
+        env.disk.slots.set(Span::ALL, crate::rules::Slot::Held(holding));
+        let mut claim = Claim::inaugurate(env, Span::ALL, roster.clone());
+        if is_sealing {
+            claim.enter(Phase::Sealing(super::phase::state::Seal::drawn(roster, env.cx.now)));
+        }
+        let contents = Contents::Records { named: Vec::new(), full: Vec::new() };
+        let messages =
+            claim.messages_for(env, Span::ALL, Step::Sweep { writes: Vec::new(), contents }, (1, 2), 0);
+        claim.followers[1].send(env, messages, &Means::Names(Vec::new()), false);
+        env.pacer.backlog(env.cx)
+    };
+    assert!(backlog(true) <= backlog(false));
+    assert!(!backlog(true).is_zero());
 }
