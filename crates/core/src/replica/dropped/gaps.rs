@@ -20,12 +20,26 @@ const DEMAND_LIFE: Duration = secs(1);
 /// An excerpt is too long for the budget to hold, and waits in the transport with clients' values.
 const QUEUE_MAX: Duration = ms(50);
 
+/// The salt at which a node's knowledge of a key's writes begins, and how many it knows from there on.
+#[derive(Clone, Copy)]
+struct Edge {
+    salt: u64,
+    known: usize,
+}
+
+impl Edge {
+    /// Notes that go for want of room move the salt too.
+    fn is_beyond(self, last: Edge) -> bool {
+        self.salt != last.salt && self.known > last.known
+    }
+}
+
 struct Gap {
     /// That of the key's latest record.
     salt: u64,
     ask_at: Time,
-    /// The salt in the last question.
-    asked: Option<u64>,
+    /// As of the last question.
+    asked: Option<Edge>,
     /// The members as of the first question, who may since have lost their seats. The last to be asked is in front.
     sources: Vec<Contact>,
     misses: usize,
@@ -72,19 +86,24 @@ impl DroppedNotes {
         self.gaps.put(id, Gap { salt, ask_at, asked: None, sources: Vec::new(), misses: 0 });
     }
 
-    /// Where this node's knowledge of the writes that led to a salt begins, if fresh tags may lie before that.
-    fn lacks_before(&mut self, now: Time, id: Id, salt: u64) -> Option<u64> {
+    /// Of the writes that led to a salt, if fresh tags may lie before it. A key's first write is from zero.
+    fn lacks_before(&mut self, now: Time, id: Id, salt: u64) -> Option<Edge> {
         self.revive(id);
         match self.chain_at(id, salt) {
-            Some((chain, _)) => (!chain.has_only_old_tags(0, now)).then_some(chain.salt),
-            None => Some(salt),
+            Some((chain, _)) if chain.salt == 0 || chain.has_only_old_tags(0, now) => None,
+            Some((chain, known)) => Some(Edge { salt: chain.salt, known }),
+            None => Some(Edge { salt, known: 0 }),
         }
     }
 
     /// An excerpt that has helped is followed by the next question.
     pub(super) fn follow_excerpt(&mut self, cx: &mut Context, id: Id) {
         let Some(mut gap) = self.gaps.take(id) else { return };
-        if gap.asked != self.lacks_before(cx.now, id, gap.salt) {
+        if self
+            .lacks_before(cx.now, id, gap.salt)
+            .zip(gap.asked)
+            .is_none_or(|(edge, last)| edge.is_beyond(last))
+        {
             gap.ask_at = cx.wake_after(Duration::ZERO);
         }
         self.gaps.put(id, gap);
@@ -103,24 +122,24 @@ pub(crate) fn close_gaps(env: &mut Env) {
         && let Some(gap) = env.dropped.gaps.take(id)
     {
         match env.dropped.lacks_before(env.cx.now, id, gap.salt) {
-            Some(salt) => ask(env, id, gap, salt),
+            Some(edge) => ask(env, id, gap, edge),
             None if gap.asked.is_some() => env.dropped.save_anew(env.cx, env.disk, id, gap.salt),
             None => {}
         }
     }
 }
 
-fn ask(env: &mut Env, id: Id, mut gap: Gap, salt: u64) {
-    match gap.asked.replace(salt) {
+fn ask(env: &mut Env, id: Id, mut gap: Gap, edge: Edge) {
+    match gap.asked.replace(edge) {
         None => gap.sources = fellows(env, id),
-        Some(last) if last == salt => {
+        Some(last) if edge.is_beyond(last) => {}
+        Some(_) => {
             gap.misses += 1;
             gap.sources.rotate_left(1);
         }
-        Some(_) => gap.misses = 0,
     }
     if gap.misses < ROUNDS * gap.sources.len() {
-        env.cx.send(&gap.sources[0], ToMember::Recall { id, salt });
+        env.cx.send(&gap.sources[0], ToMember::Recall { id, salt: edge.salt });
         env.dropped.gaps.step_at = env.cx.now + STEP_GAP;
         env.dropped.gaps.put(id, Gap { ask_at: env.cx.now + ASK_GAP, ..gap });
     }

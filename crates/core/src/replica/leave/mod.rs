@@ -142,7 +142,7 @@ impl Departure {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
                 clearance.iter_mut().for_each(|clearance| clearance.say_why_a_leave_waits(env));
-                if !is_clear || is_blocked(env) || env.cx.has_tenants || env.dropped.is_in_demand(now) {
+                if !is_clear || is_blocked(env) || env.cx.has_tenants {
                     return None;
                 }
                 env.ring.depart(env.cx);
@@ -165,6 +165,7 @@ impl Departure {
             }
             Departure::Lingering { until, give_up_at, stop } => {
                 env.cx.wake_after(ms(50));
+                let is_needed = is_needed || *stop == Stop::Left && env.dropped.is_in_demand(now);
                 (env.cx.is_due(*until) && !is_needed || env.cx.is_due(*give_up_at)).then(|| stop.clone())
             }
         }
