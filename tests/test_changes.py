@@ -338,4 +338,4 @@ def test_revert_leaves_a_key_that_is_written_and_deleted_while_it_runs(
         proxy.shutdown()
     found = [named.http("GET", f"/v1/keys/{key}/{name}", None, signed("admin")) for name in ("calm", "raced")]
     assert ([reply.status for reply in found], reverted.returncode) == ([200, 404], 4), reverted.stderr
-    assert f'"{key}/raced" is left as it is' in reverted.stderr
+    assert f'"{key}/raced" is left missing' in reverted.stderr
