@@ -7,3 +7,5 @@ If the operator's is over a minute from that, `recover` refuses, as either side 
 
 So a wrong date now takes the operator's clock and half of the hosts' wrong alike. Nodes of 0.4.0 tell no clock, and among only those nothing is checked.
 The test is `an_order_is_dated_by_the_hosts_and_not_at_all_if_the_operator_is_far_from_them`.
+
+**A miss.** The first fix checked the clock, but still dated the order by it. An independent test of the change undid 200 puts with two operators 55 s off, one each way. The order now takes the checked date. Only that script tests it through the command.

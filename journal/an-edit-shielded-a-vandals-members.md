@@ -10,6 +10,8 @@
 
 **Cost.** The feed can't tell a put of a number from an increment, so an honest put of a new number is named too.
 
-**Still open.** An edit that finds its work done keeps the set's version. If it comes after `revert` has made its plan, the plan's condition holds, and undoes it. A new version would mend that, but fail others' `If-Match` for an edit that the guide says changes nothing. A condition on the tick needs every owner upgraded.
+**Undone.** A second independent test showed that counting an edit which changes nothing hid the vandal altogether, if it came before the follower's next poll. A removal from a set that the vandal had deleted kept the whole set deleted. Such an edit is no change again, as in 0.4.0.
 
-**Test.** `an_edit_keeps_the_writers_work_until_the_old_value_is_back`.
+**Still open.** So `revert` undoes an honest edit that found its work done by the vandal. A trail has room for only one writer's name.
+
+**Test.** `an_edit_keeps_the_writers_work_until_the_old_value_is_back`, `test_an_edit_that_changes_nothing_hides_no_vandal`.

@@ -287,6 +287,15 @@ def test_revert_undoes_no_later_getdel(named: Node, key: str, tmp_path: Path) ->
     assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).status == 404
 
 
+def test_an_edit_that_changes_nothing_hides_no_vandal(named: Node, key: str, tmp_path: Path) -> None:
+    named.http("PATCH", f"/v1/keys/{key}", {"add": ["a"]}, signed("editor"))
+    revert = archived(named, key, tmp_path / "a")
+    named.http("PATCH", f"/v1/keys/{key}", {"add": ["spam"]}, signed("vandal"))
+    named.http("PATCH", f"/v1/keys/{key}", {"add": ["a"]}, signed("editor"))
+    assert as_admin(named.url, *revert).returncode == 0
+    assert named.http("GET", f"/v1/sets/{key}", None, signed("admin")).json["members"] == ["a"]
+
+
 @known_issue
 def test_a_reverts_plan_undoes_no_removal_that_found_its_work_done(
     named: Node, key: str, tmp_path: Path

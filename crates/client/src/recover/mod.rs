@@ -285,7 +285,8 @@ async fn carry_out(
                 .into_iter()
                 .filter(|range| !task.is_over && !range.is_recovering && range.outdated.is_empty())
             {
-                let (plan, now) = (plan_of(range)?, UNIX_EPOCH.elapsed().unwrap_or_default());
+                let plan = plan_of(range)?;
+                let now = date(&plan, &check)?;
                 let agreed = open_spans(range).filter_map(|span| plan.order(span, &task.agreed, now));
                 orders.extend(agreed.map(|order| RecoveryOrder { doubtful, ..order }));
             }

@@ -157,10 +157,9 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
 
     let (next, written) = next_state(write, id, tip, turn.horizon);
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
-    // A delete or an edit that finds its work done still wants it so, and undoing the last writer must not undo that.
-    let was_granted = *applied || matches!(written.edited, Some(Edited::Members { .. }));
+    // A delete that finds its work done still wants it so, and undoing the last writer must not undo that.
     let follows_another = trail.tick > Tick(0) && write.writer != trail.writer;
-    if *applied && (existed || version.is_some()) || was_granted && follows_another {
+    if *applied && (existed || version.is_some() || follows_another) {
         trail.note_change(tick, turn.time, write.writer.clone(), existed);
     } else if !kept("a-write-that-changes-nothing-is-noted") {
         return Ok((next, written));
