@@ -47,3 +47,9 @@ A member that restarts beside a silent one begins no write for a second.
 
 - A side of a cut that gains time under one name, and is then paused whole: `known_issue_a_side_of_a_cut_that_has_gained_time_can_miss_its_pause`.
 - Nodes of 0.4.0 name no time and are believed, so a mixed ring has only part of the rule.
+- A whole quorum is paused with the entry nodes. An independent load with such pauses still had 22 of 9,681 increments begin late, behind one that was saved as the group woke.
+  Until it hears a host that ran, the group sees just what it would with no pause and a cut, where it must serve. No rule mends that. Only four of the 22 were looked at.
+- The same holds of a lone node. A leap of its wall clock would be a sign, but comes after the writes in its sockets have begun. It is not used.
+- A clock that runs far too slowly is a pause in small pieces, and has the same limits. That is by reading.
+- A reverted node's new serial can still equal a forgotten one. It now [ends its run](a-revert-that-only-peers-clocks-show.md) at its next check of the time, so few are drawn.
+- Only the plain wait for a poll after an untimed promise was replaced. Owners' readings still serve unsure clocks, and stopwatches serve owners of 0.3.0.
