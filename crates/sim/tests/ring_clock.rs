@@ -352,9 +352,8 @@ fn a_slewed_clock_forgets_no_idempotency_key() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "a keyed write was applied twice")]
-fn known_issue_a_clock_at_ten_times_its_rate_forgets_an_idempotency_key() {
-    try_again_beside_a_clock_at(1000).unwrap();
+fn a_clock_at_ten_times_its_rate_forgets_no_idempotency_key() -> Checked {
+    try_again_beside_a_clock_at(1000)
 }
 
 #[test]

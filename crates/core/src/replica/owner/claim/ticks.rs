@@ -72,6 +72,7 @@ impl Claim {
             now,
             env.cx.config.trails.ceiling_lead,
         );
+        ticker.dates.follow(&env.cx.ring_clock, now);
         ticker.wind(now);
         let births_until = ticker.clock().map_or(ticker.ticks.now(), |clock| clock + BIRTH_LEAD_MAX);
         birth
@@ -141,6 +142,7 @@ impl Claim {
             return;
         }
         self.ticker.review_at = now + REVIEW_GAP;
+        self.ticker.dates.follow(&env.cx.ring_clock, env.cx.pace.real_now());
         self.ticker.wind(env.cx.pace.real_now());
         if self.ticker.raise.is_none() {
             let (ticks, lead) = (self.ticker.ticks, env.cx.config.trails.ceiling_lead);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use crate::context::pace::RealTime;
+use crate::context::ring_clock::{RingClock, TOLERANCE};
 use crate::types::{Past, Tick, least_elsewhere, ms};
+use crate::wire::RingTime;
 
 const SAMPLE_GAP: Duration = ms(250);
 /// Samples thin out with age, and stay no further apart than this part of it.
@@ -24,14 +26,29 @@ impl Sample {
     }
 }
 
-/// The oldest first.
 #[derive(Clone, Debug, Default)]
-pub struct Dates(Vec<Sample>);
+pub struct Dates {
+    /// The oldest first.
+    samples: Vec<Sample>,
+    /// The ring's time at the zero of this node's clock, as last seen.
+    origin: Option<RingTime>,
+}
 
 impl Dates {
+    /// Time that peers have shown this node's clock to have gained ages nothing.
+    pub fn follow(&mut self, clock: &RingClock, now: RealTime) {
+        let origin = clock.at(RealTime::default());
+        let gained = self.origin.replace(origin).map_or(0, |earlier| earlier.lead_over(origin));
+        let gained = Duration::from_micros(gained.max(0) as u64);
+        if gained > TOLERANCE {
+            self.samples.iter_mut().for_each(|sample| sample.at = now.min(sample.at + gained));
+            self.add([], now);
+        }
+    }
+
     /// Every write that was sent within `age`, and is ever chosen, is above this.
     pub fn closed_before(&self, age: Duration, now: RealTime) -> Tick {
-        let old_enough = self.0.iter().take_while(|sample| sample.age(now) >= age);
+        let old_enough = self.samples.iter().take_while(|sample| sample.age(now) >= age);
         old_enough.map(|sample| sample.closed).max().unwrap_or_default()
     }
 
@@ -43,7 +60,7 @@ impl Dates {
     }
 
     pub fn note_closed(&mut self, closed: Tick, now: RealTime) {
-        if self.0.last().is_none_or(|last| last.age(now) >= SAMPLE_GAP) {
+        if self.samples.last().is_none_or(|last| last.age(now) >= SAMPLE_GAP) {
             self.add([Sample { closed, at: now, earlier_age: Duration::ZERO }], now);
         }
     }
@@ -55,24 +72,24 @@ impl Dates {
 
     /// Takes in another claim's, of the same span.
     pub fn inherit(&mut self, earlier: &Dates, now: RealTime) {
-        self.add(earlier.0.iter().copied(), now);
+        self.add(earlier.samples.iter().copied(), now);
     }
 
     /// Keeps only what holds of another span too.
     pub fn join(&mut self, other: &Dates, now: RealTime) {
-        for sample in &mut self.0 {
+        for sample in &mut self.samples {
             sample.closed = sample.closed.min(other.closed_before(sample.age(now), now));
         }
     }
 
     fn add(&mut self, samples: impl IntoIterator<Item = Sample>, now: RealTime) {
-        self.0.extend(samples);
-        self.0.sort_by_key(|sample| std::cmp::Reverse(sample.age(now)));
-        self.0.dedup_by(|younger, older| younger.closed <= older.closed);
+        self.samples.extend(samples);
+        self.samples.sort_by_key(|sample| std::cmp::Reverse(sample.age(now)));
+        self.samples.dedup_by(|younger, older| younger.closed <= older.closed);
         let mut index = 1;
-        while let Some([older, _, younger]) = self.0.get(index - 1..=index + 1) {
+        while let Some([older, _, younger]) = self.samples.get(index - 1..=index + 1) {
             match older.age(now) - younger.age(now) <= younger.age(now) / AGE_PARTS {
-                true => drop(self.0.remove(index)),
+                true => drop(self.samples.remove(index)),
                 false => index += 1,
             }
         }
@@ -98,7 +115,7 @@ mod tests {
     #[test]
     fn a_tick_is_never_younger_than_was_asked_and_seldom_much_older() {
         let dates = after(20_000, 1);
-        assert!(dates.0.len() < 150, "{}", dates.0.len());
+        assert!(dates.samples.len() < 150, "{}", dates.samples.len());
         for age in [10, 40, 330, 5_000] {
             let found = 20_000 - dates.closed_before(secs(age), at(20_000)).0;
             assert!((age * 13 / 11..=age * 3 / 2).contains(&found), "{found} for {age}");
