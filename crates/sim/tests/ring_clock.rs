@@ -552,6 +552,33 @@ fn a_ring_that_sets_its_time_anew_begins_no_write_of_the_old_time() -> Checked {
     restart_around_a_pause(true)
 }
 
+/// The members break the time of the machine that was paused first, and the put's outset is later than that.
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_second_paused_machines_write_outlives_a_break() {
+    let story = |seed| -> Checked {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        ring.world.freeze(ENTRY);
+        ring.run_for(12 * SECOND)?;
+        ring.world.freeze(gateway);
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(14 * SECOND)?;
+        assert!(ring.put(OWNER, &key)?.is_ok());
+        (1..6).for_each(|m| ring.world.crash(m));
+        ring.world.screen([ENTRY, gateway], is!(Time(_)));
+        ring.world.resume(ENTRY);
+        ring.run_for(300 * MS)?;
+        ring.world.lift_snares();
+        (1..6).for_each(|m| ring.world.start(m));
+        ring.run_for(7 * SECOND)?;
+        ring.world.resume(gateway);
+        ring.run_for(20 * SECOND)
+    };
+    (0..8).try_for_each(story).unwrap();
+}
+
 /// Both sides keep one timeline, and the pause uses up the lead that one has gained.
 #[test]
 #[should_panic(expected = "a write began after its deadline")]
