@@ -17,3 +17,7 @@ label can share a host with two labels. Placement has it give way to them, or it
 
 **Cost.** About ten bytes in a labelled node's record. A ring that had its third host only by the mistake refuses writes until it has a
 real one. An owner of an earlier release goes by the old rule, and a labelled node of one is matched by its address alone.
+
+An independent test of the fix found a further cost. Labelled clones of an unlabelled machine have its machine ID, so after the upgrade it
+counts as no host beside them, and a ring of just those three refuses writes until it has a label too. Its records can't be told from
+those of a machine with two containers, so this stays on the safe side.

@@ -18,6 +18,10 @@ every doubled seat at once, so that writes could go on, although on one host the
 **A wrong guess.** The first two were thought enough. The case then kept its copies, and failed 17 of 100 puts: two machines had not met
 the gateway, and called the other five at the address of a router that has no hairpin.
 
+**A bug of the fix,** found by an independent test of it. The LAN address was called in place of the announced one for good, so an
+office that DHCP renumbered after a power cut never formed again. A peer is now called where it was last heard from, and both ways while
+it is silent: `a_stale_lan_address_hides_no_other_way`. The record still keeps the old address, as the mark of its host.
+
 **Not done.** To ignore addresses would count one machine's containers apart. To ignore a gateway's word would leave the same fault
 to the first member from outside.
 

@@ -16,9 +16,13 @@ const HOUSEMATES_MAX: usize = 256;
 const HEARD_LIFE: Tick = 25 * TICKS_A_SECOND;
 const GREETED_LIFE: Tick = 86_400 * TICKS_A_SECOND;
 
-/// Each one's address, and until when that holds.
 #[derive(Default)]
-pub struct Housemates(FxHashMap<NodeKey, (SocketAddr, Tick)>);
+pub struct Housemates {
+    /// Each one's address, and until when that holds.
+    known: FxHashMap<NodeKey, (SocketAddr, Tick)>,
+    /// The LAN addresses in their records, since the table forgets a peer that is held dead.
+    published: FxHashMap<NodeKey, SocketAddr>,
+}
 
 pub fn is_across_router(announced: SocketAddr, inside: SocketAddr) -> bool {
     scope(announced.ip()) == Scope::World && scope(inside.ip()) == Scope::Site
@@ -29,14 +33,14 @@ impl Housemates {
         if scope(peer.addr.ip()) != Scope::Site {
             return;
         }
-        if self.0.len() >= HOUSEMATES_MAX {
-            self.0.retain(|_, (_, until)| now < *until);
+        if self.known.len() >= HOUSEMATES_MAX {
+            self.known.retain(|_, (_, until)| now < *until);
         }
-        let has_room = self.0.len() < HOUSEMATES_MAX;
-        match self.0.get_mut(&peer.key) {
+        let has_room = self.known.len() < HOUSEMATES_MAX;
+        match self.known.get_mut(&peer.key) {
             Some((addr, until)) if *addr == peer.addr => *until = (now + life).max(*until),
             Some(known) => *known = (peer.addr, now + life),
-            None if has_room => drop(self.0.insert(peer.key, (peer.addr, now + life))),
+            None if has_room => drop(self.known.insert(peer.key, (peer.addr, now + life))),
             None => {}
         }
     }
@@ -62,12 +66,45 @@ impl State {
         if scope(to.addr.ip()) != Scope::World || to.addr.ip() != me && scope(me) != Scope::Site {
             return to;
         }
-        if let Some(&(addr, _)) = self.housemates.0.get(&to.key).filter(|(_, until)| now < *until) {
+        if let Some(&(addr, _)) = self.housemates.known.get(&to.key).filter(|(_, until)| now < *until) {
             return Contact { addr, ..to };
         }
-        let Some(inside) = self.sessions.lan_contact_of(&to) else { return to };
-        // The table forgets a peer that is held dead.
-        self.housemates.note(inside, GREETED_LIFE, now);
-        inside
+        let published = &mut self.housemates.published;
+        if let Some(inside) = self.sessions.lan_contact_of(&to) {
+            if published.len() >= HOUSEMATES_MAX {
+                published.clear();
+            }
+            published.insert(to.key, inside.addr);
+        }
+        let Some(&lan) = published.get(&to.key) else { return to };
+        let heard_from = self.sessions.source_of(&to.key, now).map(|(addr, _)| addr);
+        Contact { addr: way_to(to.addr, lan, heard_from), ..to }
+    }
+}
+
+/// A published LAN address may be stale, or on another LAN, so a silent peer is tried both ways.
+fn way_to(announced: SocketAddr, lan: SocketAddr, heard_from: Option<SocketAddr>) -> SocketAddr {
+    match heard_from {
+        Some(source) if scope(source.ip()) == Scope::Site => source,
+        None if fastrand::bool() => lan,
+        _ => announced,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_stale_lan_address_hides_no_other_way() {
+        let [router, stale, new] =
+            ["203.0.113.1:1", "192.168.1.2:1", "192.168.1.9:1"].map(|it| it.parse().unwrap());
+        let ways = |heard| BTreeSet::from_iter((0..100).map(|_| way_to(router, stale, heard)));
+        assert_eq!(
+            [None, Some(router), Some(new)].map(ways),
+            [[router, stale].into(), [router].into(), BTreeSet::from([new])]
+        );
     }
 }
