@@ -30,12 +30,11 @@ impl Tries {
         let Some(millis) = headers.get(FIRST_TRY_HEADER) else {
             return Ok(Tries { look_back: TAG_LIFE + time_to_begin, are_tracked: false });
         };
-        let millis = millis.to_str().ok().and_then(|text| text.parse::<u32>().ok());
+        let millis = millis.to_str().ok().and_then(|text| text.parse::<u64>().ok());
         let (millis, fence) = millis.zip(fence).ok_or_else(|| {
             Refusal::bad_request(format!("{FIRST_TRY_HEADER} takes milliseconds, and needs a fence"))
         })?;
-        let age =
-            Duration::from_millis(millis.into()).saturating_sub(least_elsewhere(fence - deadline.arrived));
+        let age = Duration::from_millis(millis).saturating_sub(least_elsewhere(fence - deadline.arrived));
         Ok(Tries { look_back: age + time_to_begin, are_tracked: true })
     }
 

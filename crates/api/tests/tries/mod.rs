@@ -21,6 +21,14 @@ async fn fence(ports: &Ports, millis: u64) -> String {
 }
 
 #[tokio::test]
+async fn a_first_try_may_be_of_any_age() {
+    let (ports, age) = (start(&[]), Duration::from_secs(60 * 86_400));
+    let headers = format!("{}Ringkeep-First-Try: {}\r\n", fence(&ports, 60_000).await, age.as_millis());
+    let put = json!([{"key": "k", "value": "v", "idempotency_key": "n"}]);
+    assert_eq!(post(&ports, &headers, put).await.0, 200);
+}
+
+#[tokio::test]
 async fn a_keyed_item_does_not_overtake_one_that_the_next_try_may_apply() {
     let ports = start(&[]);
     let item = |key, value| json!({"key": key, "value": value, "idempotency_key": value});

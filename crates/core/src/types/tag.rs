@@ -10,6 +10,8 @@ use crate::types::{Write, codec};
 
 /// A try that reaches a node within this time of the first is never applied as well.
 pub const TAG_LIFE: Duration = Duration::from_secs(30);
+/// A look back that doesn't fit, and must not be underrated.
+const FOR_EVER: u32 = u32::MAX;
 
 /// Eight bytes of the hash of a client's name for its write, and four of the hash of the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -35,16 +37,22 @@ impl Tag {
         let request = xxh3_64(&codec::encode(&(&write.change, &write.conditions))) as u32;
         let print = [&xxh3_64(name).to_be_bytes()[..], &request.to_be_bytes()].concat();
         let print: [u8; 12] = print.try_into().expect("eight bytes and four");
-        let look_back_ms = look_back.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        let look_back_ms = look_back.as_micros().div_ceil(1000).try_into().unwrap_or(FOR_EVER);
         Tag { print: WriteTag(print.into()), look_back_ms }
     }
 
     pub(crate) fn expiring_sooner_by(self, time: Duration) -> Tag {
-        Tag { look_back_ms: self.look_back_ms.saturating_sub(time.as_millis() as u32), ..self }
+        match self.look_back_ms {
+            FOR_EVER => self,
+            millis => Tag { look_back_ms: millis.saturating_sub(time.as_millis() as u32), ..self },
+        }
     }
 
     pub fn look_back(self) -> Duration {
-        Duration::from_millis(self.look_back_ms.into())
+        match self.look_back_ms {
+            FOR_EVER => Duration::MAX,
+            millis => Duration::from_millis(millis.into()),
+        }
     }
 }
 
@@ -70,4 +78,10 @@ impl codec::Marked for Write {
     fn would_mislead(&self) -> bool {
         self.tag.is_some()
     }
+}
+
+#[test]
+fn a_look_back_that_does_not_fit_is_never_shortened() {
+    let tag = Tag { print: WriteTag([0; 12].into()), look_back_ms: FOR_EVER };
+    assert_eq!(tag.expiring_sooner_by(TAG_LIFE).look_back(), Duration::MAX);
 }
