@@ -12,4 +12,9 @@ challenge would have needed a hairpin.
 that gets the call challenges back through that peer, and the usual ruling stops the later one. The messages are not new, so a peer of
 any release passes them on.
 
-**Test.** The last part of `crates/net/tests/addresses.sh`.
+**Test.** `stops_a_copy_in_one_home` in `crates/net/tests/addresses.sh`.
+
+**Open.** That test first ran in a ring whose peers had all just changed their addresses. It passed once, and then failed in most runs.
+Before the renumbering it passed 6 of 6, and after it none. By reading, for ten minutes after a move a node sends to wherever it last heard
+a key from (`around_stale_flows`), so it passes a copy's message back to that copy. The test now runs at both points, and is expected to
+fail at the second.
