@@ -163,7 +163,7 @@ fn an_outage_is_copied_slowly_and_its_end_costs_next_to_nothing() -> Checked {
 #[test]
 fn a_gentle_copy_is_paced_by_the_bytes_that_come() -> Checked {
     const KEY_LEN: usize = 1_000;
-    let tuning = Tuning { outage_nodes_min: 2, ..Tuning::default() };
+    let tuning = Tuning { outage_nodes_min: 2, bucket_records_max: 4, ..Tuning::default() };
     let settings =
         Settings { replicas: 7, copy_rate: Some(4_000), table_capacity: 100, tuning, ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..12)?;

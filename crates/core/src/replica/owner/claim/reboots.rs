@@ -60,6 +60,12 @@ impl Claim {
         self.bearings.reboot.as_ref().is_some_and(|it| it.substitute.map_or(is_newcomer, |id| id == node))
     }
 
+    /// A substitute may need none, as in an empty range.
+    pub fn puts_off_a_copy(&self) -> bool {
+        let is_full = |id| self.followers.iter().any(|it| it.peer.id() == id && it.in_step);
+        self.bearings.reboot.as_ref().is_some_and(|reboot| !reboot.substitute.is_some_and(is_full))
+    }
+
     /// Any change of members but the substitute's own seating ends the wait.
     pub fn reboot_under(&self, next: &[Peer]) -> Option<Reboot> {
         let reboot = self.bearings.reboot.clone().filter(|_| next.len() == self.followers.len())?;

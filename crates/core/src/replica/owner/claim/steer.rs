@@ -157,8 +157,11 @@ impl Claim {
 
         let is_placed = situation.is_seated_as(&due);
         let differs_with = |all: Vec<Peer>| goals(&all).best != best;
-        let awaits_reboot = self.bearings.reboot.is_some()
-            || best != due && self.with_rebooting_candidates(env, around).is_some_and(differs_with);
+        let may_be_undone = || {
+            self.bearings.reboot.is_some()
+                || self.with_rebooting_candidates(env, around).is_some_and(differs_with)
+        };
+        let awaits_reboot = self.puts_off_a_copy() || best != due && may_be_undone();
         if awaits_reboot {
             // The table may show the node back a moment before the successors do.
             self.bearings.best.0 = 0;
