@@ -9,12 +9,20 @@ use crate::wire::{TagQuestion, ToOwner};
 
 const OPEN_MAX: usize = 1 << 17;
 
+#[derive(Clone, Copy)]
 struct Inquiry {
     salt: u64,
     /// The best of the answers, as in [`crate::rules::apply::Recalled`].
     floor: Tick,
     is_floor_old: bool,
     until: Time,
+}
+
+impl Inquiry {
+    /// Whether the first `len` links of a chain have all the writes that it leaves out.
+    fn fits(&self, chain: &Chain, len: usize) -> bool {
+        chain.len_at(self.salt).is_some_and(|at| at <= len)
+    }
 }
 
 /// By key and tag name.
@@ -26,7 +34,7 @@ impl Inquiries {
     pub fn floor(&self, now: Time, (id, name): (Id, Option<u64>), chain: &Chain, len: usize) -> (Tick, bool) {
         let own = (chain.floor, chain.has_only_old_tags(0, now));
         let told = name.and_then(|name| self.0.get(&(id, name)));
-        told.filter(|told| chain.len_at(told.salt).is_some_and(|at| at <= len))
+        told.filter(|told| told.fits(chain, len))
             .map_or(own, |told| (own.0.min(told.floor), own.1 || told.is_floor_old))
     }
 
@@ -49,9 +57,11 @@ impl DroppedNotes {
         let salt = len.checked_sub(EXCERPT_NOTES).map_or(chain.salt, |at| chain.links[at].salt);
         // Every life of a key that is purged begins at zero.
         (chain.salt != 0).then_some(())?;
-        let inquiry = Inquiry { salt, floor: Tick(u64::MAX), is_floor_old: false, until };
-        self.inquiries.0.insert((id, name), inquiry);
-        Some(TagQuestion { id, name, salt })
+        // The answer to an earlier question may be only late.
+        let earlier = self.inquiries.0.get(&(id, name)).copied().filter(|it| it.fits(chain, len));
+        let inquiry = earlier.unwrap_or(Inquiry { salt, floor: Tick(u64::MAX), is_floor_old: false, until });
+        self.inquiries.0.insert((id, name), Inquiry { until, ..inquiry });
+        Some(TagQuestion { id, name, salt: inquiry.salt })
     }
 
     /// `None` if this node has seen the tag. The asker then needs the note itself, from an excerpt.

@@ -306,7 +306,11 @@ impl DroppedNotes {
         let (at, added) = fit.unwrap_or_else(|| {
             let mut chain = Chain::new(salt, (trail.floor(), trail.birth_floor()), seen_at);
             links.into_iter().for_each(|link| chain.push(link));
-            chains.drain(..(chains.len() + 1).saturating_sub(CHAINS_MAX));
+            // The shortest is soonest fetched again, and may be only a late copy of an excerpt.
+            let shortest = (0..chains.len()).min_by_key(|at| chains[*at].links.len());
+            if let Some(at) = shortest.filter(|_| chains.len() >= CHAINS_MAX) {
+                chains.remove(at);
+            }
             chains.push(chain);
             (chains.len() - 1, trail.note_count())
         });
@@ -593,6 +597,16 @@ mod tests {
             }
         }
         assert!(helped > 5_000, "{helped}");
+    }
+
+    #[test]
+    fn a_run_of_gaps_does_not_push_out_the_long_chain_before_it() {
+        let (cx, mut memory, mut states) = (Bench::new().cx, DroppedNotes::default(), vec![State::default()]);
+        (1..=200).for_each(|serial| states.push(write(states.last().unwrap(), serial)));
+        for seen in (1..100).chain((100..=200).step_by(10)) {
+            memory.observe(&cx, Id(1), None, states[seen].0.as_ref());
+        }
+        assert!(!recall(&mut memory, &states[100], 1).unwrap().notes.is_empty());
     }
 
     #[test]
