@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 from harness import dev_ring, run
+from known_issue import known_issue, the_bug
 from redis import RedisError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
@@ -63,3 +64,15 @@ def test_deletes_of_absent_keys_leave_room_for_real_ones(client: Any) -> None:
         pipeline.execute(raise_on_error=False)
         assert client.get(0) == bytes(100_000)
     assert client.delete(0) == 1
+
+
+@known_issue
+def test_a_full_disk_refuses_no_delete_of_an_absent_key(client: Any) -> None:
+    fill(lambda key: client.set(key, bytes(100_000)))
+    pipeline = client.pipeline(transaction=False)
+    for _ in range(150):
+        for _ in range(1000):
+            pipeline.delete(os.urandom(1000))
+        replies = pipeline.execute(raise_on_error=False)
+        with the_bug():
+            assert replies == 1000 * [0]

@@ -416,3 +416,15 @@ impl RingClock {
         (left, certain)
     }
 }
+
+#[test]
+fn a_newer_writes_date_shows_that_an_older_one_is_late() {
+    let (now, mut clock) = (RealTime::default(), RingClock { is_set: true, ..RingClock::default() });
+    clock.start_from(Mark(0), now);
+    let mut left_of = |seconds: u64| {
+        let begin_by = RingTime(seconds * 1_000_000);
+        let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None };
+        clock.time_until(Id::MIN, date, now).0.as_secs()
+    };
+    assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);
+}

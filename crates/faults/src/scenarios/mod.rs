@@ -147,7 +147,7 @@ pub const ALL: &[Scenario] = &[
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
     full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short(),
     internet("internet-retries", retries::on_wide_lines),
-    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).short() },
+    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults) },
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     #[cfg(target_arch = "x86_64")]
