@@ -83,3 +83,26 @@ fn homes_that_are_moved_behind_one_address_keep_their_copies() -> Checked {
     assert_eq!([0, 1, 2, 3, 4].map(|m| records_of(&ring, m)), [KEYS; 5], "copies were dropped");
     Ok(())
 }
+
+fn join_from_elsewhere(ring: &mut Ring) -> Checked {
+    let m = ring.join();
+    move_to(ring, m, [198, m as u8, 0, 1], PORT_FIRST);
+    ring.run_for(120 * SECOND)
+}
+
+#[test]
+fn guests_at_one_public_address_are_one_host_once_a_member_is_elsewhere() -> Checked {
+    let (mut ring, ports) = five_machines()?;
+    for (m, port) in ports {
+        move_to(&mut ring, m, [203, 0, 0, 1], port);
+        ring.run_for(3 * SECOND)?;
+    }
+    let copies = |ring: &Ring| (0..5).map(|m| records_of(ring, m)).sum::<usize>();
+    join_from_elsewhere(&mut ring)?;
+    assert_eq!(ring.put(0, "k0")?, Err(Failure::TooFewHosts));
+    assert!(copies(&ring) >= 4 * KEYS, "copies were dropped");
+    join_from_elsewhere(&mut ring)?;
+    assert_eq!(ring.put(0, "k0")?.err(), None);
+    assert_eq!([copies(&ring), records_of(&ring, 5), records_of(&ring, 6)], [KEYS; 3]);
+    Ok(())
+}

@@ -12,11 +12,37 @@ use rustc_hash::FxHashMap;
 use super::{Candidates, provider_network};
 use crate::types::{HostSign, Peer, PeerInfo, RosterInfo};
 
+/// Whether these nodes have several public addresses. LAN addresses tell hosts apart only while they don't.
+pub fn spans_sites<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> bool {
+    let mut public =
+        nodes.into_iter().map(|it| it.contact.addr.ip()).filter(|ip| provider_network(*ip).is_some());
+    public.next().is_some_and(|first| public.any(|ip| ip != first))
+}
+
 /// The first node of each host, for up to `count` hosts.
 pub(super) fn first_of_each<'a>(peers: impl IntoIterator<Item = &'a Peer>, count: usize) -> Candidates<'a> {
+    let (mut all, mut peers) = (Candidates::new(), peers.into_iter().fuse());
+    let chosen = first_by(PeerInfo::shares_host, peers.by_ref().inspect(|peer| all.push(peer)), count);
+    if all.iter().all(|peer| peer.lan_ip().is_none()) || are_surely_apart(&chosen) {
+        return chosen;
+    }
+    all.extend(peers);
+    if spans_sites(all.iter().copied()) { first_by(PeerInfo::may_share_host, all, count) } else { chosen }
+}
+
+/// Whether each is a host of its own, in any company.
+pub(crate) fn are_surely_apart(nodes: &[&Peer]) -> bool {
+    (0..nodes.len()).all(|at| nodes[..at].iter().all(|other| !other.may_share_host(nodes[at])))
+}
+
+fn first_by<'a>(
+    is_one_host: impl Fn(&PeerInfo, &PeerInfo) -> bool,
+    peers: impl IntoIterator<Item = &'a Peer>,
+    count: usize,
+) -> Candidates<'a> {
     let (mut chosen, mut seen, mut peers) = (Candidates::new(), Candidates::new(), peers.into_iter());
     let seat = |chosen: &mut Candidates<'a>, peer: &'a Peer| {
-        let rival = chosen.iter().copied().find(|other| other.shares_host(peer));
+        let rival = chosen.iter().copied().find(|other| is_one_host(other, peer));
         if rival.is_none() && chosen.len() < count {
             chosen.push(peer);
         }
@@ -26,8 +52,8 @@ pub(super) fn first_of_each<'a>(peers: impl IntoIterator<Item = &'a Peer>, count
         && let Some(peer) = peers.next()
     {
         seen.push(peer);
-        let Some(rival) = seat(&mut chosen, peer).filter(|rival| !stands_for(rival, peer)) else { continue };
-        if seen.iter().any(|it| it.shares_host(rival) && !stands_for(rival, it) && !it.shares_host(peer)) {
+        let Some(rival) = seat(&mut chosen, peer).filter(|rival| is_vaguer(rival, peer)) else { continue };
+        if seen.iter().any(|it| is_one_host(it, rival) && is_vaguer(rival, it) && !is_one_host(it, peer)) {
             seen.retain(|it| it.id() != rival.id());
             chosen.clear();
             seen.iter().for_each(|it| _ = seat(&mut chosen, it));
@@ -38,7 +64,11 @@ pub(super) fn first_of_each<'a>(peers: impl IntoIterator<Item = &'a Peer>, count
 
 /// Whether a node makes a later one on its host of no use to placement.
 pub(crate) fn stands_for(earlier: &PeerInfo, later: &PeerInfo) -> bool {
-    earlier.shares_host(later) && earlier.host_precision() >= later.host_precision()
+    earlier.shares_host(later) && !is_vaguer(earlier, later)
+}
+
+fn is_vaguer(one: &PeerInfo, other: &PeerInfo) -> bool {
+    one.host_precision() < other.host_precision()
 }
 
 /// The nodes that each host's loss could take. A whole ring is sorted too, so this doesn't compare every pair.
@@ -46,12 +76,14 @@ pub fn by_host<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> Vec<Vec<&'a Pee
     let mut nodes = Vec::from_iter(nodes);
     nodes.sort_by_key(|node| Reverse(node.host_precision()));
     let (mut hosts, mut index) = (Vec::<Vec<&Peer>>::new(), FxHashMap::<HostSign, Vec<usize>>::default());
+    let is_one_host =
+        if spans_sites(nodes.iter().copied()) { PeerInfo::may_share_host } else { PeerInfo::shares_host };
     for node in nodes {
         // Labelled nodes come first, and only a label joins two of them.
         let signs =
             node.host_signs().filter(|sign| !node.is_labelled() || matches!(sign, HostSign::Label(_)));
         let alike = signs.filter_map(|sign| index.get(&sign)).flatten().copied();
-        let shared = BTreeSet::from_iter(alike.filter(|host| hosts[*host][0].shares_host(node)));
+        let shared = BTreeSet::from_iter(alike.filter(|host| is_one_host(hosts[*host][0], node)));
         shared.iter().for_each(|host| hosts[*host].push(node));
         if shared.is_empty() {
             node.host_signs().for_each(|sign| index.entry(sign).or_default().push(hosts.len()));
@@ -136,6 +168,14 @@ mod tests {
         }
         nodes.insert(0, node(8, None, 8, ROUTER));
         assert_eq!(hosts(&nodes), 7);
+    }
+
+    #[test]
+    fn lan_addresses_part_no_hosts_beside_a_node_elsewhere_however_far_along_it_is() {
+        let roster = RosterInfo::first(office());
+        let mut nodes = Vec::from_iter(office().iter().map(|node| behind_router(node, &roster)));
+        nodes.push(node(8, None, 8, [198, 51, 100, 1]));
+        assert_eq!((hosts(&nodes), first_of_each(&nodes, 3).len()), (2, 2));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::placement::{HOSTS_MAX, by_host};
+use crate::placement::{HOSTS_MAX, are_surely_apart, by_host};
 use crate::types::{Id, Peer, RosterInfo, hosts_min, kept, majority};
 
 /// Why a roster may not follow another.
@@ -30,8 +30,7 @@ pub enum Breach {
 pub fn count_hosts<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> usize {
     let nodes: SmallVec<[&Peer; HOSTS_MAX]> = nodes.into_iter().collect();
     // Every write asks this of its roster.
-    let are_apart = nodes.len() <= HOSTS_MAX
-        && (0..nodes.len()).all(|at| nodes[..at].iter().all(|other| !other.shares_host(nodes[at])));
+    let are_apart = nodes.len() <= HOSTS_MAX && are_surely_apart(&nodes);
     if are_apart { nodes.len() } else { by_host(nodes).len() }
 }
 

@@ -27,6 +27,14 @@ impl PeerInfo {
             || !(self.is_labelled() && other.is_labelled()) && self.shares_address(other)
     }
 
+    /// The same, whatever their LAN addresses, which may be those of one machine's guests. This is the rule among
+    /// nodes that [span sites](crate::placement::spans_sites).
+    pub fn may_share_host(&self, other: &PeerInfo) -> bool {
+        self.shares_host(other)
+            || !(self.is_labelled() && other.is_labelled())
+                && self.contact.addr.ip() == other.contact.addr.ip()
+    }
+
     /// The same, whatever their addresses. Only two labels outweigh a machine ID.
     pub fn shares_machine(&self, other: &PeerInfo) -> bool {
         match (self.machine, other.machine) {

@@ -138,6 +138,17 @@ impl Situation<'_> {
             let trial = without(&seats, member);
             // Writes wait while a host has two seats, so one of them goes before its replacement has the records.
             let is_doubled = trial.iter().any(|seat| seat.shares_host(&member.peer));
+            let is_housemate = !is_doubled && trial.iter().any(|seat| seat.may_share_host(&member.peer));
+            // One that only its LAN address tells from another stays until the rest are on hosts enough without that.
+            let is_spread = || placement::spans_sites(&trial) && may_write(&trial, self.replicas);
+            if is_housemate
+                && !member.is_broken
+                && !member.peer.intake.is_closed()
+                && seats.len() <= self.replicas.into()
+                && !is_spread()
+            {
+                continue;
+            }
             // On too few hosts they would be refused all the same, so that would only cost a copy.
             let is_in_vain = is_doubled
                 && member.is_ready
@@ -154,6 +165,7 @@ impl Situation<'_> {
     /// Gives a volunteer the seat of the surplus member on its own host, or of the worst one, or a new seat.
     fn admit(&self, seats: &mut Vec<Peer>, surplus: &mut Vec<&Member>, volunteer: &Volunteer) {
         let rival = surplus.iter().position(|member| member.peer.shares_host(&volunteer.peer));
+        let rival = rival.or_else(|| surplus.iter().position(|it| it.peer.may_share_host(&volunteer.peer)));
         let victim = rival.or((!surplus.is_empty()).then_some(0));
         let mut trial = victim.map_or_else(|| seats.clone(), |index| without(seats, surplus[index]));
         let has_seat =

@@ -81,7 +81,7 @@ impl Claim {
         members().enumerate().all(|(at, (one, seat))| {
             members().take(at).all(|(other, other_seat)| match is_excused(seat) || is_excused(other_seat) {
                 true => !one.shares_machine(other),
-                false => !one.shares_host(other),
+                false => !one.may_share_host(other),
             })
         })
     }

@@ -1,0 +1,23 @@
+# One machine's guests stayed three hosts
+
+**Found by** an independent test of the fix for [a visitor to an office](a-visitor-made-an-office-one-host.md), on real processes. No release has it.
+
+**How it showed.** A ring began as three unlabelled guests on one machine's bridge, and three other machines joined. `check` passed. The
+first machine was cut off, acknowledged 51 to 75 of 100 puts, and died with them.
+
+**Cause.** Nodes that had been seated at private addresses were told apart by them for good. No record tells a bridge's guests from an office's machines.
+
+**Fix.** LAN addresses tell hosts apart only among nodes that have at most one public address between them (`placement::spans_sites`).
+Placement, the count of a roster's hosts and `check` all go by that. A gateway has no seat, so its visit still changes nothing.
+A successor list reaches past such nodes. One of them loses its seat only to a replacement, or once the rest are on three hosts.
+
+**A failed attempt.** The first version still took writes on two guests and one outsider: the exception for an excused member's last
+address compared seats by the looser rule. It also went down to three copies on two hosts, as it spared only members that were ready.
+
+**Tests.** `guests_at_one_public_address_are_one_host_once_a_member_is_elsewhere` in `crates/sim/tests/hosts.rs`, which fails without the fix, and
+`lan_addresses_part_no_hosts_beside_a_node_elsewhere_however_far_along_it_is`.
+
+**Cost.** An unlabelled office with one member outside is two hosts, and refuses writes until it has labels or a third, as in 0.4.0.
+
+**What stays.** A range whose seats are all still on the guests takes writes, as it did before anyone joined, until the first outsider has
+its copy. Members at private addresses, as over a VPN, don't count as outsiders.
