@@ -461,12 +461,20 @@ fn one_refused_write_ends_a_whole_claim() -> Checked {
 /// With trails, the record would know the put again.
 #[test]
 fn an_owner_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() -> Checked {
-    for seed in 1..=4 {
+    for (seed, is_from_0_4_0) in (1..=4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let settings = Settings { trails_from: None, ..Settings::default() };
         let (mut ring, key, _) = with_key(Ring::formed(seed, settings, 0..4)?)?;
         ring.world.snare([1], is!(Owner(Submit(_))));
         let put = ring.begin_write(0, &key, true);
-        let copies = ring.await_snared(1)?;
+        let mut copies = ring.await_snared(1)?;
+        for copy in copies.iter_mut().filter(|_| is_from_0_4_0) {
+            use ringkeep_core::wire::{Expiry, Message, ToOwner};
+            if let Message::Owner(ToOwner::Submit(submit)) = copy.message_mut()
+                && let Some(Expiry::At { date: Some(date), .. }) = &mut submit.expiry
+            {
+                (date.outset, date.way_ms_max) = (None, None);
+            }
+        }
         ring.world.deliver(copies.clone());
         assert!(ring.wait_for(&[put])?[0].is_ok() && ring.put(2, &key)?.is_ok());
         ring.world.crash(1);

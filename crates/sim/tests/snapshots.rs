@@ -46,6 +46,11 @@ fn a_laggard_that_has_seen_a_nodes_future_gives_it_away_before_they_make_a_quoru
 
 #[test]
 fn a_laggard_whose_clock_has_run_on_gives_away_a_node_whose_clock_has_not() -> Checked {
+    // Release 0.4.0 sends no postmarks.
+    [true, false].into_iter().try_for_each(revert_beside_a_paused_laggard)
+}
+
+fn revert_beside_a_paused_laggard(has_postmarks: bool) -> Checked {
     let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
     ring.world.cuts = vec![Cut::Apart(vec![1])];
     assert!(ring.put(0, &key)?.is_ok());
@@ -56,9 +61,16 @@ fn a_laggard_whose_clock_has_run_on_gives_away_a_node_whose_clock_has_not() -> C
     ring.world.revert(snapshot, Clocks::GoBack);
     // The first pulse is lost.
     ring.world.snare([REVERTED], is!(Pulse(_)));
+    if !has_postmarks {
+        ring.world.screen([1, REVERTED], is!(Postmark(_)));
+    }
     ring.world.resume(1);
     ring.await_snared(REVERTED)?;
+    if !has_postmarks {
+        ring.world.screen([1, REVERTED], is!(Postmark(_)));
+    }
     let _unavailable = ring.get(1, &key)?;
+    ring.world.lift_snares();
     finish_with_a_new_run(ring)
 }
 
