@@ -11,6 +11,7 @@ use super::client::Client;
 use super::strides::Stride;
 use crate::context::links::backoff;
 use crate::context::parcels::Parcel;
+use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
@@ -209,6 +210,10 @@ impl Proposal {
             }
             let parcel = whole.and(self.parcel.as_ref());
             let len = if parcel.is_some() { 0 } else { payload_len(accept) };
+            // Writes that were held, or are overdue, all come in one step, and each must see those before it.
+            if env.cx.links.policy().meters_uplink && len <= DATAGRAMS_LEN_MAX {
+                env.cx.budget.expect(ACCEPT_LEN + len);
+            }
             env.cx.send_value(
                 &env.latest_contact(seat),
                 len,

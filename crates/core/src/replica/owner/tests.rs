@@ -351,3 +351,28 @@ fn a_write_that_arrives_again_is_dropped_in_its_senders_window_and_below_it() {
     });
     assert_eq!(are_first, [true, false, true, false]);
 }
+
+#[test]
+fn held_writes_begin_only_as_far_as_the_uplink_has_room() {
+    use crate::types::{Change, Write};
+    use crate::wire::{Command, Expiry, Outcome, Submit, ToEntry};
+
+    const WRITES: usize = 500;
+    const VALUE: &[u8] = &[0; 500];
+    let mut case = Case::bidding();
+    let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
+    let expiry = Some(Expiry::At { owners_clock: 1 << 40, date: None });
+    for serial in 1..=WRITES as u64 {
+        let write = Write::new(format!("k{serial}").into(), Change::Put(VALUE.into()), Vec::new());
+        let command = Command::Write(write);
+        case.hear(ToOwner::Submit(Submit { serial, open_from: 1, owner, command, resend: None, expiry }));
+    }
+    case.answer(None);
+    let count = |is_it: fn(&&Message) -> bool| case.sent.iter().filter(is_it).count();
+    let begun = count(|it| matches!(it, Message::Member(ToMember::Accept(_))));
+    let put_off =
+        count(|it| matches!(it, Message::Entry(ToEntry::Outcome { outcome: Outcome::Later { .. }, .. })));
+    assert_eq!(begun + put_off, WRITES);
+    let takes = case.bench.cx.budget.transfer_time(2 * begun * VALUE.len());
+    assert!((ms(50)..ms(150)).contains(&takes), "{begun} writes take {takes:?}");
+}
