@@ -452,6 +452,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_driver_that_wakes_begins_nothing_that_was_given_up_on() {
+        // A `Moment` keeps to the paused clock only once that is ahead of the real one.
+        tokio::time::advance(DEADLINE).await;
         let (handle, mut inbox) = Handle::new(DEADLINE);
         let notice = ringkeep_net::Authority::found(3).sign_decree(Decree::RaiseReplicas(4));
         let _ = tokio::join!(handle.call(delete()), handle.leave(), handle.spread(notice));
