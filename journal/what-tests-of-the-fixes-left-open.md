@@ -13,4 +13,4 @@ Independent tests of f2e8ec41 found these on real processes. None is mended.
 On that overloaded machine, `handoff-kill-sender`, `upgrade`, `relays.sh` and `test_removals_from_long_sets_leave_room_to_merge` each failed requests once. `upgrade` did so before any node was upgraded. The others were not traced.
 
 No independent test has yet tried the changes after f2e8ec41: the ports' guards, postmarks, the synced witness, merging in place, the second rule for LAN addresses, and the bar on writes from 0.3.0.
-These changed tests await a second reader: the store's tests of a torn witness (e4a125e8), the simulator's counts and screens of postmarks (14b723e3), `scenarios/upgrade.rs` (252947a9), and the twin in `addresses.sh` (d4d1bfbb).
+These changed tests await a second reader: the store's tests of a torn witness (e4a125e8), the simulator's counts and screens of postmarks (14b723e3), `scenarios/upgrade.rs` (252947a9), the twin in `addresses.sh` (d4d1bfbb), the excuse of seed 145, [the flood](a-flood-that-did-not-show-its-bug.md) and [the paused clock](a-paused-clock-began-behind.md).

@@ -147,12 +147,13 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
 @needs_root
 @needs_tools
 def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> None:
-    with ring_on_one_processor(tmp_path, wan=internet(130, 10)) as ring:
-        # One flood may not show it.
-        for flood in range(10):
-            failures = offer(ring, 20_000 + flood, "resp", 3)["failures"]
-            with the_bug():
-                assert "unknown" not in failures
+    # Most rings show it, but seldom after their first flood.
+    for folder in (tmp_path / str(number) for number in range(10)):
+        folder.mkdir()
+        with ring_on_one_processor(folder, wan=internet(130, 10)) as ring:
+            failures = offer(ring, 20_000, "resp", 3)["failures"]
+        with the_bug():
+            assert "unknown" not in failures
 
 
 def test_writes_that_a_port_refuses_count_among_the_rings_failures(lab: Lab) -> None:
