@@ -1,18 +1,16 @@
 //! Commands that use the authority key to change a running ring.
 
-use std::fs::DirBuilder;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ringkeep_client::{Request, WALK_TIME_MAX};
 use ringkeep_core::{REPLICAS_MIN, Release};
-use ringkeep_json::Check;
 use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::require_version::count_older;
+use crate::require_version::{count_older, survey};
 use crate::ring::replicas_parser;
 use crate::signer::{Signer, SignerArgs, load_authority};
 use crate::{account, retire};
@@ -35,14 +33,13 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     ensure!(args.replicas >= current, "the ring keeps {current} copies, and that cannot be lowered");
     // A raise makes the only copy of a range pass for an old disk, unless this release has seated it.
     if args.replicas >= REPLICAS_MIN && signed_replicas(&signer).await? < REPLICAS_MIN {
-        let (older, _) = count_older(&signer, GROWS_TO_THREE_SINCE).await?;
+        let ring = survey(&signer).await?;
         ensure!(
-            older == 0,
+            count_older(&ring, GROWS_TO_THREE_SINCE) == 0,
             "nothing was changed: upgrade every node to {GROWS_TO_THREE_SINCE} first, or one that restarts may stop its ranges"
         );
-        let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/check") };
         ensure!(
-            signer.client.send(&request).await?.json::<Check>()?.no_quorum.is_empty(),
+            ring.ranges_without_quorum == 0,
             "nothing was changed: some ranges are not served, and may have only one copy; see `ringkeep check`"
         );
     }
@@ -109,8 +106,17 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             signer.client.status().await?;
             let added = signer.authority.another();
             write_key_folder(&added, &args.data, &out)?;
-            let told = signer.decree(Decree::AddAuthority(added.id())).await;
-            told.with_context(|| format!("the ring has not confirmed the key in {}", out.display()))?;
+            match signer.decree(Decree::AddAuthority(added.id())).await {
+                // A folder that was left would pass for a spare key.
+                Err(refusal) if refusal.status().is_some() && !refusal.may_have_applied() => {
+                    fs::remove_dir_all(&out)
+                        .with_context(|| format!("{refusal}; delete {}", out.display()))?;
+                    return Err(refusal).context("no key was added");
+                }
+                told => {
+                    told.with_context(|| format!("the ring has not confirmed the key in {}", out.display()))?
+                }
+            }
             say!("The ring now also trusts key {}, in {}.", added.id(), out.display());
         }
         Command::Retire(args) => retire::run(args).await?,

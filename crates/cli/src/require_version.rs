@@ -22,7 +22,7 @@ pub struct Args {
     /// The earliest version that may hold ranges. It can be raised later, but not lowered
     #[arg(value_name = "VERSION")]
     release: Release,
-    /// Go on even if over a third of the nodes are older, so that the rest must take all their ranges
+    /// Go on even if over a third of the nodes are older or don't answer, so that the rest may have to take all their ranges
     #[arg(long)]
     now: bool,
     #[command(flatten)]
@@ -37,20 +37,39 @@ pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
         Release::CURRENT
     );
     let signer = Signer::new(&signer)?;
-    let (older, nodes) = count_older(&signer, release).await?;
-    ensure!(
-        now || 3 * older <= nodes,
-        "{older} of {nodes} nodes are older; wait for their upgrades, or pass --now"
-    );
+    let required = signer.notices().await?.into_iter().filter_map(|notice| match notice.decree() {
+        Some(Decree::RequireRelease(release)) => Some(release),
+        _ => None,
+    });
+    let required = required.fold(release, Release::max);
+    ensure!(release == required, "the ring requires {required}, and that cannot be lowered");
+
+    let ring = survey(&signer).await?;
+    let (older, nodes) = (count_older(&ring, release), ring.nodes);
+    if !now {
+        ensure!(
+            3 * older <= nodes,
+            "{older} of {nodes} nodes are older; wait for their upgrades, or pass --now"
+        );
+        let absent = ring.lost_nodes.max(ring.unreachable_nodes);
+        ensure!(
+            ring.ranges_without_quorum == 0 && 3 * (older + absent) <= nodes + absent,
+            "nothing was changed: too much of the ring doesn't answer the node at --node, and may be older; \
+             see `ringkeep ring`, then run this again, or with --now"
+        );
+    }
     signer.decree(Decree::RequireRelease(release)).await?;
     say!("The ring requires {release} or later from now on. {older} of {nodes} nodes are older.");
     Ok(())
 }
 
-/// How many nodes are older, and how many there are.
-pub async fn count_older(signer: &Signer, release: Release) -> anyhow::Result<(u64, u64)> {
+pub async fn survey(signer: &Signer) -> anyhow::Result<Ring> {
     let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/ring") };
-    let Ring { nodes, versions, .. } = signer.client.send(&request).await?.json()?;
+    Ok(signer.client.send(&request).await?.json()?)
+}
+
+/// Of the nodes that answered.
+pub fn count_older(ring: &Ring, release: Release) -> u64 {
     let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);
-    Ok((versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum(), nodes))
+    ring.versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum()
 }

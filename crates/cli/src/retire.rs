@@ -13,8 +13,10 @@ use crate::process::say;
 use crate::revoke::invitation_id;
 use crate::signer::{Signer, SignerArgs};
 
+/// A notice takes longer to reach every node of a large ring.
+const SPREAD_WAIT: Duration = Duration::from_secs(120);
 /// Two nodes that each lack a notice take a few seconds to mend it.
-const SPREAD_WAIT: Duration = Duration::from_secs(5);
+const SPREAD_WAIT_IN_HASTE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_secs(1);
 const WAY_ROUND: &str = "If it can't wait, pass --now, and then repeat any recent `revoke`";
 
@@ -59,7 +61,11 @@ async fn retire(
     keep: &[InvitationId],
     now: bool,
 ) -> anyhow::Result<BTreeMap<InvitationId, u64>> {
-    let mut first_refusal = None;
+    let (patience, mut first_refusal) = (if now { SPREAD_WAIT_IN_HASTE } else { SPREAD_WAIT }, None);
+    let begin_waiting = || {
+        say!("Waiting for the ring's notices to reach every node...");
+        Instant::now()
+    };
     loop {
         let staying = survey(signer, keep, now).await?;
         let retirement = signer.authority.sign_retirement(
@@ -69,7 +75,7 @@ async fn retire(
         );
         let Err(error) = signer.announce(&retirement, false).await else { return Ok(staying) };
         if error.has_code("notices_differ")
-            && first_refusal.get_or_insert_with(Instant::now).elapsed() < SPREAD_WAIT
+            && first_refusal.get_or_insert_with(begin_waiting).elapsed() < patience
         {
             tokio::time::sleep(POLL).await;
         } else if error.has_code("bad_order") {

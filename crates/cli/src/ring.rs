@@ -8,11 +8,11 @@ use anyhow::{Context, ensure};
 use clap::builder::TypedValueParser;
 use ringkeep_client::{Client, ConnectOptions};
 use ringkeep_core::{Lineage, REPLICAS_DEFAULT, REPLICAS_MAX, REPLICAS_MIN};
-use ringkeep_net::{Authority, Decree, Identity, Invitation, Terms};
+use ringkeep_net::{Authority, Decree, Identity, Invitation, Notice, Terms};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::signer::{Signer, load_authority};
+use crate::signer::{Signer, load_authority, notices_at};
 use crate::{account, issued};
 
 pub fn replicas_parser() -> impl TypedValueParser<Value = u8> {
@@ -88,7 +88,7 @@ pub struct InviteArgs {
     /// Its nodes store and serve like any other, but their clients can't write
     #[arg(long)]
     read_only: bool,
-    // For a key folder that was made before the ring had its lineage.
+    // For a key folder, which hears of no retirement, and may have been made before the ring had its lineage.
     #[command(flatten)]
     connect: ConnectOptions,
 }
@@ -115,6 +115,12 @@ pub async fn invite(args: InviteArgs) -> anyhow::Result<()> {
     );
     let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
     let mut authority = load_authority(&args.data)?;
+    let notices = notices_in_reach(&args).await;
+    let retirement = Some(Decree::RetireAuthority(authority.id()));
+    ensure!(
+        notices.iter().all(|notice| notice.decree() != retirement),
+        "this key was retired, and its invitations admit nobody; use its replacement"
+    );
     let mut terms = terms_of(&authority, &args.data, expires)?;
     if terms.lineage.is_none() && !args.data.join(Identity::FILE).exists() {
         let signer = Signer { authority, client: Client::new(&args.connect)? };
@@ -134,7 +140,24 @@ pub async fn invite(args: InviteArgs) -> anyhow::Result<()> {
     let kind = if args.read_only { "read-only nodes" } else { "nodes" };
     say!("Wrote invitation {}, which admits {kind} {until}. To join:", invitation.id());
     say!("  ringkeep node --data DIR --invite {} --join HOST:7402", args.out.display());
+    if notices.is_empty() {
+        say!(
+            "It admits nobody if this key has been retired. To have that checked, name a running node with --node."
+        );
+    }
     Ok(())
+}
+
+/// Those of the folder's own node, and of a node that was named. The key may be on a machine with no network.
+async fn notices_in_reach(args: &InviteArgs) -> Vec<Notice> {
+    let own = Identity::load(&args.data.join(Identity::FILE));
+    let mut notices = own.map(|identity| identity.notices().to_vec()).unwrap_or_default();
+    if args.connect.names_a_node()
+        && let Ok(client) = Client::new(&args.connect)
+    {
+        notices.extend(notices_at(&client).await.unwrap_or_default());
+    }
+    notices
 }
 
 pub fn terms_of(authority: &Authority, data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Terms> {

@@ -29,7 +29,7 @@ impl Signer {
     }
 
     pub async fn notices(&self) -> anyhow::Result<Vec<Notice>> {
-        Ok(self.client.send(&Request::get("/v1/notices")).await?.json()?)
+        notices_at(&self.client).await
     }
 
     /// Whether the node is of a release that keeps revocations in the ring.
@@ -46,6 +46,10 @@ impl Signer {
         let order = Blob(serde_json::to_vec(notice).expect("a notice always serializes").into());
         self.client.send(&Request::post("/v1/announce", &Order { order, now: is_forced })).await?.json()
     }
+}
+
+pub async fn notices_at(client: &Client) -> anyhow::Result<Vec<Notice>> {
+    Ok(client.send(&Request::get("/v1/notices")).await?.json()?)
 }
 
 pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {

@@ -37,8 +37,14 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         "Node {name} is handing over {}. It carries on if you stop this command.",
         holdings(&first.ranges)
     ));
+    let last = if args.no_wait { first } else { follow(&client, first).await? };
+    if last.process.as_ref().is_some_and(|process| process.has_authority_key) {
+        words::note(
+            "Keep the data folder: it has an authority key, and with none the ring can neither invite nor recover. \
+             `ringkeep authority backup` copies it.",
+        );
+    }
     if !args.no_wait {
-        let last = follow(&client, first).await?;
         ensure!(!last.has_set_aside, "node {name} has left the ring and stopped, but {HAS_SET_ASIDE}");
         if last.problems.iter().any(|problem| problem.contains("store.damaged")) {
             words::note(

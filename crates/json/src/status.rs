@@ -116,6 +116,9 @@ pub struct Process {
     pub outage: Option<Outage>,
     /// True in the node's last moments, once its leave is on disk.
     pub has_left: Option<bool>,
+    /// Whether its folder had an authority key when it started, or when it left.
+    #[serde(default)]
+    pub has_authority_key: bool,
     #[serde(default)]
     pub relaying: Relaying,
 }

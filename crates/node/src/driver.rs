@@ -21,7 +21,7 @@ use crate::allowance::{self, Allowance};
 use crate::courier::Courier;
 use crate::crew::{Crew, Done};
 use crate::folder::{Folder, SavedPeer, State};
-use crate::handle::{Command, Inbox, OrderError};
+use crate::handle::{Command, Inbox, LeaveError, OrderError};
 use crate::hiding::{Hiding, relay_terms};
 use crate::lost_time::{Detector, Loss};
 use crate::moment::Moment;
@@ -31,7 +31,7 @@ use crate::schedule::Strain;
 use crate::seeds::Finding;
 use crate::sleeper::Sleeper;
 use crate::storage::{Disk, DiskEvent, Engine, IntakePolicy, Space};
-use crate::trim;
+use crate::{notice_log, trim};
 
 /// The most that one round takes in, so that answers and timers keep flowing under a flood.
 const MESSAGES_A_ROUND: usize = 1024;
@@ -94,6 +94,9 @@ pub struct Driver<'a> {
     is_revoked: bool,
     /// It hears nothing from the ring, which may have recovered its ranges.
     is_put_out: bool,
+    has_barred_earlier_releases: bool,
+    /// Of the pages of the notices' log that this node stores.
+    log_digest: u128,
     hiding: Hiding,
     /// What the transport was last told.
     is_ring_lone: Option<bool>,
@@ -128,6 +131,8 @@ impl<'a> Driver<'a> {
             counted_bytes: 0,
             is_revoked: false,
             is_put_out: false,
+            has_barred_earlier_releases: false,
+            log_digest: 0,
             is_ring_lone: None,
             refused_at: BTreeMap::new(),
             next_status: Time(0),
@@ -334,10 +339,11 @@ impl<'a> Driver<'a> {
             }
             self.around.disk.commit(batch);
         }
-        if self.core.is_raised_and_alone()
-            && let Err(fault) = self.around.folder.bar_earlier_releases()
-        {
-            return Break(Stop::Disk(fault));
+        if !self.has_barred_earlier_releases && self.core.is_raised_and_alone() {
+            if let Err(fault) = self.around.folder.bar_earlier_releases() {
+                return Break(Stop::Disk(fault));
+            }
+            self.has_barred_earlier_releases = true;
         }
         if self.core.shows_lineage()
             && let Err(fault) = self.around.folder.use_permit_up()
@@ -460,6 +466,7 @@ impl<'a> Driver<'a> {
                 )
             }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),
+            Command::Leave(reply) if self.is_put_out => drop(reply.send(Err(LeaveError::ShutOut))),
             Command::Leave(reply) => {
                 let leaving = self.core.leave(now);
                 self.around.inbox.update_report(|report| report.is_leaving |= leaving.is_ok());
@@ -644,6 +651,13 @@ impl<'a> Driver<'a> {
         inbox.board.raise(Topic::Founding, problem);
     }
 
+    fn review_notice_log(&mut self) {
+        let digest = notice_log::PAGE_IDS.iter().fold(0, |sum, &id| sum ^ self.core.digest_of_reserved(id));
+        if std::mem::replace(&mut self.log_digest, digest) != digest {
+            self.around.inbox.board.log_changed.notify_one();
+        }
+    }
+
     fn review_relays(&mut self) -> Intake {
         let (now, Surroundings { folder, transport, allowance, inbox, .. }) = (self.now(), &self.around);
         self.core.set_relay_terms(now, relay_terms(folder.state.is_port_closed, transport, allowance));
@@ -654,6 +668,7 @@ impl<'a> Driver<'a> {
     fn review(&mut self, space: Space) {
         self.read_wall_clock();
         self.review_founding();
+        self.review_notice_log();
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
         self.core.set_room(self.around.policy.room_for_copies(space));

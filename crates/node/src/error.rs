@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ringkeep_core::Stop;
-use ringkeep_net::{KeyFileError, Refusal};
+use ringkeep_net::{Authority, KeyFileError, Refusal};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -29,7 +29,7 @@ pub enum Error {
     OtherRing(PathBuf),
     #[error("no authority of its ring has signed the node key in {}; join again with an empty folder", .0.display())]
     NotSigned(PathBuf),
-    #[error("the node in {} has left the ring; to join again, start with an empty folder", .0.display())]
+    #[error("the node in {} has left the ring; to join again, start with an empty folder{}", .0.display(), key_warning(.0))]
     Left(PathBuf),
     #[error("the node in {} holds ranges, so it cannot be a gateway; use `ringkeep leave` and an empty folder", .0.display())]
     NotAGateway(PathBuf),
@@ -43,6 +43,13 @@ pub enum Error {
     Refused { seed: String, refusal: Refusal },
     #[error(transparent)]
     Stopped(Stop),
+}
+
+fn key_warning(data: &Path) -> &'static str {
+    match data.join(Authority::FILE).exists() {
+        true => ". Keep this one until `ringkeep authority backup` has copied its authority key",
+        false => "",
+    }
 }
 
 impl Error {

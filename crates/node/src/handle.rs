@@ -67,6 +67,10 @@ pub enum LeaveError {
     Refused(#[from] CannotLeave),
     #[error("this node cannot hand its ranges over now; `ringkeep status` says what is wrong")]
     NotRunning,
+    #[error(
+        "this node is shut out of the ring, so it can hand nothing over; stop it, and keep its data folder until the ring's operator has no use for it"
+    )]
+    ShutOut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,9 +82,17 @@ pub enum OrderError {
     )]
     RangeChanged,
     #[error(
-        "this node has taken the order, but no node of the ring has confirmed it; send it through another node too"
+        "the order is in force on this node and will spread from it, but no node of the ring has confirmed it, or too few; send it through another node too"
     )]
     Unconfirmed,
+    #[error(
+        "nothing was changed, as this node can't read the ring's stored orders, and may be cut off; try another node ({0})"
+    )]
+    OutOfTouch(Failure),
+    #[error(
+        "the ring fell silent, and may have stored the retirement. If it has, the key is retired within seconds of that range serving; run this again until it succeeds, and use the key no more"
+    )]
+    Undecided,
     #[error(
         "the revocation is in force and spreading, but is not stored in the ring, so retiring its key could undo it: {0}"
     )]
@@ -106,7 +118,7 @@ impl From<Unauthorized> for OrderError {
 #[derive(Clone, Debug)]
 pub struct Handle {
     commands: mpsc::Sender<Command>,
-    board: Arc<Board>,
+    pub(crate) board: Arc<Board>,
     deadline: Duration,
 }
 
@@ -358,7 +370,8 @@ impl Handle {
             serde_json::from_slice(json).map_err(|why| OrderError::Unauthorized(why.to_string()))?;
         let log = NoticeLog::new(self, deadline);
         match notice.decree() {
-            Some(Decree::RetireAuthority(_)) if !is_forced => {
+            Some(Decree::RetireAuthority(_)) if is_forced => self.spread(notice).await,
+            Some(Decree::RetireAuthority(_)) => {
                 log.add_retirement(&notice).await?;
                 self.spread(notice).await
             }
@@ -369,11 +382,11 @@ impl Handle {
                     error => error,
                 })
             }
-            _ => self.spread(notice).await,
+            _ => log.spread_among_keepers(notice).await,
         }
     }
 
-    async fn spread(&self, notice: Notice) -> Result<(), OrderError> {
+    pub(crate) async fn spread(&self, notice: Notice) -> Result<(), OrderError> {
         let applied = self.ask(|reply| Command::Announce(notice, reply), self.deadline);
         applied.await.ok_or(Failure::OutcomeUnknown)?
     }

@@ -4,11 +4,12 @@
 //! once it is in this log, and a retirement takes effect only if it keeps all that came before it there.
 //! The log's pages are records under reserved keys. Only the last is changed, by a conditional write.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Change, Condition, Failure, Id, Record, Release, Request, Response, Write, codec, reserved_key,
+    Change, Condition, Contact, Failure, Id, Record, Release, Request, Response, Write, codec, reserved_key,
 };
 use ringkeep_net::{Ledger, Notice, Unauthorized};
 use rustc_hash::FxHashSet;
@@ -22,10 +23,25 @@ const FULL_LEN: usize = 256 << 10;
 /// The reserved keys after them are the alarms.
 pub(crate) const PAGES_MAX: u8 = ringkeep_core::RESERVED_KEYS - 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const REREAD_PAUSE: Duration = Duration::from_secs(2);
 /// After this, one of them may be dead, so they are looked up again.
 const KEEPER_WAIT: Duration = Duration::from_secs(3);
 /// There is no log until the ring requires this release. An earlier owner would show the pages to its clients.
 pub const NOTICE_LOG_SINCE: Release = Release(4 << 8);
+
+pub(crate) static PAGE_IDS: LazyLock<Vec<Id>> =
+    LazyLock::new(|| (0..PAGES_MAX).map(|index| Id::of_key(&reserved_key(index))).collect());
+
+/// Puts the log in force whenever it may have changed, since whoever stored a retirement may not live to spread it.
+pub(crate) async fn follow(node: Handle) {
+    loop {
+        node.board.log_changed.notified().await;
+        let visit = || NoticeLog::new(&node, Deadline::within(node.deadline()));
+        while let Err(OrderError::Failed(_)) = visit().read().await {
+            sleep(REREAD_PAUSE).await;
+        }
+    }
+}
 
 /// One visit to the log.
 pub(crate) struct NoticeLog<'a> {
@@ -41,6 +57,11 @@ pub(crate) struct NoticeLog<'a> {
 /// A page that a lying member has spoilt is filled again from the nodes' own notices.
 fn notices_in(page: Option<&Record>) -> Vec<Notice> {
     page.and_then(|page| codec::decode(&page.value)).unwrap_or_default()
+}
+
+fn is_passing(failure: Failure) -> bool {
+    use Failure::*;
+    matches!(failure, Unavailable | OutcomeUnknown | Overloaded | Overdue | NotJoined)
 }
 
 fn may_exist(ledger: &Ledger) -> bool {
@@ -70,12 +91,34 @@ impl<'a> NoticeLog<'a> {
         }
     }
 
+    /// For an order that can't be taken back, and can wait. It is not begun on a side of a cut that has no quorum.
+    /// It needs no write, since it may be what a ring needs in order to take any.
+    pub async fn spread_among_keepers(mut self, order: Notice) -> Result<(), OrderError> {
+        match self.read().await {
+            // A ring that has yet to serve has no quorum to ask.
+            Err(OrderError::Failed(Failure::TooFewHosts)) => return self.node.spread(order).await,
+            Err(OrderError::Failed(failure)) => return Err(OrderError::OutOfTouch(failure)),
+            read => drop(read?),
+        }
+        let keepers = self.keepers().await.map_err(OrderError::OutOfTouch)?;
+        self.node.spread(order).await?;
+        let is_confirmed = self.node.confirm_notices(keepers, KEEPER_WAIT.max(self.give_up_at.left())).await;
+        is_confirmed.then_some(()).ok_or(OrderError::Unconfirmed)
+    }
+
+    async fn keepers(&self) -> Result<Vec<Contact>, Failure> {
+        loop {
+            let locate = Request::Locate { id: PAGE_IDS[0], by_fingers: false };
+            if let Some(Response::Located(range)) = self.call(locate).await? {
+                return Ok(range.replicas.iter().map(|peer| peer.contact).collect());
+            }
+        }
+    }
+
     /// Whether most of the nodes that would keep the log have shown that they hold this node's notices.
     /// A retirement hears one of them, or of their heirs, since it needs that range's quorum.
     async fn tell_keepers(&self) -> Result<bool, Failure> {
-        let locate = Request::Locate { id: Id::of_key(&reserved_key(0)), by_fingers: false };
-        let Some(Response::Located(range)) = self.call(locate).await? else { return Ok(false) };
-        let keepers = range.replicas.iter().map(|peer| peer.contact).collect();
+        let keepers = self.keepers().await?;
         let is_told = self.node.confirm_notices(keepers, KEEPER_WAIT.min(self.give_up_at.left())).await;
         if is_told || self.give_up_at.left() > 2 * RETRY_PAUSE {
             Ok(is_told)
@@ -97,7 +140,10 @@ impl<'a> NoticeLog<'a> {
         {
             return Err(OrderError::NoticesDiffer);
         }
-        let mut ledger = self.read().await?;
+        let mut ledger = self.read().await.map_err(|error| match error {
+            OrderError::Failed(failure) => OrderError::OutOfTouch(failure),
+            error => error,
+        })?;
         while !self.held.contains(retirement) {
             let count = ledger.notices().len();
             if ledger.insert(retirement.clone())? && ledger.notices().len() <= count {
@@ -105,10 +151,19 @@ impl<'a> NoticeLog<'a> {
             } else if !may_exist(&ledger) {
                 return Err(OrderError::MixedRing);
             }
-            self.try_to_append(&ledger).await?;
-            ledger = self.read().await.map_err(|_| Failure::OutcomeUnknown)?;
+            ledger = match self.try_to_append(&ledger).await {
+                Ok(()) => self.read().await.map_err(|_| self.leave_undecided())?,
+                Err(failure) if is_passing(failure) => return Err(self.leave_undecided()),
+                Err(failure) => return Err(failure.into()),
+            };
         }
         Ok(())
+    }
+
+    /// Keepers of 0.4.0 don't follow the log, so this node goes on to find out.
+    fn leave_undecided(&self) -> OrderError {
+        self.node.board.log_changed.notify_one();
+        OrderError::Undecided
     }
 
     /// A revocation from before the log began is only in the notices of the nodes that have heard it.
@@ -162,9 +217,7 @@ impl<'a> NoticeLog<'a> {
     /// `None` if it is worth another try, as when the page's owner has just been shut out.
     async fn call(&self, request: Request) -> Result<Option<Response>, Failure> {
         match self.node.submit(request, Deadline::within(self.give_up_at.left())).await {
-            Err(Failure::Unavailable | Failure::OutcomeUnknown | Failure::Overloaded | Failure::Overdue)
-                if self.give_up_at.left() > 2 * RETRY_PAUSE =>
-            {
+            Err(failure) if is_passing(failure) && self.give_up_at.left() > 2 * RETRY_PAUSE => {
                 sleep(RETRY_PAUSE).await;
                 Ok(None)
             }
@@ -181,35 +234,72 @@ mod tests {
     use super::*;
     use crate::handle::Command;
 
+    const REVOCATION: Decree = Decree::ShutOut(Subject::Node(Id::MIN));
+
     /// In a ring with no log. Each time that the keepers are asked, `confirm` may change the node's notices.
     async fn revoke(confirm: fn(&Authority, &mut Ledger) -> bool) -> (Result<(), OrderError>, usize) {
-        let (authority, (node, mut inbox)) = (Authority::found(3), Handle::new(Duration::from_secs(1)));
-        let revocation = authority.sign_decree(Decree::ShutOut(Subject::Node(Id::MIN)));
-        let (mut ledger, mut page, mut writes) = (Ledger::new(authority.ring()), None, 0);
-        ledger.insert(revocation.clone()).unwrap();
+        let authority = Authority::found(3);
+        let revocation = authority.sign_decree(REVOCATION);
+        let heard = std::slice::from_ref(&revocation);
+        visit(&authority, heard, &[], confirm, async |log| log.add_revocation(&revocation).await).await
+    }
+
+    /// Plays a node that has `heard` some notices, beside a log of those that are `stored`. Also counts the writes.
+    async fn visit(
+        authority: &Authority,
+        heard: &[Notice],
+        stored: &[Notice],
+        confirm: fn(&Authority, &mut Ledger) -> bool,
+        errand: impl AsyncFnOnce(NoticeLog) -> Result<(), OrderError>,
+    ) -> (Result<(), OrderError>, usize) {
+        let (node, mut inbox) = Handle::new(Duration::from_secs(1));
+        let page_of = |value| Record::new(reserved_key(0), value, Version { boot: Boot(1), serial: 1 });
+        let mut page = (!stored.is_empty()).then(|| page_of(Bytes::from(codec::encode(&stored))));
+        let (mut ledger, mut writes) = (Ledger::new(authority.ring()), 0);
+        heard.iter().for_each(|notice| assert!(ledger.insert(notice.clone()).unwrap()));
         let contact = Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 1).into() };
         let owner = Peer::new(PeerInfo::new(contact, Boot(1), "host"));
         let located = Located { replicas: vec![owner.clone()], owner, predecessor: Id::MIN, hops: 0 };
         let driver = async {
             loop {
                 match inbox.commands.recv().await.unwrap() {
-                    Command::Learn(_, reply) => drop(reply.send(ledger.clone())),
-                    Command::ConfirmNotices(.., reply) => drop(reply.send(confirm(&authority, &mut ledger))),
-                    Command::Call(Request::Write(Write { key, change: Change::Put(value), .. }), ..) => {
-                        (page, writes) =
-                            (Some(Record::new(key, value, Version { boot: Boot(1), serial: 1 })), writes + 1)
+                    Command::Learn(news, reply) => {
+                        news.into_iter().for_each(|notice| _ = ledger.insert(notice));
+                        drop(reply.send(ledger.clone()))
+                    }
+                    Command::ConfirmNotices(.., reply) => drop(reply.send(confirm(authority, &mut ledger))),
+                    Command::Call(Request::Write(Write { change: Change::Put(value), .. }), ..) => {
+                        (page, writes) = (Some(page_of(value)), writes + 1)
                     }
                     Command::Call(Request::Get { .. }, _, reply) => {
                         drop(reply.send(Ok(Response::Value(page.clone()))))
                     }
                     Command::Call(.., reply) => drop(reply.send(Ok(Response::Located(located.clone())))),
+                    Command::KnownPeers(reply) => drop(reply.send(Vec::new())),
+                    Command::Acquaintances(reply) => drop(reply.send(Vec::new())),
                     other => unreachable!("{other:?}"),
                 }
             }
         };
         let log = NoticeLog::new(&node, Deadline::within(Duration::from_secs(1)));
-        let added = tokio::select! { added = log.add_revocation(&revocation) => added, () = driver => unreachable!() };
+        let added = tokio::select! { added = errand(log) => added, () = driver => unreachable!() };
         (added, writes)
+    }
+
+    #[tokio::test]
+    async fn of_a_revocation_and_its_keys_retirement_the_stored_one_wins_though_nobody_has_heard_it() {
+        let old = Authority::found(3);
+        let new = old.another();
+        let heard = [Decree::RequireRelease(NOTICE_LOG_SINCE), Decree::AddAuthority(new.id())]
+            .map(|decree| old.sign_decree(decree));
+        let (revocation, retirement) =
+            ([old.sign_decree(REVOCATION)], [new.sign_retirement(old.id(), &heard, Vec::new())]);
+        let retire = async |log: NoticeLog<'_>| log.add_retirement(&retirement[0]).await;
+        let refused = (Err(OrderError::NoticesDiffer), 0);
+        assert_eq!(visit(&old, &heard, &revocation, |_, _| true, retire).await, refused);
+        let revoke = async |log: NoticeLog<'_>| log.add_revocation(&revocation[0]).await;
+        let refused = (Err(Unauthorized::Retired.into()), 0);
+        assert_eq!(visit(&old, &heard, &retirement, |_, _| true, revoke).await, refused);
     }
 
     #[tokio::test]

@@ -23,6 +23,8 @@ pub struct Report {
     pub is_leaving: bool,
     /// Its folder says that it has left.
     pub has_left: bool,
+    /// Its folder had an authority key when it started, or when it left.
+    pub has_authority_key: bool,
     /// The size of the data folder.
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,
@@ -120,6 +122,8 @@ pub(crate) struct Board {
     pub witness_changes: std::sync::atomic::AtomicU64,
     takes_tags: AtomicBool,
     pub is_read_only: AtomicBool,
+    /// The ring's log may have notices that are not in force here.
+    pub log_changed: tokio::sync::Notify,
     started: Instant,
     /// When the driver means to wake next, in milliseconds from `started`.
     due: AtomicU64,
@@ -136,6 +140,7 @@ impl Board {
             put_back_at: Default::default(),
             witness_changes: Default::default(),
             is_read_only: false.into(),
+            log_changed: Default::default(),
             started: Instant::now(),
             due: u64::MAX.into(),
             line: 0.into(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ringkeep_core::{Failure, Request, Response, Status, Stop};
-use ringkeep_net::{Identity, Invitation};
+use ringkeep_net::{Authority, Identity, Invitation};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -17,7 +17,7 @@ use crate::handle::{Command, Handle, Inbox};
 use crate::life::{DEADLINE_MARGIN, Life, while_down};
 use crate::seeds::Backoff;
 use crate::storage::IntakePolicy;
-use crate::trim;
+use crate::{notice_log, trim};
 
 /// After a boot this long, the next fault is a new one.
 const HEALTHY_BOOT: Duration = Duration::from_secs(60);
@@ -28,6 +28,7 @@ const FAREWELL: Duration = Duration::from_secs(2);
 pub struct Runner {
     life: Life,
     inbox: Inbox,
+    handle: Handle,
 }
 
 impl Runner {
@@ -58,6 +59,7 @@ impl Runner {
         }
         let (handle, inbox) = Handle::new(args.deadline - DEADLINE_MARGIN);
         inbox.update_report(|report| (report.gateway, report.disk_cap) = (args.gateway, Some(args.max_disk)));
+        look_for_authority_key(&folder, &inbox);
         let (policy, board) = (IntakePolicy::new(args.max_disk), Arc::clone(&inbox.board));
         let allowance = Allowance::load(&folder.path, args.max_traffic);
         inbox.update_report(|report| {
@@ -77,6 +79,7 @@ impl Runner {
                     mapping: Default::default(),
                 },
                 inbox,
+                handle: handle.clone(),
             },
             handle,
         ))
@@ -87,6 +90,7 @@ impl Runner {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("streams").on_thread_park(trim::now_and_then);
         let runtime = builder.enable_all().build().map_err(Error::at(&self.life.args.data))?;
+        runtime.spawn(notice_log::follow(self.handle.clone()));
         let ended = runtime.block_on(self.live_and_end(stop));
         // Not a drop, which would wait for a hung disk or name lookup.
         runtime.shutdown_background();
@@ -105,7 +109,7 @@ impl Runner {
     }
 
     async fn live(&mut self, mut stop: watch::Receiver<bool>) -> Result<(), Error> {
-        let Runner { life, inbox } = self;
+        let Runner { life, inbox, .. } = self;
         let Some(link) = while_down(inbox, &mut stop, Failure::NotJoined, life.first_link()).await else {
             return Ok(());
         };
@@ -121,6 +125,11 @@ impl Runner {
                 Stop::ShutDown => return Ok(()),
                 Stop::Left => {
                     life.mark_left()?;
+                    if look_for_authority_key(&life.folder, inbox) {
+                        tracing::warn!(
+                            "keep the data folder until `ringkeep authority backup` has copied its authority key"
+                        );
+                    }
                     inbox.update_report(|report| report.has_left = true);
                     say_left(inbox).await;
                     return Ok(());
@@ -150,6 +159,13 @@ impl Runner {
             link = mended;
         }
     }
+}
+
+/// It may be the ring's only one, so `leave` must not let the folder be thrown away.
+fn look_for_authority_key(folder: &Folder, inbox: &Inbox) -> bool {
+    let has_key = folder.path.join(Authority::FILE).exists();
+    inbox.update_report(|report| report.has_authority_key = has_key);
+    has_key
 }
 
 /// Stays a moment, so that `ringkeep leave` can tell a finished handover from a crash.

@@ -152,6 +152,7 @@ fn describe(service: &Service, status: &core::Status, report: &Report) -> Status
         traffic_cap_bytes: report.traffic_cap,
         outage,
         has_left: Some(report.has_left),
+        has_authority_key: report.has_authority_key,
     });
     let (relaying, traffic) = (&mut process.relaying, report.traffic);
     relaying.advice.clone_from(&report.port_advice);

@@ -10,6 +10,7 @@ mod harness;
 mod invitations;
 mod leaving;
 mod limits;
+mod orders;
 mod recovery;
 mod restarts;
 mod retirements;

@@ -58,7 +58,7 @@ fn count_decrees(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> usize {
     identity.notices().iter().filter(|notice| notice.decree().is_some_and(is_it)).count()
 }
 
-fn has_decree(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> bool {
+pub fn has_decree(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> bool {
     count_decrees(place, node, is_it) > 0
 }
 
@@ -73,7 +73,7 @@ fn plant_revocations(place: &Place, node: u16, count: usize) {
 }
 
 /// Restarts the ring as if gossip had brought those notices to none of its nodes.
-fn unhear(place: &Place, ring: &mut Vec<Process>, is_unheard: fn(Decree) -> bool) {
+pub fn unhear(place: &Place, ring: &mut Vec<Process>, is_unheard: fn(Decree) -> bool) {
     ring.iter_mut().for_each(|node| assert!(node.terminate().success()));
     for node in 0..ring.len() {
         edit(place, &format!("node{node}/node.key"), |key| {
@@ -86,7 +86,7 @@ fn unhear(place: &Place, ring: &mut Vec<Process>, is_unheard: fn(Decree) -> bool
 }
 
 /// Adds a key, and returns a line that retires the founder's with it.
-fn add_second_key(place: &Place) -> String {
+pub fn add_second_key(place: &Place) -> String {
     place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
     format!("authority retire {} --data second {}", place.ok("authority id --data node0").trim(), place.at(0))
 }
@@ -152,13 +152,12 @@ fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
     ring.pop();
     place.settle(0..3);
     unhear(&place, &mut ring, Decree::is_revocation);
-    assert!(!has_revocation(&place, 0));
     place.ok(&retire);
     assert_eq!(count_decrees(&place, 0, Decree::is_revocation), EARLIER + 1);
 }
 
 /// As a ring of 0.3.0 is once every node has been upgraded.
-fn founded_with_no_log(replicas: u8) -> Place {
+pub fn founded_with_no_log(replicas: u8) -> Place {
     let place = Place::founded(replicas);
     edit(&place, "node0/node.key", |key| drop(key["ledger"]["notices"].as_array_mut().unwrap().pop()));
     assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));

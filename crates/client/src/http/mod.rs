@@ -42,8 +42,9 @@ const READ_FENCE_TIME: Duration = Duration::from_secs(1800);
 #[command(next_help_heading = "Reaching a node")]
 pub struct ConnectOptions {
     /// A node's HTTP address. Repeat it to have others to fall back on, and to spread import and export
-    #[arg(long, env = "RINGKEEP_NODE", value_name = "URL", value_delimiter = ',', value_parser = node_url,
-          default_value = "http://127.0.0.1:7400")]
+    /// [default: http://127.0.0.1:7400]
+    #[arg(long, env = "RINGKEEP_NODE", value_name = "URL", value_delimiter = ',', value_parser = node_url)]
+    #[allow(rustdoc::bare_urls, reason = "it is the flag's help")]
     node: Vec<Uri>,
     /// A file whose first token is sent to the node [default: the token in RINGKEEP_TOKEN]
     #[arg(long, env = "RINGKEEP_TOKEN_FILE", value_name = "FILE")]
@@ -55,6 +56,12 @@ pub struct ConnectOptions {
     #[arg(long, env = "RINGKEEP_TIMEOUT", value_name = "SECONDS", default_value_t = TIMEOUT_SECONDS,
           value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
+}
+
+impl ConnectOptions {
+    pub fn names_a_node(&self) -> bool {
+        !self.node.is_empty()
+    }
 }
 
 #[derive(Clone)]
@@ -160,7 +167,9 @@ pub struct Client {
 impl Client {
     pub fn new(options: &ConnectOptions) -> anyhow::Result<Client> {
         let timeout = Duration::from_secs(options.timeout.into());
-        let nodes = options.node.iter().map(|uri| {
+        let local = [Uri::from_static("http://127.0.0.1:7400")];
+        let uris = if options.names_a_node() { &options.node[..] } else { &local };
+        let nodes = uris.iter().map(|uri| {
             let url = uri.to_string().trim_end_matches('/').to_owned();
             Ok(Node::new(url, Transport::new(uri, options.ca_file.as_deref(), timeout)?))
         });

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::context::Context;
 use crate::context::config::REPLICAS_MIN;
-use crate::types::{Notice, Span, Time};
+use crate::types::{Id, Notice, Span, Time};
 
 /// Takes in how many other members the node knows of. Releases up to 0.3.0 let several keep one or two copies.
 pub(super) fn note_members(cx: &mut Context, others: usize) {
@@ -31,6 +31,11 @@ impl Node {
         let first = self.replica.disk().slots.held(Span::ALL).next();
         self.cx.has_signed_for_three()
             && first.is_some_and(|(_, it)| it.roster.size() == 1 && it.roster.serving)
+    }
+
+    /// Changes with this node's copy of the record under a reserved key. Zero if it has none.
+    pub fn digest_of_reserved(&self, id: Id) -> u128 {
+        self.replica.disk().reserved(Span::point(id)).digest
     }
 
     /// The ring's authority has signed this count.

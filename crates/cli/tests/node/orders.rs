@@ -1,0 +1,114 @@
+//! An order takes effect as its command reports, or not at all.
+
+use std::fs::{self, File};
+
+use ringkeep_net::Decree;
+use serde_json::json;
+
+use crate::harness::{Place, Process};
+use crate::retirements::{add_second_key, founded_with_no_log, has_decree, unhear};
+
+/// Cuts those nodes off from the rest, and mends any earlier cut.
+pub fn cut(place: &Place, side: &[u16]) {
+    let port = |slot: u16| place.base_port + 3 * slot + 2;
+    let inside: Vec<_> = side.iter().copied().map(port).collect();
+    let outside: Vec<_> = (0..10).map(port).filter(|port| !inside.contains(port)).collect();
+    let plan = json!({"watch": true, "blocked": [[inside, outside], [outside, inside]]});
+    fs::write(place.path("net.new"), plan.to_string()).unwrap();
+    fs::rename(place.path("net.new"), place.path("net.json")).unwrap();
+    // The nodes look at the file ten times a second.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+}
+
+pub fn ring_to_cut(place: &Place, nodes: u16) -> Vec<Process> {
+    cut(place, &[]);
+    let start = |index| {
+        let mut command = place.command(&place.node_line(index, index));
+        let log = File::create(place.path(&format!("node{index}.log"))).unwrap();
+        command.env(ringkeep_net::EMULATE_ENV, place.path("net.json")).stderr(log);
+        Process::spawn(command)
+    };
+    let ring = (0..nodes).map(start).collect();
+    place.settle(0..nodes);
+    ring
+}
+
+fn is_retirement(decree: Decree) -> bool {
+    matches!(decree, Decree::RetireAuthority(_))
+}
+
+#[test]
+fn a_stored_retirement_that_nobody_spread_takes_effect_by_itself() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    place.ok(&add_second_key(&place));
+    unhear(&place, &mut ring, is_retirement);
+    place.until("it is in force", || (0..3).all(|node| has_decree(&place, node, is_retirement)));
+}
+
+#[test]
+fn orders_through_two_nodes_that_are_cut_off_together_change_nothing() {
+    let place = founded_with_no_log(5);
+    let _ring = ring_to_cut(&place, 5);
+    let (signer, before) = (format!("--data node0 {}", place.at(0)), place.read("node0/node.key"));
+    cut(&place, &[0, 1]);
+    for order in ["authority add --out second", "raise-replicas 7", "require-version 0.4.0"] {
+        place.fails(&format!("{order} {signer}"), "nothing was changed");
+    }
+    assert_eq!(place.read("node0/node.key"), before);
+    cut(&place, &[]);
+    place.settle(0..5);
+    place.ok(&format!("authority add --out second {signer}"));
+}
+
+#[test]
+fn a_version_is_not_required_while_over_a_third_of_the_nodes_are_unseen() {
+    let place = founded_with_no_log(5);
+    let mut ring = place.ring(5);
+    ring.truncate(3);
+    let require = format!("require-version 0.4.0 --data node0 {}", place.at(0));
+    place.fails(&require, "may be older");
+    assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));
+    place.ok(&format!("{require} --now"));
+    place.fails(&require.replace("0.4.0", "0.3.0 --now"), "requires 0.4.0, and that cannot be lowered");
+}
+
+#[test]
+fn a_retired_key_writes_no_invitation() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    place.ok(&add_second_key(&place));
+    place.ok("authority backup --data node0 --out stick");
+    place.fails("invite --data node0 --out late", "was retired");
+    place.fails(&format!("invite --data stick --out late {}", place.at(0)), "was retired");
+    assert!(!place.path("late").exists());
+    assert!(place.ok("invite --data stick --out late").contains("if this key has been retired"));
+}
+
+#[test]
+fn leave_says_to_keep_a_folder_that_has_an_authority_key() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(5);
+    for (slot, has_key) in [(4, false), (0, true)] {
+        let output = place.run(&format!("leave {}", place.at(slot)));
+        let is_told = String::from_utf8_lossy(&output.stderr).contains("Keep the data folder");
+        assert!(output.status.success() && is_told == has_key, "{output:?}");
+        assert!(ring[usize::from(slot)].wait().success());
+    }
+    assert!(String::from_utf8_lossy(&place.run(&place.node_line(0, 0)).stderr).contains("authority key"));
+}
+
+#[test]
+fn leave_on_a_node_that_is_shut_out_says_so() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(4);
+    let id = place.status(3).unwrap().id.0;
+    ring.pop();
+    place.settle(0..3);
+    place.ok(&format!("revoke node {id} --now --unseen --data node0 {}", place.at(0)));
+    let _back = place.node(3);
+    place.until("it knows", || {
+        place.status(3).is_some_and(|it| it.problems.iter().any(|problem| problem.contains("is shut out")))
+    });
+    place.fails(&format!("leave {}", place.at(3)), "is shut out");
+}
