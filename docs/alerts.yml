@@ -3,8 +3,14 @@
 groups:
   - name: ringkeep
     rules:
+      # The scraped nodes that see most of the ring. One that is cut off knows nothing of the rest.
+      - record: ringkeep:widest_view
+        expr: >
+          (ringkeep_ring_nodes and ringkeep_ring_age_seconds < 900)
+          == scalar(max(ringkeep_ring_nodes and ringkeep_ring_age_seconds < 900))
+
       - alert: RingkeepRangeHasNoQuorum
-        expr: min(ringkeep_ring_ranges_without_quorum) > 0
+        expr: min(ringkeep_ring_ranges_without_quorum and ringkeep:widest_view) > 0
         for: 5m
         labels: { severity: page }
         annotations:
@@ -12,7 +18,7 @@ groups:
           action: Run `ringkeep check`, and bring back the nodes that it names. Recover only if they are gone for good.
 
       - alert: RingkeepRangesAreAtRisk
-        expr: min(ringkeep_ring_ranges_at_risk) > 0
+        expr: min(ringkeep_ring_ranges_at_risk and ringkeep:widest_view) > 0
         for: 15m
         labels: { severity: page }
         annotations:
@@ -28,7 +34,7 @@ groups:
           action: Run `ringkeep ring`, and look for overload or a network cut.
 
       - alert: RingkeepManyNodesDown
-        expr: ringkeep_ring_nodes < 0.8 * max_over_time(ringkeep_ring_nodes[1h])
+        expr: max(ringkeep:widest_view) < 0.8 * max(max_over_time(ringkeep_ring_nodes[1h]))
         for: 10m
         labels: { severity: page }
         annotations:

@@ -1,10 +1,13 @@
 import importlib
 import uuid
 from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
 from types import ModuleType
 
 import pytest
 from harness import READ_TOKEN, ROOT, WRITE_TOKEN, Node, Ring, dev_ring, wait_for
+from lab import Lab
 
 
 @pytest.fixture(scope="session")
@@ -50,3 +53,14 @@ def locked(small_ring: Ring, token_flags: list[str]) -> Iterator[Node]:
 def catalog(monkeypatch: pytest.MonkeyPatch) -> ModuleType:
     monkeypatch.syspath_prepend(ROOT / "examples")
     return importlib.import_module("catalog")
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as opened:
+        yield opened
+
+
+@pytest.fixture
+def lab(tmp_path: Path, stack: ExitStack) -> Lab:
+    return Lab(tmp_path, stack)

@@ -34,17 +34,6 @@ def connect(port: int) -> socket.socket:
     return socket.create_connection(("127.0.0.1", port), 15)
 
 
-@pytest.fixture
-def stack() -> Iterator[ExitStack]:
-    with ExitStack() as opened:
-        yield opened
-
-
-@pytest.fixture
-def lab(tmp_path: Path, stack: ExitStack) -> Lab:
-    return Lab(tmp_path, stack)
-
-
 @pytest.fixture(scope="module")
 def plain(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Node]:
     """A node of a ring that is shared by the tests that leave it sound."""
@@ -154,19 +143,3 @@ def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> N
             failures = offer(ring, 20_000, "resp", 3)["failures"]
         with the_bug():
             assert "unknown" not in failures
-
-
-def test_writes_that_a_port_refuses_count_among_the_rings_failures(lab: Lab) -> None:
-    node = lab.form(3)[0]
-    for _ in range(50):
-        assert node.http("PUT", "/v1/keys/k", b"v", {"Ringkeep-Until": "1.1"}).status == 503
-    name, rates = "ringkeep_ring_failures_per_second ", list[float]()
-
-    def has_walked_the_ring() -> bool:
-        lines = node.http("GET", "/metrics?ring=true").body.decode().splitlines()
-        rates.extend(float(line.removeprefix(name)) for line in lines if line.startswith(name))
-        return bool(rates)
-
-    wait_for(has_walked_the_ring, "the ring's figures")
-    with the_bug():
-        assert rates[0] > 0

@@ -25,6 +25,7 @@ def test_the_summary_names_a_deleting_gateway_and_counts_ranges_at_risk(tmp_path
             assert gateway.redis().delete(*(f"k{number}" for number in range(10))) == 10
             vandal = gateway.http("GET", "/v1/status").json["id"]
         wait_for(lambda: summary(ring.nodes[0])[1]["disk_room_bytes"] > 0, "the disks to be measured")
+        wait_for(lambda: summary(ring.nodes[0])[1]["writes_per_second"] > 0, "the writes to be counted", 3)
         code, whole = summary(ring.nodes[0])
         assert (code, whole["ok"], whole["keys"], whole["zones"]) == (0, True, 20, {"north": 4})
         version = ring.nodes[0].http("GET", "/v1/status").json["process"]["version"]

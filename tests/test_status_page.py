@@ -184,8 +184,11 @@ def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page,
         expect(page.locator("#state")).to_have_text("Ready")
 
 
-def test_every_node_of_a_large_ring_shows_a_narrow_outage(page: Page, tmp_path: Path) -> None:
-    with dev_ring(tmp_path, 40, 3, "--id-choices=1") as ring:
+@pytest.mark.parametrize("flags", [[], ["--table-capacity=36"]])
+def test_every_node_of_a_large_ring_shows_a_narrow_outage(
+    page: Page, tmp_path: Path, flags: list[str]
+) -> None:
+    with dev_ring(tmp_path, 40, 3, "--id-choices=1", *flags) as ring:
         ring.wait_until_sound(40)
         pids, others = all_but_one_of_the_narrowest_range(ring)
 
@@ -216,8 +219,15 @@ def test_a_ring_with_no_copy_to_spare_says_so(page: Page, tmp_path: Path) -> Non
         expect(page.locator("#state")).to_have_text("Ready")
         os.kill(ring.pids()[2], signal.SIGKILL)
         expect(page.locator("#state")).to_have_text("No copy to spare")
+        wait_for(lambda: b"one more loss" in run(RINGKEEP, "status", "--node", ring.nodes[0].url), "status")
+        wait_for(lambda: ring.nodes[0].http("GET", "/v1/ring").json["nodes_needing_attention"] == 2, "ring")
+        trace(page, "k")
+        page.get_by_role("button", name="Check every node").click()
+        expect(page.locator("#checked-age")).to_have_text(re.compile("s ago$"))
         os.kill(ring.pids()[0], signal.SIGKILL)
         expect(page.locator("#problems")).to_contain_text("See that it is running")
+        expect(page.locator("#traced")).to_contain_text("See that it is running")
+        expect(page.locator("#checked-age")).to_have_text(re.compile("^[5-9] s ago, and out of date"))
 
 
 def test_a_trace_reads_no_value_and_ends_with_its_field(page: Page, node: Node, key: str) -> None:
@@ -227,7 +237,11 @@ def test_a_trace_reads_no_value_and_ends_with_its_field(page: Page, node: Node, 
     page.goto(node.url)
     trace(page, key)
     expect(page.locator("#traced")).to_contain_text("It has a record.")
+    page.wait_for_timeout(3000)
     assert set(methods) == {"HEAD"}
+    methods.clear()
+    page.wait_for_timeout(5000)
+    assert methods == []
     page.get_by_label("Trace a key").fill("")
     page.wait_for_timeout(3000)
     expect(page.locator("#traced")).to_be_empty()
@@ -315,6 +329,20 @@ def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
     expect(page.locator("#state")).to_be_in_viewport()
     page.reload()
     trace(page, "any")
+
+
+def test_a_confined_token_can_be_changed_for_another(page: Page, small_ring: Ring, tmp_path: Path) -> None:
+    (tmp_path / "tokens").write_text("narrow-token prefix=a/\nwide-token\n")
+    with small_ring.joined("door", "--gateway", f"--token-file={tmp_path / 'tokens'}") as (node, _):
+        page.goto(node.url)
+        for token, place, words in [
+            ("narrow", "#problems", "Use another token"),
+            ("wide", "#identity", "door"),
+        ]:
+            page.get_by_label("This node needs a token").fill(f"{token}-token")
+            page.get_by_role("button", name="Sign in").click()
+            page.reload()
+            expect(page.locator(place)).to_contain_text(words)
 
 
 def test_twenty_thousand_peers_make_a_small_drawing(page: Page, node: Node) -> None:

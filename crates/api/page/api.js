@@ -2,8 +2,12 @@
 
 const TOKEN = "ringkeep-token";
 export const WAIT_MS = 15_000;
+export const NO_ANSWER =
+  "See that it is running, with `ringkeep status` on its machine, and that this browser can reach it.";
 
 export class NeedsToken extends Error {}
+/** The token is valid, and may not see this. */
+export class NeedsAnotherToken extends NeedsToken {}
 export class NotFound extends Error {}
 /** The node answered, and the message is its own. */
 export class Refused extends Error {}
@@ -18,10 +22,13 @@ export async function request(path, waitMs = WAIT_MS, method = "GET") {
     method,
     headers: hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {},
     signal: AbortSignal.timeout(waitMs),
+  }).catch(() => {
+    throw new Error(`the node did not answer. ${NO_ANSWER}`);
   });
   if (response.status === 401) throw new NeedsToken("a valid token is needed");
   if (response.ok) return response;
   const detail = method === "HEAD" ? "" : (await response.json()).detail;
+  if (response.status === 403 && hasToken()) throw new NeedsAnotherToken(detail);
   throw new (response.status === 404 ? NotFound : Refused)(detail);
 }
 

@@ -1,6 +1,15 @@
 // Keeps the page up to date.
 
-import { getJson, hasToken, keepToken, NeedsToken, Refused, reason, request } from "./api.js";
+import {
+  getJson,
+  hasToken,
+  keepToken,
+  NeedsAnotherToken,
+  NeedsToken,
+  NO_ANSWER,
+  Refused,
+  request,
+} from "./api.js";
 import { askMembers, fewestCopies, hasNoCopyToSpare } from "./copies.js";
 import {
   byId,
@@ -20,7 +29,7 @@ import {
   typedIn,
   withCode,
 } from "./dom.js";
-import { check, sumUp, trace } from "./probes.js";
+import { check, failureNote, sumUp, trace } from "./probes.js";
 import { drawRing, idBeside, idUnder } from "./ring.js";
 import { addReading, currentRate, drawTraffic, recentRate, requestRate } from "./traffic.js";
 
@@ -37,8 +46,6 @@ const FINDINGS_LIFE_MS = 60_000;
 const OUTAGES = { no_quorum: "Ranges have no quorum", cut_off: "Can't reach the ring" };
 const NO_COPY_TO_SPARE =
   "One more loss could stop a range here. If that lasts, bring its members back, or add nodes on other hosts.";
-const NO_ANSWER =
-  "See that it is running, with `ringkeep status` on its machine, and that this browser can reach it.";
 
 /** @type {Scene | undefined} */
 let scene;
@@ -70,11 +77,11 @@ const against = (used, cap) => `${size(used)}${cap === null ? "" : ` of ${capSiz
 const healthOf = ({ problems, ranges, process }) =>
   `${problems.length > 0} ${process.outage} ${ranges.every(({ phase }) => phase === "settled")}`;
 
-/** @type {(status: Status, askedAt: number) => void} */
+/** @type {(status: Status | undefined, askedAt: number) => void} */
 function ageFindings(status, askedAt) {
   for (const [output, { at, health }] of findings) {
     const age = Date.now() - at;
-    if (age > FINDINGS_LIFE_MS || (askedAt > at && health !== healthOf(status)))
+    if (age > FINDINGS_LIFE_MS || !status || (askedAt > at && health !== healthOf(status)))
       byId(output).classList.add("stale");
     const isOld = byId(output).classList.contains("stale");
     show(
@@ -98,9 +105,10 @@ function showNode(status) {
   );
   if (process.outage && !status.leaving) showState("bad", OUTAGES[process.outage], problems);
   else if (ranges.some(({ phase }) => phase === "no_quorum")) showState("bad", OUTAGES.no_quorum, problems);
+  else if (hasNoCopyToSpare(status) && !status.leaving)
+    showState(problems.length > 0 ? "bad" : "busy", "No copy to spare", [...problems, NO_COPY_TO_SPARE]);
   else if (problems.length > 0) showState("bad", "Needs attention", problems);
   else if (status.leaving) showState("busy", "Leaving", []);
-  else if (hasNoCopyToSpare(status)) showState("busy", "No copy to spare", [NO_COPY_TO_SPARE]);
   else showState(hasProbed ? "good" : "busy", hasProbed ? "Ready" : "Connecting", []);
 
   const settled = ranges.filter(({ phase }) => phase === "settled").length;
@@ -178,12 +186,12 @@ function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for
 
 async function refresh() {
   const askedAt = Date.now();
-  const overdue = setTimeout(() => showTrouble("It has not answered for over two seconds."), PATIENCE_MS);
+  const overdue = setInterval(() => showTrouble("It has not answered for over two seconds."), PATIENCE_MS);
   /** @type {[Status, string]} */
   const [status, metrics] = await Promise.all([
     getJson("/v1/status"),
     request("/metrics").then((reply) => reply.text()),
-  ]).finally(() => clearTimeout(overdue));
+  ]).finally(() => clearInterval(overdue));
   addReading(metrics);
   scene ??= { status, peers: [], hosts: 0, focus: status.id, findings: [] };
   showNode(status);
@@ -193,16 +201,21 @@ async function refresh() {
   byId("dashboard").classList.remove("stale");
 }
 
+function markOld() {
+  byId("dashboard").classList.add("stale");
+  ageFindings(undefined, Date.now());
+}
+
 /** @param {string} why */
 function showTrouble(why) {
-  byId("dashboard").classList.add("stale");
+  markOld();
   showState("bad", "No answer", [`The node gives no status, so what is shown is old. ${why}`]);
 }
 
 /** @param {unknown} error */
 function showFailure(error) {
   const last = scene?.status;
-  byId("dashboard").classList.add("stale");
+  markOld();
   hasProbed = false;
   if (last?.leaving && last.ranges.length === 0 && !last.leave_waits) showState("good", "Left the ring", []);
   else if (error instanceof Refused) showState("bad", "Not serving", [error.message]);
@@ -218,7 +231,9 @@ async function keepFresh() {
   } catch (error) {
     needsToken = error instanceof NeedsToken;
     const refusal = `The node did not accept that token${tokensTried > 1 ? ` (try ${tokensTried})` : ""}.`;
-    if (needsToken) showState("busy", "Locked", hasToken() ? [refusal] : []);
+    if (error instanceof NeedsAnotherToken)
+      showState("busy", "Locked", [`Use another token: ${error.message}`]);
+    else if (needsToken) showState("busy", "Locked", hasToken() ? [refusal] : []);
     else showFailure(error);
   }
   const [wasLocked, wasHidden] = [!byId("login").hidden, byId("dashboard").hidden];
@@ -267,7 +282,7 @@ async function probe(event, button, output, work) {
   if (byId(button).ariaDisabled === "true") return;
   byId(button).ariaDisabled = "true";
   show(output, html("p", "note", "Asking the ring…"));
-  await work().catch((error) => show(output, html("p", "bad", `That failed: ${reason(error)}`)));
+  await work().catch((error) => show(output, failureNote(error)));
   byId(button).ariaDisabled = "false";
 }
 

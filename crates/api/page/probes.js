@@ -22,11 +22,20 @@ const FINDINGS_SHOWN = 20;
 const CHECK_WAIT_MS = 300_000;
 const REPLICA_WAIT_MS = 2500;
 
-/** @type {(peer: Peer, located: Located) => Promise<HTMLElement>} */
-async function replicaRow(peer, { key_id, owner }) {
+/** @param {unknown} error */
+export const failureNote = (error) => html("p", "bad", ...withCode(`That failed: ${reason(error)}`));
+
+/** @typedef {{peer: Peer, status?: Status, range?: HeldRange}} Replica */
+
+/** @type {(peer: Peer, located: Located) => Promise<Replica>} */
+async function askReplica(peer, { key_id }) {
   /** @type {Status | undefined} */
   const status = await getJson(`/v1/peers/${peer.id}/status`, REPLICA_WAIT_MS).catch(() => undefined);
-  const range = status?.ranges.find((held) => isWithin(key_id, held));
+  return { peer, status, range: status?.ranges.find((held) => isWithin(key_id, held)) };
+}
+
+/** @type {(replica: Replica, located: Located) => HTMLElement} */
+function replicaRow({ peer, status, range }, { owner }) {
   return html(
     "tr",
     "",
@@ -38,12 +47,22 @@ async function replicaRow(peer, { key_id, owner }) {
   );
 }
 
-/** @param {string} path */
-const presence = (path) =>
-  request(`/v1/keys/${path}`, REPLICA_WAIT_MS, "HEAD").then(
+let lastRead = { state: "", words: "" };
+
+/**
+ * A read counts as a client's, so the key is read again only when its replicas have changed.
+ * @type {(path: string, replicas: Replica[]) => Promise<string>}
+ */
+async function presence(path, replicas) {
+  const state = JSON.stringify([path, replicas.map(({ range }) => [range?.phase, range?.digest])]);
+  if (state === lastRead.state) return lastRead.words;
+  const words = await request(`/v1/keys/${path}`, REPLICA_WAIT_MS, "HEAD").then(
     () => "It has a record.",
-    (error) => (error instanceof NotFound ? "It has no record." : "It can't be read now."),
+    (error) => (error instanceof NotFound ? "It has no record." : ""),
   );
+  lastRead = { state: words && state, words };
+  return words || "It can't be read now.";
+}
 
 /** @type {(key: string) => Promise<{located?: Located, parts: Child[]}>} */
 export async function trace(key) {
@@ -55,10 +74,8 @@ export async function trace(key) {
     const [located, byFingers] = await Promise.all(
       ["", "?route=fingers"].map((query) => getJson(`/v1/locate/${path}${query}`, 2 * REPLICA_WAIT_MS)),
     );
-    const [held, ...rows] = await Promise.all([
-      presence(path),
-      ...located.replicas.map((peer) => replicaRow(peer, located)),
-    ]);
+    const replicas = await Promise.all(located.replicas.map((peer) => askReplica(peer, located)));
+    const [held, rows] = [await presence(path, replicas), replicas.map((it) => replicaRow(it, located))];
     const hops = `${counted(located.hops, "hop")}, and by fingers alone in ${counted(byFingers.hops, "hop")}`;
     const parts = [
       html("p", "", html("bdi", "mark", key), " has the ID ", html("code", "", located.key_id), `. ${held}`),
@@ -67,7 +84,7 @@ export async function trace(key) {
     ];
     return { located, parts };
   } catch (error) {
-    return { parts: [html("p", "bad", `That failed: ${reason(error)}`)] };
+    return { parts: [failureNote(error)] };
   }
 }
 

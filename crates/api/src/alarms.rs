@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Id, Peer, RangePhase, Request, Response, Status};
+use ringkeep_core::{Failure, Id, Located, Peer, RangePhase, Request, Response, Status};
 use ringkeep_node::{Alarm, Deadline, Handle};
 use tokio::time::sleep;
+
+use crate::expected::expect;
 
 const PEER_WAIT: Duration = Duration::from_millis(1500);
 const GLANCE_INTERVAL: Duration = Duration::from_secs(2);
@@ -15,8 +17,12 @@ fn lost_ends(status: &Status) -> Vec<Id> {
     status.ranges.iter().filter(|range| range.phase == RangePhase::NoQuorum).map(|range| range.end).collect()
 }
 
-fn raiser<'a>(alarm: &Alarm, peers: &'a [Peer]) -> Option<&'a Peer> {
-    peers.binary_search_by_key(&alarm.raised_by()?, |peer| peer.id()).ok().map(|at| &peers[at])
+/// The posted node, if it lives. The ring is asked, as a capped table lists only some nodes.
+async fn raiser(node: &Handle, alarm: &Alarm) -> Result<Option<Peer>, Failure> {
+    let Some(id) = alarm.raised_by() else { return Ok(None) };
+    let lookup = node.call_by(Request::Locate { id, by_fingers: false }, Deadline::within(PEER_WAIT));
+    let Located { owner, .. } = expect(lookup.await)?;
+    Ok((owner.id() == id).then_some(owner))
 }
 
 /// Keeps some live node's name posted while one of this node's ranges has no quorum.
@@ -26,13 +32,13 @@ pub(crate) async fn raise_in_outages(node: Handle, walked_max: usize) {
         sleep(GLANCE_INTERVAL).await;
         let Some(status) = node.report().last_status else { continue };
         let (me, is_down) = (status.me.id(), !lost_ends(&status).is_empty());
-        if !has_raised && (!is_down || status.known_peers as usize <= walked_max) {
+        let is_walked = status.knows_all_peers && status.known_peers as usize <= walked_max;
+        if !has_raised && (!is_down || is_walked) {
             continue;
         }
-        let peers = node.known_peers().await;
         for alarm in Alarm::read_all(&node).await {
             let is_mine = alarm.raised_by() == Some(me);
-            if is_down && !is_mine && raiser(&alarm, &peers).is_none() {
+            if is_down && !is_mine && raiser(&node, &alarm).await == Ok(None) {
                 alarm.set(&node, Some(me)).await;
                 has_raised = true;
             } else if !is_down && is_mine {
@@ -45,9 +51,9 @@ pub(crate) async fn raise_in_outages(node: Handle, walked_max: usize) {
 }
 
 /// The last IDs of the ranges that the posted nodes now call lost. A name that its node left behind is cleared.
-pub(crate) async fn reported(node: &Handle, peers: &[Peer]) -> Vec<Id> {
+pub(crate) async fn reported(node: &Handle) -> Vec<Id> {
     for alarm in Alarm::read_all(node).await {
-        let Some(peer) = raiser(&alarm, peers) else { continue };
+        let Ok(Some(peer)) = raiser(node, &alarm).await else { continue };
         let asked = node.call_by(Request::Inspect(Some(peer.contact)), Deadline::within(PEER_WAIT));
         let Ok(Response::Status(status)) = asked.await else { continue };
         match lost_ends(&status) {

@@ -179,9 +179,8 @@ async fn find_narrow_outage(node: &Handle) -> Vec<Request> {
     if !node.is_ready() {
         return Vec::new();
     }
-    let peers = node.known_peers().await;
-    let suspects = match peers.len() > SWEEP_KEYS {
-        true => reads_at(alarms::reported(node, &peers).await),
+    let suspects = match node.known_peers().await.len() > SWEEP_KEYS {
+        true => reads_at(alarms::reported(node).await),
         false => check::glance(node).await.map(|check| reads_of_lost(&check)).unwrap_or_default(),
     };
     unanswered(node, suspects, PEER_WAIT).await

@@ -7,8 +7,10 @@ use prometheus::{
     Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec,
     Opts, Registry, TextEncoder,
 };
-use ringkeep_core::{Answer, Change, Failure, Kind, RangePhase, Reach, Request, Spending, Status, Write};
-use ringkeep_node::Report;
+use ringkeep_core::{
+    Answer, Change, Failure, Kind, RangePhase, Reach, Request, RequestCounts, Spending, Status, Write,
+};
+use ringkeep_node::{Handle, Report};
 
 use crate::check::Findings;
 
@@ -58,6 +60,7 @@ pub(crate) struct PortMetrics {
 }
 
 pub(crate) struct Metrics {
+    node: Handle,
     registry: Registry,
     /// Looked up once, since a lookup by label costs more than the count.
     requests: [([IntCounter; OUTCOMES.len()], Histogram); OPERATIONS.len()],
@@ -77,7 +80,7 @@ fn add<C: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::
 }
 
 impl Metrics {
-    pub fn new() -> Metrics {
+    pub fn new(node: Handle) -> Metrics {
         let registry = Registry::new();
         let counts = opts("requests_total", "Client requests that entered here, one for each key.");
         let counts = add(&registry, IntCounterVec::new(counts, &["op", "outcome"]));
@@ -87,6 +90,7 @@ impl Metrics {
         let shed = opts("client_connections_shed_total", "Connections closed for want of sockets or memory.");
         let denied = opts("client_denials_total", "Requests turned away for their token or origin.");
         Metrics {
+            node,
             requests: OPERATIONS.map(|op| {
                 (
                     OUTCOMES.map(|outcome| counts.with_label_values(&[op, outcome])),
@@ -114,6 +118,7 @@ impl Metrics {
             Err(Failure::OutcomeUnknown) => unknown.inc(),
             Err(_) => refused.inc(),
         }
+        self.count_for_ring(operation, 1, answer.is_err());
         waits.observe(wait.as_secs_f64());
     }
 
@@ -121,6 +126,16 @@ impl Metrics {
     pub fn count_refused(&self, operation: Operation, keys: usize) {
         let ([_, refused, _], _) = &self.requests[operation as usize];
         refused.inc_by(keys as u64);
+        self.count_for_ring(operation, keys as u64, true);
+    }
+
+    fn count_for_ring(&self, operation: Operation, keys: u64, have_failed: bool) {
+        let (gets, writes) = match operation {
+            Operation::Get => (keys, 0),
+            Operation::Put | Operation::Delete => (0, keys),
+            _ => return,
+        };
+        self.node.count_requests(RequestCounts { gets, writes, failures: keys * u64::from(have_failed) });
     }
 
     pub fn render(

@@ -436,13 +436,17 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     let is_stopped_sole_copy =
         |range: &core::RangeStatus| range.phase == RangePhase::NoQuorum && range.members.len() == 1;
     let hosts_needed = core::hosts_min(status.replicas);
-    let lacks_heirs = |range: &core::RangeStatus| {
+    let is_short_of_hosts = |range: &core::RangeStatus| {
         let is_member = |peer: &core::Peer| range.members.iter().any(|member| member.id() == peer.id());
         let would_hold = |peer: &core::Peer| {
-            peer.id() != status.me.id()
+            !(status.leaving && peer.id() == status.me.id())
                 && (peer.intake == core::Intake::Open || peer.intake == core::Intake::Full && is_member(peer))
         };
-        core::placement::distinct_hosts(&status.successors, hosts_needed, would_hold).len() < hosts_needed
+        let peers = status.successors.iter().chain([&status.me]);
+        core::placement::distinct_hosts(peers, hosts_needed, would_hold).len() < hosts_needed
+    };
+    let awaits_a_host = |range: &core::RangeStatus| {
+        range.phase == RangePhase::Moving && !range.standing.lacks_hosts && is_short_of_hosts(range)
     };
     [
         (founding, unfounded.as_str()),
@@ -453,7 +457,11 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         (!status.ready && !founding && !status.leaving, NOT_READY),
         (is_alone && status.ranges.iter().any(is_stopped_sole_copy), AWAITS_A_NEIGHBOUR),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
-        (status.leaving && status.ranges.iter().any(lacks_heirs), LACKS_HEIRS),
+        (status.leaving && status.ranges.iter().any(is_short_of_hosts), LACKS_HEIRS),
+        (
+            status.ready && !status.leaving && status.ranges.iter().any(awaits_a_host),
+            "Too few hosts are left to replace a lost copy, so one more loss would stop some ranges. Bring the lost nodes back, or add nodes on other hosts.",
+        ),
         (
             2 * newer > status.successors.len(),
             "This node is out of date: most of its neighbours run a later Ringkeep. Upgrade it when you can.",

@@ -307,6 +307,11 @@ impl Handle {
         self.board.takes_tags()
     }
 
+    /// For the whole ring's figures.
+    pub fn count_requests(&self, counts: ringkeep_core::RequestCounts) {
+        self.board.new_requests.add(counts);
+    }
+
     /// Never waits for the protocol or the disk.
     pub fn report(&self) -> Report {
         self.board.report()

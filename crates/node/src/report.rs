@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Boot, HostCondition, Line, RelayStatus, Status};
+use ringkeep_core::{Boot, HostCondition, Line, RelayStatus, RequestCounts, Status};
 
 /// How late the driver may be before it counts as stuck.
 const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -112,6 +112,23 @@ pub(crate) enum Topic {
     OtherArchive,
 }
 
+/// Gets, writes and failures.
+#[derive(Debug, Default)]
+pub(crate) struct RequestTally([AtomicU64; 3]);
+
+impl RequestTally {
+    pub fn add(&self, RequestCounts { gets, writes, failures }: RequestCounts) {
+        for (tally, count) in self.0.iter().zip([gets, writes, failures]).filter(|(_, count)| *count > 0) {
+            tally.fetch_add(count, Ordering::Relaxed);
+        }
+    }
+
+    fn take(&self) -> RequestCounts {
+        let [gets, writes, failures] = self.0.each_ref().map(|tally| tally.swap(0, Ordering::Relaxed));
+        RequestCounts { gets, writes, failures }
+    }
+}
+
 /// Where the driver posts what a [`crate::Handle`] must be able to read even when the driver is stuck.
 #[derive(Debug)]
 pub(crate) struct Board {
@@ -128,6 +145,7 @@ pub(crate) struct Board {
     /// When the driver means to wake next, in milliseconds from `started`.
     due: AtomicU64,
     line: AtomicU64,
+    pub new_requests: RequestTally,
     posted: Mutex<(Report, BTreeMap<Topic, String>)>,
 }
 
@@ -144,6 +162,7 @@ impl Board {
             started: Instant::now(),
             due: u64::MAX.into(),
             line: 0.into(),
+            new_requests: RequestTally::default(),
             takes_tags: false.into(),
             posted: Mutex::new((report, BTreeMap::new())),
         }
@@ -205,7 +224,12 @@ impl Board {
         let (report, problems) = &*self.lock();
         let under_cap = report.disk_cap.map_or(u64::MAX, |cap| cap.saturating_sub(report.disk_bytes));
         let room_bytes = under_cap.min(report.disk_free_bytes);
-        HostCondition { used_bytes: report.disk_bytes, room_bytes, problems: self.in_words(problems) }
+        HostCondition {
+            used_bytes: report.disk_bytes,
+            room_bytes,
+            problems: self.in_words(problems),
+            new_requests: self.new_requests.take(),
+        }
     }
 
     fn in_words(&self, problems: &BTreeMap<Topic, String>) -> Vec<String> {

@@ -38,6 +38,7 @@ pub(super) fn bare_status(me: Peer, replicas: u8) -> Status {
         known_peers: 0,
         lost: Vec::new(),
         lost_count: 0,
+        knows_all_peers: true,
         stock: Default::default(),
         counters: Counters::default(),
     }

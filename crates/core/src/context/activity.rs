@@ -5,12 +5,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::pace::RealTime;
-use crate::types::{
-    Answer, Contact, HostCondition, NodeKey, Request, RequestCounts, Ticket, Vitals, Writer, secs,
-};
+use crate::types::{Contact, HostCondition, NodeKey, RequestCounts, Vitals, Writer, secs};
 
 const PERIOD: Duration = secs(300);
 const WRITERS_KEPT: usize = 64;
@@ -25,11 +23,9 @@ struct Period {
 
 #[derive(Default)]
 pub(crate) struct Activity {
-    pub host: HostCondition,
+    host: HostCondition,
     previous: Period,
     current: Period,
-    /// The requests under way that are neither gets nor writes.
-    uncounted: FxHashSet<Ticket>,
 }
 
 impl Activity {
@@ -44,17 +40,9 @@ impl Activity {
         }
     }
 
-    pub fn note_request(&mut self, ticket: Ticket, request: &Request) {
-        match request {
-            Request::Get { .. } | Request::Measure { .. } => self.current.requests.gets += 1,
-            Request::Write(_) => self.current.requests.writes += 1,
-            _ => _ = self.uncounted.insert(ticket),
-        }
-    }
-
-    pub fn note_answer(&mut self, ticket: Ticket, answer: &Answer) {
-        let is_counted = self.uncounted.is_empty() || !self.uncounted.remove(&ticket);
-        self.current.requests.failures += u64::from(is_counted && answer.is_err());
+    pub fn note_host(&mut self, host: HostCondition) {
+        self.current.requests = self.current.requests.plus(host.new_requests);
+        self.host = HostCondition { new_requests: RequestCounts::default(), ..host };
     }
 
     /// Misra and Gries's count of frequent items: with no room for a newcomer, everyone loses one. So a count
@@ -83,15 +71,10 @@ impl Activity {
         let deleters = writers.iter().take(WRITERS_TOLD).filter(|writer| writer.deletes > 0).count();
         writers[deleters..].sort_by_key(|writer| Reverse(writer.puts));
         writers.truncate(deleters + WRITERS_TOLD);
-        let (before, since) = (self.previous.requests, self.current.requests);
         Vitals {
             host: self.host.clone(),
             seconds: (now - self.previous.began).as_secs() as u32,
-            requests: RequestCounts {
-                gets: before.gets + since.gets,
-                writes: before.writes + since.writes,
-                failures: before.failures + since.failures,
-            },
+            requests: self.previous.requests.plus(self.current.requests),
             writers,
         }
     }

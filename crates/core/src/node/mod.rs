@@ -243,7 +243,6 @@ impl Node {
             Request::Write(write) => self.cx.part_serials(codec::encode(write)),
             request => self.cx.part_serials(request.key()),
         }
-        self.cx.activity.note_request(ticket, &request);
         self.trace.begin(&self.cx, ticket, &request);
         let answer = match request {
             Request::Inspect(None) => Some(Ok(Response::Status(Box::new(self.status())))),
@@ -371,7 +370,6 @@ impl Node {
             None => self.cx.events.pop_front()?,
         };
         if let Event::Answer(ticket, answer) = &event {
-            self.cx.activity.note_answer(*ticket, answer);
             self.trace.end(&mut self.cx, *ticket, answer);
         }
         self.has_stopped = matches!(event, Event::Stop(_));
@@ -440,6 +438,7 @@ impl Node {
             lost,
             lost_count,
             stock: self.replica.take_stock(&mut self.cx, &mut self.ring),
+            knows_all_peers: self.ring.lists_whole_ring(),
             known_peers: self.ring.known_peer_count() as u32,
             counters: Counters { slowed_ms: self.cx.pace.lost().as_millis() as u64, ..self.cx.counters },
         }
@@ -541,7 +540,7 @@ impl Node {
 
     /// For the node's status, which any peer may ask for.
     pub fn set_host_condition(&mut self, condition: HostCondition) {
-        self.cx.activity.host = condition;
+        self.cx.activity.note_host(condition);
     }
 
     /// Sets [`Config::begins_trails`], for a ring that has come to require a release which has them.

@@ -232,6 +232,7 @@ impl Parts {
         if self.ticks.is_multiple_of(TICKS_PER_WIDENING) {
             env.view.table.widen();
             env.view.table.absent.expire(env.cx.now);
+            env.view.unlisted_absent.iter_mut().for_each(|absent| absent.expire(env.cx.now));
         }
         if self.ticks.is_multiple_of(TICKS_PER_CLEANUP) {
             env.view.members.expire(env.cx.now);

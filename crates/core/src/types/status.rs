@@ -31,6 +31,9 @@ pub struct Status {
     pub has_set_aside: bool,
     #[n(10)]
     pub known_peers: u32,
+    /// Whether its table has room for the whole ring. Only the node's own driver sees it.
+    #[cbor(skip)]
+    pub knows_all_peers: bool,
     #[n(11)]
     pub counters: Counters,
     /// Whether a leave has yet to show that no range needs the node. Holding nothing is no proof of that.

@@ -23,6 +23,8 @@ pub struct HostCondition {
     /// What the disk and its cap leave.
     #[n(1)] pub room_bytes: u64,
     #[n(2)] pub problems: Vec<String>,
+    /// Since the driver last told. The ports count them, as they refuse some themselves.
+    #[cbor(skip)] pub new_requests: RequestCounts,
 }
 
 /// Clients' requests that entered at a node.
@@ -32,6 +34,16 @@ pub struct RequestCounts {
     #[n(0)] pub gets: u64,
     #[n(1)] pub writes: u64,
     #[n(2)] pub failures: u64,
+}
+
+impl RequestCounts {
+    pub fn plus(self, more: RequestCounts) -> RequestCounts {
+        RequestCounts {
+            gets: self.gets + more.gets,
+            writes: self.writes + more.writes,
+            failures: self.failures + more.failures,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -106,6 +106,19 @@ fn a_node_whose_line_drops_keeps_its_table() {
 }
 
 #[test]
+fn a_node_with_no_table_reports_a_lost_successor_until_it_is_back() {
+    let mut net = Net::settled(8, 0, 10);
+    net.paths = Box::new(|from, to| flat(from, to).filter(|_| from != 0 && to != 0));
+    net.run(secs(60));
+    let lost =
+        |net: &Net| net.nodes[1..].iter().flat_map(|it| it.overlay.lost(net.now).0).collect::<Vec<_>>();
+    assert!(!lost(&net).is_empty() && lost(&net).iter().all(|it| it.peer.id() == net.peer(0).id()));
+    net.paths = Box::new(flat);
+    net.run(secs(120));
+    assert_eq!(lost(&net), []);
+}
+
+#[test]
 fn an_absent_node_is_forgotten_after_an_hour() {
     let mut net = Net::settled(8, UNCAPPED, 10);
     net.with(0, |overlay, cx| overlay.depart(cx));

@@ -3,6 +3,7 @@
 
 mod queries;
 
+use super::absent::Absent;
 use super::chord::{Chord, UNBROKEN};
 use super::fingers::finger_target;
 use super::members::{DEATH_LIFE, Evidence, Members};
@@ -18,6 +19,7 @@ use crate::wire::ring::{OverlayMessage, State};
 const NEIGHBOUR_PLACES: u128 = 48;
 /// So many nodes have a few from every region.
 const SAMPLE_LEN: usize = 192;
+const UNLISTED_ABSENT_MAX: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct View {
@@ -28,6 +30,8 @@ pub(crate) struct View {
     pub(super) table: Table,
     /// It may list nodes that died while this one was held dead.
     pub(super) table_is_stale_until: Time,
+    /// Neighbours that have gone, and that a capped table did not list. They are kept only to be reported.
+    pub(super) unlisted_absent: Option<Absent>,
     pub(super) weather: Weather,
     pub(super) signals: Signals,
 }
@@ -40,6 +44,7 @@ impl View {
             members: Members::default(),
             table: Table::new(cx.me.id(), cx.config.table_capacity, cx.config.shared_ring.clone()),
             table_is_stale_until: cx.now,
+            unlisted_absent: None,
             weather: Weather::default(),
             signals: Signals::new(),
         }
@@ -183,10 +188,29 @@ impl View {
 
     pub(super) fn declare_dead(&mut self, cx: &mut Context, id: Id, incarnation: u64, evidence: Evidence) {
         self.table.remove(id, cx.now);
+        self.note_unlisted_absence(id, evidence, cx.now);
         if evidence == Evidence::Departed {
             self.table.absent.note_departure(id);
         }
         self.hold_dead(cx, id, incarnation, evidence);
+    }
+
+    fn note_unlisted_absence(&mut self, id: Id, evidence: Evidence, now: Time) {
+        if !self.table.is_capped() || self.is_absent(id) {
+            return;
+        }
+        let successor = self.record(id).filter(|_| self.is_successor(id)).cloned();
+        let absent = self.unlisted_absent.get_or_insert_with(Absent::new);
+        if let Some(peer) = successor.filter(|_| absent.remove(id) || absent.len() < UNLISTED_ABSENT_MAX) {
+            absent.add(peer, now);
+        }
+        if evidence == Evidence::Departed {
+            absent.note_departure(id);
+        }
+    }
+
+    fn is_successor(&self, id: Id) -> bool {
+        self.chord.successors.iter().any(|peer| peer.id() == id)
     }
 
     /// Has no more to do with a node, but leaves it in the table.

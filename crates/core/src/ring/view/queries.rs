@@ -108,6 +108,10 @@ impl View {
         self.table.len()
     }
 
+    pub fn lists_whole_ring(&self) -> bool {
+        !self.table.is_capped()
+    }
+
     pub fn known_peer_count(&self) -> usize {
         self.table.len() + self.unlisted_peers().len()
     }
@@ -189,7 +193,10 @@ impl View {
 
     /// The latest nodes that have gone and are not back, and how many there are. Those that left for good aren't lost.
     pub fn lost(&self, now: Time) -> (Vec<Lost>, u32) {
-        let absent = self.table.absent.within(Span::ALL);
+        let unlisted = self.unlisted_absent.iter().flat_map(|absent| absent.within(Span::ALL));
+        let unlisted =
+            unlisted.filter(|it| !self.is_successor(it.peer.id()) && !self.is_absent(it.peer.id()));
+        let absent = self.table.absent.within(Span::ALL).chain(unlisted);
         let mut lost: Vec<_> =
             absent.filter(|it| !(it.has_departed && it.peer.intake == Intake::Closed)).collect();
         let count = lost.len() as u32;
@@ -197,7 +204,7 @@ impl View {
         let shown = lost.into_iter().take(LOST_SHOWN).map(|absence| Lost {
             peer: absence.peer.clone(),
             seconds_ago: (now - absence.since).as_secs() as u32,
-            has_shut_down: self.shut_down_since(&absence.peer).is_some(),
+            has_shut_down: absence.has_departed && !absence.peer.intake.is_closed(),
         });
         (shown.collect(), count)
     }
