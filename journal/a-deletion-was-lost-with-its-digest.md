@@ -1,18 +1,24 @@
 # A deletion was lost with its digest
 
-An independent test of the operator's tools zeroed 20 pages of a store's newest table. `recover` brought 218 deleted keys back, named none, and exited 0. That store was not kept.
+**Found by** an independent test of the operator's tools, which zeroed 20 pages of a store's newest table. `recover` brought 218 deleted keys back, named none, and exited 0.
 
-A table begins with its slots and digests, and its first records follow. One stretch of damage can take both. An older table then supplies the old digest and the old records, which match, so nothing was suspected.
+**Cause.** A table begins with its slots and digests, and its first records follow, so one stretch of damage can take both. An older table then supplies the old digest and the old records, which match.
+A lost batch does the same. A key was named only where something that was left hinted at a deletion.
 
-Salvage knows which keys the damage may have hit. Where a bucket's digest and some of its records are both among them, it now keeps those IDs with the digest as *blind*. Every live key there is in doubt, whatever the stamps say, as the floor may be lost too.
-Unmatched buckets' rows and `Shortfall` gain an optional field. An agent of 0.4.0 ignores it.
+**A first fix fell short.** It kept the harmed IDs in the row of their bucket's digest, and left out damage with no bounds. Of 1,320 deleted keys, 0.4.0 revived 43 unnamed, and that fix 1, always the same.
+By reading, it needed an old digest with a stamp to hang the doubt on, and a bucket that was split off later has none.
 
-Damage with no bounds, such as a lost batch or manifest, is left out: it would name every key of the disk. The test is `a_key_whose_deletion_was_lost_together_with_its_digest_is_named`.
+**Fix.** The burden is turned round: a damaged copy vouches only for what it can prove.
 
-On real processes, with ten pages zeroed at the head of the table that had 1,320 graves, 0.4.0 named 4 keys and revived 43 unnamed. This change named 78 and revived 1 unnamed, in one run each. Five earlier set-ups revived none.
+- The store says which keys' *last* change it has found. It follows the batches' numbers up to the witness. "Unharmed" said less: that a key was as some batch left it.
+- The core saves all other spans as [blind spots](../docs/internals/recovery.md#blind-spots), in a row of their own, and lists them to the agent. The first fix is gone.
 
-**Still open.** One key came back unnamed in each of four more runs, always the same. It and two live neighbours lay within the damage, just before a value of 300 KB, and the keys on both sides were named.
-They may have a small bucket of their own. That was not traced.
+Naming every key after any damage to a journal would have been simpler, but one flipped byte would then bury the true doubts. Batches are sorted, so only a lost batch does that.
 
-To repeat it, give a ring of three `k0` to `k2639` of 200 bytes, and `k4100` to `k4279` of 300 KB. Stop one node, and delete the even small keys. Write one more key 90 times with 300 KB, and kill the other two.
-Zero the first ten pages of the first table of one's newest run. Start it, the stale node and a newcomer, and recover with `--doubtful set-aside`. `k2444` is served.
+**Cost.** `recover` asks more often. After a lost batch, witness or manifest, or damage to a store of format 1, it names nearly every key of the copy.
+Listings and unmatched digests gain an optional field. An agent of 0.4.0 ignores them, and a store that 0.4.0 salvaged has no blind spots.
+
+**What no rule can name.** If nothing is left of a range on a disk, no record, digest or roster, the disk is that of a node which never held it. It is not listed as a copy, and counts among the missing nodes.
+
+**Tests.** `a_key_whose_deletion_was_lost_with_the_end_of_a_journal_is_named` on real processes, and `a_key_whose_deletion_was_lost_together_with_its_digest_is_named`.
+The disk's model now demands that every deleted key that comes back is named, whatever mix of rows is left. The store's test of random harm checks each key that it vouches for.

@@ -55,8 +55,5 @@ The first and last went on with `set-aside`. No deleted key was served, and a ne
 
 ## What stays unnamed
 
-A deletion that left no trace but on the lost pages looks like one that only a missing node saw:
-
-- The copy lost every floor and digest that would show it to be the newer.
-- A lost batch took the deletion and its digest, and the key's old row is there. Or, with no trails, a lost put evens out the count.
-- The key was written after the copy's last sweep, and the digest is whole. The copy may as well have missed that put.
+This change left three kinds of deletion unnamed: one whose floors and digests were all lost, one that a lost batch took together with its digest, and one of a key that was put after the last sweep.
+[They are named now](a-deletion-was-lost-with-its-digest.md).

@@ -9,7 +9,9 @@ The same test packed a damaged store as `store.damaged.tar.gz`, and the node del
 
 **Fix.** A node deletes only `store.damaged` itself. Numbered ones stay until a person deletes them, and other names are not its business.
 
-**Weighed, and left out.** Salvaging the earlier stores too, oldest first. With fewer than three copies they are kept for good, so a second damage years later would bring back every key that was deleted in between. docs/internals/storage.md says how to go back to one by hand.
+**The earlier stores are read too.** That was first left out, as a second damage years later would have revived every key that was deleted in between. A later review pointed out that such keys can now be named.
+An earlier store supplies a row only where the last may have lost all of that key's own, or was cut before its rescue ended. Those keys lie in [blind spots](a-deletion-was-lost-with-its-digest.md), so a recovery names them.
+It costs one more reading of the last store, and room for the largest. The tests are `a_second_salvage_*`.
 
 **Cost.** Two damages within one repair leave a folder for a person to delete.
 

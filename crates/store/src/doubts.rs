@@ -15,7 +15,7 @@ use crate::manifest::Manifest;
 
 /// With more stretches than this, all is in doubt.
 const STRETCHES_MAX: usize = 1 << 17;
-const ALL: Range<Key> = Key::MIN..Key::new(Key::OWN_KIND, 0);
+pub const ALL: Range<Key> = Key::MIN..Key::new(Key::OWN_KIND, 0);
 
 /// What is known of a file before it is read.
 #[derive(Clone, Default)]
@@ -26,6 +26,7 @@ pub struct Expected {
     pub sound_len: u64,
     /// For a listed table, the keys that it may have.
     pub keys: Option<Range<Key>>,
+    pub is_listed: bool,
 }
 
 /// The manifest's files, from old rows to new.
@@ -35,11 +36,18 @@ pub fn listed_files(folder: &dyn Folder, manifest: &Manifest) -> Vec<(Name, Expe
         let mut first = *floor;
         for table in tables {
             let keys = Some(std::mem::replace(&mut first, table.last.next())..table.last.next());
-            files.push((table.name, Expected { floor: *floor, sound_len: table.rows_len.into(), keys }));
+            files.push((
+                table.name,
+                Expected { floor: *floor, sound_len: table.rows_len.into(), keys, is_listed: true },
+            ));
         }
     }
     let lens = unbroken_lens(folder, manifest);
-    let journal = |name| Expected { sound_len: lens.get(name).copied().unwrap_or(0), ..Expected::default() };
+    let journal = |name| Expected {
+        sound_len: lens.get(name).copied().unwrap_or(0),
+        is_listed: true,
+        ..Expected::default()
+    };
     files.extend(manifest.journals.iter().map(|name| (*name, journal(name))));
     files
 }
@@ -79,7 +87,7 @@ impl Doubts {
         self.0.take_if(|doubts| doubts.len() > STRETCHES_MAX);
     }
 
-    pub fn unharmed(&self) -> Vec<Range<Key>> {
+    pub fn spared(&self) -> Vec<Range<Key>> {
         self.0.iter().flat_map(|doubts| doubts.gaps(&ALL)).collect()
     }
 }

@@ -16,9 +16,15 @@ use crate::policy::Limits;
 use crate::row::{HEADER_LEN, Header, Row};
 
 pub const PAGE: usize = 4096;
-const PADDING: Key = Key::new(Key::OWN_KIND, 0);
+pub const PADDING: Key = Key::new(Key::OWN_KIND, 0);
 /// A reader waits for no more insertions than this.
 const INSERTIONS_A_TURN: usize = 64;
+
+/// The number and length of the batch that a header begins, if it begins one.
+pub fn as_head(header: Header) -> Option<(u64, u64)> {
+    let id = header.key.id();
+    (header.key.kind() == Key::OWN_KIND && header.is_removal()).then_some(((id >> 64) as u64, id as u64))
+}
 
 /// Where a row is in its journal.
 #[derive(Clone, Copy)]
@@ -126,9 +132,7 @@ impl Journal {
         }
         let mut bytes = [0; HEADER_LEN];
         self.file.read(offset, &mut bytes, Patience::Full)?;
-        let head = Header::decode(&bytes, self.file.name.salt, offset);
-        let head = head.filter(|head| head.key.kind() == Key::OWN_KIND && head.is_removal());
-        Ok(head.map(|head| ((head.key.id() >> 64) as u64, head.key.id() as u64)))
+        Ok(Header::decode(&bytes, self.file.name.salt, offset).and_then(as_head))
     }
 
     /// The batch at `offset`, if every byte of it is right.

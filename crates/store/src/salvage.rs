@@ -7,9 +7,11 @@ use crate::doubts::{Doubts, Expected, listed_files};
 use crate::files::{File, Folder, Name, Patience, reading};
 use crate::journal::PAGE;
 use crate::key::Key;
+use crate::losses::Line;
 use crate::manifest::{self, Manifest};
 use crate::row::{HEADER_LEN, Header, Row};
 use crate::voids::Void;
+use crate::witness::Witness;
 use crate::{Error, Result};
 
 const READ_LEN: usize = 256 * PAGE;
@@ -17,14 +19,23 @@ const READ_LEN: usize = 256 * PAGE;
 pub struct Salvaged {
     /// Each of a page or of a whole file. They may work another time.
     pub failed_reads: u64,
-    unharmed: Vec<Range<Key>>,
+    /// Those that came out as they were after one batch, the same for all. The absent ones were absent.
+    pub unharmed: Keys,
+    /// Those whose last change is known to have been found. Any other may have been put or removed since.
+    pub current: Keys,
 }
 
-impl Salvaged {
-    /// The IDs of a kind that came out as they were after one batch, the same for all. The absent ones were absent.
-    pub fn unharmed(&self, kind: u8) -> impl Iterator<Item = RangeInclusive<u128>> {
+#[derive(Default)]
+pub struct Keys(Vec<Range<Key>>);
+
+impl Keys {
+    pub fn contains(&self, key: Key) -> bool {
+        self.0.get(self.0.partition_point(|keys| keys.end <= key)).is_some_and(|keys| keys.start <= key)
+    }
+
+    pub fn of_kind(&self, kind: u8) -> impl Iterator<Item = RangeInclusive<u128>> {
         let (first, end) = (Key::new(kind, 0), Key::new(kind + 1, 0));
-        let of_kind = self.unharmed.iter().map(move |keys| keys.start.max(first)..keys.end.min(end));
+        let of_kind = self.0.iter().map(move |keys| keys.start.max(first)..keys.end.min(end));
         of_kind.filter(|keys| !keys.is_empty()).map(|keys| keys.start.id()..=keys.end.id().wrapping_sub(1))
     }
 }
@@ -35,23 +46,27 @@ pub fn salvage(
     folder: &dyn Folder,
     mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<()>,
 ) -> Result<Salvaged> {
-    let mut salvage = Salvage { folder, failed_reads: 0, doubts: Doubts(None) };
+    let mut salvage = Salvage { folder, failed_reads: 0, doubts: Doubts(None), losses: Doubts(None) };
     let names = salvage.unless_lost(folder.list().map_err(reading("the damaged store")))?.unwrap_or_default();
     let voids: Vec<_> = names.iter().filter_map(|name| Void::parse(name)).collect();
     let floor_at = |age| voids.iter().filter(|void| age < void.age).map(|void| void.below).max();
     let files = names.iter().filter_map(|name| Name::parse(name));
     let mut floors: BTreeMap<_, _> =
         files.map(|name| (name, floor_at(name.age).unwrap_or(Key::MIN))).collect();
-    let listed = salvage.manifest()?.and_then(|manifest| take_listed(&mut floors, folder, &manifest));
-    salvage.doubts = Doubts(listed.is_some().then(Default::default));
+    let manifest = salvage.manifest()?;
+    let mut line = Line::after(manifest.as_ref().map_or(0, |it| it.facts.flushed));
+    let listed = manifest.and_then(|manifest| take_listed(&mut floors, folder, &manifest));
+    [salvage.doubts, salvage.losses] = [(); 2].map(|()| Doubts(listed.is_some().then(Default::default)));
     let unlisted = floors.into_iter().map(|(name, floor)| (name, Expected { floor, ..Expected::default() }));
     let mut files = Vec::from_iter(listed.into_iter().flatten().chain(unlisted));
     // Only the manifest knows the order of two runs of one age.
     files.sort_by_key(|(name, _)| (name.age, name.role));
     for (name, expected) in files {
-        salvage.file(name, expected, &mut visit)?;
+        salvage.file(name, expected, &mut line, &mut visit)?;
     }
-    Ok(Salvaged { failed_reads: salvage.failed_reads, unharmed: salvage.doubts.unharmed() })
+    salvage.losses.0.take_if(|_| Witness::check(folder, line.last_batch, false).is_err());
+    let [unharmed, current] = [salvage.doubts, salvage.losses].map(|it| Keys(it.spared()));
+    Ok(Salvaged { failed_reads: salvage.failed_reads, unharmed, current })
 }
 
 /// Leaves in `floors` only the files that came after the manifest. `None` if it may be of another time than the files.
@@ -76,6 +91,8 @@ struct Salvage<'a> {
     folder: &'a dyn Folder,
     failed_reads: u64,
     doubts: Doubts,
+    /// The keys whose last row may be lost.
+    losses: Doubts,
 }
 
 impl Salvage<'_> {
@@ -103,29 +120,40 @@ impl Salvage<'_> {
     fn file(
         &mut self,
         name: Name,
-        Expected { floor, sound_len, keys }: Expected,
+        Expected { floor, sound_len, keys, is_listed }: Expected,
+        line: &mut Line,
         visit: &mut impl FnMut(Key, Option<&[u8]>) -> Result<()>,
     ) -> Result<()> {
         // The keys that a table may still have, and where the last row ended.
         let (is_table, mut ahead, mut end) = (keys.is_some(), keys.unwrap_or_default(), 0);
-        self.rows(name, |doubts, offset, header, row| {
+        self.rows(name, |Salvage { doubts, losses, .. }, offset, header, row| {
             let key = header.key;
             // Among noise a header can turn up by chance, so one with a bad value counts only where one was due.
-            if key.kind() == Key::OWN_KIND || (row.is_none() && offset != end) {
+            if row.is_none() && offset != end {
+                return Ok(());
+            } else if is_listed && !is_table {
+                line.note(losses, offset, header);
+            }
+            if key.kind() == Key::OWN_KIND {
                 return Ok(());
             }
             if is_table && offset != end {
                 doubts.raise(ahead.start..key);
+                losses.raise(ahead.start..key);
             }
             (ahead.start, end) = (ahead.start.max(key.next()), offset + header.row_len() as u64);
             if key < floor {
                 return Ok(());
             }
             doubts.note_row(key, row.is_some() && offset < sound_len);
+            losses.note_row(key, row.is_some() && is_listed);
             row.map_or(Ok(()), |row| visit(key, row.value()))
         })?;
         if is_table && end != sound_len {
-            self.doubts.raise(ahead);
+            self.doubts.raise(ahead.clone());
+            self.losses.raise(ahead);
+        } else if is_listed && !is_table {
+            line.end_journal(&mut self.losses);
         }
         Ok(())
     }
@@ -134,7 +162,7 @@ impl Salvage<'_> {
     fn rows(
         &mut self,
         name: Name,
-        mut visit: impl FnMut(&mut Doubts, u64, Header, Option<Row>) -> Result<()>,
+        mut visit: impl FnMut(&mut Self, u64, Header, Option<Row>) -> Result<()>,
     ) -> Result<()> {
         let Some((file, size)) = self.open(&name.to_string())? else { return Ok(()) };
         // `bytes` are from `start`, and `offset` is where a row may begin.
@@ -149,7 +177,7 @@ impl Salvage<'_> {
                 self.read_what_is_left(&*file, end, READ_LEN.min((size - end) as usize), &mut bytes)?;
             } else {
                 let row = header.and_then(|header| header.row(rest));
-                header.map_or(Ok(()), |header| visit(&mut self.doubts, offset, header, row))?;
+                header.map_or(Ok(()), |header| visit(self, offset, header, row))?;
                 offset += row.map_or(1, |row| row.header.row_len() as u64);
             }
         }

@@ -72,6 +72,7 @@ pub struct Writer {
 
 impl Writer {
     /// Writes or (`None`) removes all the rows or none, and syncs them. Readers see no row before it is synced.
+    /// If they are sorted, a salvage can tell which keys damage may have hit.
     pub fn commit<'a>(&mut self, rows: impl IntoIterator<Item = (Key, Option<&'a [u8]>)>) -> Result<()> {
         self.tail.lock().append(&mut self.buffer, rows.into_iter())?;
         self.witness.note(self.buffer.number)?;

@@ -197,6 +197,28 @@ fn keys_that_a_damaged_disk_may_have_seen_deleted_are_named_and_can_be_set_aside
 }
 
 #[test]
+fn a_key_whose_deletion_was_lost_with_the_end_of_a_journal_is_named() {
+    let place = Place::founded(1);
+    let (mut ring, at) = (place.ring(1), place.at(0));
+    place.ok(&format!("put withdrawn value {at}"));
+    let files = std::fs::read_dir(place.path("node0/store")).unwrap().map(|it| it.unwrap().path());
+    let journal = files.filter(|it| it.extension().is_some_and(|it| it == "jnl")).max().unwrap();
+    let before = std::fs::read(&journal).unwrap();
+    place.ok(&format!("delete withdrawn {at}"));
+    ring.clear();
+    std::fs::write(&journal, before).unwrap();
+    // What the salvage could not vouch for must outlast a restart.
+    for _ in 0..2 {
+        ring.clear();
+        ring.push(place.node(0));
+        place.until("its range is lost", || check(&place).is_some_and(|check| !check.no_quorum.is_empty()));
+    }
+    let asked = place.run(&format!("recover --data node0 --yes {at}"));
+    let said = String::from_utf8_lossy(&asked.stdout);
+    assert!(asked.status.code() == Some(4) && said.contains("in doubt: \"withdrawn\""), "{said}");
+}
+
+#[test]
 fn after_a_power_cut_the_ranges_with_an_intact_majority_are_explained_and_recovered_apart_from_the_rest() {
     let place = Place::founded(3);
     let ring = place.ring(4);

@@ -62,7 +62,7 @@ pub struct Row {
     pub id: Id,
 }
 
-/// The IDs whose rows a salvage has found as they were after one batch, the same for all. The absent ones were absent.
+/// The IDs of each table that a salvage vouches for, present or absent.
 #[derive(Default, Encode, Decode)]
 #[rustfmt::skip]
 pub(crate) struct Unharmed {
@@ -70,6 +70,7 @@ pub(crate) struct Unharmed {
     #[n(1)] pub slots: Vec<Span>,
     #[n(2)] pub buckets: Vec<Span>,
     #[n(3)] pub records: Vec<Span>,
+    #[cbor(n(4), default)] pub tombstones: Vec<Span>,
 }
 
 impl Row {
@@ -78,10 +79,18 @@ impl Row {
         ids: impl Fn(Table) -> I,
     ) -> (Row, Bytes) {
         let span = |ids: RangeInclusive<u128>| Span::new(Id(*ids.start()), Id(*ids.end()));
-        let [meta, slots, buckets, records] = [Table::Meta, Table::Slots, Table::Buckets, Table::Records]
-            .map(|table| ids(table).into_iter().map(span).collect());
-        let value = codec::encode(&Unharmed { meta, slots, buckets, records });
+        let [meta, slots, buckets, records, tombstones] =
+            [Table::Meta, Table::Slots, Table::Buckets, Table::Records, Table::Tombstones]
+                .map(|table| ids(table).into_iter().map(span).collect());
+        let value = codec::encode(&Unharmed { meta, slots, buckets, records, tombstones });
         (Row { table: Table::Unharmed, id: Id::MIN }, value.into())
+    }
+
+    /// The row in which it says which IDs' last change it has found. Without it, that is all of them.
+    pub fn of_current<I: IntoIterator<Item = RangeInclusive<u128>>>(
+        ids: impl Fn(Table) -> I,
+    ) -> (Row, Bytes) {
+        (Row { table: Table::Unharmed, id: Id::MAX }, Row::of_unharmed(ids).1)
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 
 use crate::rules::Slot;
+use crate::rules::recovery::doubts::Blindness;
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::rules::recovery::{Motion, Trace};
 use crate::types::{Boot, Id, Peer, Record, Span, Stamp, Summary};
@@ -54,12 +55,14 @@ pub struct Hold {
 pub enum Done {
     #[n(0)] Present(#[n(0)] Presence),
     #[n(1)] Held(#[n(0)] Presence),
-    /// Only a short span has its keys listed, the stamps that they are as new as, and all of its unmatched digests.
+    /// Only a short span has its keys listed, the stamps that they are as new as, and all of its unmatched digests
+    /// and blind spots.
     #[n(2)] Listed(
         #[n(0)] Summary,
         #[n(1)] Option<BTreeMap<Id, Trace>>,
         #[cbor(n(2), default)] Vec<(Span, Stamp)>,
         #[cbor(n(3), default)] Vec<Shortfall>,
+        #[cbor(n(4), default, skip_if = "Vec::is_empty")] Vec<(Span, Blindness)>,
     ),
     #[n(3)] Lent(#[n(0)] Vec<Record>),
     #[n(4)] Drafted,

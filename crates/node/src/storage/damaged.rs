@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ringkeep_core::{Row, Table};
-use ringkeep_store::{DiskFolder, Error, Key};
+use ringkeep_store::{DiskFolder, Error, Key, Keys, Salvaged};
 
 use super::Result;
 use super::filling::Filling;
@@ -46,7 +46,52 @@ pub fn set_aside(data: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Copies the last damaged store's records, and returns whether it read everything. Fails if the disk seems to be
+/// Where a salvaged row goes in the new store, if anywhere.
+fn place_of(key: Key, value: Option<&[u8]>) -> Option<Key> {
+    match Table::SALVAGED.into_iter().find(|(from, _)| *from as u8 == key.kind())? {
+        // A tombstone that was swept still tells when its key was absent.
+        (Table::Tombstones, _) if value.is_none() => None,
+        (_, to) => Some(Key::new(to as u8, key.id())),
+    }
+}
+
+fn keep(new: &mut Filling, key: Key, value: Option<&[u8]>) -> Result<()> {
+    place_of(key, value).map_or(Ok(()), |key| new.add(key, value))
+}
+
+/// The damaged stores before the last, the oldest first.
+pub(super) fn earlier_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut stores = damaged_stores(data)?;
+    stores.retain(|store| !store.ends_with(DAMAGED) && store.is_dir());
+    stores.sort_by_key(|store| store.extension().and_then(|it| it.to_str()?.parse::<u32>().ok()));
+    Ok(stores)
+}
+
+/// Copies the rows of earlier damaged stores wherever the last may have lost all of its own. A recovery names those
+/// keys, as they may have been deleted since. Returns whether the last ever had all that was rescued into it.
+fn salvage_earlier(stores: &[PathBuf], last: &DiskFolder, new: &mut Filling) -> Result<bool> {
+    let mut has_digests = false;
+    let Salvaged { unharmed, current, .. } = ringkeep_store::salvage(last, |key, _| {
+        has_digests |= key.kind() == Table::Buckets as u8;
+        Ok(())
+    })?;
+    // A rescue ends with that row, and the first start makes the digests.
+    let was_whole = has_digests && unharmed.contains(key_of(Row::of_unharmed(|_| []).0));
+    let mut keep_if_lost = |key, value: Option<&[u8]>| {
+        let is_known = current.contains(key) || was_whole && unharmed.contains(key);
+        if is_known { Ok(()) } else { keep(new, key, value) }
+    };
+    for store in stores {
+        if format1::is_at(store)? {
+            OldStore::salvage(store, &mut keep_if_lost)?;
+        } else {
+            ringkeep_store::salvage(&DiskFolder::lock(store)?, &mut keep_if_lost)?;
+        }
+    }
+    Ok(was_whole)
+}
+
+/// Copies the damaged stores' records, and returns whether it read all of the last. Fails if the disk seems to be
 /// in an outage, so that it is tried again.
 pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     let damaged = data.join(DAMAGED);
@@ -55,21 +100,19 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     }
     // A note that an earlier salvage left says nothing of this one.
     remove_if_present(&damaged.join(READ_WHOLE))?;
+    let no_keys = Keys::default();
     if format1::is_at(&damaged)? {
         // Its engine passes over what it can't read, and doesn't say.
-        return OldStore::salvage(&damaged, new).map(|()| false);
+        OldStore::salvage(&damaged, &mut |key, value| keep(new, key, value))?;
+        return report(new, &no_keys, &no_keys).map(|()| false);
     }
-    let (folder, mut rows, mut has_set_aside) = (DiskFolder::lock(&damaged)?, 0, false);
-    let turn = Row::of_set_aside_turn();
+    let (folder, earlier) = (DiskFolder::lock(&damaged)?, earlier_stores(data)?);
+    let was_whole = earlier.is_empty() || salvage_earlier(&earlier, &folder, new)?;
+    let (mut rows, mut has_set_aside) = (0, false);
     let salvaged = ringkeep_store::salvage(&folder, |key, value| {
         rows += 1;
-        has_set_aside |= key.kind() == Table::SetAside as u8 || key == Key::new(turn.table as u8, turn.id.0);
-        match Table::SALVAGED.into_iter().find(|(from, _)| *from as u8 == key.kind()) {
-            // A tombstone that was swept still tells when its key was absent.
-            Some((Table::Tombstones, _)) if value.is_none() => Ok(()),
-            Some((_, to)) => new.add(Key::new(to as u8, key.id()), value),
-            None => Ok(()),
-        }
+        has_set_aside |= key.kind() == Table::SetAside as u8 || key == key_of(Row::of_set_aside_turn());
+        keep(new, key, value)
     })?;
     let failed_reads = salvaged.failed_reads;
     if failed_reads > 0 && rows == 0 {
@@ -79,15 +122,28 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     {
         return Err(Error::Failed("more of the damaged store can be read than a moment ago".into()));
     }
-    let (row, value) = Row::of_unharmed(|table| salvaged.unharmed(table as u8));
-    new.add(Key::new(row.table as u8, row.id.0), Some(&value))?;
-    let lacks_set_aside = has_set_aside && salvaged.unharmed(Table::SetAside as u8).ne([0..=u128::MAX]);
+    let knows_earlier_losses = earlier.is_empty() || salvaged.current.contains(key_of(Row::of_blind_spots()));
+    let unharmed = if was_whole { &salvaged.unharmed } else { &no_keys };
+    report(new, unharmed, if was_whole && knows_earlier_losses { &salvaged.current } else { &no_keys })?;
+    let lacks_set_aside =
+        has_set_aside && salvaged.unharmed.of_kind(Table::SetAside as u8).ne([0..=u128::MAX]);
     if lacks_set_aside {
         tracing::warn!(
             "the damage may have hit set-aside records, which have no replicas; tell the ring's operator"
         );
     }
     Ok(failed_reads == 0 && !lacks_set_aside)
+}
+
+fn key_of(row: Row) -> Key {
+    Key::new(row.table as u8, row.id.0)
+}
+
+/// Tells the new store's first start what the salvage vouches for.
+fn report(new: &mut Filling, unharmed: &Keys, current: &Keys) -> Result<()> {
+    let rows =
+        [Row::of_unharmed(|it| unharmed.of_kind(it as u8)), Row::of_current(|it| current.of_kind(it as u8))];
+    rows.into_iter().try_for_each(|(row, value)| new.add(key_of(row), Some(&value)))
 }
 
 pub(super) fn note_read_whole(data: &Path) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! Fills a new store with the rows of another.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -23,7 +24,7 @@ pub fn room_to_fill(rows_len: u64) -> u64 {
 
 pub struct Filling {
     store: Store,
-    batch: Vec<(Key, Option<Box<[u8]>>)>,
+    batch: BTreeMap<Key, Option<Box<[u8]>>>,
     batch_bytes: usize,
 }
 
@@ -34,12 +35,12 @@ impl Filling {
         let folder = DiskFolder::lock(path)?;
         ringkeep_store::create(&folder)?;
         let store = ringkeep_store::open(Box::new(folder), None, limits(rows_len))?;
-        Ok(Filling { store, batch: Vec::new(), batch_bytes: 0 })
+        Ok(Filling { store, batch: BTreeMap::new(), batch_bytes: 0 })
     }
 
     pub fn add(&mut self, key: Key, value: Option<&[u8]>) -> Result<()> {
         self.batch_bytes += size_of::<Key>() + value.map_or(0, <[u8]>::len);
-        self.batch.push((key, value.map(Box::from)));
+        self.batch.insert(key, value.map(Box::from));
         if self.batch_bytes >= BATCH_BYTES { self.commit() } else { Ok(()) }
     }
 

@@ -58,12 +58,12 @@ impl OldStore {
         Ok(())
     }
 
-    /// Copies the rows that salvage keeps, as far as they can still be read.
-    pub fn salvage(path: &Path, to: &mut Filling) -> Result<()> {
+    /// Visits the rows that salvage keeps, as far as they can still be read.
+    pub fn salvage(path: &Path, visit: &mut impl FnMut(Key, Option<&[u8]>) -> Result<()>) -> Result<()> {
         let Some(old) = OldStore::open(path).ok().or_else(|| OldStore::open_without_journals(path)) else {
             return Ok(());
         };
-        Table::SALVAGED.into_iter().try_for_each(|(from, into)| old.salvage_kind(from as u8, into as u8, to))
+        Table::SALVAGED.into_iter().try_for_each(|(table, _)| old.salvage_kind(table as u8, visit))
     }
 
     fn open_without_journals(path: &Path) -> Option<OldStore> {
@@ -75,7 +75,7 @@ impl OldStore {
         OldStore::open(path).ok()
     }
 
-    fn salvage_kind(&self, kind: u8, new_kind: u8, to: &mut Filling) -> Result<()> {
+    fn salvage_kind(&self, kind: u8, visit: &mut impl FnMut(Key, Option<&[u8]>) -> Result<()>) -> Result<()> {
         let bytes = |id: u128| [&[kind][..], &id.to_be_bytes()].concat();
         let (mut next, mut jump) = (Some(0), JUMP_MIN);
         'stretches: while let Some(mut reached) = next {
@@ -86,7 +86,7 @@ impl OldStore {
                     (next, jump) = (reached.checked_add(jump), jump.saturating_mul(2));
                     continue 'stretches;
                 };
-                to.add(Key::new(new_kind, key.id()), Some(&value))?;
+                visit(key, Some(&value))?;
                 (reached, jump) = (key.id(), JUMP_MIN);
             }
             break;

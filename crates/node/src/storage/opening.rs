@@ -116,7 +116,9 @@ pub fn exists(data: &Path) -> io::Result<bool> {
 fn create(data: &Path) -> Result<()> {
     [data.join(DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
     let purpose = "rescue the records of its damaged store";
-    if let Some(lack) = lack_of_room(Space::of_disk(data)?, blocks_used(&data.join(DAMAGED)), purpose) {
+    let sources = damaged::earlier_stores(data)?.into_iter().filter(|_| data.join(DAMAGED).is_dir());
+    let len = sources.map(|it| blocks_used(&it)).fold(blocks_used(&data.join(DAMAGED)), u64::max);
+    if let Some(lack) = lack_of_room(Space::of_disk(data)?, len, purpose) {
         return Err(Error::Failed(lack));
     }
     if fill(data, (DAMAGED, STORE), |new| damaged::salvage(data, new))? {

@@ -372,8 +372,7 @@ fn a_damaged_store_stays_if_the_damage_may_have_hit_set_aside_records() {
 }
 
 #[test]
-#[should_panic(expected = "the first store's records are left out")]
-fn known_issue_a_second_salvage_reads_only_the_last_damaged_store() {
+fn a_second_salvage_reads_the_first_damaged_store_too() {
     let folder = tempdir().unwrap();
     let data = folder.path();
     damage(data);
@@ -383,4 +382,21 @@ fn known_issue_a_second_salvage_reads_only_the_last_damaged_store() {
         fs::write(file.unwrap().path(), "").unwrap();
     }
     assert_eq!(read_all(data)[4].len(), 2000, "the first store's records are left out");
+}
+
+#[test]
+fn a_second_salvage_takes_no_row_from_the_first_that_is_known_to_have_been_removed() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    let mut store = open(data, None, false).unwrap();
+    commit(&mut store.writer, &rows(Table::Buckets, 0..1)).unwrap();
+    commit(&mut store.writer, rows(Table::Records, 0..1500).keys().map(|row| (row, &None))).unwrap();
+    store.keeper.flush().unwrap();
+    while store.keeper.merge_if_due(true).unwrap() {}
+    commit(&mut store.writer, &rows(Table::Records, 3000..3001)).unwrap();
+    drop(store);
+    fs::write(file_ending(data, "jnl"), "").unwrap();
+    set_aside(data).unwrap();
+    assert!(read_all(data)[4] == rows(Table::Records, 1500..2000));
 }

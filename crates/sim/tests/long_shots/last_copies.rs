@@ -516,10 +516,11 @@ fn a_key_whose_deletion_was_lost_together_with_its_digest_is_named() -> Checked 
     assert!(ring.delete(0, &keys[0])?.is_ok());
     (1..3).for_each(|m| ring.world.destroy(m));
     ring.world.crash(3);
-    rows.extend([Row::of_unharmed(|table| match table {
+    let spared = |table| match table {
         Table::Records => vec![0..=id.0 - 1, id.0 + 1..=u128::MAX],
         _ => Vec::new(),
-    })]);
+    };
+    rows.extend([Row::of_unharmed(spared), Row::of_current(spared)]);
     ring.world.replace_disk(3, rows);
     ring.world.start(3);
     ring.world.offer_seed(3, 0);

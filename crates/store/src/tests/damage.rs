@@ -137,10 +137,6 @@ fn salvaged_with_report(disk: &Disk) -> (Rows, Salvaged) {
     (changed(Rows::new(), &changes), report)
 }
 
-fn is_unharmed(report: &Salvaged, key: Key) -> bool {
-    report.unharmed(key.kind()).any(|ids| ids.contains(&key.id()))
-}
-
 fn harm_at_random(disk: &Disk, random: &mut Rng) {
     let name = random.choice(Vec::from_iter(files_with_bytes(disk))).unwrap();
     if random.u8(..6) == 0 {
@@ -160,7 +156,7 @@ fn harm_at_random(disk: &Disk, random: &mut Rng) {
 
 #[test]
 fn the_keys_that_salvage_calls_unharmed_are_all_as_one_batch_left_them() {
-    let (mut vouched, mut wrong) = (0, 0);
+    let (mut vouched, mut current, mut wrong) = (0, 0, 0);
     for seed in 0..3 {
         let (mut random, disk, mut states) = (Rng::with_seed(seed), new_disk(), vec![Rows::new()]);
         disk.state().is_cramped = seed % 3 == 0;
@@ -189,16 +185,43 @@ fn the_keys_that_salvage_calls_unharmed_are_all_as_one_batch_left_them() {
                 }
                 (0..harms).for_each(|_| harm_at_random(&damaged, &mut random));
                 let (found, report) = salvaged_with_report(&damaged);
-                let keys = Vec::from_iter((0..150).map(key).filter(|key| is_unharmed(&report, *key)));
+                let keys = Vec::from_iter((0..150).map(key).filter(|key| report.unharmed.contains(*key)));
                 let agrees = |state: &Rows| keys.iter().all(|key| state.get(key) == found.get(key));
                 assert!(states.iter().rev().any(agrees), "seed {seed}, batch {batch}");
                 if found != states[batch + 1] {
+                    for key in (0..150).map(key).filter(|key| report.current.contains(*key)) {
+                        assert!(found.get(&key) == states[batch + 1].get(&key), "seed {seed}, batch {batch}");
+                        current += 1;
+                    }
                     (vouched, wrong) = (vouched + keys.len(), wrong + 1);
                 }
             }
         }
     }
     assert!(wrong > 150 && vouched > wrong * 100, "{vouched} keys of {wrong} stores that lost rows");
+    assert!(current > wrong * 50, "{current} keys of {wrong} stores that lost rows");
+}
+
+#[test]
+fn damage_within_a_batch_costs_the_keys_between_its_neighbours_and_a_lost_batch_costs_all() {
+    let disk = new_disk();
+    let mut store = open(Box::new(disk.clone()), None, Limits::default()).unwrap();
+    for kind in 0..3 {
+        // Rows are 1,024 bytes long, so a batch takes a page.
+        commit(&mut store, &(1..4).map(|n| (Key::new(kind, 10 * n), Some(vec![1; 995]))).collect()).unwrap();
+    }
+    let name = disk.list().unwrap().into_iter().find(|name| name.ends_with(".jnl")).unwrap();
+    let current = |zeroed: std::ops::Range<usize>| {
+        let disk = disk.after_kill();
+        disk.state().file(&name).cached[2 * PAGE..][zeroed].fill(0);
+        Vec::from_iter(salvaged_with_report(&disk).1.current.of_kind(1))
+    };
+    assert_eq!(current(0..8), [10..=u128::MAX], "its head");
+    assert_eq!(current(1500..1501), [0..=19, 21..=u128::MAX], "a value");
+    assert_eq!(current(1060..1500), [0..=10, 30..=u128::MAX], "a row");
+    assert_eq!(current(3101..PAGE), [0..=30], "its padding");
+    assert_eq!(current(0..PAGE), [], "all of it");
+    assert_eq!(current(PAGE..2 * PAGE), [], "the last batch");
 }
 
 #[test]
@@ -212,8 +235,8 @@ fn damage_to_a_table_puts_only_the_keys_between_its_neighbours_in_doubt() {
     disk.state().file(&name).cached[5000] ^= 1;
     disk.state().file(&name).unreadable_page = Some(10);
     let report = salvaged_with_report(&disk).1;
-    assert_eq!(Vec::from_iter(report.unharmed(1)), [0..=39, 41..=390, 440..=u128::MAX]);
-    assert_eq!(Vec::from_iter(report.unharmed(2)), [0..=u128::MAX]);
+    assert_eq!(Vec::from_iter(report.unharmed.of_kind(1)), [0..=39, 41..=390, 440..=u128::MAX]);
+    assert_eq!(Vec::from_iter(report.unharmed.of_kind(2)), [0..=u128::MAX]);
 }
 
 #[test]

@@ -340,7 +340,7 @@ impl Buckets {
     }
 
     pub fn write_changes(&mut self, rows: &mut Rows) {
-        self.as_of.spent.drain(..).for_each(|first| rows.remove(Table::UnmatchedBuckets, first));
+        self.as_of.write_changes(rows);
         for _ in 0..RESTAMPED_MAX {
             let Some(&id) = self.as_of.unsaved.first().map(|span| span.start()) else { break };
             self.touch(id);

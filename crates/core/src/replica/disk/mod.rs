@@ -111,6 +111,8 @@ pub(crate) enum Meta {
     Pledges = 25,
     /// The spans that have cached rows, and until when.
     CacheExpiries = 32,
+    /// Where damage may have hidden a deletion.
+    BlindSpots = 41,
 }
 
 impl Meta {

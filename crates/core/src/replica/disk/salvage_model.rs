@@ -1,6 +1,8 @@
 //! Explores every short history of one member's disk, every mix of its rows' versions that salvage could find, and a
 //! recovery from that beside a full member that stopped at any moment.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use rangemap::RangeInclusiveSet;
 
@@ -133,23 +135,31 @@ impl History {
         }
     }
 
-    /// The row that says which of the rows at those places are as some batch left them.
-    fn unharmed(&self, places: &[usize], batch: usize) -> (Row, Bytes) {
-        Row::of_unharmed(|table| {
-            let is_harmed = |(row, at): &(&Row, &usize)| {
-                Table::SALVAGED.contains(&(table, row.table))
-                    && **at + 1 != *self.batches[batch].get(row).unwrap_or(&1)
-            };
-            let harmed = self.rows.keys().zip(places).filter(is_harmed).map(|(row, _)| row.id.0..=row.id.0);
-            Vec::from_iter(RangeInclusiveSet::from_iter(harmed).gaps(&(0..=u128::MAX)))
-        })
+    /// Which of a table's rows at those places are as some batch left them.
+    fn unharmed(&self, places: &[usize], batch: usize, table: Table) -> Vec<RangeInclusive<u128>> {
+        let is_harmed = |(row, at): &(&Row, &usize)| {
+            Table::SALVAGED.contains(&(table, row.table))
+                && **at + 1 != *self.batches[batch].get(row).unwrap_or(&1)
+        };
+        let harmed = self.rows.keys().zip(places).filter(is_harmed).map(|(row, _)| row.id.0..=row.id.0);
+        Vec::from_iter(RangeInclusiveSet::from_iter(harmed).gaps(&(0..=u128::MAX)))
     }
 
     /// Recovers from each row's version at that place. Salvage may know which are as some `batch` left them.
     fn check(&self, config: &Config, places: &[usize], batch: Option<usize>) -> Result<(), &'static str> {
         let versions = || self.rows.iter().zip(places);
         let found = versions().filter_map(|((row, all), at)| Some((*row, all[*at].clone()?)));
-        let found = found.chain(batch.map(|batch| self.unharmed(places, batch)));
+        let found =
+            found.chain(batch.map(|batch| Row::of_unharmed(|table| self.unharmed(places, batch, table))));
+        let current = |table| {
+            let is_found = self.rows.keys().any(|row| Table::SALVAGED.contains(&(table, row.table)));
+            if is_found || table != Table::Slots {
+                self.unharmed(places, self.batches.len() - 1, table)
+            } else {
+                Vec::new()
+            }
+        };
+        let found = found.chain([Row::of_current(current)]);
         let mut disk = Disk::open(Box::new(Shared::holding(found.collect())), config);
         let harmed =
             Vec::from_iter(versions().filter(|((_, all), at)| *at + 1 < all.len()).map(|((row, _), _)| *row));
@@ -163,6 +173,12 @@ impl History {
                 ..Trace::of(id, &cell, date)
             }
         });
+        let has_slot =
+            versions().any(|((row, all), at)| row.table == Table::SalvagedSlots && at + 1 == all.len());
+        // With nothing left of it, it is as a missing node.
+        let is_a_copy = |key: usize| {
+            has_slot || own[key].record.is_some() || !disk.provable(Span::point(KEYS[key])).is_empty()
+        };
         let trace = |key: usize, record| Trace::of(KEYS[key], &Cell { record, ..Cell::default() }, None);
         let truth =
             Vec::from_iter(self.truth.iter().map(|states| [0, 1].map(|key| trace(key, states[key].clone()))));
@@ -202,6 +218,15 @@ impl History {
                     suspected_absence(proven.first().unwrap_or(&own[key]), unfilled.as_ref(), latest)
                         .is_some_and(|at| survivors.is_in_doubt(&[own[key], stale[key]], &proven, at))
                 };
+                let is_hidden = || {
+                    let is_current =
+                        shortfalls.iter().find(|it| it.bucket.contains(id)).is_some_and(|it| it.is_current);
+                    let last = proven.first().copied().filter(|_| is_current);
+                    let at = disk
+                        .blind_spots(Span::point(id))
+                        .find_map(|(_, it)| it.hidden_absence(&own[key], last));
+                    at.is_some_and(|at| survivors.is_in_doubt(&[own[key], stale[key]], &proven, at))
+                };
                 // Or else a lost row makes up, in the count, for one whose removal is lost.
                 let is_count_off =
                     own[key].record.is_none() || harmed.iter().all(|row| row.id != KEYS[1 - key]);
@@ -213,7 +238,12 @@ impl History {
                     && own[key].date.max(Some(own[key].stamp)) <= Some(stamp(self.swept_at));
                 if is_revived && had_the_key && self.is_full && has_digest && is_count_off && !is_named() {
                     return Err("a deleted key comes back unnamed, though its digest is there");
-                } else if harmed.is_empty() && self.is_full && is_named() {
+                } else if is_revived && self.is_full && is_a_copy(key) && !is_named() && !is_hidden() {
+                    return Err("a deleted key comes back unnamed");
+                } else if harmed.is_empty()
+                    && self.is_full
+                    && (is_named() || batch == Some(self.batches.len() - 1) && is_hidden())
+                {
                     return Err("a key of a whole disk is in doubt");
                 } else if truth[stopped..].iter().all(|states| states[key].record != taken) {
                     return Err("a recovery undoes what the full member has");

@@ -10,7 +10,7 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
-use crate::rules::recovery::doubts::suspected_absence;
+use crate::rules::recovery::doubts::{Blindness, suspected_absence};
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::types::{
     BUCKET_LEN_MAX, Doubtful, Doubts, Id, RESERVED_KEYS, Record, RecoveryOrder, Roster, Span, Stamp, Summary,
@@ -68,6 +68,7 @@ struct Listing {
     keys: Option<BTreeMap<Id, Trace>>,
     as_of: Vec<(Span, Stamp)>,
     shortfalls: Vec<Shortfall>,
+    blind: Vec<(Span, Blindness)>,
 }
 
 type Listings = BTreeMap<Id, Listing>;
@@ -199,8 +200,8 @@ impl Merge {
         let Some(place) = self.pages.iter().position(is_asked) else { return };
         let page = &mut self.pages[place];
         match (&mut page.step, done) {
-            (Step::Listing(listings, _), Done::Listed(summary, keys, as_of, shortfalls)) => {
-                _ = listings.insert(from, Listing { summary, keys, as_of, shortfalls })
+            (Step::Listing(listings, _), Done::Listed(summary, keys, as_of, shortfalls, blind)) => {
+                _ = listings.insert(from, Listing { summary, keys, as_of, shortfalls, blind })
             }
             (Step::Borrowing { records, .. }, Done::Lent(lent)) => {
                 records.extend(lent.into_iter().map(|record| (Id::of_key(&record.key), record)))
@@ -224,7 +225,8 @@ impl Merge {
                 let nodes = Vec::from_iter(parties.peers().map(|party| party.id()));
                 let summaries = || listings.values().map(|listing| listing.summary);
                 let all_agree = summaries().all(|summary| Some(summary) == summaries().next());
-                if all_agree && survey.is_none() && shortfalls(&listings).next().is_none() {
+                let is_blind = self.looks_for_doubts() && listings.values().any(|it| !it.blind.is_empty());
+                if all_agree && !is_blind && survey.is_none() && shortfalls(&listings).next().is_none() {
                     return None;
                 }
                 let buckets =
@@ -280,9 +282,15 @@ impl Merge {
             let node = party.peer.id();
             let digest = listings[&node].shortfalls.iter().find(|it| it.bucket.contains(id));
             let survey = digest.map(|it| (node, it.bucket.first));
-            let own = survey.and_then(|it| self.surveys.filled(it)?.trace(id, own)).unwrap_or(*own);
-            suspected_absence(&own, survey.and_then(|it| self.surveys.unfilled(it)), party.as_of)
-                .max(digest.and_then(|it| it.traceless_absence(id)))
+            let filled = survey.and_then(|it| self.surveys.filled(it)?.trace(id, own));
+            let last = filled.filter(|_| digest.is_some_and(|it| it.is_current));
+            let blind = listings[&node].blind.iter().find(|(span, _)| span.contains(id));
+            suspected_absence(
+                &filled.unwrap_or(*own),
+                survey.and_then(|it| self.surveys.unfilled(it)),
+                party.as_of,
+            )
+            .max(blind.and_then(|(_, it)| it.hidden_absence(own, last)))
         };
         parties.iter().zip(traces).filter_map(suspects).max()
     }

@@ -168,7 +168,9 @@ type Cells = BTreeMap<Id, (Cell, Option<Stamp>)>;
 /// A span's summary, its cells if they are few, and its first unmatched digests. `None` while they are fetched.
 fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>, Vec<Shortfall>)> {
     let (summary, shortfalls) = (disk.summary(span)?, disk.shortfalls(span, SHORTFALLS_MAX + 1)?);
-    let lines = disk.tombstones(span).count() + disk.as_of(span).skip(1).count();
+    let lines = disk.tombstones(span).count()
+        + disk.as_of(span).skip(1).count()
+        + disk.blind_spots(span).skip(1).count();
     let with_tombstones = Summary { count: summary.count + lines as u64, ..summary };
     let is_short = with_tombstones.buckets(disk.bucket_records_max()) <= LISTED_BUCKETS_MAX
         && (shortfalls.len() <= SHORTFALLS_MAX || span.first == span.last);
@@ -184,7 +186,14 @@ fn list(env: &mut Env, span: Span) -> Option<Done> {
     let (summary, cells, shortfalls) = read(env.disk, span)?;
     let trace = |(id, (cell, date))| (id, Trace::of(id, &cell, date));
     let as_of = cells.iter().flat_map(|_| env.disk.as_of(span)).collect();
-    Some(Done::Listed(summary, cells.map(|cells| cells.into_iter().map(trace).collect()), as_of, shortfalls))
+    let blind = env.disk.blind_spots(span).take(if cells.is_some() { usize::MAX } else { 1 }).collect();
+    Some(Done::Listed(
+        summary,
+        cells.map(|cells| cells.into_iter().map(trace).collect()),
+        as_of,
+        shortfalls,
+        blind,
+    ))
 }
 
 /// All of the records, or none.

@@ -131,7 +131,7 @@ fn digests_that_nothing_fills_take_few_long_searches_and_none_while_a_listing_is
                 live: 1,
                 graves: 0,
                 is_unharmed: true,
-                blind: Vec::new(),
+                is_current: true,
             },
         );
         assert!(surveys.holds_up(id, span));

@@ -1,8 +1,10 @@
 //! Rule R5: a record is in doubt if a damaged copy that is newer may have seen it deleted, and can't prove either.
 
+use minicbor::{Decode, Encode};
+
 use super::shortfall::Shortfall;
 use super::{Survivors, Trace};
-use crate::types::{Id, Stamp, kept};
+use crate::types::{Stamp, kept};
 
 /// What a salvaged digest still tells if it is never filled: its counts, against those of a merge of its bucket.
 #[derive(Clone, Debug)]
@@ -60,10 +62,31 @@ pub fn suspected_absence(own: &Trace, unfilled: Option<&Headcount>, latest: Opti
     }
 }
 
-impl Shortfall {
-    /// The copy's floor may be lost as well, so such a deletion may be later than anything.
-    pub fn traceless_absence(&self, id: Id) -> Option<Stamp> {
-        self.blind.iter().any(|span| span.contains(id)).then(|| Stamp::first(u64::MAX))
+/// What damage may have hidden of some keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Blindness {
+    /// Whether a key's last row may be lost, and so one that the copy has may have been deleted too.
+    #[n(0)] pub may_lack_rows: bool,
+    /// How late a key that the copy lacks may have been deleted.
+    #[n(1)] pub deleted_by: Option<Stamp>,
+}
+
+impl Blindness {
+    pub fn with(self, other: Blindness) -> Blindness {
+        Blindness {
+            may_lack_rows: self.may_lack_rows || other.may_lack_rows,
+            deleted_by: self.deleted_by.max(other.deleted_by),
+        }
+    }
+
+    /// A stamp by which the copy may have seen a key deleted. `last` is the key's state by its last digest, if that was filled.
+    pub fn hidden_absence(self, own: &Trace, last: Option<Trace>) -> Option<Stamp> {
+        let at = match last {
+            None if self.may_lack_rows => Some(Stamp::first(u64::MAX)),
+            _ => self.deleted_by.filter(|_| last.unwrap_or(*own).record.is_none()),
+        };
+        at.filter(|_| kept("a-damaged-copy-vouches-only-for-what-it-proves"))
     }
 }
 

@@ -29,8 +29,8 @@ pub struct Shortfall {
     #[cbor(n(5), default)] pub graves: u64,
     /// Whether it is of the same batch as its copy's unharmed records.
     #[cbor(n(6), default)] pub is_unharmed: bool,
-    /// Where the damage may have taken both a deletion and the digest that showed it. This one may then match.
-    #[cbor(n(7), default, skip_if = "Vec::is_empty")] pub blind: Vec<Span>,
+    /// Whether it is the last that its copy wrote.
+    #[cbor(n(8), default)] pub is_current: bool,
 }
 
 /// That a key had another state than the salvaged copy shows.
@@ -186,7 +186,7 @@ mod tests {
         }
         let lost = (0..count).filter(|key| was_lost(*key)).count() as u64;
         let shortfall = Shortfall {
-            blind: Vec::new(),
+            is_current: true,
             bucket: Span::ALL,
             missing,
             count: lost,

@@ -3,6 +3,7 @@
 //! A floor says that of a full copy, and is void once a row may have been lost. So each bucket's row has these stamps
 //! beside its digest. Wherever the records still match the digest, the stamps still hold. Only a recovery reads them.
 
+mod blind;
 mod salvage;
 
 use std::collections::BTreeMap;
@@ -10,9 +11,10 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
+use self::blind::BlindSpots;
 use super::rows::Rows;
 use super::{Drafts, Slots};
-use crate::rules::Holding;
+use crate::rules::{Holding, Slot};
 use crate::types::{Id, Span, Stamp, Summary, Table, kept};
 
 #[derive(Default)]
@@ -24,7 +26,8 @@ pub(super) struct AsOf {
     pub unsaved: RangeInclusiveSet<Id>,
     /// The rows of [`Table::UnmatchedBuckets`], and those that the next batch removes.
     unmatched: BTreeMap<Id, BucketRow>,
-    pub spent: Vec<Id>,
+    spent: Vec<Id>,
+    blind: BlindSpots,
 }
 
 /// A row of [`Table::Buckets`]. Release 0.3.0 reads and writes only the summary.
@@ -34,15 +37,15 @@ pub(super) struct BucketRow {
     parts: Vec<(Id, Option<Stamp>)>,
     /// For an unmatched row, whether salvage found it of the same batch as the unharmed records.
     is_unharmed: bool,
-    /// For one that it did not, where records were harmed too. A deletion there may have left no trace.
-    blind: Vec<Span>,
+    /// And whether it is the last that was written.
+    is_current: bool,
 }
 
 impl<C> Encode<C> for BucketRow {
     fn encode<W: encode::Write>(&self, e: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
         e.encode(self.summary)?.encode(&self.parts)?;
-        if self.is_unharmed || !self.blind.is_empty() {
-            e.bool(self.is_unharmed)?.encode(&self.blind)?;
+        if self.is_unharmed || self.is_current {
+            e.bool(self.is_unharmed)?.bool(self.is_current)?;
         }
         Ok(())
     }
@@ -55,7 +58,7 @@ impl<'b, C> Decode<'b, C> for BucketRow {
             summary,
             parts: if d.position() < d.input().len() { d.decode()? } else { Vec::new() },
             is_unharmed: d.position() < d.input().len() && d.bool()?,
-            blind: if d.position() < d.input().len() { d.decode()? } else { Vec::new() },
+            is_current: d.bool().unwrap_or(false),
         })
     }
 }
@@ -87,6 +90,7 @@ impl AsOf {
             full: stamps.iter().map(|(span, _)| span.clone()).collect(),
             stamps,
             unmatched,
+            blind: BlindSpots::load(rows),
             ..AsOf::default()
         }
     }
@@ -122,12 +126,23 @@ impl AsOf {
             if let Some(floor) = full_floor(span, held, drafts) {
                 self.stamps.insert(span.range(), floor);
                 self.full.insert(span.range());
+                self.blind.clear(span);
                 self.unsaved.extend(was_full.gaps(&span.range()));
             }
+        }
+        if self.blind.within(Span::ALL).next().is_some() {
+            let retired =
+                slots.parts(Span::ALL).into_iter().filter(|(_, it)| matches!(it, Some(Slot::Fence(1..))));
+            retired.for_each(|(span, _)| self.blind.clear(span));
         }
         let is_full = |bucket: Span| self.full.gaps(&bucket.range()).next().is_none();
         let outdone = self.unmatched.extract_if(.., |first, row| row.span(*first).is_none_or(is_full));
         self.spent.extend(outdone.map(|(first, _)| first));
+    }
+
+    pub fn write_changes(&mut self, rows: &mut Rows) {
+        self.spent.drain(..).for_each(|first| rows.remove(Table::UnmatchedBuckets, first));
+        self.blind.write_changes(rows);
     }
 
     pub fn row(&self, bucket: Span, summary: Summary) -> BucketRow {
@@ -136,6 +151,6 @@ impl AsOf {
             parts.extend(self.stamps.gaps(&bucket.range()).map(|gap| (*gap.end(), None)));
             parts.sort();
         }
-        BucketRow { summary, parts, is_unharmed: false, blind: Vec::new() }
+        BucketRow { summary, parts, is_unharmed: false, is_current: false }
     }
 }

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use minicbor::Decode;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
+use super::blind::Losses;
 use super::{AsOf, BucketRow, full_floor};
 use crate::replica::disk::buckets::read_summary;
 use crate::replica::disk::rows::Rows;
 use crate::replica::disk::{Disk, Drafts, Meta, Stored};
 use crate::rules::Slot;
+use crate::rules::recovery::doubts::Blindness;
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::types::{Id, Row, Span, Stamp, Table, Unharmed, kept};
 
@@ -22,9 +24,13 @@ fn drain<T: for<'a> Decode<'a, ()>>(rows: &mut Rows, table: Table) -> BTreeMap<I
 
 /// The floors and the buckets' stamps that are unharmed, wherever the records are too. The latest come last.
 /// It marks those buckets.
-fn spared_stamps(rows: &mut Rows, buckets: &mut BTreeMap<Id, BucketRow>) -> Vec<(Span, Stamp)> {
-    let Unharmed { meta, slots, buckets: digests, records } =
-        drain(rows, Table::Unharmed).into_values().next().unwrap_or_default();
+fn spared_stamps(
+    rows: &mut Rows,
+    unharmed: Unharmed,
+    found_slots: &BTreeMap<Id, (Id, Slot)>,
+    buckets: &mut BTreeMap<Id, BucketRow>,
+) -> Vec<(Span, Stamp)> {
+    let Unharmed { meta, slots, buckets: digests, records, .. } = unharmed;
     let [meta, slots, digests, mut records] = [meta, slots, digests, records]
         .map(|spans| RangeInclusiveSet::from_iter(spans.iter().map(|it| it.range())));
     if !kept("only-unharmed-keys-go-by-the-floor") {
@@ -33,19 +39,12 @@ fn spared_stamps(rows: &mut Rows, buckets: &mut BTreeMap<Id, BucketRow>) -> Vec<
     let is_spared =
         |ids: &RangeInclusiveSet<Id>, id| ids.contains(&id) || !kept("only-an-unharmed-floor-dates-keys");
     let drafts = meta.contains(&Meta::Pledges.row()).then(|| Drafts::load(rows, false));
-    let floor = |(first, (last, slot)): (Id, (Id, Slot))| {
-        let span = (first <= last && is_spared(&slots, first)).then(|| Span::new(first, last))?;
+    let floor = |(&first, (last, slot)): (&Id, &(Id, Slot))| {
+        let span = (first <= *last && is_spared(&slots, first)).then(|| Span::new(first, *last))?;
         Some((span, full_floor(span, slot.holding()?, drafts.as_ref()?)?))
     };
-    let mut stamps = Vec::from_iter(drain(rows, Table::SalvagedSlots).into_iter().filter_map(floor));
-    // Damage that has no bounds spares only single rows, and singles out no key.
-    let is_bounded = records.iter().any(|ids| ids.start() < ids.end());
-    for (first, row) in buckets.iter_mut() {
-        row.is_unharmed = is_spared(&digests, *first);
-        if let Some(bucket) = row.span(*first).filter(|_| is_bounded && !row.is_unharmed) {
-            row.blind = records.gaps(&bucket.range()).map(|gap| (&gap).into()).collect();
-        }
-    }
+    let mut stamps = Vec::from_iter(found_slots.iter().filter_map(floor));
+    buckets.iter_mut().for_each(|(first, row)| row.is_unharmed = is_spared(&digests, *first));
     let buckets = buckets.iter().filter(|(_, row)| row.is_unharmed);
     stamps.extend(buckets.flat_map(|(first, row)| row.stamps(*first)));
     stamps.sort_by_key(|(_, stamp)| *stamp);
@@ -60,12 +59,20 @@ impl Row {
     pub fn of_set_aside_turn() -> Row {
         Row { table: Table::Meta, id: Meta::SetAsideTurn.row() }
     }
+
+    /// It has what an earlier salvage may have lost.
+    pub fn of_blind_spots() -> Row {
+        Row { table: Table::Meta, id: Meta::BlindSpots.row() }
+    }
 }
 
 impl AsOf {
     pub fn salvage(rows: &mut Rows) -> AsOf {
         let mut buckets = drain(rows, Table::SalvagedBuckets);
-        let mut proven = spared_stamps(rows, &mut buckets);
+        let (mut reports, slots) = (drain(rows, Table::Unharmed), drain(rows, Table::SalvagedSlots));
+        let [unharmed, current] = [Id::MIN, Id::MAX].map(|id| reports.remove(&id));
+        let mut losses = current.map(Losses::beside).unwrap_or_default();
+        let mut proven = spared_stamps(rows, unharmed.unwrap_or_default(), &slots, &mut buckets);
         let spared = RangeInclusiveMap::from_iter(proven.iter().map(|(span, stamp)| (span.range(), *stamp)));
         for (id, deleted) in drain::<Stamp>(rows, Table::SalvagedTombstones) {
             let date = rows.get(Table::Records, id).map(|stored: Stored| stored.date());
@@ -77,19 +84,24 @@ impl AsOf {
                 proven.push((Span::point(id), deleted));
             }
         }
-        for (first, row) in drain(rows, Table::UnmatchedBuckets).into_iter().chain(buckets) {
+        let earlier = drain(rows, Table::UnmatchedBuckets).into_iter().map(|it| (it, false));
+        for ((first, mut row), is_own) in earlier.chain(buckets.into_iter().map(|it| (it, true))) {
             let Some(bucket) = row.span(first) else { continue };
             let is_whole =
                 read_summary(rows, bucket) == row.summary || !kept("only-a-whole-bucket-denies-keys");
+            if is_own {
+                losses.note_digest(rows, bucket, &mut row, is_whole);
+            }
             if is_whole {
                 proven.extend(row.stamps(first));
-            }
-            if !is_whole || !row.blind.is_empty() {
+            } else {
                 rows.put(Table::UnmatchedBuckets, first, &row);
             }
         }
         proven.sort_by_key(|(_, stamp)| *stamp);
-        AsOf::new(rows, proven)
+        let mut as_of = AsOf::new(rows, proven);
+        losses.mark(rows, &slots, &mut as_of);
+        as_of
     }
 
     fn unmatched(&self, span: Span) -> impl Iterator<Item = (Span, &BucketRow)> {
@@ -100,6 +112,10 @@ impl AsOf {
 }
 
 impl Disk {
+    pub fn blind_spots(&self, span: Span) -> impl Iterator<Item = (Span, Blindness)> {
+        self.buckets.as_of.blind.within(span)
+    }
+
     /// The stamps that a recovery could prove in a span, alone or with other copies' records, in order.
     pub fn provable(&self, span: Span) -> Vec<(Span, Stamp)> {
         let unmatched = self.buckets.as_of.unmatched(span).flat_map(|(bucket, row)| row.stamps(bucket.first));
@@ -118,7 +134,7 @@ impl Disk {
             live: row.summary.live(),
             graves: row.summary.graves,
             is_unharmed: row.is_unharmed,
-            blind: row.blind.clone(),
+            is_current: row.is_current,
             stamps: row.stamps(bucket.first).collect(),
         };
         let mut all = Vec::from_iter(self.buckets.as_of.unmatched(span).take(limit).map(whole));
