@@ -14,7 +14,7 @@ any release passes them on.
 
 **Test.** `stops_a_copy_in_one_home` in `crates/net/tests/addresses.sh`.
 
-**Open.** That test first ran in a ring whose peers had all just changed their addresses. It passed once, and then failed in most runs.
-Before the renumbering it passed 6 of 6, and after it none. By reading, for ten minutes after a move a node sends to wherever it last heard
-a key from (`around_stale_flows`), so it passes a copy's message back to that copy. The test now runs at both points, and is expected to
-fail at the second.
+**After the peers had moved.** That test failed in most runs in a ring whose peers had all just changed their addresses. For ten minutes after
+a move, a node sends to whichever port it last heard a key from (`around_stale_flows`), so it passed a copy's message back to that copy.
+It now leaves the port alone for 25 s after it has heard one run of a key, another, and the first again. A restart doesn't look like that.
+The test runs before and after the renumbering. Its second run only printed its failure, and now fails the script.

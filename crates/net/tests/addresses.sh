@@ -145,7 +145,7 @@ for number in 1 2 3 4; do
     eventually "node $number of a second ring joins" is_at "moved$number" "203.0.113.3$number:7402"
 done
 
-# Arguments: a digit that sets this home's machines and port apart, and the seconds that the copy may run.
+# Its argument is a digit that sets this home's machines and port apart.
 stops_a_copy_in_one_home() {
     local flags=(--join moving.test:7402 --listen "0.0.0.0:746$1") status=0
     home "orig$1" "6$1" "746$1"
@@ -157,14 +157,14 @@ stops_a_copy_in_one_home() {
     cp -a "orig$1" "copy$1"
     start "orig$1" "${flags[@]}"
     eventually "it is back after its folder was copied" carries_records "orig$1" moved2
-    on "copy$1" timeout "$2" "$ringkeep" node --data "copy$1" --host "copy$1" "${flags[@]}" >"copy$1.log" 2>&1 || status=$?
+    on "copy$1" timeout "$patience" "$ringkeep" node --data "copy$1" --host "copy$1" "${flags[@]}" >"copy$1.log" 2>&1 || status=$?
     eventually "the original serves" carries_records "orig$1" moved2
     # It must not help the others to find each other later.
     kill $!
     ((status == 2))
 }
 
-stops_a_copy_in_one_home 0 "$patience" || fail "a copy in the same home was not stopped"
+stops_a_copy_in_one_home 0 || fail "a copy in the same home was not stopped"
 
 for number in 1 2 3 4; do
     ip -n "moved$number" address flush dev eth
@@ -207,5 +207,4 @@ eventually "the office takes writes after the visit" carries_records desk3 desk1
 ip -n desk1 link set eth down
 eventually "the one that kept its private address reaches the other with no hairpin" carries_records desk3 desk2
 
-# Expected to fail in most runs: see journal/a-twin-in-one-home.md.
-stops_a_copy_in_one_home 1 20 || echo "known issue: peers that have just moved do not find out a copy in the same home"
+stops_a_copy_in_one_home 1 || fail "a copy in the same home was not stopped once its peers had moved"

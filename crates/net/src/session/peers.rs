@@ -53,6 +53,9 @@ pub struct Peer {
     pub inbound: SessionId,
     pub window: ReplayWindow,
     pub boot: Boot,
+    former_boot: Boot,
+    /// Until when two runs of it are taken to be alive, as one was heard again after another.
+    has_twin_until: Tick,
     pub heard: Tick,
     /// Of its notices, as last heard.
     pub digest: Option<[u8; 4]>,
@@ -66,6 +69,15 @@ pub struct Peer {
 impl Peer {
     pub fn note_announced(&mut self, addr: SocketAddr, me: SocketAddr) {
         (self.listen_port, self.shares_ip) = (addr.port(), addr.ip() == me.ip());
+    }
+
+    pub fn note_run(&mut self, boot: Boot, now: Tick) {
+        if boot != self.boot {
+            if boot == self.former_boot {
+                self.has_twin_until = now + MAPPING_LIFE;
+            }
+            (self.former_boot, self.boot, self.wants_credential) = (self.boot, boot, false);
+        }
     }
 
     pub fn renew_session(&mut self) {
@@ -102,6 +114,8 @@ impl Sessions {
                 inbound: 0,
                 window: ReplayWindow::default(),
                 boot: Boot(0),
+                former_boot: Boot(0),
+                has_twin_until: 0,
                 heard: 0,
                 digest: None,
                 heard_from: AddrBytes::default(),
@@ -179,6 +193,10 @@ impl Sessions {
     pub fn source_of(&self, key: &NodeKey, now: Tick) -> Option<(SocketAddr, Boot)> {
         let peer = self.known(key).filter(|peer| peer.heard != 0 && peer.heard + MAPPING_LIFE >= now)?;
         Some((addr_from(peer.heard_from), peer.boot))
+    }
+
+    pub fn has_twin(&self, key: &NodeKey, now: Tick) -> bool {
+        self.known(key).is_some_and(|peer| now < peer.has_twin_until)
     }
 
     pub fn lan_contact_of(&self, peer: &Contact) -> Option<Contact> {

@@ -171,9 +171,10 @@ impl State {
     }
 
     /// The router shows a peer's new flow under another port, since a stale one holds the real port.
+    /// But two copies of a node behind one router differ only by their ports, and each must get what is meant for it.
     pub fn around_stale_flows(&self, to: Contact, now: Tick) -> Contact {
-        let source =
-            (now < self.votes.stale_flows_until).then(|| self.sessions.source_of(&to.key, now)).flatten();
+        let may_be_stale = now < self.votes.stale_flows_until && !self.sessions.has_twin(&to.key, now);
+        let source = may_be_stale.then(|| self.sessions.source_of(&to.key, now)).flatten();
         source.filter(|(addr, _)| addr.ip() == to.addr.ip()).map_or(to, |(addr, _)| Contact { addr, ..to })
     }
 
