@@ -29,5 +29,4 @@ to the first member from outside.
 `members_that_come_to_count_as_too_few_hosts_keep_their_copies`.
 
 **What stays.** A machine that joins the office with the public address already known is one host with the others, as documented. Where
-three hosts remain, a doubled seat still goes before its replacement has the records, as writes would wait for the copy otherwise. So homes that
-come to share a public address one by one end with three copies: `known_issue_homes_that_are_moved_behind_one_address_keep_only_three_copies`.
+three hosts remain, a doubled seat still [goes before its replacement has the records](moved-homes-lost-copies.md).

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ringkeep_core::{Failure, Table};
-use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Ring, SECOND, Settings, is};
 
 const KEYS: usize = 60;
 /// A simulated port names a region, from this one up.
@@ -61,13 +61,8 @@ fn an_offices_machines_keep_their_copies_and_take_writes_once_they_learn_their_r
     Ok(())
 }
 
-/// A doubled seat is dropped while three hosts remain, and owners learn of the moves one at a time.
+/// Owners learn of the moves one at a time.
 #[test]
-#[should_panic = "copies were dropped"]
-fn known_issue_homes_that_are_moved_behind_one_address_keep_only_three_copies() {
-    homes_that_are_moved_behind_one_address_keep_their_copies().unwrap();
-}
-
 fn homes_that_are_moved_behind_one_address_keep_their_copies() -> Checked {
     let (mut ring, ports) = five_machines()?;
     for (m, port) in ports {
@@ -104,5 +99,21 @@ fn guests_at_one_public_address_are_one_host_once_a_member_is_elsewhere() -> Che
     join_from_elsewhere(&mut ring)?;
     assert_eq!(ring.put(0, "k0")?.err(), None);
     assert_eq!([copies(&ring), records_of(&ring, 5), records_of(&ring, 6)], [KEYS; 3]);
+    Ok(())
+}
+
+#[test]
+fn guests_take_no_write_alone_while_a_member_elsewhere_waits_for_its_copy() -> Checked {
+    let (mut ring, ports) = five_machines()?;
+    for (m, port) in ports {
+        move_to(&mut ring, m, [203, 0, 0, 1], port);
+        ring.run_for(3 * SECOND)?;
+    }
+    ring.world.screen(0..6, is!(Transfer(_)));
+    join_from_elsewhere(&mut ring)?;
+    assert_eq!(records_of(&ring, 5), 0);
+    for key in 0..KEYS {
+        assert_eq!(ring.put(0, &format!("k{key}"))?, Err(Failure::TooFewHosts));
+    }
     Ok(())
 }

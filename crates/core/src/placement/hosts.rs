@@ -113,13 +113,13 @@ pub fn lan_ip_after_move<'a>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::types::{Profile, test_peer};
 
     const ROUTER: [u8; 4] = [203, 0, 113, 1];
 
-    fn node(key: u8, label: Option<&str>, machine: u64, ip: [u8; 4]) -> Peer {
+    pub fn node(key: u8, label: Option<&str>, machine: u64, ip: [u8; 4]) -> Peer {
         let mut node = PeerInfo::clone(&test_peer(key, label.unwrap_or(&format!("machine-{machine}"))));
         node.contact.addr.set_ip(ip.into());
         node.machine = label.is_none().then_some(machine);

@@ -5,6 +5,8 @@
 
 mod fit;
 mod hosts;
+#[cfg(test)]
+mod hosts_model;
 mod interim;
 mod orderers;
 mod set;

@@ -150,11 +150,13 @@ impl Situation<'_> {
                 continue;
             }
             // On too few hosts they would be refused all the same, so that would only cost a copy.
+            // A member that has yet to answer may have moved too, so its last address proves no host.
+            let known = trial.iter().filter(|seat| self.member(seat).is_none_or(|it| it.is_ready));
             let is_in_vain = is_doubled
-                && member.is_ready
+                && !member.is_broken
                 && !member.peer.intake.is_closed()
                 && seats.len() <= self.replicas.into()
-                && !may_write(&trial, self.replicas);
+                && !may_write(known, self.replicas);
             if (trial.len() >= wanted.len() || is_doubled) && !is_in_vain && self.may_shrink(&seats, &trial) {
                 seats = trial;
             }
@@ -299,6 +301,11 @@ mod tests {
     fn members_that_come_to_count_as_too_few_hosts_keep_their_copies() {
         assert_eq!(step(7, "a1 a2 a3 a4 a5 a6 b7", ""), None);
         assert_eq!(step(5, "a1 a2 a3 a4 a5", "b6+").unwrap(), "a1 a3 a4 a5 b6");
+    }
+
+    #[test]
+    fn members_that_have_yet_to_answer_are_no_hosts_to_drop_a_copy_for() {
+        assert_eq!(step(7, "a1 a2 a3 a4 b5? c6?", ""), None);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::plan::{Goals, Member, Situation, Volunteer};
 use super::sweeps::state::Pulling;
 use super::{Claim, Follower};
+use crate::placement::spans_sites;
 use crate::replica::env::Env;
 use crate::replica::owner::candidates::Candidates;
 use crate::rules::succession::{self, count_hosts};
@@ -72,6 +73,16 @@ impl Claim {
         !succession::may_write(members(), env.cx.config.replicas)
             && (!is_migrating || count_hosts(members()) < self.followers.len())
             && (self.followers.len() < hosts_min(env.cx.config.replicas) || !self.shares_only_old_addresses())
+            || self.has_yet_to_leave_its_site(env)
+    }
+
+    /// Whether only LAN addresses tell the members apart, in a ring that has a member elsewhere and so no longer goes by them.
+    fn has_yet_to_leave_its_site(&self, env: &Env) -> bool {
+        let members = || self.followers.iter().map(|follower| &follower.peer);
+        members().any(|member| member.lan_ip().is_some())
+            && !spans_sites(members())
+            && spans_sites(members().chain(&env.ring.successors()))
+            && !self.shares_only_old_addresses()
     }
 
     /// Whether the members are on distinct hosts but for the last address of an excused one, which may have gone to
