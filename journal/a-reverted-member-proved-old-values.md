@@ -29,5 +29,5 @@ The simulator's count of messages leaves postmarks out, and one script that hide
 - Snapshot and restore within about half a second, or a request that comes with no postmark: from an earlier release, or in a later datagram of a packet whose first is lost.
 - No fellow that counted a forgotten vote answers within 1 s. That can't be told from a short freeze beside a dead owner, where promise 9 has the rest serve.
 - The node syncs as many batches as it forgot, for its own clients, before any packet reaches it.
-- An owner's own client may reach it before any packet does, and a laggard then takes the overwrite: `known_issue_a_reverted_owners_own_client_overwrites_with_a_laggard`.
-  An audit before every such write would mend that, for a second round trip. It was not tried.
+
+An owner's own client could also reach it before any packet did. [Challenges](an-owners-own-client-outran-the-postmarks.md) have mended that.

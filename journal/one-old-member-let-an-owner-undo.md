@@ -20,4 +20,4 @@ The logbook's model already shows what this rests on: a member whose answer pass
 
 **Tests.** `long_shots/mixed_rosters.rs`. Simulated nodes that stand for 0.3.0 used to say what they had been sent, which that release can't, and so hid this bug.
 
-**What is left.** No upgraded member that has the write answers in time, or each has restarted since. Or the snapshot caught an answer that had been sent and not yet read: the writes that waited for it then go ahead again.
+**What is left.** The old member [now audits too](a-remembered-silence-skipped-the-audit.md), for when no upgraded one can. The snapshot may have caught an answer that had been sent and not yet read: the writes that waited for it then go ahead again.

@@ -8,6 +8,7 @@
 
 mod bounds;
 pub mod cache;
+pub mod challenges;
 mod clients;
 mod exploration;
 pub mod horizon;

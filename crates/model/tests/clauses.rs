@@ -216,3 +216,15 @@ fn a_reverted_member_proves_an_old_value_without_either_clause() {
         assert!(fault.is_some_and(|it| it.starts_with("a get is stale")), "safe without {clause}");
     }
 }
+
+#[test]
+fn a_reverted_owners_own_client_creates_a_key_twice_without_any_of_these_clauses() {
+    for clause in [
+        "a-late-postmark-draws-a-challenge",
+        "a-later-postmark-opens-an-inquiry",
+        "an-owner-remembers-what-it-sent",
+    ] {
+        let fault = ringkeep_model::challenges::explore(move || remove_clause(Some(clause))).fault;
+        assert!(fault.is_some_and(|it| it.starts_with("a key is created twice")), "safe without {clause}");
+    }
+}

@@ -157,6 +157,7 @@ impl Node {
             | Message::Transfer(_)
             | Message::Recovery(_)
             | Message::Sounding(_)
+            | Message::Challenge(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
             Message::Postmark(postmark) => self.replica.handle_postmark(&mut self.cx, from, postmark),
             _ if self.replica.must_not_count(&message) => {}

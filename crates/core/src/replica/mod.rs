@@ -86,6 +86,7 @@ impl Replica {
             pulse.set_clock.into_iter().for_each(|clock| self.owner.note_clock(env, from.id(), clock));
             return self.rollback.handle_pulse(env, from, pulse);
         }
+        let Some(message) = self.rollback.challenges.hold(from, message) else { return };
         let Some(message) = self.rollback.defer(env, from, message) else { return };
         let Some(message) = self.cold.defer(env.cx, env.disk, from, message) else { return };
         match message {
@@ -130,6 +131,7 @@ impl Replica {
             Message::Sounding(message) => env.line.handle(env.cx, env.ring, from, message),
             Message::Transfer(message) => self.transfer.handle(env, from, message),
             Message::Owner(message) => self.owner.handle(env, from, message),
+            Message::Challenge(challenge) => return self.handle_challenge(cx, ring, from, challenge),
             _ => {}
         }
         self.election.follow_disturbances(env, &mut self.owner);

@@ -31,6 +31,7 @@ impl Message {
         match self {
             Message::Pulse(_)
             | Message::Postmark(_)
+            | Message::Challenge(_)
             | Message::Sounding(_)
             | Message::Time(_)
             | Message::Relaying(_)

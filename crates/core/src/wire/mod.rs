@@ -85,6 +85,8 @@ pub enum Message {
     Relaying(#[n(0)] Relaying),
     #[n(23)]
     Postmark(#[n(0)] Postmark),
+    #[n(29)]
+    Challenge(#[n(0)] Challenge),
 }
 
 macro_rules! message_from {

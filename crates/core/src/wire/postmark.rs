@@ -18,6 +18,25 @@ pub struct Postmark {
     #[n(1)] pub batches: Option<u64>,
 }
 
+/// A member asks an owner whose postmark was late whether it has lost time. One that has forgotten anything never answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Challenge {
+    #[n(0)] Question(#[n(0)] u32),
+    #[n(1)] Answer(#[n(0)] u32),
+}
+
+/// How far a postmark is in its reader's past.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lag(i32);
+
+impl Lag {
+    /// Delay on the way looks the same.
+    pub fn may_be_lost_time(self, usual: Lag) -> bool {
+        self.0 - usual.0 > LEAD_MAX && kept("a-late-postmark-draws-a-challenge")
+    }
+}
+
 fn in_units(time: RingTime) -> u32 {
     (time.0 >> UNIT_BITS) as u32
 }
@@ -25,6 +44,10 @@ fn in_units(time: RingTime) -> u32 {
 impl Postmark {
     pub fn new(time: Option<RingTime>, batches: Option<u64>) -> Postmark {
         Postmark { time: time.map(in_units), batches: batches.filter(|_| kept("a-vote-tells-its-progress")) }
+    }
+
+    pub fn lag(self, now: RingTime) -> Option<Lag> {
+        Some(Lag((in_units(now).wrapping_sub(self.time?) as i32).max(0)))
     }
 
     /// Whether it was sent in the future of a clock that shows `now`. Delay on the way only hides that.

@@ -1,7 +1,7 @@
 //! An owner goes back to a snapshot of its memory, beside one member of 0.3.0 and one of this release.
 
 use ringkeep_core::{Features, Id, Request, Response, Span, Version};
-use ringkeep_sim::{Checked, Clocks, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Clocks, MS, Micros, Ring, SECOND, Settings, is};
 
 const OWNER: usize = 0;
 const UPGRADED: usize = 1;
@@ -35,9 +35,12 @@ fn put_back() -> Checked<(Ring, String, Option<Version>)> {
 
 #[test]
 fn it_lets_no_key_be_created_twice() -> Checked {
-    let (mut ring, key, version) = put_back()?;
+    create_again(put_back()?, 100 * MS)
+}
+
+fn create_again((mut ring, key, version): (Ring, String, Option<Version>), silence: Micros) -> Checked {
     (0..40).for_each(|_| _ = ring.begin_put_if_absent(OWNER, &key));
-    ring.run_for(100 * MS)?;
+    ring.run_for(silence)?;
     ring.world.resume(UPGRADED);
     ring.run_for(15 * SECOND)?;
     assert_eq!(ring.version(UPGRADED, &key)?, version);
@@ -56,7 +59,10 @@ fn its_pass_takes_no_record_from_the_old_member() -> Checked {
 
 #[test]
 fn it_lists_no_page_without_the_key() -> Checked {
-    let (mut ring, key, _) = put_back()?;
+    list(put_back()?)
+}
+
+fn list((mut ring, key, _): (Ring, String, Option<Version>)) -> Checked {
     let span = Span::point(Id::of_key(key.as_bytes()));
     let listing =
         ring.begin(OWNER, Request::Scan { span, limit: 1, keys_only: false, filter: Default::default() });
@@ -66,6 +72,53 @@ fn it_lists_no_page_without_the_key() -> Checked {
     ring.run_for(11 * SECOND)?;
     let answer = ring.take_watched(listing).expect("every request is answered");
     assert!(!matches!(answer, Ok(Response::Page(page)) if page.records.is_empty()), "the key is left out");
+    Ok(())
+}
+
+/// As [`put_back`], but the upgraded member was silent at the snapshot, and the old one sends no postmarks.
+fn put_back_to_a_silence() -> Checked<(Ring, String, Option<Version>)> {
+    let before_snapshot = || {
+        let (mut ring, key) = mixed_ring()?;
+        let other = ring.keys_of(OWNER).nth(2).unwrap();
+        ring.world.pause(UPGRADED);
+        assert!(ring.put(OWNER, &other)?.is_ok());
+        ring.run_for(200 * MS)?;
+        Checked::Ok((ring, key))
+    };
+    let ((mut ring, key), snapshot) = (before_snapshot()?, before_snapshot()?.0.world.into_snapshot(OWNER));
+    ring.world.resume(UPGRADED);
+    ring.run_for(100 * MS)?;
+    assert!(ring.put(UPGRADED, &key)?.is_ok());
+    let version = ring.version(UPGRADED, &key)?;
+    ring.run_for(20 * MS)?;
+    ring.world.screen(0..3, is!(Postmark(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.pause(UPGRADED);
+    Ok((ring, key, version))
+}
+
+#[test]
+fn the_old_member_alone_lets_no_key_be_created_twice() -> Checked {
+    for silence in [100 * MS, 3 * SECOND] {
+        create_again(put_back_to_a_silence()?, silence)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_old_member_alone_lets_no_page_leave_the_key_out() -> Checked {
+    list(put_back_to_a_silence()?)
+}
+
+#[test]
+fn an_upgraded_member_that_has_restarted_lets_no_key_be_created_twice() -> Checked {
+    let (mut ring, key, _) = put_back()?;
+    ring.world.lift_snares();
+    ring.world.crash(UPGRADED);
+    ring.world.start(UPGRADED);
+    let puts = Vec::from_iter((0..40).map(|_| ring.begin_put_if_absent(OWNER, &key)));
+    assert!(ring.wait_for(&puts)?.iter().all(Result::is_err));
+    // An old disk beside a restarted member leaves no quorum, so the ring does not settle.
     Ok(())
 }
 

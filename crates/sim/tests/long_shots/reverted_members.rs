@@ -64,20 +64,34 @@ fn one_that_has_forgotten_nothing_stays_the_run_that_it_was() -> Checked {
 
 /// The owner forgets a put that machine 2 missed, and is sent another at once. Machine 1 has the first, and is slow.
 fn overwrite_through(entry: usize) -> Checked {
-    let ((mut ring, _), snapshot) = (story(1, 3)?, story(1, 3)?.0.world.into_snapshot(OWNER));
-    let key = ring.keys_of(OWNER).nth(10).unwrap();
-    ring.run_for(SECOND)?;
-    ring.world.cuts = vec![Cut::Apart(vec![2])];
-    assert!(ring.put(OWNER, &key)?.is_ok());
-    ring.run_for(20 * MS)?;
-    ring.world.cuts.clear();
-    ring.world.revert(snapshot, Clocks::GoBack);
-    ring.world.pause(1);
-    (0..6).for_each(|_| _ = ring.begin_put_if_absent(entry, &key));
-    ring.run_for(200 * MS)?;
-    ring.world.resume(1);
-    ring.run_for(15 * SECOND)?;
-    ring.finish()
+    for seed in 0..12 {
+        let before_snapshot = || {
+            let (mut ring, keys) = story(seed, 3)?;
+            // The owner remembers its silence.
+            if seed >= 6 {
+                ring.world.pause(1);
+                assert!(ring.put(OWNER, &keys[0])?.is_ok());
+                ring.run_for(2_500 * MS)?;
+            }
+            Checked::Ok(ring)
+        };
+        let (mut ring, snapshot) = (before_snapshot()?, before_snapshot()?.world.into_snapshot(OWNER));
+        let key = ring.keys_of(OWNER).nth(10).unwrap();
+        ring.world.resume(1);
+        ring.run_for(SECOND)?;
+        ring.world.cuts = vec![Cut::Apart(vec![2])];
+        assert!(ring.put(OWNER, &key)?.is_ok());
+        ring.run_for(20 * MS)?;
+        ring.world.cuts.clear();
+        ring.world.revert(snapshot, Clocks::GoBack);
+        ring.world.pause(1);
+        (0..6).for_each(|_| _ = ring.begin_put_if_absent(entry, &key));
+        ring.run_for([200, 800][seed as usize % 2] * MS)?;
+        ring.world.resume(1);
+        ring.run_for(15 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -86,7 +100,21 @@ fn a_reverted_owner_that_is_sent_a_write_waits_for_a_slow_member() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "not linearizable")]
-fn known_issue_a_reverted_owners_own_client_overwrites_with_a_laggard() {
-    overwrite_through(OWNER).unwrap();
+fn a_laggard_holds_the_write_of_a_reverted_owners_own_client() -> Checked {
+    overwrite_through(OWNER)
+}
+
+/// Its packets have waited, and so look like those of an owner that has lost time.
+#[test]
+fn a_member_that_wakes_votes_for_a_waiting_write_within_a_round_trip() -> Checked {
+    let (mut ring, keys) = story(1, 3)?;
+    ring.world.crash(1);
+    ring.world.pause(2);
+    let put = ring.begin_write(OWNER, &keys[0], true);
+    ring.watch(put);
+    ring.run_for(SECOND)?;
+    ring.world.resume(2);
+    ring.run_for(100 * MS)?;
+    assert!(ring.take_watched(put).is_some_and(|answer| answer.is_ok()));
+    ring.finish()
 }

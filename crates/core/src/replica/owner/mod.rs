@@ -35,7 +35,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span, kept};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span, Time, kept};
 use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -82,6 +82,12 @@ impl Owner {
         for claim in self.claims.values_mut().filter(|claim| claim.roster.seat_of(member).is_some()) {
             claim.note_clock(env, member, clock);
         }
+    }
+
+    /// Whether every claim [is](Claim::is_vetted).
+    pub fn is_vetted(&mut self, env: &mut Env, since: Time) -> bool {
+        let begun = self.claims.values_mut().filter(|claim| !matches!(claim.phase, Phase::Preparing(_)));
+        begun.fold(true, |are_all, claim| claim.is_vetted(env, since) & are_all)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -5,6 +5,8 @@
 //! it remembers the receiver's to have. A node that hears of its own future has an old disk, and votes blank; or
 //! it was restored with its memory, and must become a new run first.
 
+mod challenges;
+pub(super) mod elders;
 mod fellow;
 mod former;
 mod inquiry;
@@ -18,6 +20,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::challenges::Challenges;
 use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
 use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
@@ -53,6 +56,7 @@ pub(super) struct Rollback {
     sole: SoleCopies,
     set_clock: SetClock,
     leaders: Leaders,
+    pub challenges: Challenges,
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
@@ -126,6 +130,7 @@ impl Rollback {
             sole,
             set_clock: SetClock::default(),
             leaders: Leaders::default(),
+            challenges: Challenges::default(),
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
             may_be_old: unseated(env).any(|holding| !holding.roster.is_founders_first()),
@@ -247,6 +252,7 @@ impl Rollback {
             env.cx.outbox.entry((to, false)).or_default().insert(0, Message::Pulse(pulse));
             self.fellows.entry(to.id()).or_default().told = Some((now, progress));
         }
+        self.tell_elders(env);
     }
 
     pub fn handle_pulse(&mut self, env: &mut Env, from: &Sender, pulse: Pulse) {
@@ -254,6 +260,7 @@ impl Rollback {
             return;
         }
         self.note_heard(env.cx, from);
+        env.logbooks.elders.note_pulse(from.id(), env.cx.now);
         let now = env.cx.pace.real_now();
         let is_answered = self.answer(env, from, &pulse);
         let is_answer = !pulse.is_question
@@ -414,6 +421,7 @@ impl Rollback {
     /// Sends the questions that are due. When an inquiry has cleared the node, returns the messages that waited.
     pub fn pursue(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
         let deferred = if self.ends_after.is_none() { self.pursue_inquiry(env) } else { None };
+        self.challenges.pursue(env.cx);
         let stop = Event::Stop(Stop::LostTime);
         if self.ends_after.is_some_and(|barrier| env.disk.is_synced(barrier))
             && !env.cx.events.contains(&stop)

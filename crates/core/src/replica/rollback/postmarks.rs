@@ -11,8 +11,9 @@ use super::inquiry::Inquiry;
 use super::nonce;
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::ring::Overlay;
 use crate::types::{Id, Sender, Time, codec, secs};
-use crate::wire::{Message, Postmark, RingTime, ToEntry};
+use crate::wire::{Challenge, Message, Postmark, RingTime, ToEntry};
 
 /// A ring clock that has only fallen behind is set right by then.
 const INQUIRY_GAP: Duration = secs(2);
@@ -50,6 +51,7 @@ fn needs_postmark(message: &Message) -> bool {
             | Message::Owner(_)
             | Message::Election(_)
             | Message::Time(_)
+            | Message::Challenge(_)
             | Message::Relayed { .. }
     ) || is_vote_for_entry(message)
 }
@@ -81,13 +83,43 @@ impl Replica {
         if let Some((fellow, batches)) = rollback.fellows.get_mut(&from.id()).zip(postmark.batches) {
             rollback.has_news |= fellow.note_batches(from.boot, batches);
         }
+        if let Some(lag) = ring_time(cx).and_then(|now| postmark.lag(now))
+            && rollback.fellows.contains_key(&from.id())
+        {
+            rollback.challenges.note_postmark(cx, from, lag);
+        }
         if !ring_time(cx).is_some_and(|now| postmark.is_after(now)) {
             rollback.leaders.unheeded_until.remove(&from.id());
         } else if !rollback.fellows.is_empty() && rollback.leaders.heeds(from.id(), cx.now) {
             let inquiry = rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, 0));
             inquiry.begin_again(cx.now, nonce(cx));
             (inquiry.has_lost_time, cx.ring_clock.wants_check) = (true, true);
-            self.holdings.logbooks.in_doubt_until = cx.now + INQUIRY_GAP;
+            self.holdings.logbooks.doubt = cx.now..cx.now + INQUIRY_GAP;
+        }
+    }
+
+    /// A question has waited for any inquiry. One that comes while the audits are under way is asked again.
+    pub(in crate::replica) fn handle_challenge(
+        &mut self,
+        cx: &mut Context,
+        ring: &mut Overlay,
+        from: &Sender,
+        challenge: Challenge,
+    ) {
+        match challenge {
+            Challenge::Question(nonce) => {
+                let doubt = self.holdings.logbooks.doubt.clone();
+                if !doubt.contains(&cx.now)
+                    || self.owner.is_vetted(&mut self.holdings.env(cx, ring), doubt.start)
+                {
+                    cx.send(&from.contact, Message::Challenge(Challenge::Answer(nonce)));
+                }
+            }
+            Challenge::Answer(nonce) => {
+                for message in self.rollback.challenges.release(from, nonce, cx.now) {
+                    self.handle_message(cx, ring, from, message);
+                }
+            }
         }
     }
 

@@ -42,16 +42,18 @@ impl Confirmation {
         if self.is_over(claim) { u64::MAX } else { 0 }
     }
 
-    fn is_over(&self, claim: &Claim) -> bool {
+    pub(super) fn is_over(&self, claim: &Claim) -> bool {
         self.auditors == 0 && claim.has_written(self.votes)
     }
 
     /// Takes a member's answer to any beat. Returns whether it ends this round.
     pub fn hear(&mut self, claim: &Claim, answer: Answer) -> bool {
-        if answer.tag != self.tag || self.is_over(claim) {
+        if answer.tag != self.tag || answer.as_of < self.began || self.is_over(claim) {
             return false;
         }
-        self.hear_auditor(answer);
+        if answer.audit != Audit::Forgotten {
+            self.auditors &= !1u32.checked_shl(answer.vote.seat.into()).unwrap_or(0);
+        }
         self.answers.add(answer.vote);
         if answer.audit == Audit::Remembered {
             self.votes.add(answer.vote);
@@ -59,16 +61,9 @@ impl Confirmation {
         self.is_over(claim)
     }
 
-    /// Returns whether it was the last to be awaited.
-    pub(super) fn hear_auditor(&mut self, Answer { tag, vote, audit }: Answer) -> bool {
-        let seat = 1u32.checked_shl(vote.seat.into()).unwrap_or(0);
-        let is_awaited = tag == self.tag && self.auditors & seat != 0 && audit != Audit::Forgotten;
-        self.auditors ^= if is_awaited { seat } else { 0 };
-        is_awaited && self.auditors == 0
-    }
-
     /// Those that have had their time count as silent, so that the next round does not wait for them.
     fn give_up_on_auditors(&mut self, env: &mut Env, claim: &mut Claim) {
+        self.auditors &= claim.auditors(env);
         for (seat, follower) in claim.followers.iter_mut().enumerate() {
             if self.auditors >> seat & 1 == 1 && env.cx.is_due(self.began + follower.patience(env)) {
                 self.auditors ^= 1 << seat;
@@ -77,20 +72,6 @@ impl Confirmation {
                 env.cx.wake_after(Duration::ZERO);
             }
         }
-    }
-
-    /// For a round that needs no quorum. Asks those that it still awaits.
-    pub(super) fn awaits_auditors(&mut self, env: &mut Env, claim: &mut Claim) -> bool {
-        if self.resend_at.is_none() {
-            self.auditors = claim.auditors(env);
-        }
-        self.give_up_on_auditors(env, claim);
-        if self.auditors != 0 && self.resend_at.is_none_or(|at| env.cx.is_due(at)) {
-            let awaited = (0..).zip(&claim.followers).filter(|(seat, _)| self.auditors >> seat & 1 == 1);
-            claim.send_extra_beats(env, self.tag, &Vec::from_iter(awaited.map(|(_, follower)| follower)));
-            self.resend_at = Some(env.cx.wake_after(claim.timeout(env)));
-        }
-        self.auditors != 0
     }
 
     pub fn ask_once(&mut self, env: &mut Env, claim: &Claim) {
@@ -105,7 +86,7 @@ impl Confirmation {
 
     /// Asks the nearest quorum, and after that all the rest.
     pub fn pursue(&mut self, env: &mut Env, claim: &mut Claim) {
-        if self.resend_at.is_none() && claim.auditors(env) != 0 {
+        if self.resend_at.is_none() && claim.needs_vetting(env) {
             return self.ask_all(env, claim);
         }
         self.give_up_on_auditors(env, claim);
@@ -138,6 +119,8 @@ pub(in crate::replica::owner) struct Answer {
     tag: u64,
     vote: Vote,
     audit: Audit,
+    /// A member of 0.3.0 audits by a pulse, which comes just before and may be lost.
+    as_of: Time,
 }
 
 impl Claim {
@@ -161,7 +144,6 @@ impl Claim {
         seen: Option<&Seen>,
     ) -> Answer {
         let audit = match seen.filter(|_| from.id() != env.cx.me.id()) {
-            // A member of 0.3.0 can't say, and its range must serve.
             None => Audit::Remembered,
             Some(Seen { ballot, .. }) if *ballot != self.ballot => Audit::Unknown,
             Some(Seen { ends: None, .. }) => Audit::Unknown,
@@ -177,7 +159,8 @@ impl Claim {
             let (me, reason) = (env.cx.me.contact, Refusal::Forked(env.cx.me.boot));
             env.cx.send(&me, ToOwner::Refused { span: self.span, epoch: self.roster.epoch, reason });
         }
-        Answer { tag, vote, audit }
+        let pulse_at = env.logbooks.elders.heard_at(from.id()).filter(|_| seen.is_none());
+        Answer { tag, vote, audit, as_of: pulse_at.unwrap_or(env.cx.now) }
     }
 }
 

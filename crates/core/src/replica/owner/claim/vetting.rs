@@ -1,7 +1,7 @@
-//! Rule 23: beside a member of 0.3.0, an owner acts only once the members of later releases have audited it.
+//! Rule 23: beside a member of 0.3.0, an owner acts only once a quorum and all upgraded members have audited it.
 //!
-//! That release takes whatever its owner sends, and can't say what it was sent. It and an owner that was put back with
-//! its memory would be a quorum before any other member could object. So they are asked first.
+//! That release takes whatever its owner sends. It and an owner that was put back with its memory would be a quorum
+//! before any other member could object. Only the quorum is sure, as a member's silence comes back with the memory.
 //! An owner that has just found its clock behind does the same, as a laggard is no better a judge.
 
 use std::time::Duration;
@@ -24,15 +24,26 @@ pub(in crate::replica::owner) struct Vetting {
 }
 
 impl Claim {
+    pub(super) fn needs_vetting(&self, env: &Env) -> bool {
+        let is_mixed = !self.roster.follows_descent() && kept("a-mixed-roster-hears-its-upgraded-members");
+        let is_in_doubt = env.logbooks.doubt.contains(&env.cx.now) && kept("an-owner-in-doubt-is-audited");
+        is_mixed || is_in_doubt
+    }
+
     /// The seats whose audits a round must wait for, as a bit set.
     pub(super) fn auditors(&self, env: &Env) -> u32 {
-        let is_mixed = !self.roster.follows_descent() && kept("a-mixed-roster-hears-its-upgraded-members");
-        let is_in_doubt = env.cx.now < env.logbooks.in_doubt_until && kept("an-owner-in-doubt-is-audited");
-        if !is_mixed && !is_in_doubt {
+        if !self.needs_vetting(env) {
             return 0;
         }
+        let doubt = &env.logbooks.doubt;
+        let has_answered_inquiry = |it: &Follower| {
+            doubt.contains(&env.cx.now)
+                && env.cx.links.heard_at(it.peer.id(), it.peer.boot) >= Some(doubt.start)
+        };
         let can_audit = |it: &Follower| {
-            it.peer.supports(Features::PEDIGREES) && !env.cx.is_me(&it.peer) && !it.is_silent(env)
+            it.peer.supports(Features::PEDIGREES)
+                && !env.cx.is_me(&it.peer)
+                && (!it.is_silent(env) || has_answered_inquiry(it))
         };
         (0..)
             .zip(&self.followers)
@@ -42,13 +53,14 @@ impl Claim {
 
     /// Whether a round that began no sooner than `since` is over. If not, it sees that one will be.
     pub fn is_vetted(&mut self, env: &mut Env, since: Time) -> bool {
-        if self.auditors(env) == 0 {
+        if !self.needs_vetting(env) {
             self.vetting.round = None;
             return true;
         }
         while self.vetting.covers < Some(since) {
             let mut round = self.vetting.round.take().unwrap_or_else(|| Confirmation::new(env, env.cx.noise));
-            if round.awaits_auditors(env, self) {
+            round.pursue(env, self);
+            if !round.is_over(self) {
                 self.vetting.round = Some(round);
                 return false;
             }
@@ -59,7 +71,10 @@ impl Claim {
 
     /// Returns whether the answer ends the round.
     pub fn hear_auditor(&mut self, answer: Answer) -> bool {
-        self.vetting.round.as_mut().is_some_and(|round| round.hear_auditor(answer))
+        let mut round = self.vetting.round.take();
+        let is_over = round.as_mut().is_some_and(|round| round.hear(self, answer));
+        self.vetting.round = round;
+        is_over
     }
 
     /// Each round lets one step's sweeps go. `send` returns whether there were any.
@@ -68,7 +83,7 @@ impl Claim {
         env: &mut Env,
         send: impl FnOnce(&mut Claim, &mut Env) -> bool,
     ) {
-        if self.auditors(env) == 0 {
+        if !self.needs_vetting(env) {
             self.vetting.sweeps_due = None;
             send(self, env);
             return;

@@ -9,7 +9,7 @@ use super::{Claim, Follower};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::line::QUORUM_TIME_MAX;
-use crate::types::{Contact, Peer, Sender, Vote, ms, secs};
+use crate::types::{Contact, Features, Peer, Sender, Vote, ms, secs};
 use crate::wire::ToElection;
 
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);
@@ -99,6 +99,9 @@ impl Claim {
     /// A round whose votes the caller counts. It is sent once, and shows nothing about who is silent.
     pub fn send_extra_beats(&self, env: &mut Env, tag: u64, followers: &[&Follower]) {
         for follower in followers {
+            if !follower.peer.supports(Features::PEDIGREES) && !env.cx.is_me(&follower.peer) {
+                env.logbooks.elders.ask(follower.peer.contact, env.cx.now);
+            }
             self.beat_to(env, &follower.peer.contact, follower, tag, self.is_adrift(env));
         }
     }
