@@ -16,3 +16,5 @@ Revocations still take effect first, as they may be urgent, and say so when they
 **Cost.** A get and a lookup. While the log's range has no quorum, keys can't be added or copies raised.
 
 **Tests.** `orders_through_two_nodes_that_are_cut_off_together_change_nothing` and `a_version_is_not_required_while_*`, in crates/cli/tests/node/orders.rs.
+
+**Failed at first.** A full lone node could not be raised: a lookup names the nodes that would take a range, and that was none. The owner now stands in.

@@ -41,6 +41,7 @@ pub enum Purpose {
     Pair = 11,
     Name = 12,
     Envelope = 13,
+    Opinion = 14,
 }
 
 impl Purpose {

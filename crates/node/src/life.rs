@@ -99,6 +99,7 @@ impl Life {
             is_gateway: self.args.gateway,
             advertise,
             remembered_ip: self.folder.state.public_ip,
+            remembered_peers: self.folder.state.peers.iter().map(|peer| peer.contact()).collect(),
             bulk_rate: upload_cap,
             mapping: self.args.map_port.then(|| self.mapping.clone()),
             ..TransportConfig::new(identity, listen)

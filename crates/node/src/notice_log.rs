@@ -110,7 +110,9 @@ impl<'a> NoticeLog<'a> {
         loop {
             let locate = Request::Locate { id: PAGE_IDS[0], by_fingers: false };
             if let Some(Response::Located(range)) = self.call(locate).await? {
-                return Ok(range.replicas.iter().map(|peer| peer.contact).collect());
+                // Those are the nodes that would take the range now, and every one may be full.
+                let keepers = if range.replicas.is_empty() { vec![range.owner] } else { range.replicas };
+                return Ok(keepers.iter().map(|peer| peer.contact).collect());
             }
         }
     }

@@ -215,7 +215,8 @@ async fn revoke_node(
         }
         (None, Some(invitation)) => say!(
             "Its holder can join again, unless you run `ringkeep revoke invitation {invitation}`. \
-             That shuts nobody else out, unless you add --shut-out-nodes."
+             A changed program with this node's key can even then, unless you add --shut-out-nodes, \
+             which shuts the invitation's other nodes out too."
         ),
         (None, None) => say!("Its invitation is not known. If that is still valid, revoke it too."),
     }

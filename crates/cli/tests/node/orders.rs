@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 
-use ringkeep_net::Decree;
+use ringkeep_json::{Blob, Order};
+use ringkeep_net::{Authority, Decree};
 use serde_json::json;
 
 use crate::harness::{Place, Process};
+use crate::invitations::edit;
 use crate::retirements::{add_second_key, founded_with_no_log, has_decree, unhear};
 
 /// Cuts those nodes off from the rest, and mends any earlier cut.
@@ -111,4 +113,44 @@ fn leave_on_a_node_that_is_shut_out_says_so() {
         place.status(3).is_some_and(|it| it.problems.iter().any(|problem| problem.contains("is shut out")))
     });
     place.fails(&format!("leave {}", place.at(3)), "is shut out");
+}
+
+#[test]
+fn of_two_keys_that_retire_each_other_at_once_one_wins_on_every_node() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let one = add_second_key(&place);
+    let other =
+        format!("authority retire {} --data node0 {}", place.ok("authority id --data second"), place.at(1));
+    let [one, other] =
+        [place.spawn(&one, "one"), place.spawn(&other, "other")].map(|mut it| it.wait().success());
+    assert_ne!(one, other);
+    let notices =
+        |slot| place.exchange(slot, "GET /v1/notices", "").split_once("\r\n\r\n").unwrap().1.to_owned();
+    place.until("all agree", || notices(0) == notices(1) && notices(1) == notices(2));
+}
+
+#[test]
+fn a_retirement_waits_for_a_notice_that_is_slow_to_spread() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    let (retire, founder) =
+        (add_second_key(&place), Authority::load(&place.path("node0/authority.key")).unwrap());
+    // The others can take it only once they have heard of its signer.
+    let third = founder.another();
+    assert!(ring[2].terminate().success());
+    edit(&place, "node2/node.key", |key| {
+        key["ledger"]["notices"]
+            .as_array_mut()
+            .unwrap()
+            .push(json!(third.sign_decree(Decree::RaiseReplicas(3))))
+    });
+    ring[2] = place.node(2);
+    place.settle(0..3);
+    let mut retiring = place.spawn(&retire, "retire");
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    assert!(!has_decree(&place, 0, is_retirement));
+    let order = Blob(json!(founder.sign_decree(Decree::AddAuthority(third.id()))).to_string().into());
+    place.send(0, "POST /v1/announce", &json!(Order { order, now: false }).to_string());
+    assert!(retiring.wait().success(), "{}", place.read("retire.log"));
 }

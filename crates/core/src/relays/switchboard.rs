@@ -45,6 +45,14 @@ pub struct Duties {
     pub(super) copy_rate: Option<u64>,
 }
 
+impl Duties {
+    /// For a test of a transport that has no core.
+    #[doc(hidden)]
+    pub fn of_relay(tenants: Vec<Contact>, rate: u64) -> Duties {
+        Duties { is_needed: true, tenants, rate, ..Duties::default() }
+    }
+}
+
 /// What the core knows of a packet's receiver.
 #[derive(Clone, Debug)]
 pub struct Hint {

@@ -53,6 +53,12 @@ impl Sessions {
         Some(self.peers.peek(Challenge::read(datagram)?.from)?.0.key)
     }
 
+    /// Whether the datagram names a node that this one has met, and that has been shut out.
+    pub fn is_from_outcast(&self, datagram: &[u8]) -> bool {
+        let sender = sender_of(datagram).and_then(|name| self.peers.peek(name));
+        sender.is_some_and(|(peer, _)| self.membership.is_shut_out(&peer.key, peer.invitation))
+    }
+
     /// Whether the table says that nobody can dial that peer.
     pub fn is_hidden(&self, key: &NodeKey) -> bool {
         self.directory.find(super::datagram::name_of(key)).is_some_and(|record| record.is_hidden())

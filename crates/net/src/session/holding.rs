@@ -90,3 +90,15 @@ impl Fragments {
         Some((kind, pieces.concat()))
     }
 }
+
+#[test]
+fn a_flood_that_is_never_proved_or_finished_holds_bounded_memory() {
+    let (mut parked, mut fragments) = (Parked::default(), Fragments::default());
+    for number in 0..20_000 {
+        let len = if number < 10_000 { 34 } else { 60_000 };
+        parked.park(number, ([192, 0, 2, 1], 1).into(), &vec![0; len], 1);
+        assert_eq!(fragments.add(number, 0, &[0, 0, 6, 9], 1), None);
+        let bytes: usize = parked.datagrams.iter().map(|it| it.bytes.len()).sum();
+        assert!(parked.datagrams.len() <= 512 && bytes <= 512 << 10 && fragments.0.len() <= 257);
+    }
+}

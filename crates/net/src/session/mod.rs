@@ -33,7 +33,7 @@ pub use peers::PEERS_MAX;
 use peers::{PEER_LIFE, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
-use ringkeep_core::{Boot, Contact, Directory};
+use ringkeep_core::{Boot, Contact, Directory, NodeKey};
 use sounding::Soundings;
 pub use stream_keys::PREFACE_LEN;
 use width::{NARROW_LEN_MAX, OwnLink};
@@ -57,6 +57,8 @@ const RETIRED_MAX: usize = 4096;
 pub struct Sessions {
     pub membership: Membership,
     pub me: Contact,
+    /// Of the notices that have gone to the disk. Peers take it as a confirmation, which a crash must not undo.
+    pub shown_digest: u32,
     pub first_contacts: u64,
     /// Datagrams that peers have sent, going by their counters, and that have not come.
     pub missed: i64,
@@ -108,6 +110,7 @@ impl Sessions {
     pub fn new(membership: Membership, boot: Boot, addr: SocketAddr) -> Sessions {
         Sessions {
             me: Contact { key: membership.identity().key(), addr },
+            shown_digest: membership.digest(),
             membership,
             first_contacts: 0,
             missed: 0,
@@ -135,6 +138,20 @@ impl Sessions {
         let listed = self.listed.filter(|(addr, _)| *addr == self.me.addr).unwrap_or((self.me.addr, now));
         self.listed = directory.lists_this_node.then_some(listed);
         self.directory = directory;
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// `None` until the peer's credential has been checked.
+    pub fn is_read_only(&self, key: &NodeKey) -> Option<bool> {
+        self.known(key).filter(|peer| peer.invitation.is_some()).map(|peer| peer.is_read_only)
+    }
+
+    /// Whether the peer may know this node only from its table.
+    pub fn may_lack_our_credential(&self, key: &NodeKey) -> bool {
+        self.listed.is_some() && self.known(key).is_none_or(|peer| !peer.wants_credential)
     }
 
     fn form(&self, peer: &Peer, now: Tick) -> Form {
@@ -243,7 +260,7 @@ impl Sessions {
             let mac = self.membership.ring_mac()?.mac(Purpose::Datagrams, &[&to.key.0, out]);
             out.extend(mac);
         }
-        out.extend(self.membership.digest().to_be_bytes());
+        out.extend(self.shown_digest.to_be_bytes());
         out.push(head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now));
         out.extend_from_slice(&head[1..]);
         out.extend_from_slice(body);

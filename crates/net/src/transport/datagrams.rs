@@ -12,6 +12,7 @@ use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
 use super::udp::{Batch, Received, Route, Run};
+use super::writers::{Unchecked, has_write};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{
@@ -26,6 +27,7 @@ const TIDY_INTERVAL: Tick = 15 * TICKS_A_SECOND;
 
 /// A frame that is dealt with once its datagram has been put down.
 enum Deferred {
+    Packet(Unchecked),
     Control(Sender, Control),
     Acknowledge(Contact, Vec<u8>),
     Acknowledged(Sender, Vec<u8>),
@@ -52,6 +54,10 @@ struct Arrival {
 impl Shared {
     pub fn send(self: &Arc<Self>, state: &mut State, Transmit { to, packet, bulk }: &Transmit) {
         let to = Contact { key: to.key, addr: canonical(to.addr) };
+        // That spares the write the round trip of being asked.
+        if has_write(packet) && state.sessions.may_lack_our_credential(&to.key) {
+            state.sessions.offer_credential(&to.key, self.now());
+        }
         let Some(Prepared { room, .. }) = self.prepare(state, to, Cargo::Short) else { return };
         for payload in packet.encode(if *bulk { BULK_PACKET_LEN } else { room }) {
             if *bulk {
@@ -221,6 +227,7 @@ impl Shared {
             }
             for deferred in self.open(state, received, now) {
                 match deferred {
+                    Deferred::Packet(it) => self.check_writer(state, it, now),
                     Deferred::Control(_, Control::Probe(nonce)) => {
                         state.probes.note(nonce, |it| it.reached.udp = true)
                     }
@@ -295,7 +302,8 @@ impl Shared {
     ) -> Vec<Deferred> {
         let Arrival { source: hop, passed, local_ip, age } = arrival;
         let source = passed.map_or(hop, |passed| passed.origin);
-        let State { sessions, flows, inbox, meter, run, votes, housemates, relaying, .. } = state;
+        let State { sessions, flows, inbox, meter, run, votes, housemates, relaying, held_writes, .. } =
+            state;
         let (me, own_digest) = (sessions.me.addr, sessions.membership.digest());
         let challenger = sessions.challenger(datagram);
 
@@ -328,6 +336,7 @@ impl Shared {
                 if let Some(undecoded) = inbox.undecoded.as_mut().filter(|_| kind == frame::PACKET) {
                     return undecoded.push((from, payload.to_vec()));
                 }
+                let mut len = payload.len();
                 let frame = match kind {
                     frame::ACK => return deferred.push(Deferred::Acknowledged(from, payload.to_vec())),
                     frame::PIECE => {
@@ -337,11 +346,19 @@ impl Shared {
                         deferred.extend(
                             receipt.ack.map(|ack| Deferred::Acknowledge(from.contact, ack.to_bytes())),
                         );
-                        receipt.message.and_then(|(kind, whole)| Frame::decode(kind, &whole))
+                        let Some((kind, whole)) = receipt.message else { return };
+                        len = whole.len();
+                        Frame::decode(kind, &whole)
                     }
                     _ => Frame::decode(kind, payload),
                 };
                 match frame {
+                    // Nor may any other overtake a write.
+                    Some(Frame::Packet(packet))
+                        if has_write(&packet) || !deferred.is_empty() || !held_writes.is_empty() =>
+                    {
+                        deferred.push(Deferred::Packet(Unchecked { from, packet, len }))
+                    }
                     Some(Frame::Packet(_)) if inbox.is_full() => meter.counts.dropped += 1,
                     Some(Frame::Packet(packet)) => inbox.push(Incoming::Packet(from, packet)),
                     Some(Frame::Control(Control::Probe(_))) if passed.is_some() => {}
@@ -354,6 +371,9 @@ impl Shared {
         meter.counts.rejected += u64::from(opened.is_none() && passed.is_none());
         if let Some(caller) = sessions.unverified.take() {
             self.ask_for_notices(state, caller);
+        }
+        if !state.held_writes.is_empty() {
+            state.release_writes(sender_of(datagram).unwrap_or_default(), now);
         }
         if let Some(peer) = state.sessions.dismissed_by.take() {
             self.ask_why_dismissed(state, peer);

@@ -6,7 +6,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use minicbor::bytes::{ByteArray, ByteVec};
 use minicbor::{Decode, Encode};
@@ -14,6 +14,7 @@ use ringkeep_core::{Contact, REPLICAS_MIN, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::address::{Scope, scope};
 use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
@@ -21,7 +22,7 @@ use super::housemates::is_across_router;
 use super::reach::ProbeRequest;
 use super::{Incoming, Shared, State};
 use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, fingerprint, random};
-use crate::keys::{Credential, Membership, Notice, Refusal, RingId};
+use crate::keys::{Credential, InvitationId, Membership, Notice, Refusal, RingId};
 use crate::session::{TICKS_A_SECOND, Tick};
 use crate::wire::{WIRE_VERSION, canonical};
 
@@ -30,6 +31,19 @@ const HELLO_LEN_MAX: usize = 4096;
 const PEDIGREE_MAX: usize = 16;
 const OUTSIDERS_MAX: usize = 3;
 const OUTSIDER_LIFE: Tick = 30 * TICKS_A_SECOND;
+const MEMBERS_ASKED: usize = 3;
+/// Enough to outvote the seed's own clock.
+const OPINIONS_AWAITED: usize = 2;
+/// Well within the time that the newcomer waits.
+const OPINION_WAIT: Duration = Duration::from_secs(2);
+/// So that a crowd with one invitation costs few questions.
+const CLEARANCE_LIFE: Tick = TICKS_A_SECOND;
+
+/// A seed may have been away, or have a wrong clock. So it asks other members what they would say to a newcomer.
+pub struct Opinions {
+    pub remembered_peers: Vec<Contact>,
+    pub last_cleared: Option<(InvitationId, Tick)>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Greeting {
@@ -85,6 +99,9 @@ struct Request {
     /// The ring's MAC of it, which shows that the caller was admitted before.
     #[n(1)]
     mac: Option<ByteArray<MAC_LEN>>,
+    /// Another, from a seed that passes a newcomer's hello on. It goes no further.
+    #[n(2)]
+    seeds_mac: Option<ByteArray<MAC_LEN>>,
 }
 
 #[derive(Encode, Decode)]
@@ -150,6 +167,19 @@ fn read_credential(mut bytes: &[u8]) -> io::Result<Credential> {
     Credential::read(&mut bytes).ok_or_else(|| invalid("a credential is cut short"))
 }
 
+async fn weigh(mut opinions: JoinSet<Option<Reply>>) -> Option<Refusal> {
+    let (mut welcomes, mut expiries) = (0, 0);
+    while welcomes + expiries < OPINIONS_AWAITED {
+        match opinions.join_next().await?.ok().flatten() {
+            Some(Reply::Refused(Refusal::InvitationRevoked, _)) => return Some(Refusal::InvitationRevoked),
+            Some(Reply::Refused(Refusal::InvitationExpired, _)) => expiries += 1,
+            Some(Reply::Welcome { .. }) => welcomes += 1,
+            _ => {}
+        }
+    }
+    (welcomes == 0).then_some(Refusal::InvitationExpired)
+}
+
 impl Shared {
     /// Greets a seed, and goes on to whoever can show this node the address at which the whole ring sees it.
     pub async fn greet_ring(
@@ -207,7 +237,7 @@ impl Shared {
                 is_gateway,
             });
             let mac = membership.ring_mac().map(|key| key.mac(Purpose::Admitted, &[&hello]).into());
-            Request { hello: hello.into(), mac }
+            Request { hello: hello.into(), mac, seeds_mac: None }
         };
         match decode(&within(OPENING_TIMEOUT, self.exchange(seed, &request)).await?)? {
             Reply::Refused(refusal, notices) => {
@@ -283,7 +313,13 @@ impl Shared {
 
     pub async fn answer_hello(self: &Arc<Self>, mut stream: TcpStream, ip: IpAddr) -> io::Result<()> {
         let request = read_frame(&mut stream, HELLO_LEN_MAX).await?;
-        let reply = self.reply(&mut self.state.lock(), &decode(&request)?, ip)?;
+        let asked: Request = decode(&request)?;
+        let mut reply = self.reply(&mut self.state.lock(), &asked, ip)?;
+        if matches!(reply, Reply::Welcome { .. })
+            && let Some(refusal) = self.find_objection(asked).await
+        {
+            reply = Reply::Refused(refusal, None);
+        }
         // A founder that listens on every address learns its first one here.
         if self.me().addr.ip().is_unspecified() && matches!(reply, Reply::Welcome { .. }) {
             self.move_to(&mut self.state.lock(), canonical(stream.local_addr()?));
@@ -291,6 +327,42 @@ impl Shared {
         let reply = [framing::banner(framing::HELLO), with_len(&codec::encode(&reply))].concat();
         self.state.lock().meter.count_exchange(reply.len(), request.len());
         stream.write_all(&reply).await
+    }
+
+    /// Silence is no objection, since the last node of a ring must be able to admit those that will mend it.
+    async fn find_objection(self: &Arc<Self>, Request { hello, mac, seeds_mac }: Request) -> Option<Refusal> {
+        let key = self.state.lock().sessions.membership.ring_mac()?.clone();
+        let holds = |purpose, mac: Option<ByteArray<MAC_LEN>>| {
+            mac.is_some_and(|it| key.matches(purpose, &[&hello], &*it))
+        };
+        let invitation = read_credential(&decode::<Hello>(&hello).ok()?.credential).ok()?.invitation();
+        let is_fresh = |(cleared, at)| cleared == invitation && self.now() < at + CLEARANCE_LIFE;
+        let is_cleared = self.state.lock().opinions.last_cleared.is_some_and(is_fresh);
+        if is_cleared || holds(Purpose::Admitted, mac) || holds(Purpose::Opinion, seeds_mac) {
+            return None;
+        }
+        let seeds_mac = Some(key.mac(Purpose::Opinion, &[&hello]).into());
+        let request = Arc::new(Request { hello, mac: None, seeds_mac });
+        let ask = |member| {
+            let (shared, request) = (self.clone(), request.clone());
+            async move { decode(&shared.exchange(member, &request).await.ok()?).ok() }
+        };
+        let opinions = self.members_to_ask().into_iter().map(ask).collect();
+        let objection = timeout(OPINION_WAIT, weigh(opinions)).await.ok().flatten();
+        self.state.lock().opinions.last_cleared = objection.is_none().then(|| (invitation, self.now()));
+        objection
+    }
+
+    fn members_to_ask(&self) -> Vec<SocketAddr> {
+        let (me, directory) = (self.me().key, self.state.lock().sessions.directory().clone());
+        let open = directory.members().filter(|peer| !peer.is_hidden() && peer.contact.key != me);
+        let mut members = fastrand::choose_multiple(open.map(|peer| peer.contact), MEMBERS_ASKED);
+        let state = &mut *self.state.lock();
+        if members.is_empty() {
+            members =
+                fastrand::choose_multiple(state.opinions.remembered_peers.iter().copied(), MEMBERS_ASKED);
+        }
+        members.into_iter().map(|member| state.inside(member, self.now()).addr).collect()
     }
 
     fn directions_for(&self, state: &State, caller: IpAddr) -> Directions {
@@ -320,7 +392,9 @@ impl Shared {
         self.learn(state, hello.pedigree.filter(|_| is_member).unwrap_or_default()).unwrap_or_default();
         let membership = &mut state.sessions.membership;
         let verdict = membership.judge(&caller, is_member, SystemTime::now());
-        let lacked = hello.digest.and_then(|digest| membership.notices_after(digest));
+        // A seed that asks for an opinion reads only the verdict.
+        let digest = if request.seeds_mac.is_some() { Some(membership.digest()) } else { hello.digest };
+        let lacked = digest.and_then(|digest| membership.notices_after(digest));
         let notices = lacked.unwrap_or(membership.identity().notices()).to_vec();
         if let Err(refusal) = verdict {
             let proof = (refusal == Refusal::NodeRevoked).then_some(notices);

@@ -23,8 +23,11 @@ mod relaying;
 mod router;
 mod sockets;
 mod streams;
+#[cfg(test)]
+mod tests;
 mod traffic;
 pub(crate) mod udp;
+mod writers;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -72,6 +75,8 @@ pub struct TransportConfig {
     pub advertise: Option<SocketAddr>,
     /// Where peers saw the node in an earlier run, which holds until they say otherwise.
     pub remembered_ip: Option<IpAddr>,
+    /// Members from an earlier run, who are asked about newcomers until this one has found its ring.
+    pub remembered_peers: Vec<Contact>,
     /// Bytes a second for bulk traffic, to all peers together.
     pub bulk_rate: Option<u64>,
     /// If given, the router is asked to forward the port.
@@ -94,6 +99,7 @@ impl TransportConfig {
             listen,
             advertise: None,
             remembered_ip: None,
+            remembered_peers: Vec::new(),
             bulk_rate: None,
             mapping: None,
             emulate: path_in(EMULATE_ENV),
@@ -144,6 +150,8 @@ struct Shared {
 struct State {
     sessions: Sessions,
     inbox: Inbox,
+    held_writes: writers::HeldWrites,
+    opinions: hello::Opinions,
     flows: Flows,
     links: Links,
     meter: Meter,
@@ -208,6 +216,8 @@ impl Transport {
         let state = State {
             sessions: Sessions::new(Membership::new(config.identity), config.boot, addr),
             inbox,
+            held_writes: writers::HeldWrites::default(),
+            opinions: hello::Opinions { remembered_peers: config.remembered_peers, last_cleared: None },
             flows: Flows::new(config.bulk_rate),
             links: Links::default(),
             meter: Meter::new(),

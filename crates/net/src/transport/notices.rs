@@ -46,7 +46,10 @@ impl Shared {
         let (mut versions, mut is_failing) = (self.versions.subscribe(), false);
         while let Ok(version) = versions.wait_for(|it| it.saved < it.learned).await.map(|it| it.learned) {
             let identity = self.state.lock().sessions.membership.identity().clone();
+            let digest = identity.ledger.digest();
             let Ok(saved) = spawn_blocking(move || identity.save()).await else { return };
+            // Even after a failure, or one full disk would hold up every retirement.
+            self.state.lock().sessions.shown_digest = digest;
             match &saved {
                 Ok(()) => self.versions.send_modify(|versions| versions.saved = version),
                 Err(error) => {
@@ -104,6 +107,8 @@ impl Shared {
         // Until the node is admitted, the file may hold an earlier key that was.
         if membership.identity().is_admitted() {
             self.versions.send_modify(|versions| versions.learned += 1);
+        } else {
+            state.sessions.shown_digest = membership.digest();
         }
         if membership.identity().is_revoked() && !was_revoked {
             state.inbox.push(Incoming::Revoked);

@@ -95,7 +95,10 @@ impl Shared {
         let me = state.sessions.me.addr;
         // A tenant gets no way into this node's own machine or home.
         let is_inward = |(Onward::Node(next) | Onward::Relay(next))| scope(next.ip()) < scope(me.ip());
-        if pass.onward.is_some_and(is_inward) || state.relaying.is_repeat(it.mac, now) {
+        if pass.onward.is_some_and(is_inward)
+            || state.sessions.is_from_outcast(it.datagram)
+            || state.relaying.is_repeat(it.mac, now)
+        {
             return None;
         }
         let (board, len) = (&mut state.relaying.switchboard, it.datagram.len() + OVERHEAD);

@@ -1,6 +1,6 @@
 use std::time::{Duration, SystemTime};
 
-use ringkeep_core::{Boot, codec};
+use ringkeep_core::{Boot, Contact, NodeKey, codec};
 use ringkeep_net::{
     Authority, Decree, Emulation, HelloError, Identity, Incoming, Invitation, InvitationId, Refusal, Subject,
     Terms, Unauthorized, WIRE_VERSION,
@@ -342,6 +342,7 @@ async fn neither_a_hello_nor_one_more_notice_costs_the_whole_list() {
     assert_eq!(refusal(&near, &ring.founder).await, None);
     revoke(&ring.founder);
     run_until(&all, || near.notices() == ring.founder.notices()).await;
+    assert!(near.notices_saved(crate::ring::PATIENCE).await);
     // The push missed this one, so only its digest shows that it is behind.
     near.tell(away.contact(), &packet(1));
     run_until(&all, || away.notices() == ring.founder.notices()).await;
@@ -359,4 +360,112 @@ async fn a_key_that_was_thrown_away_is_not_listed_unless_it_is_used_again() {
     run_until(&[&ring.founder], || !is_listed()).await;
     scout.deliver(&ring.founder, &packet(1)).await;
     assert!(is_listed());
+}
+
+#[tokio::test]
+async fn a_seed_that_was_away_admits_nobody_with_an_invitation_that_was_revoked_meanwhile() {
+    let ring = Ring::found();
+    let seed = ring.join_with(|config| config.remembered_peers = vec![ring.founder.contact()]).await;
+    decree(&ring.authority, &ring.founder, Decree::RevokeInvitation(ring.invitation.id())).unwrap();
+    assert_eq!(refusal(&ring.newcomer(&ring.authority.invite(FOR_EVER), |_| {}), &seed).await, None);
+    let late = ring.newcomer(&ring.invitation, |_| {});
+    assert_eq!(refusal(&late, &seed).await, Some(Refusal::InvitationRevoked));
+}
+
+/// Plays a member by whose clock every invitation has expired.
+async fn member_with_a_later_clock() -> Contact {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let contact = Contact { key: NodeKey([7; 32]), addr: listener.local_addr().unwrap() };
+    let refusal = codec::encode(&(0, (Refusal::InvitationExpired,)));
+    let reply = [&b"RKNP"[..], &[WIRE_VERSION, 0], &(refusal.len() as u32).to_be_bytes(), &refusal].concat();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let _ = stream.write_all(&reply).await;
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    contact
+}
+
+#[tokio::test]
+async fn two_members_clocks_outvote_the_seeds_and_one_does_not() {
+    let (ring, later) = (Ring::found(), member_with_a_later_clock().await);
+    for (other, verdict) in [
+        (member_with_a_later_clock().await, Some(Refusal::InvitationExpired)),
+        (ring.founder.contact(), None),
+    ] {
+        let seed = ring.join_with(|config| config.remembered_peers = vec![later, other]).await;
+        assert_eq!(refusal(&ring.newcomer(&ring.invitation, |_| {}), &seed).await, verdict);
+    }
+}
+
+#[tokio::test]
+async fn a_seed_whose_fellows_are_all_silent_still_admits() {
+    let (ring, silent) = (Ring::found(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let fellow = Contact { key: NodeKey([7; 32]), addr: silent.local_addr().unwrap() };
+    let seed = ring.join_with(|config| config.remembered_peers = vec![fellow]).await;
+    assert_eq!(refusal(&ring.newcomer(&ring.invitation, |_| {}), &seed).await, None);
+}
+
+/// The seed is a past member's folder, kept from the ring. To the founder, its newcomer looks just like the sleeper.
+#[tokio::test]
+#[should_panic(expected = "a node that was made after the revocation is taken for a member")]
+async fn known_issue_a_past_members_key_makes_no_node_with_a_revoked_invitation() {
+    let ring = Ring::found();
+    let (past, sleeper) = (ring.join().await, ring.newcomer(&ring.invitation, |_| {}));
+    assert_eq!(refusal(&sleeper, &past).await, None);
+    for order in
+        [Decree::RevokeInvitation(ring.invitation.id()), Decree::ShutOut(Subject::Node(past.contact().id()))]
+    {
+        decree(&ring.authority, &ring.founder, order).unwrap();
+    }
+    let late = ring.newcomer(&ring.invitation, |_| {});
+    refusal(&late, &past).await;
+    assert_eq!(refusal(&sleeper, &ring.founder).await, None);
+    let is_refused = refusal(&late, &ring.founder).await.is_some();
+    assert!(is_refused, "a node that was made after the revocation is taken for a member");
+}
+
+#[tokio::test]
+#[should_panic(expected = "each follows the one that it heard first")]
+async fn known_issue_nodes_agree_after_two_keys_have_retired_each_other_by_force() {
+    let ring = Ring::found();
+    let (one, other) = (&ring.authority, ring.authority.another());
+    decree(one, &ring.founder, Decree::AddAuthority(other.id())).unwrap();
+    let member = ring.join().await;
+    let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
+    retire(one, &other, &ring.founder, &kept).unwrap();
+    retire(&other, one, &member, &kept).unwrap();
+    assert_eq!((refusal(&member, &ring.founder).await, refusal(&ring.founder, &member).await), (None, None));
+    assert!(member.notices() == ring.founder.notices(), "each follows the one that it heard first");
+}
+
+#[tokio::test]
+async fn a_member_confirms_no_notice_before_it_has_gone_to_its_disk() {
+    let ring = Ring::found();
+    let member = ring.join().await;
+    member.deliver(&ring.founder, &packet(10)).await;
+    // It never yields, so the task that saves can't run meanwhile.
+    let is_confirmed = || {
+        member.tell(ring.founder.contact(), &packet(10));
+        while ring.founder.try_recv().is_none() {}
+        ring.founder.acquaintances().iter().all(|peer| peer.has_same_notices)
+    };
+    assert!(is_confirmed());
+    for node in [&ring.founder, &member] {
+        decree(&ring.authority, node, Decree::RevokeInvitation(ring.invitation.id())).unwrap();
+    }
+    assert!(!is_confirmed());
+    assert!(member.notices_saved(crate::ring::PATIENCE).await && is_confirmed());
+}
+
+#[tokio::test]
+async fn a_ring_with_as_many_notices_as_it_can_hold_admits_a_node() {
+    let ring = Ring::found();
+    let shut_out = |id| Decree::ShutOut(Subject::Node(ringkeep_core::Id(u128::MAX - id)));
+    let refused = (0..).find_map(|id| decree(&ring.authority, &ring.founder, shut_out(id)).err());
+    assert_eq!((refused, ring.founder.notices().len()), (Some(Unauthorized::Full), 16_384));
+    let member = ring.join().await.restart().await;
+    assert!(member.notices() == ring.founder.notices());
+    member.deliver(&ring.founder, &packet(10)).await;
 }

@@ -1,0 +1,187 @@
+//! A transport's guards, tried by a member whose datagrams are made by hand, as a changed program's would be.
+
+use std::net::UdpSocket;
+
+use ringkeep_core::wire::{Cargo, Command, Envelope, Label, Letter, Pass, Submit, ToOwner, ToParcels};
+use ringkeep_core::{Change, Id, Message, Peer, PeerInfo, Write, codec};
+
+use super::*;
+use crate::keys::{Authority, Decree, Invitation, Subject, Terms};
+use crate::session::{DATAGRAM_LEN_MAX, Output, name_of, wrap};
+use crate::wire::{Control, frame};
+
+const TERMS: Terms = Terms { replicas: 3, lineage: None, expires: None };
+/// By then a member leaves its credential out.
+const LATER: Tick = 60 * TICKS_A_SECOND;
+
+struct Scene {
+    authority: Authority,
+    node: Transport,
+    caller: Sessions,
+    socket: UdpSocket,
+    _folder: tempfile::TempDir,
+}
+
+fn socket() -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    socket
+}
+
+impl Scene {
+    /// The node's table lists the caller, and they have not met.
+    fn new(invite: fn(&Authority, Terms) -> Invitation) -> Scene {
+        let (folder, authority, socket) = (tempfile::tempdir().unwrap(), Authority::found(3), socket());
+        let founder = Identity::found(&folder.path().join("node"), &authority).unwrap();
+        let mut caller = Identity::create(&folder.path().join("caller"), &invite(&authority, TERMS)).unwrap();
+        (caller.ring_secret, caller.ledger) = (founder.ring_secret, founder.ledger.clone());
+        let mut caller = Sessions::new(Membership::new(caller), Boot(1), socket.local_addr().unwrap());
+        let node = Transport::bind(TransportConfig::new(founder, ([127, 0, 0, 1], 0).into())).unwrap();
+        let listed = [(node.contact(), node.boot()), (caller.me, Boot(1))];
+        let table =
+            Directory::of(listed.map(|(contact, boot)| Peer::new(PeerInfo::new(contact, boot, ""))).into());
+        node.set_directory(table.clone());
+        caller.set_directory(table, 1);
+        Scene { authority, node, caller, socket, _folder: folder }
+    }
+
+    /// With no credential, even if the caller is read-only.
+    fn seal(&mut self, message: Message) -> Vec<u8> {
+        let mut unmarked = serde_json::to_value(self.caller.membership.identity()).unwrap();
+        unmarked["credential"]["grant"]["expires"] = u64::MAX.into();
+        let unmarked = Membership::new(serde_json::from_value(unmarked).unwrap());
+        let genuine = std::mem::replace(&mut self.caller.membership, unmarked);
+        let datagram = self.seal_frame(frame::PACKET, &packet(message).encode(DATAGRAM_LEN_MAX)[0]);
+        self.caller.membership = genuine;
+        datagram
+    }
+
+    fn seal_frame(&mut self, kind: u8, payload: &[u8]) -> Vec<u8> {
+        let to = self.node.contact();
+        self.caller.prepare(&to, DATAGRAM_LEN_MAX, LATER).unwrap();
+        self.caller.draft(&to, None, &[kind], payload, LATER).unwrap().seal()
+    }
+
+    fn show_credential(&mut self) -> Vec<(Sender, Packet)> {
+        self.caller.offer_credential(&self.node.contact().key, LATER);
+        let datagram = self.seal_frame(frame::CONTROL, &codec::encode(&Control::Ping));
+        self.send(&datagram)
+    }
+
+    /// Returns what the node hands to its protocol.
+    fn send(&self, datagram: &[u8]) -> Vec<(Sender, Packet)> {
+        let (before, mut packets) = (self.node.traffic().datagrams_received, Vec::new());
+        self.socket.send_to(datagram, self.node.local_addr()).unwrap();
+        while self.node.traffic().datagrams_received == before {
+            while let Some(Incoming::Packet(from, packet)) = self.node.try_recv() {
+                packets.push((from, packet));
+            }
+        }
+        packets
+    }
+
+    /// Reads all that the node has sent. Returns whether it asked for the credential.
+    fn hear(&mut self) -> bool {
+        let (mut bytes, mut is_asked) = ([0; 2000], false);
+        while let Ok((len, source)) = self.socket.recv_from(&mut bytes) {
+            self.caller.open(source, &bytes[..len], LATER, &mut |output| {
+                if let Output::Frame { kind: frame::CONTROL, payload, .. } = output {
+                    is_asked |= matches!(codec::decode(payload), Some(Control::ShowCredential));
+                }
+            });
+        }
+        is_asked
+    }
+}
+
+fn packet(message: Message) -> Packet {
+    Packet { lineage: None, messages: vec![message] }
+}
+
+fn submit() -> Submit {
+    let command = Command::Write(Write::new("k".into(), Change::Delete, Vec::new()));
+    Submit { serial: 1, open_from: 1, owner: (Boot(2), 1), command, expiry: None, resend: None }
+}
+
+#[tokio::test]
+async fn a_write_waits_for_its_senders_credential_and_a_get_does_not() {
+    let (write, label) =
+        (Message::from(ToOwner::Submit(submit())), Label { key: Id(1), digest: Id(2), len: 1, piece_len: 1 });
+    let writes = [
+        Message::Relay { to: Scene::new(Authority::invite).caller.me, message: codec::encode(&write) },
+        ToParcels::Cover { label, letter: Letter::Submit(submit()).into() }.into(),
+        write,
+    ];
+    for (write, is_read_only) in writes.iter().flat_map(|write| [(write, true), (write, false)]) {
+        let mut scene =
+            Scene::new(if is_read_only { Authority::invite_read_only } else { Authority::invite });
+        let get = scene.seal(ToOwner::GetMany { batch: 1, ids: vec![Id(1)] }.into());
+        assert_eq!(scene.send(&get).len(), 1);
+        let datagram = scene.seal(write.clone());
+        assert_eq!(scene.send(&datagram), []);
+        assert!(scene.hear());
+        let from = Sender { is_read_only, ..Sender::new(scene.caller.me, Boot(1)) };
+        assert_eq!(scene.show_credential(), [(from, packet(write.clone()))]);
+    }
+}
+
+#[tokio::test]
+async fn a_members_first_write_to_a_peer_brings_its_credential_unasked() {
+    let mut scene = Scene::new(Authority::invite);
+    let tell = |scene: &mut Scene, message| {
+        let before = scene.node.traffic().bytes_sent;
+        scene.node.send(Transmit { to: scene.caller.me, packet: packet(message), bulk: false });
+        let len = scene.node.traffic().bytes_sent - before;
+        scene.hear();
+        let reply = scene.seal(Message::DirectPathWorks);
+        scene.send(&reply);
+        len as usize
+    };
+    tell(&mut scene, Message::DirectPathWorks);
+    let [first, second] = [(); 2].map(|()| tell(&mut scene, ToOwner::Submit(submit()).into()));
+    assert!(first > second + crate::keys::Credential::LEN, "{first}, {second}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "passed for another's")]
+async fn known_issue_a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
+    let mut scene = Scene::new(Authority::invite_read_only);
+    let from = Sender::new(Scene::new(Authority::invite).caller.me, Boot(1));
+    let message = codec::encode(&Message::from(ToOwner::Submit(submit())));
+    let datagram = scene.seal(Message::Relayed { from, message });
+    assert!(
+        scene.send(&datagram).is_empty() && scene.show_credential().is_empty(),
+        "its write passed for another's"
+    );
+}
+
+/// Whether a relay passes a caller's datagram on to its tenant, before and after the caller is shut out.
+fn is_forwarded(disguise: fn(&mut [u8])) -> [bool; 2] {
+    let (mut scene, home) = (Scene::new(Authority::invite), socket());
+    let tenant = Contact { key: ringkeep_core::NodeKey([7; 32]), addr: home.local_addr().unwrap() };
+    scene.node.set_duties(Duties::of_relay(vec![tenant], 1 << 20));
+    scene.show_credential();
+    let pass =
+        Pass { to: name_of(&tenant.key), cargo: Cargo::Value, open_port: None, onward: None, origin: None };
+    [(); 2].map(|()| {
+        let (mut datagram, before) =
+            (scene.seal(Message::DirectPathWorks), scene.node.traffic().forwarded_bytes);
+        disguise(&mut datagram);
+        scene.send(&wrap(scene.caller.membership.ring_mac().unwrap(), &Envelope::Pass(pass), &datagram));
+        let shut_out = Decree::ShutOut(Subject::Node(scene.caller.me.id()));
+        scene.node.publish(scene.authority.sign_decree(shut_out)).unwrap();
+        scene.node.traffic().forwarded_bytes > before
+    })
+}
+
+#[tokio::test]
+async fn a_relay_forwards_nothing_in_the_name_of_a_node_that_is_shut_out() {
+    assert_eq!(is_forwarded(|_| {}), [true, false]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "[true, true]")]
+async fn known_issue_a_node_that_is_shut_out_spends_no_relays_budget_under_a_false_name() {
+    // A datagram's sender comes after its form and its counter.
+    assert_eq!(is_forwarded(|datagram| datagram[5] ^= 1), [true, false]);
+}
