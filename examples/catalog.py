@@ -103,12 +103,13 @@ class Archive:
         try:
             connection.request(method, node.path.rstrip("/") + "/v1/" + path, body, headers)
             if reply := verified(connection.getresponse(), request_id):
+                code = json.loads(reply.body)["code"] if reply.status >= 400 else None
                 # The 404 of a wrong path says nothing about the key.
-                if reply.status in (200, 201, 204, 412) or b'"no_such_key"' in reply.body:
+                if reply.status in (200, 201, 204, 412) or code == "no_such_key":
                     return reply
-                is_misrouted = reply.status == 404 or b"key in the path is not" in reply.body
+                is_misrouted = reply.status == 404 or code == "other_key"
                 if reply.status <= 501 and reply.status != 500 and not is_misrouted:
-                    error = WrongKindError if b'"wrong_kind"' in reply.body else ValueError
+                    error = WrongKindError if code == "wrong_kind" else ValueError
                     raise error(reply.body.decode())
         except (OSError, http.client.HTTPException):
             pass

@@ -12,6 +12,6 @@
 
 **Undone.** A second independent test showed that counting an edit which changes nothing hid the vandal altogether, if it came before the follower's next poll. A removal from a set that the vandal had deleted kept the whole set deleted. Such an edit is no change again, as in 0.4.0.
 
-**Still open.** So `revert` undoes an honest edit that found its work done by the vandal. A trail has room for only one writer's name.
+So `revert` undid an honest edit that found its work done, until [a later fix](revert-undid-edits-that-found-their-work-done.md).
 
-**Test.** `an_edit_keeps_the_writers_work_until_the_old_value_is_back`, `test_an_edit_that_changes_nothing_hides_no_vandal`.
+**Test.** `an_edit_keeps_the_writers_work_until_the_old_value_is_back`.

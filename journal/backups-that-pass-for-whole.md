@@ -1,11 +1,16 @@
-# Backups that pass for whole
+# Backups that passed for whole
 
-**Found by** reading. All three are open, and no fix was built.
+**Found by** reading.
 
-| how it shows | cause | what a fix would cost |
-| --- | --- | --- |
-| An export with no manifest that is cut between lines imports with exit 0. | It is byte for byte a whole export of a smaller ring. | A closing line, and an opening one that promises it. Every program that reads one record a line would break. |
-| Piped changes apply whatever the ring holds, with a note and exit 0. | A pipe names no base. | A refusal without `--ignore-base`, which stops every script that pipes changes, and checks nothing. |
-| `verify` accepts parts from different nights. | Each part is a command of its own, so they share no name. Together they do hold every span. | A flag that names the set. |
+| how it showed | cause | fix | cost |
+| --- | --- | --- | --- |
+| What a failed export had printed was imported with exit 0. | It ended between lines. | The last line's `}` is held back until more follows, or the export is complete. | A reader gets each chunk's last line late. |
+| So was a copy with no manifest that was cut between lines. | Nothing marks the end. | Keys' IDs are even and in order, so `import` sees that they end early, and exits 4. That works on earlier releases' exports too. | One whole export in 10^9 is named. So is a part with no manifest, but for the last. |
+| Piped changes applied whatever the ring held. | A pipe names no base, and only files were refused for that. | The first record decides, for both. | Scripts that pipe changes, or begin with a deletion, need `--ignore-base`. |
+| `verify` took parts of different nights. | Each part is a command of its own. | A pause of over eight hours between parts is a problem. | A slower backup needs `--ignore-times`. Backups that are closer than that are not told apart. |
 
-**Tests.** The two `known_issue_*` in `crates/cli/tests/client/misreading.rs` show the first two.
+**What can't be mended.** A copy with no manifest that loses under about 20 lines, or keeps only a few, is byte for byte a likely export of a smaller ring.
+No mark in the file can help, not even white space. The manual promises that parts, joined, are the whole export, so a whole export's beginning is a sound one too.
+It also promises that a restored ring gives an earlier release's backup again, byte for byte.
+
+**Tests.** `crates/cli/tests/client/misreading.rs`, from `an_export_with_no_manifest_that_is_cut_between_lines_is_named` on. Its `known_issue_*` shows what is left.

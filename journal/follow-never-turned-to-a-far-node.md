@@ -8,4 +8,4 @@
 
 **Fix.** The feed asks exactly the node that it chose. One that fails counts as lagging most. A lag is remembered for 15 s, where it was 60.
 
-**Test.** The finder's script. The project has none of its own yet.
+**Test.** `a_follower_turns_to_a_node_that_is_far_away`.

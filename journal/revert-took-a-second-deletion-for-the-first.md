@@ -8,6 +8,6 @@
 
 **Not chosen.** Failing `if_absent_since` on any later note: `revert` passes the cursor's tick, which is past that note.
 
-**Left.** A delete of a key that is already forgotten is still no change.
+**Left.** A delete of a key that is already forgotten is still no change, so `revert` [leaves such keys](revert-undid-a-delete-of-a-forgotten-key.md).
 
 **Tests.** `a_forgotten_keys_next_life_is_told_from_its_last`, `only_another_writers_second_delete_is_a_change`. Neither has been run without the fix.

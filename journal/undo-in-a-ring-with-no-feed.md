@@ -6,7 +6,7 @@
 
 **Cause.** Such a ring notes no deletions, so the lines had `if_absent`.
 
-**Fix.** They have `if_absent_since` 0, which `import` compares and names, and doesn't send. Undo files that earlier releases wrote keep their condition.
+**Fix.** They have `if_absent_since` 0, which `import` compares and names, and doesn't send.
 
 **Cost.** There, deleted records come back only with `--if-absent`.
 

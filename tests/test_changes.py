@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -18,7 +19,6 @@ from typing import Any
 
 import pytest
 from harness import FAKETIME, MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
-from known_issue import known_issue, the_bug
 
 TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
 
@@ -287,27 +287,93 @@ def test_revert_undoes_no_later_getdel(named: Node, key: str, tmp_path: Path) ->
     assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).status == 404
 
 
-def test_an_edit_that_changes_nothing_hides_no_vandal(named: Node, key: str, tmp_path: Path) -> None:
-    named.http("PATCH", f"/v1/keys/{key}", {"add": ["a"]}, signed("editor"))
+def members(node: Node, key: str) -> list[str]:
+    return list(node.http("GET", f"/v1/sets/{key}", None, signed("admin")).json.get("members", []))
+
+
+@pytest.mark.parametrize("is_archived", [True, False])
+def test_an_edit_that_finds_its_work_done_is_not_undone_and_hides_no_vandal(
+    named: Node, key: str, tmp_path: Path, is_archived: bool
+) -> None:
+    stories = {
+        f"{key}/spam": ({"add": ["spam"]}, {"add": ["a"]}, ["a", "b", "spam"]),
+        f"{key}/added": ({"add": ["c"]}, {"add": ["c"]}, ["a", "b", "c"]),
+        f"{key}/removed": ({"remove": ["a"]}, {"remove": ["a"]}, ["b"]),
+        f"{key}/gone": ({"remove": ["a", "b"]}, {"remove": ["a"]}, []),
+        f"{key}/emptied": ({"remove": ["a"]}, {"remove": ["b"]}, []),
+    }
+    for name in stories:
+        named.http("PATCH", f"/v1/keys/{name}", {"add": ["a", "b"]}, signed("editor"))
     revert = archived(named, key, tmp_path / "a")
-    named.http("PATCH", f"/v1/keys/{key}", {"add": ["spam"]}, signed("vandal"))
-    named.http("PATCH", f"/v1/keys/{key}", {"add": ["a"]}, signed("editor"))
-    assert as_admin(named.url, *revert).returncode == 0
-    assert named.http("GET", f"/v1/sets/{key}", None, signed("admin")).json["members"] == ["a"]
+    for name, (vandals, _, _) in stories.items():
+        named.http("PATCH", f"/v1/keys/{name}", vandals, signed("vandal"))
+        if is_archived:
+            archived(named, key, tmp_path / "a")
+        named.http("PATCH", f"/v1/keys/{name}", stories[name][1], signed("editor"))
+    reverted = as_admin(named.url, *revert)
+    assert [members(named, name) for name in stories] == [left for _, _, left in stories.values()]
+    assert (reverted.returncode, [name for name in stories if f'"{name}"' not in reverted.stderr]) == (4, [])
+    assert "5 in doubt" in reverted.stderr
 
 
-@known_issue
 def test_a_reverts_plan_undoes_no_removal_that_found_its_work_done(
     named: Node, key: str, tmp_path: Path
 ) -> None:
-    named.http("PATCH", f"/v1/keys/{key}", {"add": ["a", "b"]}, signed("editor"))
+    removed = {f"{key}/one": ["a"], f"{key}/all": ["a", "b"]}
+    for name in removed:
+        named.http("PATCH", f"/v1/keys/{name}", {"add": ["a", "b"]}, signed("editor"))
     revert = archived(named, key, tmp_path / "a")
-    named.http("PATCH", f"/v1/keys/{key}", {"remove": ["a"]}, signed("vandal"))
+    for name, gone in removed.items():
+        named.http("PATCH", f"/v1/keys/{name}", {"remove": gone}, signed("vandal"))
     (tmp_path / "plan").write_text(as_admin(named.url, *revert, "--dry-run").stdout)
-    named.http("PATCH", f"/v1/keys/{key}", {"remove": ["a"]}, signed("editor"))
-    as_admin(named.url, "import", str(tmp_path / "plan"))
-    with the_bug():
-        assert named.http("GET", f"/v1/sets/{key}", None, signed("admin")).json["members"] == ["b"]
+    for name in removed:
+        assert (
+            named.http("PATCH", f"/v1/keys/{name}", {"remove": ["a"]}, signed("editor")).json["removed"] == 0
+        )
+    imported = as_admin(named.url, "import", str(tmp_path / "plan"), "--json")
+    assert [members(named, name) for name in removed] == [["b"], []]
+    assert (imported.returncode, json.loads(imported.stdout)["outdated"]) == (4, 2)
+
+
+def test_a_revision_counts_each_command_of_a_pipeline(node: Node, key: str) -> None:
+    cursor = node.http("GET", "/v1/changes").json["cursor"]
+    with closing(node.redis()) as client:
+        pipeline = client.pipeline(transaction=False)
+        for number in range(50):
+            pipeline.set(f"{key}/put", number).incr(f"{key}/count")
+        pipeline.execute()
+    changes, _ = drain([node], cursor, prefix=key)
+    assert {it["key"]: it["revision"] for it in changes} == {f"{key}/put": 50, f"{key}/count": 50}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_revert_undoes_no_delete_of_a_forgotten_key(key: str, tmp_path: Path) -> None:
+    disk, tokens = tmp_path / "disk", tmp_path / "write"
+    disk.mkdir()
+    tokens.write_text("".join(f"{token} name={name}\n" for name, token in TOKENS.items()))
+    run("mount", "-t", "tmpfs", "-o", "size=400M,mode=700", "tmpfs", disk)
+    try:
+        with dev_ring(disk, 1, 1, f"--token-file={tokens}") as ring:
+            (node,) = ring.nodes
+            node.http("PUT", f"/v1/keys/{key}", b"good", signed("editor"))
+            archived(node, key, tmp_path / "a")
+            node.http("DELETE", f"/v1/keys/{key}", None, signed("vandal"))
+            revert = archived(node, key, tmp_path / "a")
+            (disk / "junk").write_bytes(bytes(shutil.disk_usage(disk).free - MIB))
+
+            def is_forgotten() -> bool:
+                archived(node, key, tmp_path / "a")
+                return not node.http("GET", "/v1/changes?cursor=all", None, signed("admin")).json["changes"]
+
+            wait_for(is_forgotten, "the full disk to forget the key", 180)
+            (disk / "junk").unlink()
+            wait_for(lambda: node.http("PUT", "/v1/keys/room", b"v", signed("editor")).status < 300, "room")
+            assert node.http("DELETE", f"/v1/keys/{key}", None, signed("editor")).status < 300
+            reverted = as_admin(node.url, *revert)
+            assert node.http("GET", f"/v1/keys/{key}", None, signed("admin")).status == 404
+            assert (reverted.returncode, f'"{key}" is left missing' in reverted.stderr) == (4, True)
+    finally:
+        run("umount", "--lazy", disk)
 
 
 def test_revert_leaves_a_key_that_is_written_and_deleted_while_it_runs(

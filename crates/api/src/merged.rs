@@ -42,11 +42,12 @@ impl Merged {
 
     /// Comes to stand for the next commands too, or gives them back.
     pub fn absorb(&mut self, mut later: Merged) -> Option<Merged> {
-        // Or `revert` would undo one writer's change with the other's, and see no gap.
-        if matches!((&self.action, &later.action), (Action::Write(own), Action::Write(next)) if own.writer != next.writer)
-        {
-            return Some(later);
-        }
+        let merged = match (&self.action, &later.action) {
+            // The feed names one writer for each change.
+            (Action::Write(own), Action::Write(next)) if own.writer != next.writer => return Some(later),
+            (Action::Write(own), Action::Write(next)) => Some(own.merged + 1 + next.merged),
+            _ => None,
+        };
         match (plain(&self.action), plain(&later.action)) {
             _ if self.action.is_get() && matches!(later.action, Action::Measure(_)) => {}
             _ if self.action.is_get() && later.action.is_get() => self.action = later.action,
@@ -65,13 +66,16 @@ impl Merged {
             }
             _ => return Some(later),
         }
+        if let (Action::Write(write), Some(merged)) = (&mut self.action, merged) {
+            write.merged = merged;
+        }
         self.commands.extend(later.commands);
         None
     }
 
     fn increment_by(&self, step: i64) -> Action {
         let Action::Write(write) = &self.action else { unreachable!("only a write has increments") };
-        Action::Write(Write { change: Change::Edit(Edit::Increment(step)), ..write.clone() })
+        Action::Write(Write { change: Change::Edit(Edit::Increment(step)), merged: 0, ..write.clone() })
     }
 
     /// Gives each command its share of the answer. Returns those that have to run by themselves after all, in order.

@@ -54,7 +54,9 @@ pub(super) fn refuse_other_keys(head: &Parts) -> Result<(), Refusal> {
     if key_of(&head.uri).is_ok_and(|key| *meant == String::from(RingId(Id::of_key(&key)))) {
         return Ok(());
     }
-    Err(Refusal::bad_request(
+    Err(Refusal::new(
+        StatusCode::BAD_REQUEST,
+        "other_key",
         "the key in the path is not the one that was sent; have the proxy pass paths on unchanged, \
          as nginx does with no path after proxy_pass",
     ))

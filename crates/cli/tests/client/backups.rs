@@ -85,7 +85,9 @@ fn a_chain_of_changes_leads_to_the_ring_whatever_changed() {
             key if random.u8(..3) == 0 => format!("{{\"key\":\"{key}\",\"change\":\"deleted\"}}\n"),
             key => line(&key, &random.u8(..2).to_string()),
         };
-        shell.run_with_input("import", (0..writes).map(&mut write).collect::<String>()).exits(0);
+        shell
+            .run_with_input("import --ignore-base", (0..writes).map(&mut write).collect::<String>())
+            .exits(0);
         shell.run(&format!("export --out {day}.zst --since {}.zst", day - 1)).exits(0);
         shell.run(&format!("diff {day}.zst")).exits(0);
     }

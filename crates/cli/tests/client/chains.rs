@@ -158,7 +158,7 @@ impl Archivist {
             key if self.random.u8(..4) == 0 => format!("{{\"key\":\"{key}\",\"change\":\"deleted\"}}\n"),
             key => line(&key, &self.random.u8(..2).to_string()),
         });
-        self.shell.run_with_input("import", lines.collect::<String>()).exits(0);
+        self.shell.run_with_input("import --ignore-base", lines.collect::<String>()).exits(0);
     }
 
     /// Few names in few folders, so that namesakes and replacements are common.

@@ -145,7 +145,7 @@ fn reorderer(node: String) -> (String, Arc<Mutex<Option<String>>>) {
 fn a_resumed_pipe_is_not_undone_by_the_run_that_was_killed() {
     let ring = Ring::start(3);
     let (shell, (address, held)) = (&ring.shell, reorderer(ring.http(0)));
-    let line = format!("import --checkpoint mark --node {address}");
+    let line = format!("import --ignore-base --checkpoint mark --node {address}");
     // A deletion and a put go in separate requests.
     let input = |value| {
         format!("{{\"key\":\"b\",\"change\":\"deleted\"}}\n{{\"key\":\"a\",\"value\":\"{value}\"}}\n")

@@ -213,3 +213,14 @@ fn a_lost_terminal_leaves_no_line_in_doubt_and_does_not_stop_nohup() {
         shell.run("import in --checkpoint mark").exits(0).says("Carrying on");
     }
 }
+
+#[test]
+fn an_earlier_releases_undo_file_brings_records_back_only_if_told_to() {
+    let (node, shell) = StandIn::start();
+    shell.write("undo", r#"{"key":"k","value":"old","change":"added","if_absent":true}"#);
+    shell.run("import undo").exits(4).says("\"k\" is missing").says("pass --if-absent");
+    assert!(node.world().records.is_empty());
+    shell.run("import undo --if-absent").exits(0);
+    assert_eq!(node.value("k"), "old");
+    shell.run("import undo").exits(0);
+}

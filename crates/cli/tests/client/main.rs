@@ -5,6 +5,7 @@ mod against_rings;
 mod backups;
 mod caps;
 mod chains;
+mod following;
 mod kept_backups;
 mod late_writes;
 mod later_edits;

@@ -80,8 +80,44 @@ fn a_padded_title_is_no_record() {
 }
 
 #[test]
+fn a_first_value_may_be_empty() {
+    let (shell, line) = (Shell::new("127.0.0.1:1".into()), "import --dry-run --no-header");
+    for table in ["a,\nb,2\n", "a\t\nb\t2\n"] {
+        let ran = shell.run_with_input(line, table).exits(0).says("may be a title");
+        assert_eq!(ran.text(), "{\"key\":\"a\",\"value\":\"\"}\n{\"key\":\"b\",\"value\":\"2\"}\n");
+    }
+    shell.run_with_input(line, "Catalog,\nb;2\n").exits(2).says("remove any title");
+}
+
+#[test]
+fn an_export_with_no_manifest_that_is_cut_between_lines_is_named() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 400)).exits(0);
+    let export = shell.run("export").exits(0).text();
+    run_piped(&shell, "import", &export).exits(0);
+    for lines in [20, 200, 360] {
+        node.world().records.clear();
+        let cut = String::from_iter(export.split_inclusive('\n').take(lines));
+        run_piped(&shell, "import", &cut).exits(4).says("cut short");
+        assert_eq!(node.world().records.len(), lines);
+        shell.write("cut", cut);
+        shell.run("import cut --key-prefix old/").exits(4).says("cut short");
+        shell.run("import cut --ignore-manifest").exits(0);
+    }
+}
+
+#[test]
+fn what_a_failed_export_printed_does_not_pass_for_whole() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 10)).exits(0);
+    node.world().lost_from = Some(ringkeep_core::Id(u128::MAX / 4 * 3));
+    let printed = shell.run("export --retry-for 1").exits(2).text();
+    run_piped(&shell, "import", printed).exits(4).says("is bad");
+}
+
+#[test]
 #[should_panic(expected = "Imported 1 record")]
-fn known_issue_an_export_with_no_manifest_that_is_cut_between_lines_passes_for_whole() {
+fn known_issue_an_export_with_no_manifest_that_loses_its_last_few_lines_passes_for_whole() {
     let (_node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 2)).exits(0);
     let export = shell.run("export").exits(0).text();
@@ -89,13 +125,34 @@ fn known_issue_an_export_with_no_manifest_that_is_cut_between_lines_passes_for_w
 }
 
 #[test]
-#[should_panic(expected = "applied whatever the ring held")]
-fn known_issue_piped_changes_are_not_checked_against_their_base() {
+fn parts_of_different_nights_are_no_backup() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 20)).exits(0);
+    let export = |part: u32, began: &str, finished: &str| {
+        shell.run(&format!("export --part {part}/2 --out p{part}")).exits(0);
+        let name = format!("p{part}.manifest");
+        let mut manifest: serde_json::Value = serde_json::from_str(&shell.read(&name)).unwrap();
+        manifest["began"] = format!("2027-01-{began}:00:00Z").into();
+        manifest["finished"] = format!("2027-01-{finished}:00:00Z").into();
+        shell.write(&name, manifest.to_string());
+    };
+    export(1, "02T01", "02T02");
+    export(2, "01T01", "01T02");
+    shell.run("verify p1 p2").exits(4).says("different backups: part 2/2");
+    shell.run("verify p1 p2 --ignore-times").exits(0);
+    export(2, "01T01", "02T00");
+    shell.run("verify p1 p2").exits(0);
+}
+
+#[test]
+fn piped_changes_are_refused_as_their_base_is_unknown() {
     let (node, shell) = StandIn::start();
     shell.run_with_input("import", records("old", 1)).exits(0);
     shell.run("export --out full").exits(0);
     shell.run_with_input("import", records("new", 1)).exits(0);
     let changes = shell.run("export --since full").exits(0).text();
     node.world().records.clear();
-    run_piped(&shell, "import", changes).exits(2);
+    run_piped(&shell, "import", &changes).exits(2).says("--ignore-base");
+    assert!(node.world().records.is_empty());
+    run_piped(&shell, "import --ignore-base", changes).exits(0);
 }

@@ -12,13 +12,13 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ringkeep_core::{Boot, Cursor, Filter, Id, Lineage, Page, Since, Tick, Version};
+use ringkeep_core::{Boot, Cursor, Filter, Id, Lineage, Page, Since, Span, Tick, Version};
 use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER};
 use ringkeep_json::receipt::{RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, crc};
 use ringkeep_json::tries::{CANNOT_TELL, IDEMPOTENCY_HEADER, NO_TRAILS};
 use ringkeep_json::{
-    BatchDelete, BatchGet, BatchPut, BatchReply, Blob, LINEAGE_HEADER, ListQuery, ListRequest, Listing,
-    Outcome, Problem, Put, Record, RingId,
+    BatchDelete, BatchGet, BatchPut, BatchReply, Blob, IdSpan, LINEAGE_HEADER, ListQuery, ListRequest,
+    Listing, Outcome, Problem, Put, Record, RingId,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -55,6 +55,8 @@ pub struct World {
     /// Like a ring that keeps no trails.
     pub takes_no_keys: bool,
     pub has_no_feed: bool,
+    /// Its feed says that everything lags.
+    pub is_cut_off: bool,
     /// Deletions up to this tick may be forgotten. Every cursor has the tick 1.
     pub horizon: u64,
     /// A key, and the tick at which it was deleted.
@@ -192,7 +194,10 @@ async fn changes(State(world): State<Shared>) -> Reply<Value> {
     let changes = Vec::from_iter(world.lock().unwrap().deletion.map(change));
     let steps = vec![(Id::MIN, Since::Tick { tick: Tick(1), recovered_at: 0 })];
     let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Lineage(0), serial: 0, steps });
-    Ok(Json(json!({ "changes": changes, "cursor": cursor, "lagging": [], "reread": [], "caught_up": true })))
+    let lagging = Vec::from_iter(world.lock().unwrap().is_cut_off.then(|| IdSpan::from(Span::ALL)));
+    Ok(Json(
+        json!({ "changes": changes, "cursor": cursor, "lagging": lagging, "reread": [], "caught_up": true }),
+    ))
 }
 
 async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {

@@ -61,7 +61,7 @@ pub struct Earlier {
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Trust {
-    /// Read an export although it differs from its manifest, as one does that was edited
+    /// Read an export although it differs from its manifest, as one does that was edited, or has none and ends early
     #[arg(long)]
     pub ignore_manifest: bool,
 }

@@ -41,20 +41,15 @@ pub struct Line {
 pub enum Seen {
     #[serde(rename = "if_version")]
     Version(String),
-    #[serde(rename = "if_absent", serialize_with = "serialize_true")]
-    Absent,
     /// Missing ever since this tick of the change feed.
     #[serde(rename = "if_absent_since")]
     AbsentSince(u64),
 }
 
 impl Seen {
-    /// Missing in a ring that noted no deletions. Nothing can show that it has stayed so, and its line is not sent.
+    /// Missing in a ring that noted no deletions, or by the word of an earlier release.
+    /// Nothing can show that it has stayed so, and its line is not sent.
     pub const UNDATED: Seen = Seen::AbsentSince(0);
-}
-
-fn serialize_true<S: serde::Serializer>(serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bool(true)
 }
 
 impl Line {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -11,12 +12,17 @@ use crate::Exit;
 use crate::words::{self, count, print_json, print_lines};
 
 const NAMED_MAX: usize = 20;
+/// Parts are of different nights if no part was being exported for longer than this.
+const PAUSE_MAX: Duration = Duration::from_secs(8 * 3600);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Every part of the backup
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
+    /// Take parts for one backup however far apart they were made
+    #[arg(long)]
+    ignore_times: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -39,7 +45,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             Err(error) => problems.push(format!("{error:#}")),
         }
     }
-    problems.extend(gaps(&manifests));
+    for (of, parts) in series(&manifests) {
+        problems.extend(gap(of, &parts));
+        problems.extend(pause(&parts).filter(|_| !args.ignore_times));
+    }
     if args.json {
         print_json(&json!({ "ok": problems.is_empty(), "problems": problems, "manifests": manifests }))?;
     } else {
@@ -72,20 +81,44 @@ fn describe(file: &Path, manifest: &Manifest) -> String {
     format!("{}: {contents}, {}, begun at {}", file.display(), manifest.scope, manifest.began)
 }
 
-/// Every part must have as many files as any other, or one night's gap would hide behind another night's part.
-fn gaps(manifests: &[Manifest]) -> Vec<String> {
-    let mut series = BTreeMap::<_, BTreeMap<u32, usize>>::new();
-    for Manifest { ring, scope, .. } in manifests {
-        let files_of_parts = series.entry((ring, &scope.prefix.0, scope.part.of)).or_default();
-        *files_of_parts.entry(scope.part.number).or_default() += 1;
+/// The files of each part, by its number.
+type Parts<'a> = BTreeMap<u32, Vec<&'a Manifest>>;
+
+/// The files that split the same records in the same way, and into how many parts.
+fn series(manifests: &[Manifest]) -> impl Iterator<Item = (u32, Parts<'_>)> {
+    let mut series = BTreeMap::<_, Parts>::new();
+    for manifest @ Manifest { ring, scope, .. } in manifests {
+        let parts = series.entry((ring, &scope.prefix.0, scope.part.of)).or_default();
+        parts.entry(scope.part.number).or_default().push(manifest);
     }
-    let gap = |((_, _, of), files_of_parts): ((_, _, u32), BTreeMap<u32, usize>)| {
-        let most = files_of_parts.values().max();
-        let missing = (1..=of).filter(|number| files_of_parts.get(number) < most);
-        let named: Vec<String> = missing.take(NAMED_MAX).map(|number| number.to_string()).collect();
-        let lacking = of as usize - files_of_parts.values().filter(|&files| Some(files) == most).count();
-        let more = if lacking > NAMED_MAX { ", ..." } else { "" };
-        (lacking > 0).then(|| format!("{lacking} of {of} parts missing: {}{more}", named.join(", ")))
-    };
-    series.into_iter().filter_map(gap).collect()
+    series.into_iter().map(|((_, _, of), parts)| (of, parts))
+}
+
+/// Every part must have as many files as any other, or one night's gap would hide behind another night's part.
+fn gap(of: u32, parts: &Parts) -> Option<String> {
+    let most = parts.values().map(Vec::len).max();
+    let missing = (1..=of).filter(|number| parts.get(number).map(Vec::len) < most);
+    let named: Vec<String> = missing.take(NAMED_MAX).map(|number| number.to_string()).collect();
+    let lacking = of as usize - parts.values().filter(|files| Some(files.len()) == most).count();
+    let more = if lacking > NAMED_MAX { ", ..." } else { "" };
+    (lacking > 0).then(|| format!("{lacking} of {of} parts missing: {}{more}", named.join(", ")))
+}
+
+/// An export that fails leaves the last night's file in place.
+fn pause(parts: &Parts) -> Option<String> {
+    let mut newest =
+        Vec::from_iter(parts.values().filter_map(|files| files.iter().max_by_key(|it| &it.began)));
+    newest.sort_by_key(|it| &it.began);
+    let (mut last_done, time) = (*newest.first()?, |text| humantime::parse_rfc3339(text).ok());
+    for next in newest {
+        if time(&next.began)? > time(&last_done.finished)? + PAUSE_MAX {
+            return Some(format!(
+                "the parts are of different backups: part {} was finished at {}, and the next, part {}, begun at {}. \
+                 Export the older ones again, or pass --ignore-times",
+                last_done.scope.part, last_done.finished, next.scope.part, next.began
+            ));
+        }
+        last_done = std::cmp::max_by_key(last_done, next, |it| &it.finished);
+    }
+    None
 }

@@ -9,7 +9,9 @@ mod slice;
 mod spool;
 mod walk;
 
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -37,6 +39,8 @@ pub use walk::{Order, Walk};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// The latest one is held back, so that an export that fails or is killed ends in half a line, which no reader takes.
+const LINE_END: &[u8] = b"}\n";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -240,6 +244,8 @@ struct Export {
     began: SystemTime,
     /// Whether standard output is a terminal.
     is_shown: bool,
+    /// Whether standard output is owed a [`LINE_END`].
+    owes_line_end: bool,
 }
 
 impl Export {
@@ -251,6 +257,7 @@ impl Export {
             hash: Sha256::new(),
             began: SystemTime::now(),
             is_shown: io::stdout().is_terminal(),
+            owes_line_end: false,
         }
     }
 
@@ -301,6 +308,9 @@ impl Export {
             // No bytes at all are not a compressed file.
             self.write(&packing.pack(Vec::new())?)?;
         }
+        if self.owes_line_end {
+            io::stdout().write_all(LINE_END)?;
+        }
         io::stdout().flush()?;
         Ok(Exit::Done)
     }
@@ -308,7 +318,22 @@ impl Export {
     fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         match &mut self.output {
             Some(output) => output.write(bytes)?,
-            None => words::print_json_lines(&mut io::stdout(), self.is_shown, bytes)?,
+            None if bytes.is_empty() => {}
+            None => {
+                let unended = bytes.strip_suffix(LINE_END).filter(|_| !self.is_shown);
+                let owed = if std::mem::replace(&mut self.owes_line_end, unended.is_some()) {
+                    LINE_END
+                } else {
+                    b""
+                };
+                // Not through the buffer of standard output, which writes whole lines first.
+                let mut stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+                words::print_json_lines(
+                    &mut stdout,
+                    self.is_shown,
+                    &[owed, unended.unwrap_or(bytes)].concat(),
+                )?;
+            }
         }
         self.hash.update(bytes);
         self.position.bytes += bytes.len() as u64;

@@ -7,19 +7,31 @@ use ringkeep_core::{Id, parse_integer};
 use ringkeep_json::{Blob, Change};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::Reread;
 use super::archive::Spot;
 use super::history::State;
-use super::{Line, Reread};
 
-/// The hash of a set or a counter. Unlike a put, an edit of those keeps what others have done.
+/// A set or a counter. Unlike a put, an edit of those keeps what others have done.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Editable(u128);
+pub(super) struct Editable {
+    hash: u128,
+    is_set: bool,
+}
 
 impl Editable {
-    pub fn of(line: &Line) -> Option<Editable> {
-        let Line::Change(Change { value: Some(value), .. }) = line else { return None };
-        (value.is_set || parse_integer(&value.bytes).is_some()).then(|| Editable(xxh3_128(&value.bytes)))
+    pub fn of(change: &Change) -> Option<Editable> {
+        let value = change.value.as_ref().filter(|it| it.is_set || parse_integer(&it.bytes).is_some())?;
+        Some(Editable { hash: xxh3_128(&value.bytes), is_set: value.is_set })
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Blame {
+    /// The change is too early, or of a key that is not asked about.
+    None,
+    Writer,
+    /// Another made it while the writer was at work.
+    Other,
 }
 
 /// What a key held before the writer's latest run of changes.
@@ -37,12 +49,15 @@ pub(super) struct Case {
     pub key: Blob,
     pub latest: Option<State>,
     pub is_blamed: bool,
+    pub was_ever_blamed: bool,
     pub editable: Option<Editable>,
     pub before: Before,
     /// Of the last state that had none of the writer's work.
     clean: Option<Editable>,
     /// Others have edited it on top of the writer's work.
     pub is_mixed: bool,
+    /// Others have edited it on top of states that the archive lacks, which may be the writer's.
+    pub may_be_mixed: bool,
     /// Whether a state may have come between `before` and the latest that the archive lacks.
     pub has_gap: bool,
     /// Such a state was a deletion, or the writer's own may have found the key gone.
@@ -54,25 +69,38 @@ pub(super) struct Case {
 
 impl Case {
     /// `spot` is `None` for a change that is newer than the archive.
-    fn note_other(&mut self, change: &Change, editable: Option<Editable>, spot: Option<Spot>) {
-        let kept = spot.map_or(Before::Unknown, Before::Value);
-        self.before = if change.deleted { Before::Nothing } else { kept };
+    fn note_other(
+        &mut self,
+        state: &State,
+        editable: Option<Editable>,
+        spot: Option<Spot>,
+        may_follow_writer: bool,
+    ) {
+        let (is_deleted, kept) = (state.version.is_none(), spot.map_or(Before::Unknown, Before::Value));
+        self.before = if is_deleted { Before::Nothing } else { kept };
         (self.has_gap, self.may_have_been_gone) = (false, false);
-        self.is_mixed = (self.is_mixed || self.is_blamed) && editable.is_some() && editable != self.clean;
+        // The removal of a set's last member shows as its deletion.
+        let may_be_edit = editable.is_some() || is_deleted && self.editable.is_some_and(|it| it.is_set);
+        self.may_be_mixed = (self.may_be_mixed || may_follow_writer) && may_be_edit;
+        self.is_mixed = (self.is_mixed || self.is_blamed) && may_be_edit && editable != self.clean;
         if !self.is_mixed {
             self.clean = editable;
         }
     }
 
     fn note_blamed(&mut self, state: &State, forgotten_until: SystemTime) {
+        // Nothing shows a delete that came while the ring had forgotten the writer's own.
+        let was_forgotten = state.revision == 1 && self.is_blamed && self.before != Before::Nothing;
         let was_gone = self.was_reread && !self.is_reread_blind && !self.is_blamed;
         if state.revision == 1 && (self.latest.is_none() || was_gone) {
             (self.before, self.is_mixed) = (Before::Nothing, false);
-        } else if !self.latest.as_ref().is_some_and(|it| state.follows(it, self.was_reread, forgotten_until))
+        } else if was_forgotten
+            || !self.latest.as_ref().is_some_and(|it| state.follows(it, self.was_reread, forgotten_until))
         {
             self.has_gap = true;
             let is_next_life = self.latest.as_ref().is_some_and(|it| state.revision <= it.revision);
-            self.may_have_been_gone |= state.version.is_none() || is_next_life && was_gone;
+            self.may_have_been_gone |=
+                state.version.is_none() || is_next_life && (was_gone || self.is_blamed);
         }
     }
 }
@@ -81,25 +109,33 @@ impl Case {
 pub(super) struct Cases(pub BTreeMap<Id, Case>);
 
 impl Cases {
-    pub fn open(&mut self, change: &Change) {
-        let new = || Case { key: change.key.clone(), ..Case::default() };
-        self.0.entry(Id::of_key(&change.key.0)).or_insert_with(new);
+    /// If the change may hold the writer's work.
+    pub fn open(&mut self, change: &Change, blame: Blame) {
+        let may_be_edit = || Editable::of(change).is_some() || change.deleted && change.revision > 2;
+        if blame == Blame::Writer || blame == Blame::Other && may_be_edit() {
+            let new = || Case { key: change.key.clone(), ..Case::default() };
+            self.0.entry(Id::of_key(&change.key.0)).or_insert_with(new).was_ever_blamed |=
+                blame == Blame::Writer;
+        }
     }
 
     pub fn note(
         &mut self,
         change: &Change,
         editable: Option<Editable>,
-        is_blamed: bool,
+        blame: Blame,
         spot: Option<Spot>,
         forgotten_until: SystemTime,
     ) {
         let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) else { return };
         let state = State::of(change);
         if case.latest.as_ref() != Some(&state) {
+            let is_blamed = blame == Blame::Writer;
+            let is_next = state.revision == 1
+                || case.latest.as_ref().is_some_and(|it| state.follows(it, false, forgotten_until));
             match is_blamed {
                 true => case.note_blamed(&state, forgotten_until),
-                false => case.note_other(change, editable, spot),
+                false => case.note_other(&state, editable, spot, blame == Blame::Other && !is_next),
             }
             (case.latest, case.is_blamed, case.editable) = (Some(state), is_blamed, editable);
         }
@@ -137,11 +173,11 @@ mod tests {
                 GONE => (json["deleted"], json["tick"]) = (true.into(), minute.into()),
                 _ => json["value"] = value.into(),
             }
-            let line = Line::parse(json.to_string().as_bytes()).unwrap();
-            if let (Line::Change(change), 1..) = (&line, revision) {
-                cases.open(change);
-                let (editable, spot) = (Editable::of(&line), Some(Spot::default()));
-                cases.note(change, editable, writer == "vandal", spot, time(forgotten_until));
+            if revision > 0 {
+                let change = &serde_json::from_str(&json.to_string()).unwrap();
+                let blame = if writer == "vandal" { Blame::Writer } else { Blame::Other };
+                cases.open(change, Blame::Writer);
+                cases.note(change, Editable::of(change), blame, Some(Spot::default()), time(forgotten_until));
             } else {
                 let span = ringkeep_core::Span::ALL.into();
                 cases
@@ -182,6 +218,22 @@ mod tests {
     fn only_a_deletion_that_may_be_forgotten_makes_a_gap() {
         let states = [(1, "editor", "7"), (2, "vandal", GONE), (3, "vandal", "0")];
         assert_eq!((remembering(&states).has_gap, forgetting(&states).has_gap), (false, true));
+    }
+
+    #[test]
+    fn a_key_that_was_forgotten_within_the_writers_run_may_have_been_deleted_again() {
+        assert!(
+            forgetting(&[(1, "editor", "good"), (2, "vandal", GONE), (1, "vandal", "spam")])
+                .may_have_been_gone
+        );
+        assert!(!forgetting(&[(1, "vandal", "spam"), (2, "vandal", GONE), (1, "vandal", "more")]).has_gap);
+    }
+
+    #[test]
+    fn an_edit_after_a_gap_may_keep_the_writers_work() {
+        let may_be_mixed = |later: &[_]| remembering(&[&[(1, "editor", "1")], later].concat()).may_be_mixed;
+        assert!(may_be_mixed(&[(3, "editor", "10"), (4, "editor", "11")]));
+        assert!(!may_be_mixed(&[(2, "editor", "2")]) && !may_be_mixed(&[(3, "editor", "text")]));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use ringkeep_core::{FeedStart, Id, Since, Tick};
 use ringkeep_json::{Blob, Change, ChangesRequest, cursor_text, parse_cursor};
 
 use super::archive::Reader;
-use super::cases::{Before, Cases, Editable};
+use super::cases::{Before, Blame, Cases, Editable};
 use super::coverage::Coverage;
 use super::source::Source;
 use super::{Line, describe_lag};
@@ -70,10 +70,13 @@ fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
 }
 
 impl Args {
-    fn blames(&self, change: &Change) -> bool {
-        change.writer.as_ref() == Some(&self.writer)
-            && change.moment() >= Some(self.since)
-            && self.prefix.as_ref().is_none_or(|prefix| change.key.0.starts_with(&prefix.0))
+    fn blame(&self, change: &Change) -> Blame {
+        let is_asked_about = self.prefix.as_ref().is_none_or(|prefix| change.key.0.starts_with(&prefix.0));
+        match change.writer.as_ref() == Some(&self.writer) {
+            _ if !is_asked_about || change.moment() < Some(self.since) => Blame::None,
+            true => Blame::Writer,
+            false => Blame::Other,
+        }
     }
 }
 
@@ -83,18 +86,6 @@ struct News {
     lines: Vec<(Line, Option<Editable>)>,
     forgotten_until: SystemTime,
     is_lagging: bool,
-    end: FeedStart,
-}
-
-impl News {
-    /// The tick up to which a key has had no other change. It dates an absence whose grave has gone.
-    fn known_until(&self, id: Id) -> Option<u64> {
-        let FeedStart::At(cursor) = &self.end else { return None };
-        match cursor.steps[cursor.steps.partition_point(|(first, _)| *first <= id) - 1].1 {
-            Since::Tick { tick, .. } => Some(tick.0),
-            _ => None,
-        }
-    }
 }
 
 /// A cursor that also brings the changes from a time on. Their ticks are no lower than their times.
@@ -134,10 +125,11 @@ async fn catch_up(
         let told = reply.forgotten_until.as_ref().and_then(|time| humantime::parse_rfc3339(time).ok());
         forgotten_until = forgotten_until.max(told.unwrap_or_else(SystemTime::now));
         for mut line in Line::take_from(&mut reply) {
-            let editable = Editable::of(&line);
+            let mut editable = None;
             match &mut line {
                 Line::Change(change) => {
-                    args.blames(change).then(|| cases.open(change));
+                    cases.open(change, args.blame(change));
+                    editable = Editable::of(change);
                     change.value = None;
                 }
                 Line::Reread(reread) => coverage.note(reread, SystemTime::now()),
@@ -148,12 +140,7 @@ async fn catch_up(
         }
         if reply.caught_up {
             reply.lagging.first().inspect(|_| words::note(&describe_lag(&reply.lagging)));
-            return Ok(News {
-                lines,
-                forgotten_until,
-                is_lagging: !reply.lagging.is_empty(),
-                end: parse_cursor(Some(&reply.cursor))?,
-            });
+            return Ok(News { lines, forgotten_until, is_lagging: !reply.lagging.is_empty() });
         }
         cursor = reply.cursor;
     }
@@ -161,26 +148,29 @@ async fn catch_up(
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let (archive, mut cases) = (Reader::open(&args.archive)?, Cases::default());
-    archive.scan_since(args.since, |line| match line {
-        Line::Change(change) if args.blames(&change) => cases.open(&change),
-        _ => {}
+    archive.scan_since(args.since, |line| {
+        if let Line::Change(change) = line {
+            cases.open(&change, args.blame(&change));
+        }
     })?;
     let mut coverage = Coverage::of(&archive, args.since)?;
     let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
     let mut note = |line: &Line, editable, spot| match line {
-        Line::Change(change) => cases.note(change, editable, args.blames(change), spot, news.forgotten_until),
+        Line::Change(change) => cases.note(change, editable, args.blame(change), spot, news.forgotten_until),
         Line::Reread(reread) => cases.note_reread(reread, args.since),
     };
     archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
-        note(&line, Editable::of(&line), Some(spot));
+        let editable = if let Line::Change(change) = &line { Editable::of(change) } else { None };
+        note(&line, editable, Some(spot));
         Ok(())
     })?;
     news.lines.iter().for_each(|(line, editable)| note(line, *editable, None));
 
     let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
     let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
-    for (id, case) in cases.0 {
+    let changed = cases.0.values().filter(|case| case.was_ever_blamed).count();
+    for case in cases.0.into_values() {
         let key = words::quoted(&case.key.0);
         if case.is_mixed {
             doubtful += 1;
@@ -189,11 +179,20 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             ));
             continue;
         }
+        if case.may_be_mixed {
+            words::note(&format!(
+                "{key} may keep an edit of this writer's: the archive has missed some of its states"
+            ));
+        }
         let Some(latest) =
             case.latest.filter(|it| case.is_blamed && !(case.was_reread && it.version.is_some()))
         else {
-            overtaken += 1;
-            words::note(&format!("{key} is left as it is: it has changed since"));
+            if case.may_be_mixed {
+                doubtful += 1;
+            } else if case.was_ever_blamed {
+                overtaken += 1;
+                words::note(&format!("{key} is left as it is: it has changed since"));
+            }
             continue;
         };
         if case.was_reread && case.before != Before::Nothing {
@@ -203,7 +202,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             ));
             continue;
         }
-        doubtful += u64::from(case.before == Before::Unknown || case.has_gap);
+        doubtful += u64::from(case.before == Before::Unknown || case.has_gap || case.may_be_mixed);
         let value = match case.before {
             Before::Unknown => {
                 words::note(&format!("{key} is left as it is: the archive has missed its earlier value"));
@@ -236,10 +235,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         }
         let (change, seen) = match (&value, latest.version) {
             (None, None) => continue,
-            (Some(_), None) => {
-                let since = latest.tick.max(news.known_until(id)).unwrap_or_default();
-                (backup::Change::Added, Seen::AbsentSince(since))
-            }
+            // No later tick will do, as the feed shows no delete of a key that the ring has forgotten.
+            (Some(_), None) => (backup::Change::Added, Seen::AbsentSince(latest.tick.unwrap_or_default())),
             (None, Some(version)) => (backup::Change::Deleted, Seen::Version(version)),
             (Some(_), Some(version)) => (backup::Change::Changed, Seen::Version(version)),
         };
@@ -258,7 +255,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     words::note(&format!(
         "{} has changed {} since {since}: {planned} to revert, {overtaken} changed by others since, {doubtful} in doubt{besides}.",
         words::quoted(args.writer.as_bytes()),
-        words::count(keys.len() as u64, "key"),
+        words::count(changed as u64, "key"),
     ));
     let mut plan = plan.into_inner()?;
     plan.rewind()?;

@@ -39,13 +39,37 @@ impl Source<'_> {
         Ok(reply)
     }
 
+    fn lag(&self, node: usize) -> Option<u128> {
+        self.lags[node].filter(|(at, _)| at.elapsed() < LAG_MEMORY).map(|(_, ids)| ids)
+    }
+
+    fn others_lags(&self) -> impl Iterator<Item = Option<u128>> {
+        (0..self.lags.len()).filter(|node| *node != self.turn).map(|node| self.lag(node))
+    }
+
+    /// Before it turns to an untried node, it calls them all, so that the silent ones cost one wait between them.
+    async fn pass_over_silent_nodes(&mut self) {
+        let untried = Vec::from_iter((0..self.lags.len()).filter(|node| self.lag(*node).is_none()));
+        if !untried.contains(&self.turn) || untried.len() == self.lags.len() {
+            return;
+        }
+        match self.client.first_alive(&untried).await {
+            Some(node) => self.turn = node,
+            None => {
+                untried.into_iter().for_each(|node| self.lags[node] = Some((Instant::now(), NO_ANSWER)));
+                self.note_lag(NO_ANSWER);
+            }
+        }
+    }
+
     /// Turns to the node with the least.
     fn note_lag(&mut self, ids: u128) {
         let asked = self.turn;
         self.lags[asked] = Some((Instant::now(), ids));
-        let lag = |node: usize| self.lags[node].filter(|it| it.0.elapsed() < LAG_MEMORY).map_or(0, |it| it.1);
         self.turn = (0..self.lags.len())
-            .min_by_key(|&node| (lag(node), node != asked && ids != NO_ANSWER, self.lags[node]))
+            .min_by_key(|&node| {
+                (self.lag(node).unwrap_or(0), node != asked && ids != NO_ANSWER, self.lags[node])
+            })
             .unwrap_or(asked);
     }
 
@@ -60,10 +84,14 @@ impl Source<'_> {
         let is_passing = |error: &HttpError| error.is_passing() || has_begun && error.has_code("mixed_ring");
         let (began, mut complain_at, mut failures) = (Instant::now(), Instant::now(), 0);
         loop {
+            self.pass_over_silent_nodes().await;
+            // A node that was turned to may be too old for the feed, or know other tokens.
+            let can_turn_back = self.others_lags().any(|lag| lag.is_some_and(|ids| ids < NO_ANSWER));
             match self.client.send_only_to(self.turn, &request).await.and_then(|reply| reply.json()) {
                 Err(error)
-                    if is_passing(&error)
-                        && (began.elapsed() < patience || failures + 1 < self.lags.len() as u32) =>
+                    if can_turn_back
+                        || is_passing(&error)
+                            && (began.elapsed() < patience || failures + 1 < self.lags.len() as u32) =>
                 {
                     self.note_lag(NO_ANSWER);
                     if failures > 0 && Instant::now() >= complain_at {

@@ -118,6 +118,13 @@ impl Client {
         timeout(wait, self.choose(nodes, needs_ring)).await.ok()?.ok()
     }
 
+    /// The first of those nodes to show life, unless all are silent.
+    pub async fn first_alive(&self, turns: &[usize]) -> Option<usize> {
+        let probe =
+            |&turn: &usize| Box::pin(async move { self.probe(&self.nodes[turn]).await.map(|()| turn) });
+        Some(timeout(SILENCE_MAX, select_ok(turns.iter().map(probe))).await.ok()?.ok()?.0)
+    }
+
     pub(super) async fn probe(&self, node: &Node) -> Result<(), HttpError> {
         self.greet(node, STATUS_PATH).await.map(drop)
     }

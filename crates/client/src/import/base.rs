@@ -2,15 +2,14 @@
 
 use std::iter::Peekable;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use ringkeep_core::Id;
 
 use super::Job;
 use super::returned::Returned;
-use crate::backup::{Backup, Change, Line, Lines, Manifest, Pinned};
+use crate::backup::{Backup, Change, Line, Lines, Manifest};
 use crate::export::{Form, Order, Source, Spool, Walk};
 use crate::http::Client;
-use crate::input::{Parsed, Reader};
 use crate::progress::Progress;
 use crate::words;
 
@@ -58,22 +57,8 @@ pub async fn check(client: &Client, job: &Job, manifest: &Manifest) -> anyhow::R
     Returned::of(base.changes()?.map(returned).filter_map(Result::transpose))
 }
 
-/// For a file with no manifest. Changes that have no conditions either would apply whatever the ring holds.
-pub fn refuse_bare_changes(file: &Pinned, job: &Job) -> anyhow::Result<()> {
-    // The import will say what is wrong with a file that can't be read.
-    let Ok(mut reader) = Reader::new(file.whole(), &job.file, &job.input) else { return Ok(()) };
-    while let Ok(Some((_, parsed))) = reader.next_line() {
-        match parsed {
-            Parsed::Change { seen: None, .. } => bail!(
-                "{} holds changes, and has no manifest to say what they build on; put {} beside it",
-                job.file.display(),
-                Manifest::path(&job.file).display()
-            ),
-            Parsed::Bad(_) | Parsed::Nothing | Parsed::Skipped(_) => {}
-            _ => break,
-        }
-    }
-    Ok(())
+pub fn refusal(error: anyhow::Error) -> anyhow::Error {
+    anyhow!("{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base")
 }
 
 /// IDs must be sought in order.

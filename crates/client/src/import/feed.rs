@@ -6,21 +6,22 @@ use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use ringkeep_json::Value;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::audit::Audit;
+use super::extent::Extent;
 use super::ledger::{Entry, Mark, Trouble};
 use super::resume::Done;
 use super::returned::Returned;
-use super::{Job, Mode};
+use super::{Job, Mode, base};
 use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen};
 use crate::compression::{self, WINDOW_MAX, unpacked};
 use crate::feed::Moment;
@@ -35,6 +36,8 @@ const KEYLESS_NAMED_MAX: u64 = 3;
 const PIPE_END_DELAY: Duration = Duration::from_millis(250);
 const UNENDED: &str = "it has no line end, so the program that wrote to the pipe may have stopped in the middle of it; \
      if it is whole, import it with a line end, or from a file";
+const NO_BASE: &str = "the input holds changes, and has no manifest to say what they build on; \
+     import them by their file's name, with its manifest beside it";
 
 /// Counts that the reading thread keeps up to date.
 #[derive(Default)]
@@ -52,6 +55,7 @@ pub struct Tally {
     pub deletions: AtomicU64,
     /// Lines of changes that don't say what they replace.
     pub bare_changes: AtomicU64,
+    pub ends_early: AtomicBool,
 }
 
 pub struct Source {
@@ -65,6 +69,10 @@ pub struct Source {
     pub tally: Arc<Tally>,
     /// Given if it holds changes, whose base has been imported again and compared with the ring.
     pub returned: Option<Returned>,
+    /// Should it be an export, nothing says that it is whole.
+    pub may_end_early: bool,
+    /// Should it hold changes, nothing says what they build on.
+    pub lacks_base: bool,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
     seams: Option<(Pinned, Vec<Seam>)>,
@@ -100,6 +108,8 @@ impl Source {
             is_pipe: false,
             tally: Arc::default(),
             returned: None,
+            may_end_early: false,
+            lacks_base: false,
             unchecked: None,
             seams: None,
         }
@@ -177,6 +187,10 @@ pub struct Feed {
     /// Whether the latest line's value is a set.
     is_set: bool,
     returned: Option<Returned>,
+    extent: Option<Extent>,
+    key_prefix_len: usize,
+    /// Until the first record has shown that this is no file of changes.
+    lacks_base: bool,
     mark: Mark,
     start: Done,
     /// From before the lines were sent that `start` is in doubt of.
@@ -187,7 +201,7 @@ pub struct Feed {
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
-        let is_pipe = source.is_pipe;
+        let Source { is_pipe, may_end_early, lacks_base, .. } = source;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -203,6 +217,9 @@ impl Feed {
             is_replacement: false,
             is_set: false,
             returned,
+            extent: may_end_early.then(Extent::default),
+            key_prefix_len: job.input.key_prefix.as_ref().map_or(0, String::len),
+            lacks_base,
             mark: Mark::default(),
             start: Done::default(),
             moment: None,
@@ -213,7 +230,10 @@ impl Feed {
     pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
         loop {
             let Some((key, value)) = self.writes.pop_front() else {
-                let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
+                let Some((before, reader)) = self.readers.front_mut() else {
+                    self.report_early_end();
+                    return Ok(None);
+                };
                 let (before, next) = (*before, reader.next_line()?);
                 let may_be_cut = self.is_pipe && reader.may_be_cut_short();
                 match next {
@@ -228,6 +248,10 @@ impl Feed {
                 }
                 continue;
             };
+            if std::mem::take(&mut self.lacks_base) && self.tally.bare_changes.load(Ordering::Relaxed) > 0 {
+                return Err(base::refusal(anyhow!(NO_BASE)));
+            }
+            self.extent = self.extent.take().and_then(|extent| extent.with(&key[self.key_prefix_len..]));
             let value = value.filter(|_| self.mode != Mode::Delete);
             if !key.starts_with(&self.prefix) || self.mode == Mode::IfAbsent && value.is_none() {
                 self.tally.passed_over.fetch_add(1, Ordering::Relaxed);
@@ -247,8 +271,8 @@ impl Feed {
                 xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
             let was_stored = self.start.has(mark) && !self.is_named_by_base(&key)?;
-            // Only these conditions fail for a key that was written, and then put back as it had been.
-            let is_guarded = matches!(self.seen, Some(Seen::Version(_) | Seen::AbsentSince(_)));
+            // A condition fails for a key that was written, and then put back as it had been.
+            let is_guarded = self.seen.is_some();
             let is_in_doubt = self.start.doubts(mark) && !is_guarded && !self.is_named_by_base(&key)?;
             if is_in_doubt {
                 let moment = self.moment.as_ref().filter(|_| value.is_some() && self.mode != Mode::Collect);
@@ -268,6 +292,17 @@ impl Feed {
                 trouble: Trouble::default(),
             }));
         }
+    }
+
+    fn report_early_end(&mut self) {
+        let Some(missing) = self.extent.take().and_then(|extent| extent.missing_share()) else { return };
+        self.tally.ends_early.store(true, Ordering::Relaxed);
+        self.progress.note(&format!(
+            "The input is an export that ends after line {}, without the last {}% of the ring: it was cut short, or is \
+             a part. If that is meant, keep a part's manifest beside it, or pass --ignore-manifest.",
+            self.line,
+            (missing * 1e4).ceil() / 100.0
+        ));
     }
 
     /// Whether a base that has been imported again names the latest line's key. The line then undoes no edit,
@@ -300,6 +335,15 @@ impl Feed {
                 );
                 return self.writes.push_back((key, Some(value)));
             }
+            Parsed::Title(Pair { key, value }) => {
+                self.audit.note_oddity(
+                    line,
+                    &key,
+                    "is alone in the first row, which may be a title; if so, delete it",
+                    &self.progress,
+                );
+                return self.writes.push_back((key, Some(value)));
+            }
             Parsed::Spanning(Pair { key, value }, last) => {
                 self.tally.doubtful_rows.fetch_add(1, Ordering::Relaxed);
                 self.progress.note(&format!(
@@ -307,19 +351,17 @@ impl Feed {
                 ));
                 return self.writes.push_back((key, Some(value)));
             }
-            Parsed::Change { seen: Some(Seen::Absent | Seen::AbsentSince(_)), .. }
-                if self.mode == Mode::Delete =>
-            {
-                (
-                    &self.tally.skipped_lines,
-                    u64::MAX,
-                    "is skipped",
-                    "it applies only while its record is missing".into(),
-                )
-            }
+            Parsed::Change { seen: Some(Seen::AbsentSince(_)), .. } if self.mode == Mode::Delete => (
+                &self.tally.skipped_lines,
+                u64::MAX,
+                "is skipped",
+                "it applies only while its record is missing".into(),
+            ),
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
             Parsed::Change { key, value, seen, is_addition } => {
                 self.is_replacement = !is_addition;
+                // An undo file is meant to have lines dropped.
+                self.extent.take_if(|_| seen.is_some());
                 self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);
                 // Under `--if-absent`, all that matters is whether the record is missing now.
                 self.seen = seen.filter(|_| self.mode != Mode::IfAbsent);

@@ -98,7 +98,7 @@ impl Sender {
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
         let if_version = |entry: &Entry| match &entry.seen {
             Some(Seen::Version(version)) => Some(version.clone()),
-            Some(Seen::Absent | Seen::AbsentSince(_)) if entry.value.is_none() => Some(NO_VERSION.into()),
+            Some(Seen::AbsentSince(_)) if entry.value.is_none() => Some(NO_VERSION.into()),
             _ => None,
         };
         let put = |entry: &Entry| {
@@ -106,8 +106,7 @@ impl Sender {
                 key: Blob(entry.key.clone()),
                 value: entry.value.clone()?,
                 if_version: if_version(entry),
-                if_absent: self.mode == Mode::IfAbsent && entry.seen.is_none()
-                    || entry.seen == Some(Seen::Absent),
+                if_absent: self.mode == Mode::IfAbsent && entry.seen.is_none(),
                 if_absent_since: if let Some(Seen::AbsentSince(tick)) = entry.seen {
                     Some(tick)
                 } else {

@@ -4,6 +4,7 @@ mod altered;
 mod audit;
 mod base;
 mod brake;
+mod extent;
 mod feed;
 mod flight;
 mod ledger;
@@ -20,7 +21,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
 use futures_util::FutureExt;
 use indicatif::HumanCount;
 use ringkeep_json::Blob;
@@ -119,9 +119,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let name = job.file.display().to_string();
     let is_restore = !(job.dry_run || mode != Mode::Overwrite || job.input.key_field.is_some());
     let wants_base = is_restore && !args.ignore_base;
-    if let (Some(file), None, true) = (&file, &manifest, wants_base) {
-        base::refuse_bare_changes(file, &job).map_err(refusal_for_base)?;
-    }
+    source.lacks_base = manifest.is_none() && wants_base;
+    source.may_end_early = manifest.is_none() && !job.trust.ignore_manifest;
     if let Some((file, manifest)) = file.zip(manifest.as_ref()) {
         // Whatever its name says.
         job.input.format.get_or_insert(Format::Jsonl);
@@ -146,10 +145,6 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     Ok(exit)
 }
 
-fn refusal_for_base(error: anyhow::Error) -> anyhow::Error {
-    anyhow!("{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base")
-}
-
 /// With the manifest of `changes`, the ring must hold what they build on.
 pub async fn apply(
     client: Client,
@@ -169,7 +164,7 @@ pub async fn apply(
     let resume = Resume::open(&client, &args, &ring, size.is_some(), &progress).await?;
     // That may have waited for a killed run, so the ring is compared only now.
     if let Some(manifest) = changes {
-        let returned = base::check(&client, &args, manifest).await.map_err(refusal_for_base)?;
+        let returned = base::check(&client, &args, manifest).await.map_err(base::refusal)?;
         source.returned = rerun.has_base_run_again().then_some(returned);
     }
     let feed = Feed::new(source, &args, progress.clone())?;
@@ -210,8 +205,12 @@ pub async fn apply(
         let lines = count(import.outdated, "line");
         words::note(&format!("Left out {lines}, named above. `diff` shows what those records hold now."));
     }
-    if import.has_unsure_lines && import.mode != Mode::Revert {
-        words::note("To bring back those that are missing, make a new undo file, or pass --if-absent.");
+    if import.has_unsure_lines {
+        let cure = match import.mode {
+            Mode::Revert => "pipe --dry-run into `ringkeep import --if-absent`",
+            _ => "make a new undo file, or pass --if-absent",
+        };
+        words::note(&format!("To bring back those that are missing, {cure}."));
     }
     import.outdated += altered;
     // A failure would call for another run, which would start from the top.
@@ -236,7 +235,7 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
         line.clear();
         let change = match (&entry.value, &entry.seen) {
             (None, _) => Some(Change::Deleted),
-            (_, Some(Seen::Absent | Seen::AbsentSince(_))) => Some(Change::Added),
+            (_, Some(Seen::AbsentSince(_))) => Some(Change::Added),
             (_, Some(Seen::Version(_))) => Some(Change::Changed),
             (_, None) => None,
         };
@@ -266,7 +265,7 @@ fn verdict(tally: &Tally, records: u64) -> Exit {
         words::note(&format!("Took {} that may each be several, named above.", count(doubtful, "row")));
     }
     match tally.bad_lines.load(Relaxed) {
-        0 if doubtful > 0 => Exit::Problems,
+        0 if doubtful > 0 || tally.ends_early.load(Relaxed) => Exit::Problems,
         // Most likely --key-field is misspelt.
         0 if keyless > 0 && records + passed_over == 0 => Exit::Problems,
         0 => Exit::Done,

@@ -29,7 +29,7 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     let seen = match (fields.get("if_version")?, raw("if_absent")?, raw("if_absent_since")?.map(str::parse)) {
         _ if change.is_none() => None,
         (None, None, None) => None,
-        (None, Some("true"), None) if change != Some(Change::Deleted) => Some(Seen::Absent),
+        (None, Some("true"), None) if change != Some(Change::Deleted) => Some(Seen::UNDATED),
         (None, None, Some(Ok(tick))) if change != Some(Change::Deleted) => Some(Seen::AbsentSince(tick)),
         (Some(version), None, None) if let Some(version) = string(version)? => Some(Seen::Version(version)),
         _ => return Err("its condition is not one that `diff --undo` writes".into()),

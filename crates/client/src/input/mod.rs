@@ -79,6 +79,8 @@ pub enum Parsed {
     Records(Vec<Pair>),
     /// A row that reads as the sum of others. It may be a record all the same.
     Totals(Pair),
+    /// A first row that fills one cell, as a title does, and as a record with an empty value does too.
+    Title(Pair),
     /// A row of CSV whose quoted cell runs to this line, over lines that might be rows themselves.
     Spanning(Pair, u64),
     Deletion(Vec<u8>),
@@ -199,10 +201,10 @@ impl Reader {
             Parsed::Totals(pair) if pair.key.is_empty() => {
                 return Ok(Parsed::Skipped("it looks like a row of totals, and has no key".into()));
             }
-            Parsed::Spanning(pair, _) if pair.key.is_empty() => return Err(empty()),
-            Parsed::Totals(Pair { key, value }) | Parsed::Spanning(Pair { key, value }, _) => {
-                finish_key(key).and(check_value(value))?
-            }
+            Parsed::Spanning(pair, _) | Parsed::Title(pair) if pair.key.is_empty() => return Err(empty()),
+            Parsed::Totals(Pair { key, value })
+            | Parsed::Title(Pair { key, value })
+            | Parsed::Spanning(Pair { key, value }, _) => finish_key(key).and(check_value(value))?,
             Parsed::Records(pairs) => {
                 pairs.retain(|pair| !pair.key.is_empty());
                 if pairs.is_empty() {

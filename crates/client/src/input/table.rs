@@ -23,8 +23,8 @@ pub struct Table {
     value: Option<usize>,
     /// Whether the other columns are left out on purpose.
     is_index: bool,
-    /// The header's line number. Lines above it are a title.
-    header_line: u64,
+    /// The number of the header's line, or else of the first row's. Lines above it are a title.
+    first_line: u64,
     /// No quote before this line can close a cell that was left open.
     searched: u64,
 }
@@ -60,8 +60,12 @@ impl Table {
             && let Some(second) = lines.next_filled()?
         {
             let readings = readings(&second.text, lines, likely, options)?;
+            let is_pair = |(dialect, row): &(Dialect, Row)| {
+                dialect.delimiter == table.dialect.delimiter && filled_len(&row.cells) == 2
+            };
             ensure!(
                 table.width > 1 && table.is_padded_cell(&second)
+                    || table.width == 2 && readings.iter().any(is_pair)
                     || readings.iter().all(|(_, row)| row.fault.is_some() || row.cells.len() == 1),
                 "the first line has one cell, and line {} may have more; remove any title, or pass --delimiter",
                 second.number
@@ -101,7 +105,7 @@ impl Table {
                     !readings.iter().any(is_rival),
                     "lines {} and {} could each be the header, as both name the column {:?}; remove the one that is a title, \
                      or else rename the column",
-                    self.header_line,
+                    self.first_line,
                     line.number,
                     self.names[self.key]
                 );
@@ -141,7 +145,7 @@ impl Table {
                 key,
                 value,
                 is_index,
-                header_line: line,
+                first_line: line,
                 spare: 0,
                 searched: 0,
             })
@@ -216,14 +220,14 @@ impl Table {
             key: key.unwrap_or(0),
             value,
             is_index,
-            header_line: 0,
+            first_line: first.number,
             spare: 0,
             searched: 0,
         })
     }
 
     pub fn parse(&mut self, line: &Line, lines: &mut Lines) -> io::Result<Parsed> {
-        if line.number < self.header_line {
+        if line.number < self.first_line {
             return Ok(match line.flaw {
                 Some(flaw) => Parsed::Bad(flaw.to_string()),
                 None => Parsed::Skipped(format!("it is above the header: {}", excerpt(&line.text))),
@@ -247,7 +251,7 @@ impl Table {
                  are plain text in this file"
                     .into(),
             ),
-            None if line.number == self.header_line || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
+            None if line.number == self.first_line && !self.names.is_empty() || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
             None if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
             None if self.is_other_header(&cells) => {
                 return Err(io::Error::other(format!(
@@ -258,6 +262,9 @@ impl Table {
             }
             None if last_line.is_none() && self.may_be_title(line, lines)? => {
                 Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
+            }
+            None if self.names.is_empty() && line.number == self.first_line && self.is_padded_cell(line) => {
+                self.record(cells).map_or_else(Parsed::Bad, Parsed::Title)
             }
             None if is_totals(&cells) => self.record(cells).map_or_else(Parsed::Bad, Parsed::Totals),
             None => self.record(cells).into(),

@@ -22,6 +22,7 @@ fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> an
                 seen.push(format!("-{}", String::from_utf8_lossy(&key)))
             }
             Parsed::OfSet(_) => seen.push(format!("{line} set")),
+            Parsed::Title(_) => seen.push(format!("{line} title")),
             Parsed::Totals(_) => seen.push(format!("{line} totals")),
             Parsed::Spanning(_, last) => seen.push(format!("{line} spans to {last}")),
             Parsed::Keyless(_) => seen.push(format!("{line} keyless")),

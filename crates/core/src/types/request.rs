@@ -109,11 +109,23 @@ pub struct Write {
     /// The name of the client's token, of up to [`WRITER_LEN_MAX`](crate::WRITER_LEN_MAX) bytes.
     #[n(6)]
     pub writer: Option<Box<str>>,
+    /// How many earlier commands of that writer it stands for as well.
+    #[cbor(n(7), default, skip_if = "crate::types::codec::is_zero")]
+    pub merged: u32,
 }
 
 impl Write {
     pub fn new(key: Bytes, change: Change, conditions: Vec<Condition>) -> Write {
-        Write { key, change, conditions, wants_previous: false, spares_long: false, tag: None, writer: None }
+        Write {
+            key,
+            change,
+            conditions,
+            wants_previous: false,
+            spares_long: false,
+            tag: None,
+            writer: None,
+            merged: 0,
+        }
     }
 
     /// Release 0.3.0 knows no tags, sets or edits, and holds no range that keeps trails.

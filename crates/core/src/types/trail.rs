@@ -166,6 +166,17 @@ impl Trail {
         (self.tick, self.writer, self.lead) = (tick, writer, tick.0.wrapping_sub(time.0) as i64 / LEAD_UNIT);
     }
 
+    /// Followers see them as a gap.
+    pub(crate) fn count_unseen_changes(&mut self, count: u64) {
+        self.earlier_changes = self.earlier_changes.saturating_add(count);
+    }
+
+    /// Removing members from a deleted key is no wish to delete it. So the deletion stays its writer's, after a gap.
+    pub(crate) fn note_idle_removal(&mut self, tick: Tick) {
+        self.note_change(tick, self.time().unwrap_or(tick), self.writer.clone(), false);
+        self.count_unseen_changes(1);
+    }
+
     /// That of the last change by the members' clocks, if it has seen one.
     pub fn time(&self) -> Option<Tick> {
         let time = self.tick.0.wrapping_add_signed(self.lead.saturating_mul(-LEAD_UNIT));

@@ -11,10 +11,19 @@ pub(super) enum Next {
     Value(Record),
 }
 
-pub(super) fn edit(key: &Bytes, id: Version, edit: &Edit, live: Option<&Record>) -> (Next, Edited) {
+/// One that `follows_another` writer's change makes a new state even if it finds its work done.
+pub(super) fn edit(
+    key: &Bytes,
+    id: Version,
+    edit: &Edit,
+    live: Option<&Record>,
+    follows_another: bool,
+) -> (Next, Edited) {
     let edited = match edit {
         Edit::Increment(step) => increment(key, version_after(id, live), *step, live),
-        Edit::Members { add, remove } => change_members(key, version_after(id, live), add, remove, live),
+        Edit::Members { add, remove } => {
+            change_members(key, version_after(id, live), add, remove, live, follows_another)
+        }
     };
     edited.unwrap_or_else(|misfit| (Next::Same, Edited::Refused(misfit)))
 }
@@ -46,6 +55,7 @@ fn change_members(
     add: &Members,
     remove: &Members,
     live: Option<&Record>,
+    follows_another: bool,
 ) -> Result<(Next, Edited), Misfit> {
     if live.is_some_and(|record| !record.is_set()) {
         return Err(Misfit::IsPlain);
@@ -59,7 +69,7 @@ fn change_members(
     members.extend(add);
     let edited = Edited::Members { added, removed, count: members.len() as u32 };
     let next = match () {
-        _ if added + removed == 0 => Next::Same,
+        _ if added + removed == 0 && !follows_another => Next::Same,
         _ if members.is_empty() => Next::Absent,
         _ => Next::Value(set(key, version, Members::new(members).0)?),
     };

@@ -106,7 +106,10 @@ fn next_state(write: &Write, id: Version, tip: Option<Record>, horizon: Tick) ->
         }
         Change::Delete => (Next::Absent, None),
         Change::Edit(edit) => {
-            let (next, edited) = edits::edit(&write.key, id, edit, live.as_ref());
+            // Only a writer with a name can be reverted.
+            let last_writer = tip.as_ref().and_then(|tip| tip.trail.as_ref()?.writer.as_ref());
+            let follows_another = last_writer.is_some() && last_writer != write.writer.as_ref();
+            let (next, edited) = edits::edit(&write.key, id, edit, live.as_ref(), follows_another);
             (next, Some(edited))
         }
     };
@@ -157,10 +160,14 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
 
     let (next, written) = next_state(write, id, tip, turn.horizon);
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
-    // A delete that finds its work done still wants it so, and undoing the last writer must not undo that.
+    // A write that finds its work done still wants it so, and undoing the last writer must not undo that.
     let follows_another = trail.tick > Tick(0) && write.writer != trail.writer;
-    if *applied && (existed || version.is_some() || follows_another) {
+    let stays_absent = !existed && version.is_none();
+    if *applied && stays_absent && matches!(write.change, Change::Edit(_)) {
+        trail.note_idle_removal(tick);
+    } else if *applied && (!stays_absent || follows_another) {
         trail.note_change(tick, turn.time, write.writer.clone(), existed);
+        trail.count_unseen_changes(write.merged.into());
     } else if !kept("a-write-that-changes-nothing-is-noted") {
         return Ok((next, written));
     }

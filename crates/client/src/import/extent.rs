@@ -1,0 +1,49 @@
+//! Notices an export that ends early, with no manifest to say so.
+//!
+//! An export is in the order of its keys' IDs, and those are spread evenly. So its last comes close to the highest.
+
+use ringkeep_core::Id;
+
+/// How seldom a whole export may be taken for a cut one.
+const FALSE_ALARMS: f64 = 1e-9;
+
+#[derive(Default)]
+pub struct Extent {
+    ends: Option<(Id, Id)>,
+    records: u64,
+}
+
+impl Extent {
+    /// `None` once the keys are out of order, and so are no export's.
+    pub fn with(self, key: &[u8]) -> Option<Extent> {
+        let (id, records) = (Id::of_key(key), self.records + 1);
+        match self.ends {
+            None => Some(Extent { ends: Some((id, id)), records }),
+            Some((first, last)) => (last < id).then_some(Extent { ends: Some((first, id)), records }),
+        }
+    }
+
+    /// The share of the ring that lies past the last key, if chance would not have left that empty.
+    pub fn missing_share(&self) -> Option<f64> {
+        let (first, last) = self.ends?;
+        let missing = last.distance_to(Id::MAX) as f64;
+        let chance = (1.0 - missing / first.distance_to(Id::MAX) as f64).powf((self.records - 1) as f64);
+        (chance < FALSE_ALARMS).then_some(missing / u128::MAX as f64)
+    }
+}
+
+#[test]
+fn no_whole_export_is_taken_for_a_cut_one() {
+    for records in 0..300 {
+        let mut keys = Vec::from_iter((0..records).map(|number| format!("{records}/{number}")));
+        keys.sort_by_cached_key(|key| Id::of_key(key.as_bytes()));
+        let missing = |keys: &[String]| {
+            keys.iter()
+                .try_fold(Extent::default(), |it, key| it.with(key.as_bytes()))
+                .unwrap()
+                .missing_share()
+        };
+        assert_eq!(missing(&keys), None);
+        assert!(records < 150 || missing(&keys[..records / 2]).is_some(), "{records}");
+    }
+}
