@@ -21,6 +21,7 @@ import urllib.request
 from typing import Any
 
 WAIT_SECONDS = 10
+REFUSALS = set(range(400, 500)) - {429}
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS cursors (prefix TEXT PRIMARY KEY, cursor TEXT);
@@ -67,7 +68,7 @@ class NoRedirects(urllib.request.HTTPRedirectHandler):
         return None
 
 
-def ask(nodes: list[str], body: dict[str, object]) -> Any:
+def ask(nodes: list[str], body: dict[str, object], served: set[str]) -> Any:
     """Stays with one node for as long as it answers, since that node has the next changes ready."""
     headers = {"Content-Type": "application/json"}
     if token := os.environ.get("RINGKEEP_TOKEN"):
@@ -77,9 +78,12 @@ def ask(nodes: list[str], body: dict[str, object]) -> Any:
         request = urllib.request.Request(f"{nodes[0]}/v1/changes", json.dumps(body).encode(), headers)
         try:
             with opener.open(request, timeout=2 * WAIT_SECONDS) as response:
+                served.add(nodes[0])
                 return json.load(response)
         except (OSError, http.client.HTTPException, ValueError) as error:
-            if isinstance(error, urllib.error.HTTPError) and 400 <= error.code < 500 and error.code != 429:
+            # A spare node's refusal ends nothing, as it may only be too old for the feed.
+            is_spare = served and nodes[0] not in served
+            if isinstance(error, urllib.error.HTTPError) and error.code in REFUSALS and not is_spare:
                 sys.exit(f"{nodes[0]} refused: {error.read()!r}")
             print(f"{nodes[0]}: {error!r}", file=sys.stderr)
         nodes.append(nodes.pop(0))
@@ -87,12 +91,14 @@ def ask(nodes: list[str], body: dict[str, object]) -> Any:
 
 
 def follow(db: sqlite3.Connection, prefix: str, nodes: list[str]) -> None:
-    turn_at, was_lagging = 0.0, False
+    turn_at, was_lagging, served = 0.0, False, set[str]()
     while True:
         saved = db.execute("SELECT cursor FROM cursors WHERE prefix = ?", (prefix,)).fetchone()
         cursor = saved[0] if saved else "all"
         # Each cursor is saved together with its changes, so it is always that of the last reply applied.
-        reply = ask(nodes, {"cursor": cursor, "continues": True, "prefix": prefix, "wait": WAIT_SECONDS})
+        reply = ask(
+            nodes, {"cursor": cursor, "continues": True, "prefix": prefix, "wait": WAIT_SECONDS}, served
+        )
         apply(db, prefix, reply)
         # A node that is cut off still answers, so another may have what lags.
         if reply["lagging"] and (not was_lagging or time.monotonic() >= turn_at):

@@ -365,7 +365,7 @@ fn once_trails_are_kept_a_node_of_0_3_0_only_reads() -> Checked {
     let before = ring.version(OWNER, &key)?;
     go_back_to_0_3_0(&mut ring, gateway..gateway + 1)?;
     ring.run_for(10 * SECOND)?;
-    assert_eq!(ring.put(gateway, &key)?.err(), Some(Failure::Unavailable));
+    assert_eq!(ring.put(gateway, &key)?.err(), Some(Failure::TooFewHosts));
     assert_eq!(ring.version(gateway, &key)?, before);
     Ok(())
 }

@@ -346,6 +346,17 @@ fn the_token_comes_from_a_file_or_the_environment() {
 }
 
 #[test]
+fn writes_pass_over_a_node_that_takes_no_keys_if_another_does() {
+    let ((old, shell), (new, other)) = (StandIn::start(), StandIn::start());
+    old.world().takes_no_keys = true;
+    let import = format!("import --node {},{}", shell.node, other.node);
+    shell.run_with_input(&import, records("k", 3000)).exits(0);
+    assert_eq!((old.world().puts, new.world().puts), (0, 3000));
+    new.world().takes_no_keys = true;
+    shell.run_with_input(&import, records("k", 10)).exits(0);
+}
+
+#[test]
 fn only_a_missing_key_exits_one() {
     let (node, shell) = StandIn::start();
     node.world().takes_no_keys = true;

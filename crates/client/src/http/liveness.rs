@@ -62,6 +62,10 @@ impl Liveness {
         self.update(|_| ()).answered.is_some_and(|at| at.elapsed() < time)
     }
 
+    pub fn is_answering(&self) -> bool {
+        self.has_answered_within(SHUN_TIME) && !self.is_shunned()
+    }
+
     fn is_shunned(&self) -> bool {
         self.update(|_| ()).passed_over.is_some_and(|at| at.elapsed() < SHUN_TIME)
     }

@@ -252,18 +252,26 @@ impl Client {
         // A node with no ring can still say why.
         let needs_ring = !request.path.starts_with(STATUS_PATH);
         let mut node = self.choose_first(&mut untried, needs_ring).await?;
+        let mut refusal = None;
         loop {
             let result = tokio::select! {
                 result = self.send_to(node, request) => result,
                 error = self.silent(node, request), if !untried.is_empty() => Err(error),
             };
-            match result {
-                Err(error) if error.is_passing() && !error.may_have_applied() => {
-                    node = self.choose_another(&mut untried, needs_ring).await.ok_or(error)?;
-                    self.refuse_mixed_rings()?;
+            let error = match result {
+                Err(error) if error.is_passing() && !error.may_have_applied() => error,
+                // A write goes without its key only if no node that answers takes it.
+                Err(error @ HttpError::TakesNoKeys { .. }) => {
+                    untried.retain(|node| node.liveness.is_answering());
+                    refusal.take().unwrap_or(error)
                 }
                 result => return result,
-            }
+            };
+            let Some(another) = self.choose_another(&mut untried, needs_ring).await else {
+                return Err(error);
+            };
+            (node, refusal) = (another, Some(error).filter(|it| it.status().is_some()).or(refusal));
+            self.refuse_mixed_rings()?;
         }
     }
 

@@ -164,7 +164,8 @@ impl Requests {
                     && claim.roster.keeps_trails()
                     && kept("trails-bar-writes-from-0-3-0") =>
             {
-                self.answer(env, job.client, Outcome::Refused(None));
+                // That release sends the write again after any other refusal, but for a full disk's.
+                self.answer(env, job.client, Outcome::TooFewHosts);
                 return true;
             }
             Command::Write(_) if is_open && claim.lacks_hosts(env) => {

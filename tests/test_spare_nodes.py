@@ -1,0 +1,24 @@
+import signal
+import sys
+from pathlib import Path
+
+from harness import ROOT, run, running, wait_for
+from lab import Lab
+
+
+def test_the_example_index_outlasts_a_spare_node_that_refuses_it(lab: Lab, tmp_path: Path) -> None:
+    node, log = lab.form(3)[0], tmp_path / "search.log"
+    search = [sys.executable, ROOT / "examples/search.py", tmp_path / "index.db"]
+
+    def indexes(word: str) -> None:
+        wait_for(lambda: node.http("PUT", f"/v1/keys/{word}", word.encode()).status < 300, "a put")
+        wait_for(lambda: word.encode() in run(*search, "find", word), word, 60)
+
+    with running([*search, "follow", node.url, f"{node.url}/no-feed"], log):
+        indexes("before")
+        for process in lab.processes[1:]:
+            process.send_signal(signal.SIGSTOP)
+        wait_for(lambda: "no-feed" in log.read_text(), "a turn to the spare", 60)
+        for process in lab.processes[1:]:
+            process.send_signal(signal.SIGCONT)
+        indexes("after")
