@@ -3,16 +3,28 @@
 //! A merge then writes tables that fit, and makes holes of the rows that it has moved. So it works in place, and all that
 //! it drops is room gained. No read reaches a hole, since the manifest's floors have voided those rows.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Result;
+use crate::journal::PAGE;
 use crate::keeper::Keeper;
+use crate::view::{Run, View};
 
 /// For manifests, and for a table's last row.
 const SLACK_TABLE_PARTS: u64 = 4;
 /// A table takes one part in so many of the room that is left.
 const ROOM_PARTS: u64 = 3;
 const READER_POLL: Duration = Duration::from_millis(1);
+
+/// Each table wastes about a page, so very short ones could use up more room than their merge frees.
+pub(crate) fn pays(view: &View, inputs: &Range<usize>, garbage: u64, squeezed_len: Option<u64>) -> bool {
+    let Some(table_len) = squeezed_len else { return true };
+    let tables = view.runs[inputs.clone()].iter().map(Run::bytes).sum::<u64>() / table_len.max(1);
+    // Garbage is counted for the whole store, and only a merge of all runs is sure to drop it.
+    let freed = if inputs.start == 0 { garbage } else { 0 };
+    tables * PAGE as u64 <= freed + table_len / SLACK_TABLE_PARTS
+}
 
 impl Keeper {
     /// Merges until `len` bytes are free, or no garbage is left.

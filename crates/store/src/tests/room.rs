@@ -90,3 +90,20 @@ fn long_rows_that_short_ones_replace_free_their_room_though_they_are_cold() {
     while store.keeper.merge_if_due(true).unwrap() {}
     assert!(store.reader.usage().table_bytes < before / 2);
 }
+
+#[test]
+fn no_merge_in_place_takes_more_room_than_it_frees() {
+    let disk = new_disk();
+    let mut store = open_whole(&disk).unwrap();
+    for keys in [0..3000, 0..12] {
+        commit(&mut store, &keys.map(|n| (key(5 * n + 1), Some(vec![1; 1500]))).collect()).unwrap();
+        store.keeper.flush().unwrap();
+    }
+    let size = disk.state().bytes();
+    disk.state().size = Some(size);
+    store.keeper.squeezed_table_len().unwrap();
+    let size = disk.state().bytes();
+    disk.state().size = Some(size + 50_000);
+    while store.keeper.merge_if_due(true).unwrap() {}
+    assert!(disk.state().bytes() <= size);
+}

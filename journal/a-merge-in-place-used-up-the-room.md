@@ -1,0 +1,11 @@
+# A merge in place used up the last room
+
+**Found by** an independent test of [merging in place](an-overfilled-store-never-opened.md), which caused it.
+
+**How it showed.** A store of 500 MB was started with no reserve and 1.4 MB free. It rewrote itself into 700 short tables, filled the disk, and refused every get. 0.4.0 served from it.
+
+**Cause.** Garbage of a third of the room began a merge of all runs, with tables of that length. Each table wastes part of a page and a line of the manifest, and together they wasted more than the garbage.
+
+**Fix.** A squeezed merge begins, and takes each step, only while the garbage outweighs a page for every table that is left to write.
+
+**Test.** `no_merge_in_place_takes_more_room_than_it_frees`. At first it failed with the fix too. A fifth of the tests' keys share a prefix, and so one block, whose whole length is counted as garbage when one of its rows is replaced. Real keys are hashes.
