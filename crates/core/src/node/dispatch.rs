@@ -169,7 +169,11 @@ impl Node {
                 }
             }
             Message::Entry(ToEntry::Inspect { tag }) => {
-                let status = Box::new(Status { spending: Default::default(), ..self.status() });
+                let status = Box::new(Status {
+                    spending: Default::default(),
+                    knows_all_peers: false,
+                    ..self.status()
+                });
                 self.cx.send(&from.contact, ToEntry::Inspected { tag, status });
             }
             Message::Entry(ToEntry::Polled { tag, reply }) => {
