@@ -156,3 +156,17 @@ fn piped_changes_are_refused_as_their_base_is_unknown() {
     assert!(node.world().records.is_empty());
     run_piped(&shell, "import --ignore-base", changes).exits(0);
 }
+
+#[test]
+fn a_page_of_the_rings_log_that_0_3_0_lists_is_neither_exported_nor_a_bad_line() {
+    let (node, shell) = StandIn::start();
+    let key = ringkeep_core::reserved_key(0);
+    let page = serde_json::json!({"key": ringkeep_json::Blob(key.clone()), "value": "notices"});
+    shell.run_with_input("import", format!("{}{page}\n", records("k", 2))).exits(0);
+    assert_eq!(node.world().records.len(), 2);
+    node.world()
+        .records
+        .insert(ringkeep_core::Id::of_key(&key), serde_json::from_str(&page.to_string()).unwrap());
+    let export = shell.run("export").exits(0).text();
+    assert_eq!(export.matches("\"key\"").count(), 2, "{export}");
+}

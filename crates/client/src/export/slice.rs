@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use ringkeep_core::{Checksum, Id, LeftOut, Span};
+use ringkeep_core::{Checksum, Id, LeftOut, Span, is_reserved};
 use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId, Value};
 
 use super::pace::Pace;
@@ -140,7 +140,10 @@ impl Source {
             self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, old.value, new, seen);
             anyhow::Ok(())
         };
-        for Record { key: Blob(key), value, version } in records {
+        // Nodes of 0.3.0 list the ring's own records too.
+        for Record { key: Blob(key), value, version } in
+            records.into_iter().filter(|it| !is_reserved(&it.key.0))
+        {
             ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
             let (new, mut old) = (value, None);
             if known.peek().is_some() {

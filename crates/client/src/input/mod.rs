@@ -14,7 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use encoding_rs::Encoding;
-use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX};
+use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX, is_reserved};
 
 use crate::backup::Seen;
 use crate::compression::{EXTENSIONS, WINDOW_MAX, unpacked};
@@ -188,7 +188,13 @@ impl Reader {
             }
         };
         let empty = || String::from("its key is empty");
+        let rings_own =
+            || Ok(Parsed::Skipped("it is a ring's own record, which release 0.3.0 exported".into()));
         match &mut parsed {
+            Parsed::Records(pairs) if matches!(&pairs[..], [only] if is_reserved(&only.key)) => {
+                return rings_own();
+            }
+            Parsed::Change { key, .. } if is_reserved(key) => return rings_own(),
             Parsed::Keyless(why) if !may_skip => {
                 return Err(format!("{why}; --skip-keyless passes over such lines"));
             }

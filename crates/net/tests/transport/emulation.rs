@@ -126,3 +126,18 @@ fn a_file_that_makes_no_sense_is_refused() {
         assert!(Emulation::read(file.path()).unwrap_err().to_string().contains(complaint));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the key is still listed")]
+async fn known_issue_a_key_that_was_thrown_away_on_a_dead_line_is_not_listed() {
+    let open = Emulation { watch: true, ..Emulation::default() };
+    let (ring, scout, folder) = emulated_pair(&open).await;
+    scout.deliver(&ring.founder, &packet(1)).await;
+    Emulation { cut_pair_percent: 100.0, ..open.clone() }.write(&folder.path().join("net.json")).unwrap();
+    sleep(Duration::from_millis(500)).await;
+    scout.end_scouting();
+    open.write(&folder.path().join("net.json")).unwrap();
+    let began = Instant::now();
+    crate::ring::run_until(&[&ring.founder, &scout], || began.elapsed() > Duration::from_secs(1)).await;
+    assert_eq!(ring.founder.acquaintances().len(), 1, "the key is still listed");
+}
