@@ -51,7 +51,7 @@ But most damage takes other pages, so the rest was merely hard. [It is mended](a
 **Cutting the index has a bug of its own.** With it, a story of salvaged disks and cold reads leaves a range off its owner in 16 of 16 reshuffles. By reading, the cut comes after the first status, and the listed copy vanishes after all.
 Taking the cut out (2a85f42) was worse: a test on real processes then failed beside a loose copy. It went once [the agent could tell](a-salvaged-copy-proves-absences.md#a-listed-copy-that-goes) a copy that is gone from one that is silent.
 
-**Not settled.** In two of 22 runs with a lone survivor and two nearly full newcomers, `recover` recovered nothing and exited 4. The survivor had probably filled both already, as an owner.
+**[Settled later](full-nodes-that-lacked-nothing-were-not-seated.md).** In two of 22 runs with a lone survivor and two nearly full newcomers, `recover` recovered nothing and exited 4. The survivor had probably filled both already, as an owner.
 In one, a newcomer then called itself full, and such a node is not seated though it lacks nothing. The other left no such sign, and did not recur. Both came before the index was cut, which may have been the cause.
 
 **Wrong guess.** That a merge would loop on a span with many tombstones and few records. It always divides a span in two at least.

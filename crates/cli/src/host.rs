@@ -42,7 +42,7 @@ pub struct Args {
     /// An invitation, for the nodes that have yet to join
     #[arg(long, env = "RINGKEEP_INVITE", value_name = "FILE")]
     invite: Option<PathBuf>,
-    /// The peer port of a node to join through. Repeat it for several [default: this host's node 0]
+    /// The peer port of a node to join through. Repeat it for several [default: this host's first node]
     #[arg(long, env = "RINGKEEP_JOIN", value_name = "ADDR", value_delimiter = ',')]
     join: Vec<String>,
     /// Names the failure domain that all these nodes share [default: this machine]
@@ -90,7 +90,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 fn members(args: &Args) -> anyhow::Result<Vec<Member>> {
     let Args { base_port, client_ip, listen_ip, advertise_ip, .. } = *args;
     let layout = Layout { dir: args.dir.clone(), base_port, client_ip, listen_ip, advertise_ip };
-    let first = layout.member(0)?;
+    let all = (0..args.nodes).map(|index| layout.member(index)).collect::<anyhow::Result<Vec<_>>>()?;
+    let has_left = |member: &Member| Folder::has_left(&member.data).unwrap_or(false);
+    let first = all.iter().find(|it| it.data.exists() && !has_left(it)).unwrap_or(&all[0]).clone();
+    // Nodes join in order.
+    let last_to_have_run = all.iter().rfind(|it| it.data.exists() || it.log.exists()).map(|it| it.index);
     ensure!(
         first.data.exists() || !args.join.is_empty(),
         "give --invite and --join, or found a ring with `ringkeep init --data {}`",
@@ -102,16 +106,22 @@ fn members(args: &Args) -> anyhow::Result<Vec<Member>> {
         "with no --join, nobody can tell these nodes their address; give --advertise-ip or --listen-ip"
     );
     let mut members = Vec::new();
-    for index in 0..args.nodes {
-        let mut member = layout.member(index)?;
-        if Folder::has_left(&member.data).unwrap_or(false) {
+    for mut member in all.into_iter().filter(|it| !has_left(it)) {
+        let index = member.index;
+        if !member.data.exists() && args.invite.is_none() {
+            ensure!(
+                first.data.exists() && Some(index) <= last_to_have_run,
+                "node {index} has yet to join; give --invite"
+            );
+            say!(
+                "node {index} is not started, as its folder is gone; with --invite, a new node takes its place"
+            );
             continue;
         }
-        ensure!(member.data.exists() || args.invite.is_some(), "node {index} has yet to join; give --invite");
         args.invite.iter().for_each(|invitation| member.flag("--invite", invitation));
         args.host.iter().for_each(|host| member.flag("--host", host));
         args.join.iter().for_each(|seed| member.flag("--join", seed));
-        if args.join.is_empty() && index > 0 {
+        if args.join.is_empty() && index != first.index {
             member.flag("--join", first.peer.to_string());
         }
         member.flags.extend_from_slice(&args.node_flags);

@@ -57,6 +57,8 @@ pub(crate) struct State {
     /// As it was last found, so that a hidden node does not start as an open one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_port_closed: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_founder: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,7 +101,9 @@ impl Folder {
         authority.save(&folder.path.join(Authority::FILE))?;
         Identity::found(&folder.identity_path(), &authority)?;
         folder
-            .save(|state| (state.stage, state.format) = (Stage::Founding, FORMAT_WITH_TRAILS))
+            .save(|state| {
+                (state.stage, state.format, state.is_founder) = (Stage::Founding, FORMAT_WITH_TRAILS, true)
+            })
             .map_err(Error::at(path))?;
         if let Err(error) = Folder::permit_founding(path) {
             tracing::warn!("{error}; run `ringkeep found` where the node is to run");
@@ -115,6 +119,12 @@ impl Folder {
             return Err(Error::Founded(path.into()));
         }
         Permit::grant(&identity).map_err(Error::Permit)
+    }
+
+    /// Releases up to 0.4.0 left no sign of that but the authority key.
+    pub(crate) fn is_founders(&self) -> bool {
+        self.state.stage == Stage::Member
+            && (self.state.is_founder || self.path.join(Authority::FILE).exists())
     }
 
     /// Whether the node now holds a permit, which it keeps until it has a lineage.
@@ -316,6 +326,7 @@ impl Folder {
             lan: None,
             peers: Vec::new(),
             is_port_closed: false,
+            is_founder: false,
         };
         Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default(), permit: None })
     }

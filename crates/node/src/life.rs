@@ -138,6 +138,7 @@ impl Life {
             gateway: !matches!(self.folder.state.stage, Stage::Founding | Stage::Member),
             has_seeds: !self.args.join.is_empty(),
             was_member: self.was_member,
+            is_founder: self.folder.is_founders(),
             read_only: link.is_read_only,
             drain_time: Duration::from_millis(250),
             begins_trails: link.transport.release_min() >= Some(Release::TRAILS),

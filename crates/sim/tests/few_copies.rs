@@ -221,6 +221,20 @@ fn an_only_copy_that_is_off_or_cut_off_while_its_ring_migrates_follows_later() -
     })
 }
 
+#[test]
+fn one_dead_node_of_a_stored_ring_stops_no_other_range() -> Checked {
+    on_seeds(6, |seed| {
+        let mut ring = stored_ring(seed, 1, 0..5)?;
+        (1..5).for_each(|m| ring.world.start(m));
+        ring.run_for(60 * SECOND)?;
+        for m in 2..5 {
+            let key = ring.keys_of(m).next().unwrap();
+            assert!(ring.put(m, &key)?.is_ok());
+        }
+        Ok(())
+    })
+}
+
 /// The lone node is backed up just after its raise. The ring grows and writes every key again.
 fn grown_ring_and_backup(seed: u64) -> Checked<(Ring, Rows)> {
     let mut ring = lone_node(seed)?;
@@ -346,6 +360,33 @@ fn restore_after_the_migration(seed: u64, hosts: &[usize], strangers: &[usize]) 
 #[test]
 fn a_backup_from_before_the_migration_answers_nothing_beside_strangers() -> Checked {
     on_seeds(12, |seed| restore_after_the_migration(seed, &[0, 1, 2, 3, 4, 5, 6], &[3, 4]))
+}
+
+/// The range has moved on to two nodes that the backup never heard of.
+#[test]
+#[should_panic(expected = "an old disk answered")]
+fn stated_limit_a_backup_from_before_the_migration_answers_while_its_heirs_are_silent() {
+    on_seeds(6, |seed| {
+        let mut ring = stored_ring(seed, 1, 0..7)?;
+        let backup = ring.world.machines[0].disk.copy();
+        (1..7).for_each(|m| ring.world.start(m));
+        ring.run_for(60 * SECOND)?;
+        (1..7).for_each(|m| ring.world.set_intake(m, ringkeep_core::Intake::Full));
+        let heirs = [2, 4].map(|m| ring.join_at(Id(ring.world.machines[m].id().0 + 1000), 7 + m));
+        ring.world.start(0);
+        let keys: Vec<String> = ring.keys_of(0).take(3).collect();
+        ring.wait(|ring| heirs.iter().all(|m| ring.range_at(*m, &keys[0]).is_some_and(|it| it.settled)))?;
+        for key in &keys {
+            assert!(ring.put(0, key)?.is_ok());
+        }
+        ring.run_for(30 * SECOND)?;
+        ring.world.crash(0);
+        ring.world.cuts = vec![Cut::Apart(heirs.to_vec())];
+        ring.run_for([0, 5, 20][seed as usize / 2] * SECOND)?;
+        ring.start_on_backup(0, backup);
+        assert_answers_nothing(&mut ring, 0, keys)
+    })
+    .unwrap()
 }
 
 #[test]

@@ -109,6 +109,34 @@ fn old_disks_stop_when_word_comes_late_and_the_good_copies_are_kept() -> Checked
     ring.finish()
 }
 
+/// Four old disks hand the range on, and three are then gone. Machine 5 can't tell that more than one was old.
+fn is_a_put_undone_by_old_disks() -> Checked<bool> {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..6)?;
+    let key = ring.keys_of(1).next().unwrap();
+    let backups = Vec::from_iter((1..5).map(|m| (m, ring.world.machines[m].disk.copy())));
+    for _ in 0..1000 {
+        assert!(ring.put(5, &key)?.is_ok());
+    }
+    ring.run_for(20 * SECOND)?;
+    ring.allow_loss();
+    ring.world.cuts = vec![Cut::Apart(vec![0, 5])];
+    (1..5).for_each(|m| ring.world.crash(m));
+    backups.into_iter().for_each(|(m, backup)| ring.start_on_backup(m, backup));
+    let heirs = [6, 7, 8, 9].map(|host| ring.join_at(Id(ring.world.machines[1].id().0 + host as u128), host));
+    heirs.into_iter().for_each(|m| ring.world.offer_seed(m, 1));
+    ring.run_for(60 * SECOND)?;
+    (2..5).for_each(|m| ring.world.destroy(m));
+    ring.world.cuts.clear();
+    ring.run_for(60 * SECOND)?;
+    Ok(ring.get(0, &key)? == Ok(Response::Value(None)))
+}
+
+#[test]
+#[should_panic(expected = "a put is undone")]
+fn stated_limit_a_quorum_of_old_disks_that_has_handed_its_range_on_undoes_a_put() {
+    assert!(!is_a_put_undone_by_old_disks().unwrap(), "a put is undone");
+}
+
 #[test]
 fn one_old_disk_that_is_found_late_costs_only_its_own_run() -> Checked {
     let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..5)?;

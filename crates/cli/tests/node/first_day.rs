@@ -99,3 +99,20 @@ fn a_founder_that_restarts_before_it_has_three_hosts_needs_no_step() {
     drop(early);
     place.ring(3);
 }
+
+#[test]
+fn a_founder_whose_store_is_lost_or_damaged_before_it_has_three_hosts_founds_its_ring() {
+    let harms: [fn(&Place) -> std::io::Result<()>; 2] = [
+        |place| fs::remove_dir_all(place.path("node0/store")),
+        |place| fs::remove_file(place.path("node0/store/witness")),
+    ];
+    for harm in harms {
+        let place = Place::founded(3);
+        let early = [0, 1].map(|node| place.node(node));
+        place.until("two have met", || place.status(0).is_some_and(|status| status.known_peers > 1));
+        drop(early);
+        harm(&place).unwrap();
+        let _ring = place.ring(3);
+        assert_eq!(place.load(0, 10), place.records(2));
+    }
+}

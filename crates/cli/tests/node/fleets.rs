@@ -134,3 +134,23 @@ fn host_passes_a_hangup_on_and_a_token_that_is_commented_out_stops_working() {
     place.until("the token is gone", || !writes("first"));
     assert!(writes("second") && !writes("#first"));
 }
+
+#[test]
+fn host_runs_the_rest_once_a_nodes_folder_is_deleted() {
+    let place = Place::new();
+    place.ok("init --data ring/node0 --replicas 3");
+    place.ok("invite --data ring/node0 --out invite");
+    let line = format!("host --dir ring --listen-ip 127.0.0.1 --base-port {}", place.base_port);
+    let run = |flags: &str, nodes: &[u16]| {
+        let mut host = place.spawn(&format!("{line} --nodes 4 {flags}"), "host");
+        let has_met = |node: &u16| place.status(*node).is_some_and(|it| it.known_peers > 1);
+        place.until("they have met", || nodes.iter().all(has_met));
+        assert!(host.terminate().success());
+    };
+    run("--invite invite", &[0, 1, 2, 3]);
+    for gone in ["ring/node0", "ring/node3"] {
+        std::fs::remove_dir_all(place.path(gone)).unwrap();
+    }
+    run("", &[1, 2]);
+    place.fails(&format!("{line} --nodes 5"), "node 4 has yet to join");
+}

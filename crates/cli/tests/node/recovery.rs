@@ -327,3 +327,18 @@ fn the_command_outlasts_its_orders_when_the_quorum_comes_back() {
     assert!(command.wait().success() && place.read("recover.log").contains("Recovered"));
     assert_eq!(place.status(0).unwrap().recovering, []);
 }
+
+#[test]
+fn the_command_does_not_wait_for_an_agent_that_has_left_after_its_work() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    place.load(0, 100);
+    ring.truncate(1);
+    let _newcomers = [3, 4, 5].map(|node| place.node(node));
+    place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 4));
+    assert_eq!(place.send(0, "POST /v1/leave", ""), 202);
+    let began = std::time::Instant::now();
+    place.ok(&format!("recover --data node0 --yes {}", place.at(3)));
+    assert!(began.elapsed() < ringkeep_core::RecoveryOrder::SILENCE_MAX);
+    assert!(ring[0].wait().success());
+}

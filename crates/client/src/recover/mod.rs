@@ -5,7 +5,6 @@ mod outstanding;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -121,11 +120,17 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         if tasks.iter().any(|task| task.agreed.members.is_empty()) {
             tokio::time::sleep(SECOND_LOOK.saturating_sub(seen_at.elapsed())).await;
         }
-        let mut outstanding = Outstanding::default();
-        let result = carry_out(&client, &authority, &mut tasks, doubtful, &mut outstanding).await;
-        // An error ends no order that was given before it.
-        outstanding.await_end(&client).await;
-        (check, doubts) = result?;
+        let outstanding = Outstanding::default();
+        let work = async {
+            let result = carry_out(&client, &authority, &mut tasks, doubtful, &outstanding).await;
+            // An error ends no order that was given before it.
+            outstanding.await_end().await;
+            result
+        };
+        (check, doubts) = tokio::select! {
+            result = work => result?,
+            never = outstanding.watch(&client) => match never {},
+        };
     }
 
     let is_of_concern = |bounds| args.range.is_empty() || listed.iter().any(|it| overlaps(it, bounds));
@@ -252,7 +257,7 @@ async fn carry_out(
     authority: &Authority,
     tasks: &mut [Task<'_>],
     doubtful: Option<Doubtful>,
-    outstanding: &mut Outstanding,
+    outstanding: &Outstanding,
 ) -> anyhow::Result<(Check, Doubts)> {
     let (mut doubts, mut left_alone) = (Doubts::default(), Vec::<Span>::new());
     let mut progress = Progress::spinner();
@@ -296,7 +301,7 @@ async fn carry_out(
                 return Ok((check, doubts));
             }
             progress.update(None, "waiting until no order can act".to_owned());
-            outstanding.await_end(client).await;
+            outstanding.await_end().await;
             // Only a walk that begins now shows what came of them.
             continue;
         }
@@ -318,10 +323,9 @@ async fn give(
     client: &Client,
     authority: &Authority,
     orders: Vec<RecoveryOrder>,
-    outstanding: &mut Outstanding,
+    outstanding: &Outstanding,
 ) -> anyhow::Result<Vec<(Span, Doubts)>> {
     let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
-    let outstanding = Mutex::new(outstanding);
     let give = async |mut order: RecoveryOrder| {
         let (first, last, mut keys) = (RingId(order.span.first), RingId(order.span.last), Vec::new());
         loop {
@@ -329,7 +333,7 @@ async fn give(
             let body = Recover { first, last, intact: order.is_intact, order: signed };
             let reply = client.send(&Request::post("/v1/recover", &body)).await;
             let is_answered = !reply.as_ref().is_err_and(|error| error.is_passing());
-            outstanding.lock().unwrap_or_else(PoisonError::into_inner).note(&order, is_answered);
+            outstanding.note(&order, is_answered);
             let page: Doubts = match reply {
                 Err(error) if !error.is_passing() && !error.has_code("range_changed") => {
                     return Err(error).with_context(|| format!("can't recover {}", words::arc(first, last)));

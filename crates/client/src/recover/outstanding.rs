@@ -1,17 +1,21 @@
 //! The orders that may still act. The command reports no end while there is one.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::convert::Infallible;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use ringkeep_core::{Boot, Id, RecoveryOrder, Span};
 use ringkeep_json::{RingId, Status};
 
-use super::{ORDERS_AT_ONCE, WALK_PAUSE};
+use super::ORDERS_AT_ONCE;
 use crate::http::{Client, Request};
 
+const REVIEW_PAUSE: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
-pub struct Outstanding(BTreeMap<(Id, Boot), Given>);
+pub struct Outstanding(Mutex<BTreeMap<(Id, Boot), Given>>);
 
 /// What one run of one agent was sent.
 struct Given {
@@ -23,9 +27,14 @@ struct Given {
 }
 
 impl Outstanding {
-    pub fn note(&mut self, order: &RecoveryOrder, is_answered: bool) {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<(Id, Boot), Given>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn note(&self, order: &RecoveryOrder, is_answered: bool) {
         let (run, at) = ((order.plan.agent.id(), order.plan.seen.0), Instant::now());
-        let given = self.0.entry(run).or_insert(Given { spans: Vec::new(), at, unanswered_at: None });
+        let mut all = self.lock();
+        let given = all.entry(run).or_insert(Given { spans: Vec::new(), at, unanswered_at: None });
         if !given.spans.contains(&order.span) {
             given.spans.push(order.span);
         }
@@ -33,22 +42,34 @@ impl Outstanding {
         given.unanswered_at = given.unanswered_at.max((!is_answered).then_some(at));
     }
 
-    pub async fn await_end(&mut self, client: &Client) {
-        while self.count(client).await > 0 {
-            tokio::time::sleep(WALK_PAUSE).await;
+    /// An agent may go soon after its work, as one that is leaving does. It could not be told from one that is paused.
+    pub async fn watch(&self, client: &Client) -> Infallible {
+        loop {
+            self.review(client).await;
         }
     }
 
-    /// Asks the agents, and returns how many may still act.
-    async fn count(&mut self, client: &Client) -> usize {
-        let review = async |((agent, boot), mut given): ((Id, Boot), Given)| {
+    /// [`Outstanding::watch`] must run meanwhile.
+    pub async fn await_end(&self) {
+        while !self.lock().is_empty() {
+            tokio::time::sleep(REVIEW_PAUSE).await;
+        }
+    }
+
+    /// Asks the agents, and forgets those that can no longer act.
+    async fn review(&self, client: &Client) {
+        tokio::time::sleep(REVIEW_PAUSE).await;
+        let review = async |run @ (agent, boot): (Id, Boot)| {
+            let asked_at = Instant::now();
             let reply = client.send(&Request::get(format!("/v1/peers/{}/status", RingId(agent)))).await;
             let status: Option<Status> = reply.ok().and_then(|reply| reply.json().ok());
-            given.may_act(boot, status).then_some(((agent, boot), given))
+            let mut all = self.lock();
+            if all.get_mut(&run).is_some_and(|given| given.at < asked_at && !given.may_act(boot, status)) {
+                all.remove(&run);
+            }
         };
-        let reviews = stream::iter(std::mem::take(&mut self.0)).map(review).buffer_unordered(ORDERS_AT_ONCE);
-        self.0 = reviews.collect::<Vec<_>>().await.into_iter().flatten().collect();
-        self.0.len()
+        let runs = Vec::from_iter(self.lock().keys().copied());
+        stream::iter(runs).map(review).buffer_unordered(ORDERS_AT_ONCE).collect().await
     }
 }
 

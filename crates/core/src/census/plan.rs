@@ -112,7 +112,9 @@ impl<'a> Census<'a> {
             None => self.successor(stretch)?,
         };
         let full_members = stretch.members.iter().filter(|member| member.is(|it| !it.is_hollow));
+        let disk = |id: &Id| Some((*id, self.nodes[id].me.boot, self.nodes[id].stock.progress?));
         Some(RecoveryPlan {
+            disks: members.iter().chain(others.keys()).filter_map(disk).collect(),
             agent: agent.me.contact,
             seen: (agent.me.boot, agent.stock.clock),
             epoch: stretch.epoch,

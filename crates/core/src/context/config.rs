@@ -24,6 +24,8 @@ pub struct Config {
     pub has_seeds: bool,
     /// Whether a founder of several hosts may draw the lineage. Its disk can't show that it has never done so.
     pub may_found: bool,
+    /// Whether this node was made to found its ring.
+    pub is_founder: bool,
     /// Whether this identity has run as a member before. If the store is new all the same, seats may have gone with it.
     pub was_member: bool,
     /// Its clients' writes are refused at once. Owners would refuse them anyway.
@@ -66,6 +68,7 @@ impl Config {
             gateway: false,
             has_seeds: false,
             may_found: true,
+            is_founder: false,
             was_member: false,
             read_only: false,
             begins_trails: false,

@@ -88,6 +88,7 @@ impl Node {
             config.me.set_position(position);
         }
         config.me.set_lan_ip(lan_ip_at(config.me.contact.addr, &config.me, &disk));
+        crate::replica::founding::regain_first_roster(&config, &mut disk);
         let mut cx = Context::new(config, now);
         let mut remembered: Vec<Contact> = disk.meta(Meta::RememberedPeers).unwrap_or_default();
         // In a young ring, rosters may be on the disk before that list is whole.

@@ -54,16 +54,29 @@ pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedR
     let mut disk = Disk::open(Box::new(EmptyStore), config);
     lineage.iter().for_each(|lineage| disk.set_meta(Meta::Lineage, lineage));
     for PlacedRange { span, members, records } in ranges {
-        let (seats, anchor, serving) = (members.to_vec(), members[0].id(), lineage.is_some());
-        let ticks = config.begins_trails.then(TickBounds::default);
-        let orderer = placement::orderers(members, config.begins_trails)[0];
-        let lead = members.iter().position(|member| member == orderer).unwrap_or(0) as u8;
-        let roster =
-            Roster::new(RosterInfo { anchor, serving, lead, ..RosterInfo::first(seats) }.with_ticks(ticks));
-        disk.slots.set(*span, Slot::Held(Holding::new(roster, false)));
+        disk.slots.set(*span, first_slot(config, members, lineage.is_some()));
         for record in *records {
             disk.replace_record(Id::of_key(&record.key), None, Some((Stamp::default(), record.clone())));
         }
     }
     disk.take_batch().unwrap_or_default()
+}
+
+fn first_slot(config: &Config, members: &[Peer], serving: bool) -> Slot {
+    let (seats, anchor) = (members.to_vec(), members[0].id());
+    let ticks = config.begins_trails.then(TickBounds::default);
+    let orderer = placement::orderers(members, config.begins_trails)[0];
+    let lead = members.iter().position(|member| member == orderer).unwrap_or(0) as u8;
+    let roster =
+        Roster::new(RosterInfo { anchor, serving, lead, ..RosterInfo::first(seats) }.with_ticks(ticks));
+    Slot::Held(Holding::new(roster, false))
+}
+
+/// A founder that has lost its store before it had an archive begins again. That is as safe as a backup of its first
+/// day, since founding takes a permit. A lone node needs none, so it must not.
+pub(crate) fn regain_first_roster(config: &Config, disk: &mut Disk) {
+    let has_lineage = config.lineage.or_else(|| disk.meta(Meta::Lineage)).is_some();
+    if config.is_founder && config.replicas >= REPLICAS_MIN && !has_lineage && !disk.slots.holds_any() {
+        disk.slots.set(Span::ALL, first_slot(config, &[Peer::new(config.me.clone())], false));
+    }
 }

@@ -121,6 +121,7 @@ pub(crate) fn take_stock(env: &Env, recovery: &Recovery) -> Stock {
         recovering: env.disk.drafts.all.iter().filter(|it| is_under_way(env, it)).map(|it| it.span).collect(),
         ordered: recovery.ordered(),
         wall_clock: Some(env.cx.mark().0 / 1_000_000),
+        progress: Some(env.disk.history.progress()),
         loose,
         salvaged: unslotted.clone().flat_map(|part| env.disk.stretches(part)).collect(),
         salvaged_absences: unslotted.flat_map(|part| absences(env, part)).collect(),

@@ -6,7 +6,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::is_zero;
-use crate::types::{Boot, Contact, Id, PeerInfo, Span, Tick, kept};
+use crate::types::{Boot, Contact, Id, PeerInfo, Progress, Span, Tick, kept};
 
 /// Far more epochs than the missing members can go through by themselves.
 pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
@@ -68,6 +68,9 @@ pub struct RecoveryPlan {
     /// The middle two of the hosts' wall clocks, in seconds since 1970. Release 0.4.0 tells none.
     #[n(10)]
     pub clocks: Option<(u64, u64)>,
+    /// Each copy's run, and how far its disk had come.
+    #[cbor(n(11), default, skip_if = "Vec::is_empty")]
+    pub disks: Vec<(Id, Boot, Progress)>,
 }
 
 /// What the ring's authority signs.
@@ -134,6 +137,17 @@ impl RecoveryPlan {
     /// Whether it lists a node only as some other run.
     pub(crate) fn lists_another_run(&self, node: &PeerInfo) -> bool {
         self.others.iter().zip(&self.runs).any(|(other, run)| other.id() == node.id() && *run != node.boot)
+            || self.disks.iter().any(|(id, run, _)| *id == node.id() && *run != node.boot)
+                && kept("a-listed-copy-keeps-its-disk")
+    }
+
+    /// Whether a copy that was agreed on has since been emptied, damaged or put back.
+    fn has_a_worse_disk_than(&self, agreed: &RecoveryPlan) -> bool {
+        agreed.disks.iter().any(|(id, _, then)| {
+            self.disks
+                .iter()
+                .any(|(other, _, now)| other == id && (then.life != now.life || then.is_beyond(*now)))
+        }) && kept("a-listed-copy-keeps-its-disk")
     }
 
     /// A walk can't tell a node that is silent from one that had no records of the span after all: a status lists them
@@ -170,6 +184,7 @@ impl RecoveryPlan {
                 .full_members
                 .iter()
                 .all(|id| self.epoch > agreed.epoch || self.full_members.contains(id))
+            && !self.has_a_worse_disk_than(agreed)
             && agreed.copies().all(|agreed| plan.copies().any(|copy| copy == agreed));
         let by_clock = since_1970.as_secs().saturating_sub(LEAPS_BEGAN).min(LEAPS_MAX) * RECOVERY_LEAP;
         let by_clock = if kept("a-later-recovery-wins") { by_clock } else { 0 };

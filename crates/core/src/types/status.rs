@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Lineage, Peer, Roster, Span, Vitals};
+use crate::types::{Id, Lineage, Peer, Progress, Roster, Span, Vitals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Status {
@@ -89,6 +89,9 @@ pub struct Stock {
     /// In seconds since 1970.
     #[n(8)]
     pub wall_clock: Option<u64>,
+    /// Release 0.4.0 tells none.
+    #[n(9)]
+    pub progress: Option<Progress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

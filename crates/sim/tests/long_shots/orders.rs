@@ -8,7 +8,7 @@ use ringkeep_core::wire::ToRecovery;
 use ringkeep_core::{
     Failure, Features, Id, Intake, RangePhase, RecoveryOrder, Risk, Span, Table, Version, decode_set_aside,
 };
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, World, is};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, Rows, SECOND, Settings, World, is};
 
 /// The keys of machine 1, and their versions.
 struct Range {
@@ -23,7 +23,11 @@ impl Range {
     }
 
     fn filled_with(settings: Settings, machines: usize) -> Checked<(Ring, Range)> {
-        let mut ring = Ring::formed(1, settings, 0..machines)?;
+        Range::filled_on(1, settings, machines)
+    }
+
+    fn filled_on(seed: u64, settings: Settings, machines: usize) -> Checked<(Ring, Range)> {
+        let mut ring = Ring::formed(seed, settings, 0..machines)?;
         ring.clear_away()?;
         let span = Span::new(ring.world.machines[0].id().next(), ring.world.machines[1].id());
         let mut range = Range { span, keys: ring.keys_of(1).take(20).collect(), versions: Vec::new() };
@@ -358,6 +362,55 @@ fn a_listed_member_that_is_emptied_stops_the_recovery() -> Checked {
     range.assert_whole(&mut ring)
 }
 
+/// It returns before the next walk, or between that and the roll call.
+#[test]
+fn a_listed_member_that_returns_on_an_older_disk_stops_the_recovery() -> Checked {
+    let (mut ring, mut range) = Range::filled(5, 8)?;
+    let backups = [4, 5].map(|m| ring.world.machines[m].disk.copy());
+    range.write(&mut ring)?;
+    (1..4).for_each(|m| ring.world.destroy(m));
+    let orders = ring.draft_orders(0, &[range.span])?;
+    let m = if orders[0].plan.agent == ring.world.machines[4].contact { 5 } else { 4 };
+    ring.start_on_backup(m, backups[m - 4].clone());
+    ring.run_for(5 * SECOND)?;
+    assert_eq!(ring.give_orders(0, &orders)?, 1);
+    assert!(!ring.carry_out(0, &orders)?);
+    assert!(ring.recover(0, range.span)?);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn the_only_listed_member_may_restart_but_not_on_an_older_disk() -> Checked {
+    for is_older in [false, true] {
+        let (mut ring, mut range) = Range::filled(3, 6)?;
+        let backup = ring.world.machines[3].disk.copy();
+        range.write(&mut ring)?;
+        (1..3).for_each(|m| ring.world.destroy(m));
+        let orders = ring.draft_orders(0, &[range.span])?;
+        ring.start_on_backup(3, if is_older { backup } else { ring.world.machines[3].disk.copy() });
+        assert_eq!(ring.carry_out(0, &orders)?, !is_older);
+    }
+    Ok(())
+}
+
+/// Their spare copies of the range are what has filled them.
+#[test]
+fn full_newcomers_that_lack_nothing_are_seated() -> Checked {
+    let (mut ring, range) = Range::filled(3, 4)?;
+    ring.world.screen([1], is!(Owner(Volunteer(_))));
+    let newcomers = [4, 5].map(|host| ring.join_at(Id(range.span.last.0 + host as u128), host));
+    let copied =
+        |ring: &Ring| newcomers.iter().map(|m| ring.world.machines[*m].disk.ids(Table::Records).len()).min();
+    ring.wait(|ring| copied(ring) == Some(range.keys.len()))?;
+    (2..4).for_each(|m| ring.world.destroy(m));
+    ring.world.lift_snares();
+    [0, 4, 5].into_iter().for_each(|m| ring.world.set_intake(m, Intake::Full));
+    let orders = ring.draft_orders(0, &[range.span])?;
+    assert_eq!((orders[0].plan.members.len(), orders[0].plan.others.len()), (1, 0));
+    assert!(ring.carry_out(0, &orders)?);
+    range.assert_whole(&mut ring)
+}
+
 #[test]
 fn a_successor_of_an_earlier_release_with_no_copy_holds_up_no_recovery() -> Checked {
     let (mut ring, range) = Range::filled(3, 8)?;
@@ -489,23 +542,83 @@ fn members_of_any_kind_return_at_any_step_of_a_recovery() -> Checked {
             }
             ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
             kind.into_iter().for_each(|intake| (1..4).for_each(|m| ring.world.set_intake(m, intake)));
-            ring.run_for(15 * SECOND)?;
-            ring.allow_loss();
-            let orders = ring.draft_orders(0, &[range.span])?;
-            assert_eq!(ring.give_orders(0, &orders)?, 1);
-            ring.run_for(step * 700 * MS)?;
-            ring.world.cuts.clear();
-            let serves_in_time = ring.get(0, &range.keys[0])?.is_ok() && {
-                let agent = ring.world.machines[4].status().unwrap().stock;
-                !agent.ordered.is_empty() && agent.recovering.is_empty()
-            };
-            ring.run_for(60 * SECOND)?;
-            let versions: Vec<_> = (0..6).map(|m| ring.version(m, &range.keys[0])).collect::<Checked<_>>()?;
-            let due = if serves_in_time { range.versions[0] } else { versions[0] };
-            assert_eq!(versions, [due; 6], "{kind:?}, step {step}");
-            outcomes.insert(due.is_some());
+            outcomes.insert(return_during_a_recovery(
+                &mut ring,
+                &range,
+                step * 700 * MS,
+                &format!("{kind:?}, step {step}"),
+            )?);
         }
         assert_eq!(outcomes.len(), 2, "{kind:?}: the steps don't span the recovery");
     }
+    Ok(())
+}
+
+/// The range's members are cut off, until some time after the order. Returns whether its records are served in the end.
+fn return_during_a_recovery(ring: &mut Ring, range: &Range, after: Micros, story: &str) -> Checked<bool> {
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    let orders = ring.draft_orders(0, &[range.span])?;
+    let agent = ring.world.select(|machine| machine.contact == orders[0].plan.agent)[0];
+    assert_eq!(ring.give_orders(0, &orders)?, 1, "{story}");
+    ring.run_for(after)?;
+    ring.world.cuts.clear();
+    let serves_in_time = ring.get(0, &range.keys[0])?.is_ok() && {
+        let agent = ring.world.machines[agent].status().unwrap().stock;
+        !agent.ordered.is_empty() && agent.recovering.is_empty()
+    };
+    ring.run_for(60 * SECOND)?;
+    let nodes = ring.world.select(|machine| machine.is_running());
+    let versions: Vec<_> = nodes.iter().map(|m| ring.version(*m, &range.keys[0])).collect::<Checked<_>>()?;
+    let due = if serves_in_time { range.versions[0] } else { versions[0] };
+    assert_eq!(versions, vec![due; nodes.len()], "{story}");
+    Ok(due.is_some())
+}
+
+/// Each seed draws the ring's size, the moment of the return, and what kind of node each member is.
+#[test]
+fn members_of_mixed_kinds_return_at_random_moments_of_a_recovery() -> Checked {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let settings = Settings { latency: Latency::Flat(random.u64(1..80) * MS), ..Settings::default() };
+        let (mut ring, range) = Range::filled_on(seed, settings, random.usize(6..16))?;
+        for m in 1..4 {
+            match random.u8(..4) {
+                0 => {
+                    ring.world.crash(m);
+                    ring.world.machines[m].lacks = Features::DRAFTS;
+                    ring.world.start(m);
+                    ring.world.screen([m], is!(Recovery(_)));
+                }
+                1 => {}
+                _ => {
+                    ring.world.set_hidden(m, true);
+                    ring.world.tell_of_port(m);
+                }
+            }
+            ring.run_for(15 * SECOND)?;
+        }
+        let members = Vec::from_iter(
+            (0..ring.world.machines.len()).filter(|m| ring.range_at(*m, &range.keys[0]).is_some()),
+        );
+        assert_eq!(members, [1, 2, 3], "seed {seed}");
+        ring.world.cuts = vec![Cut::Apart(members)];
+        for m in 1..4 {
+            match random
+                .choice([Some(Intake::Open), Some(Intake::Full), Some(Intake::Closed), None])
+                .flatten()
+            {
+                Some(intake) => ring.world.set_intake(m, intake),
+                None => ring.world.leave(m),
+            }
+        }
+        let after = random.u64(..5 * SECOND);
+        outcomes.insert(
+            return_during_a_recovery(&mut ring, &range, after, &format!("seed {seed}"))
+                .inspect_err(|_| println!("seed {seed}"))?,
+        );
+    }
+    assert_eq!(outcomes.len(), 2, "the moments don't span the recovery");
     Ok(())
 }

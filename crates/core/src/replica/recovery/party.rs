@@ -31,6 +31,10 @@ pub(super) fn run(
     let done = match (errand, live_draft(env, span, nonce)) {
         (Errand::Call, draft) => {
             draft.into_iter().for_each(|draft| draft.lapses_at = now + LEASE);
+            if env.cx.me.intake == Intake::Full {
+                // That cuts the index. It is seated only if it lacks nothing, which a rough summary may not show.
+                env.disk.summary(span);
+            }
             let done = Done::Present(presence(env, span, nonce));
             return env.send_synced(env.disk.run_barrier(), agent, ToRecovery::Done { span, nonce, done });
         }

@@ -202,7 +202,16 @@ impl Roll {
             add_host(&mut seats, &node.peer);
         }
         let is_open = |node: &Presence| node.peer.intake == Intake::Open;
-        let mut others = Vec::from_iter(self.iter().filter(|node| is_open(node) || has_copy(node, order)));
+        // A spare copy of this very span may be what has filled it.
+        let lacks_nothing = |node: &Presence| {
+            node.peer.intake == Intake::Full
+                && self.lacked_by(node) == 0
+                && node.summary.count > 0
+                && kept("a-full-node-that-lacks-nothing-is-seated")
+        };
+        let mut others = Vec::from_iter(
+            self.iter().filter(|node| is_open(node) || has_copy(node, order) || lacks_nothing(node)),
+        );
         others.sort_by_key(|node| {
             (!is_open(node), !has_copy(node, order), self.span.last.distance_to(node.peer.id()))
         });
@@ -226,8 +235,11 @@ impl Roll {
     /// For a newcomer, what it lacks of the largest copy.
     pub fn room_needed_at(&self, party: &Presence, order: &RecoveryOrder, roster: &Roster) -> u64 {
         let is_newcomer = !has_copy(party, order) && roster.seat_of(party.peer.id()).is_some();
-        let lacks = self.iter().map(|other| Room::needed(other.summary, party.summary));
-        lacks.max().filter(|_| is_newcomer).unwrap_or(0)
+        if is_newcomer { self.lacked_by(party) } else { 0 }
+    }
+
+    fn lacked_by(&self, node: &Presence) -> u64 {
+        self.iter().map(|other| Room::needed(other.summary, node.summary)).max().unwrap_or(0)
     }
 
     /// Which of a party's records the draft may replace without knowing them to be older.
