@@ -9,3 +9,6 @@
 **Fix.** A squeezed merge begins, and takes each step, only while the garbage outweighs a page for every table that is left to write.
 
 **Test.** `no_merge_in_place_takes_more_room_than_it_frees`. At first it failed with the fix too. A fifth of the tests' keys share a prefix, and so one block, whose whole length is counted as garbage when one of its rows is replaced. Real keys are hashes.
+
+**Open.** Another test found that with no reserve and half a megabyte free, a store stays shut if its dead rows all lie at the end of the key order. A merge begins at the lowest key, and each step over live rows loses a little. The rule above goes by the whole store's garbage, so it does not see that. Merging from the middle would need a run to have holes as well as a floor, which is a new format.
+Freeing some space cures it, and nothing is lost. `known_issue_a_merge_in_place_cannot_reach_dead_rows_behind_many_live_ones` shows it.

@@ -45,7 +45,7 @@ impl Witness {
     /// Fails if a batch after the journals' `last_batch` was synced, or may have been.
     pub fn check(folder: &dyn Folder, last_batch: u64, unreadable_is_torn: bool) -> Result<()> {
         let file = folder.open(NAME).map_err(reading(NAME))?;
-        let pages = if file.size()? > OFFSETS[1] { 2 } else { 1 };
+        let pages = if file.size()? > size_of_val(&entry(0)) as u64 { 2 } else { 1 };
         let mut torn = 0;
         for offset in &OFFSETS[..pages] {
             let mut entry = [[0; 8]; 2];

@@ -367,3 +367,10 @@ fn a_zeroed_witness_hides_no_cut() {
     disk.state().file(&newest).cached.truncate(PAGE);
     assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
 }
+
+#[test]
+fn a_witness_that_is_cut_to_one_page_does_not_pass_for_an_earlier_releases() {
+    let (disk, _) = used_disk();
+    disk.state().file("witness").cached.truncate(PAGE);
+    assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
+}

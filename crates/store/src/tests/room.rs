@@ -107,3 +107,23 @@ fn no_merge_in_place_takes_more_room_than_it_frees() {
     while store.keeper.merge_if_due(true).unwrap() {}
     assert!(disk.state().bytes() <= size);
 }
+
+#[test]
+#[should_panic(expected = "it stays shut")]
+fn known_issue_a_merge_in_place_cannot_reach_dead_rows_behind_many_live_ones() {
+    let disk = new_disk();
+    let mut store = open_whole(&disk).unwrap();
+    let mut rows: Changes = (0..20_000).map(|n| (key(5 * n + 1), Some(vec![1; 1500]))).collect();
+    for _ in 0..2 {
+        commit(&mut store, &rows).unwrap();
+        store.keeper.flush().unwrap();
+        rows = rows.into_iter().rev().take(2500).collect();
+    }
+    drop(store);
+    let journals: usize = (disk.list().unwrap().iter().filter(|name| name.ends_with(".jnl")))
+        .map(|name| disk.state().file(name).cached.len())
+        .sum();
+    let size = disk.state().bytes() - journals + 50_000;
+    disk.state().size = Some(size);
+    assert!(open_whole(&disk).is_ok(), "it stays shut");
+}
