@@ -46,8 +46,7 @@ A member that restarts beside a silent one begins no write for a second.
 ## What is left
 
 - A side of a cut that gains time under one name, and is then paused whole: `known_issue_a_side_of_a_cut_that_has_gained_time_can_miss_its_pause`.
-- **A break is dated by the stale clock.** If a second machine was paused later than the first, its writes' outsets lie after the break, and they undo newer ones. An independent test showed that on real processes, under 0.4.0 too:
-  `known_issue_a_second_paused_machines_write_outlives_a_break`. The model misses it, as no pause comes before its write is sent. Untried: a write names the breaks that its entry node knew at its outset.
+- A break was dated by the stale clock. That was [mended later](a-break-dated-by-the-broken-clock.md).
 - Nodes of 0.4.0 name no time and are believed, so a mixed ring has only part of the rule.
 - A whole quorum is paused with the entry nodes. An independent load with such pauses still had 22 of 9,681 increments begin late, behind one that was saved as the group woke.
   Until it hears a host that ran, the group sees just what it would with no pause and a cut, where it must serve. No rule mends that. Only four of the 22 were looked at.

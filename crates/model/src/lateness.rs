@@ -4,7 +4,7 @@
 //! at one moment, it may save a newer write, so this one must never begin, whatever becomes of those clocks.
 
 use ringkeep_core::rules::lateness::is_vouched_for;
-use ringkeep_core::wire::{Break, Outset, RingTime, Timeline, TimelineName};
+use ringkeep_core::wire::{Break, Outset, Rank, RingTime, Timeline, TimelineName};
 use ringkeep_core::{Id, Span};
 
 use crate::exploration::{Finding, Subject};
@@ -28,8 +28,10 @@ struct Clock {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct World {
     clocks: [Option<Clock>; MEMBERS],
-    write: Option<Outset>,
+    write: Option<(Outset, RingTime)>,
     seen: Group,
+    /// Those whose clocks were behind as the write was sent. One would catch up before it saved a write.
+    laggards: Group,
     is_overtaken: bool,
     waits: u8,
     restarts: u8,
@@ -64,10 +66,15 @@ fn has(group: Group, member: usize) -> bool {
     group >> member & 1 == 1
 }
 
+fn is_quorum(group: Group) -> bool {
+    group.count_ones() as usize > MEMBERS / 2
+}
+
 impl World {
     fn replace_clock(&mut self, member: usize, clock: Option<Clock>) {
         self.clocks[member] = clock;
         self.seen &= !(1 << member);
+        self.laggards &= !(1 << member);
     }
 
     fn prove(&mut self, member: usize, asked: Group) -> Option<()> {
@@ -78,14 +85,17 @@ impl World {
             it.is_proven && own.timeline.name.is_vouched_by(it.timeline.name, it.time.lead_over(own.time))
         };
         if !is_vouched_for(answers.map(|it| it.is_some_and(vouches))) {
-            own.timeline.add(Break { at: RingTime(own.time.0 + 1), span: Some(Span::point(KEY)) });
+            // The worst case: a write that knows one earlier break knows all, and wall clocks rank a later one lower.
+            let rank = Rank(if self.write.is_some() { 1 } else { 2 });
+            own.timeline.add(Break { rank, span: Span::point(KEY) });
         }
         self.clocks[member] = Some(Clock { is_proven: true, ..own });
         Some(())
     }
 
     fn begin(&mut self, owner: usize, promiser: usize, asked: Group) -> Option<()> {
-        let (write, mut own) = (self.write?, self.clocks[owner].clone().filter(|it| it.is_proven)?);
+        let ((outset, sent_at), mut own) =
+            (self.write.clone()?, self.clocks[owner].clone().filter(|it| it.is_proven)?);
         match self.clocks[promiser]
             .as_ref()
             .filter(|it| it.is_proven && own.timeline.name.is(it.timeline.name))
@@ -96,7 +106,7 @@ impl World {
             }
             None => own = self.prove(owner, asked).and(self.clocks[owner].clone())?,
         }
-        self.is_begun = own.timeline.covers(KEY, write) && own.time.lead_over(write.time) < DEADLINE as i64;
+        self.is_begun = own.timeline.covers(KEY, &outset) && own.time.lead_over(sent_at) < DEADLINE as i64;
         Some(())
     }
 
@@ -104,17 +114,27 @@ impl World {
         let unproven = |time, timeline| Some(Clock { time, timeline, is_proven: false });
         match event {
             Event::Send(like) => {
-                self.write =
-                    self.clocks[like].as_ref().map(|it| Outset { timeline: it.timeline.name, time: it.time })
+                let own = self.clocks[like].clone()?;
+                let lags = |it: &Clock| it.timeline.name == own.timeline.name && it.time < own.time;
+                self.laggards = (0..MEMBERS)
+                    .filter(|it| self.clocks[*it].as_ref().is_some_and(lags))
+                    .map(|it| 1 << it)
+                    .sum();
+                (!is_quorum(self.laggards)).then_some(())?;
+                self.write = Some((own.timeline.outset(|_| true), own.time));
             }
             Event::Wait(running) => {
-                self.waits += 1;
+                // To keep the search short, a pause before the write is sent takes the place of a restart.
+                (self.waits, self.restarts) =
+                    (self.waits + 1, self.restarts + u8::from(self.write.is_none()));
+                (self.restarts <= RESTARTS).then_some(())?;
                 for (member, clock) in self.clocks.iter_mut().enumerate().filter(|it| has(running, it.0)) {
                     let Some(clock) = clock else { continue };
                     self.seen |= 1 << member;
                     clock.time.0 += DEADLINE;
                 }
-                self.is_overtaken |= self.seen.count_ones() as usize > MEMBERS / 2;
+                self.seen &= if self.write.is_some() { !self.laggards } else { 0 };
+                self.is_overtaken |= is_quorum(self.seen);
             }
             Event::Restart(member) => {
                 self.restarts += 1;
@@ -152,8 +172,9 @@ impl Subject for Lateness {
             return;
         }
         let groups = || 0..1 << MEMBERS;
-        // Clocks of one timeline agree as the write is sent.
-        events.extend(groups().map(Event::Wait).filter(|_| world.waits < WAITS && world.write.is_some()));
+        // The members are alike, so the one that is paused before the write is sent may as well be the first.
+        let may_run = |running: &Group| world.waits < WAITS && (world.write.is_some() || *running == 0b110);
+        events.extend(groups().filter(may_run).map(Event::Wait));
         for member in 0..MEMBERS {
             match &world.clocks[member] {
                 None => {
@@ -169,7 +190,13 @@ impl Subject for Lateness {
             }
             for other in (0..MEMBERS).filter(|other| *other != member) {
                 events.push(Event::TakeUp { member, from: other });
-                events.extend(groups().map(|asked| Event::Begin { owner: member, promiser: other, asked }));
+                let proven_name =
+                    |it: &Option<Clock>| it.as_ref().filter(|it| it.is_proven).map(|it| it.timeline.name);
+                let [own, theirs] = [member, other].map(|it| proven_name(&world.clocks[it]));
+                // After a promise that tells its own time, an owner asks nobody.
+                let asked = groups()
+                    .filter(|it| world.write.is_some() && own.is_some() && (*it == 0 || own != theirs));
+                events.extend(asked.map(|asked| Event::Begin { owner: member, promiser: other, asked }));
             }
         }
     }

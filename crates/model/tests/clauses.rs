@@ -200,6 +200,7 @@ fn an_owners_copy_is_stale_without_any_one_clause() {
 fn a_write_begins_late_without_any_one_clause() {
     for clause in [
         "a-break-is-passed-on",
+        "a-write-names-the-breaks-before-it",
         "a-voucher-is-not-ahead",
         "most-members-vouch-for-a-time",
         "times-that-were-set-apart-have-names",

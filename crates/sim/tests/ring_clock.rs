@@ -552,31 +552,67 @@ fn a_ring_that_sets_its_time_anew_begins_no_write_of_the_old_time() -> Checked {
     restart_around_a_pause(true)
 }
 
-/// The members break the time of the machine that was paused first, and the put's outset is later than that.
-#[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_second_paused_machines_write_outlives_a_break() {
-    let story = |seed| -> Checked {
+/// The members take up the time of the machine that was paused first, and the put arrived later than that.
+fn pause_one_after_the_other(apart: u64, start_gap: u64, in_between: impl Fn(&mut Ring)) -> Checked {
+    for seed in 0..8 {
         let (mut ring, key) = ring(seed, 0..6)?;
         let gateway = add_gateway(&mut ring);
         ring.run_for(10 * SECOND)?;
         ring.world.freeze(ENTRY);
-        ring.run_for(12 * SECOND)?;
+        in_between(&mut ring);
+        ring.run_for(apart)?;
         ring.world.freeze(gateway);
         ring.begin_write(gateway, &key, true);
         ring.run_for(14 * SECOND)?;
         assert!(ring.put(OWNER, &key)?.is_ok());
         (1..6).for_each(|m| ring.world.crash(m));
+        ring.world.cuts.clear();
         ring.world.screen([ENTRY, gateway], is!(Time(_)));
         ring.world.resume(ENTRY);
         ring.run_for(300 * MS)?;
         ring.world.lift_snares();
-        (1..6).for_each(|m| ring.world.start(m));
-        ring.run_for(7 * SECOND)?;
+        for m in 1..6 {
+            ring.world.start(m);
+            ring.run_for(start_gap)?;
+        }
+        ring.run_for(apart - 5 * SECOND)?;
         ring.world.resume(gateway);
-        ring.run_for(20 * SECOND)
-    };
-    (0..8).try_for_each(story).unwrap();
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_paused_machines_write_outlives_no_break() -> Checked {
+    pause_one_after_the_other(12 * SECOND, 0, |_| ())
+}
+
+/// The gateway knows of a break that the ring then forgets, and the wall clocks are set back to before it.
+#[test]
+fn a_forgotten_break_stands_for_no_later_one() -> Checked {
+    pause_one_after_the_other(80 * SECOND, SECOND, |ring| {
+        ring.world.cuts.push(Cut::Apart(vec![ENTRY]));
+        (3..5).for_each(|m| ring.world.crash(m));
+        (3..5).for_each(|m| ring.world.start(m));
+        ring.world.settings.wall_clock_error = 0;
+        ring.world.set_wall_clock(ENTRY, 0);
+    })
+}
+
+#[test]
+fn an_entry_node_that_has_missed_a_break_hears_of_it_with_its_first_refusal() -> Checked {
+    let (mut ring, key) = ring(0, 0..6)?;
+    let gateway = add_gateway(&mut ring);
+    ring.run_for(10 * SECOND)?;
+    ring.world.screen([gateway], is!(Time(wire::TimeCheck::Tell { nonce: 1.., .. })));
+    (OWNER..OWNER + 2).for_each(|m| ring.world.crash(m));
+    (OWNER..OWNER + 2).for_each(|m| ring.world.start(m));
+    ring.run_for(10 * SECOND)?;
+    assert!(ring.put(gateway, &key)?.is_err());
+    ring.run_for(SECOND)?;
+    assert_eq!(ring.put(gateway, &key)?.err(), None);
+    Ok(())
 }
 
 /// Both sides keep one timeline, and the pause uses up the lead that one has gained.

@@ -3,12 +3,13 @@
 //! No machine's own clock counts all the time that passes: a hypervisor stops it, and a time daemon slews it. Whatever
 //! peers show this one to have *missed* counts against every write that had arrived by then.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::pace::RealTime;
 use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
-use crate::types::{Id, Mark, Span, kept, least_elsewhere, ms, secs};
-use crate::wire::{Break, Date, Outset, RingTime, Standing, Timeline, TimelineName};
+use crate::types::{Boot, Id, Mark, Span, kept, least_elsewhere, ms, secs};
+use crate::wire::{Break, Date, Outset, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
 const PROBATION: Duration = secs(5);
@@ -16,6 +17,7 @@ const PROBATION: Duration = secs(5);
 const WAY_TIME_MAX: Duration = secs(600);
 /// Few writes are older, so a break need not say for longer which keys it is for.
 const BREAK_LIFE_MICROS: i64 = 60_000_000;
+const RANK_SPREAD: u64 = 100_000;
 /// No machine is saved and put back within this.
 const WAY_TIME_UNREMARKED: Duration = ms(1800);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
@@ -66,6 +68,7 @@ pub(crate) struct Doubt {
 pub struct KeptTime {
     pub time: RingTime,
     timeline: Timeline,
+    learned_at: BTreeMap<Rank, RingTime>,
     seconded: Option<RingTime>,
     taken_up_at: Option<RingTime>,
     is_proven: bool,
@@ -78,7 +81,11 @@ pub(crate) struct RingClock {
     /// Until it is, its corrections are no sign that time was missed.
     is_set: bool,
     timeline: Timeline,
-    /// When it came to that from another. The writes that it had by then are void.
+    /// When this node heard of each of its breaks.
+    learned_at: BTreeMap<Rank, RingTime>,
+    /// The highest that it has heard of, in any run.
+    pub top_rank: Rank,
+    /// When it came to its timeline from another. The writes that it had by then are void.
     taken_up_at: Option<RingTime>,
     /// Whether all that this node has saved lies in its past, or before a break.
     is_proven: bool,
@@ -161,42 +168,70 @@ impl RingClock {
         self.doubt = Some(Doubt { since: self.doubt.map_or(now, |it| it.since), renewed_at: now });
     }
 
-    pub fn settle_doubt(&mut self, unvouched: &[Span], now: RealTime) {
+    /// A break takes the rank of the wall clock, or else one past all that are known. The run's number sets it apart.
+    pub fn break_time(&mut self, spans: &[Span], wall_clock: Mark, run: Boot, now: RealTime) {
+        let rank = Rank(self.top_rank.0.max(wall_clock.0).saturating_add(1 + run.0 % RANK_SPREAD));
+        for adjacent in spans.chunk_by(|span, next| span.last.next() == next.first) {
+            let span = Span { first: adjacent[0].first, last: adjacent[adjacent.len() - 1].last };
+            self.timeline.add(Break { rank, span });
+        }
+        self.note_new_breaks(now);
+    }
+
+    pub fn settle_doubt(&mut self) {
         (self.doubt, self.is_proven) = (None, true);
-        for &span in unvouched {
-            self.timeline.add(Break { at: self.latest_break(now), span: Some(span) });
+    }
+
+    /// A machine that has just woken has read what waited for it by then. Until the clock is open, it has taken nothing.
+    fn drained_at(&self, now: RealTime) -> RingTime {
+        if self.is_open() { self.latest(now + self.drain_time) } else { self.at(now) }
+    }
+
+    /// A dispute has this node ask several others, which passes the news on.
+    fn note_new_breaks(&mut self, now: RealTime) {
+        if self.timeline.ranks().any(|rank| !self.learned_at.contains_key(&rank)) {
             self.dispute();
         }
+        let learned_at = |rank| (rank, self.learned_at.get(&rank).copied().unwrap_or(self.drained_at(now)));
+        self.learned_at = self.timeline.ranks().map(learned_at).collect();
+        self.top_rank = self.timeline.ranks().fold(self.top_rank, Rank::max);
     }
 
-    /// A machine that has just woken has read what waited for it by then.
-    fn latest_break(&self, now: RealTime) -> RingTime {
-        self.latest(now + self.drain_time + TOLERANCE)
-    }
-
-    /// A break by a clock that was far ahead would void all writes until the ring got there.
-    fn bring_breaks_forward(&mut self, now: RealTime) {
-        let latest = self.latest_break(now);
-        for time in self.timeline.breaks.iter_mut().map(|it| &mut it.at).chain(&mut self.taken_up_at) {
+    /// News by a clock that was far ahead would void all writes until the ring got there.
+    fn bring_news_forward(&mut self, now: RealTime) {
+        let latest = self.drained_at(now);
+        for time in self.learned_at.values_mut().chain(&mut self.taken_up_at) {
             if time.lead_over(latest) > 0 {
                 *time = latest;
             }
         }
     }
 
-    /// Takes in a peer's timeline. A dispute has this node ask several others, which passes any news on.
+    /// Takes in a peer's timeline.
     pub fn learn(&mut self, theirs: &Timeline, now: RealTime) {
         if !self.is_set {
             return;
         }
-        let time = self.at(now);
-        let is_news = |it: &Break| !self.timeline.has(*it) && time.lead_over(it.at) < BREAK_LIFE_MICROS / 2;
-        if self.is_foreign(Some(theirs.name)) || theirs.breaks.iter().any(is_news) {
+        if self.is_foreign(Some(theirs.name)) {
             self.dispute();
         }
+        let time = self.at(now);
+        for (rank, _) in self.learned_at.iter().take_while(|it| time.lead_over(*it.1) >= BREAK_LIFE_MICROS) {
+            self.timeline.raise_floor(*rank);
+        }
         self.timeline.learn(theirs);
-        self.bring_breaks_forward(now);
-        self.timeline.widen_until(RingTime(time.0.wrapping_add_signed(-BREAK_LIFE_MICROS)));
+        self.note_new_breaks(now);
+    }
+
+    pub fn tell(&self, nonce: u32, with_seconded: bool, now: RealTime) -> TimeCheck {
+        TimeCheck::Tell {
+            nonce,
+            time: self.at(now),
+            is_set: self.is_set,
+            seconded: self.seconded.filter(|_| with_seconded),
+            timeline: self.timeline().cloned(),
+            is_unproven: (!self.is_proven).then_some(true),
+        }
     }
 
     pub fn dispute(&mut self) {
@@ -205,7 +240,7 @@ impl RingClock {
 
     /// None of this node's own writes is void if its time began from then on.
     pub fn covered_from(&self) -> Option<RingTime> {
-        self.timeline.breaks.iter().map(|it| it.at).chain(self.taken_up_at).reduce(RingTime::or_later)
+        self.learned_at.values().copied().chain(self.taken_up_at).reduce(RingTime::or_later)
     }
 
     /// Lets it date writes from then on. Whatever is to show a pause for the first of them must be in place by now.
@@ -294,7 +329,8 @@ impl RingClock {
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
         let RingClock { seconded, taken_up_at, is_proven, .. } = *self;
-        KeptTime { time: self.at(now), timeline: self.timeline.clone(), seconded, taken_up_at, is_proven }
+        let (timeline, learned_at) = (self.timeline.clone(), self.learned_at.clone());
+        KeptTime { time: self.at(now), timeline, learned_at, seconded, taken_up_at, is_proven }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
@@ -302,6 +338,7 @@ impl RingClock {
         self.open(now);
         KeptTime {
             timeline: self.timeline,
+            learned_at: self.learned_at,
             seconded: self.seconded,
             taken_up_at: self.taken_up_at,
             is_proven: self.is_proven,
@@ -322,7 +359,7 @@ impl RingClock {
             }
         }
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
-        self.bring_breaks_forward(now);
+        self.bring_news_forward(now);
     }
 
     /// Writes may be on their way with dates of a time that is so many microseconds ahead. They would look timely
@@ -367,14 +404,22 @@ impl RingClock {
     }
 
     pub fn is_void(&self, due: Due) -> bool {
-        let outset = self.outset(due);
-        let is_older = self.taken_up_at.is_some_and(|at| at.lead_over(outset.time) > 0);
-        due.key.is_some_and(|key| is_older || !self.timeline.covers(key, outset))
+        let is_older = self.taken_up_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
+        due.key.is_some_and(|key| is_older || !self.timeline.covers(key, &self.outset(due)))
+    }
+
+    fn began(&self, due: Due) -> RingTime {
+        RingTime(self.at(due.by).0.wrapping_sub((self.missed + due.time_allowed).as_micros() as u64))
     }
 
     fn outset(&self, due: Due) -> Outset {
-        let before = (self.missed + due.time_allowed).as_micros() as u64;
-        Outset { timeline: self.timeline.name, time: RingTime(self.at(due.by).0.wrapping_sub(before)) }
+        self.timeline
+            .outset(|rank| self.learned_at.get(rank).is_some_and(|at| at.lead_over(self.began(due)) <= 0))
+    }
+
+    /// Whether a write's entry node was on another timeline at its outset, or had yet to hear of a break.
+    pub fn voids(&self, key: Id, date: &Date) -> bool {
+        self.is_set && date.outset.as_ref().is_some_and(|it| !self.timeline.covers(key, it))
     }
 
     pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
@@ -394,8 +439,8 @@ impl RingClock {
     }
 
     /// The time until a date by this clock, and the part of it that is certainly left.
-    pub fn time_until(&mut self, key: Id, date: Date, now: RealTime) -> (Duration, Duration) {
-        if let Some(outset) = date.outset.filter(|it| self.is_set && !self.timeline.covers(key, *it)) {
+    pub fn time_until(&mut self, key: Id, date: &Date, now: RealTime) -> (Duration, Duration) {
+        if let Some(outset) = date.outset.as_ref().filter(|_| self.voids(key, date)) {
             self.learn(&Timeline::named(outset.timeline), now);
             return (Duration::ZERO, Duration::ZERO);
         }
@@ -424,7 +469,7 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
     let mut left_of = |seconds: u64| {
         let begin_by = RingTime(seconds * 1_000_000);
         let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None };
-        clock.time_until(Id::MIN, date, now).0.as_secs()
+        clock.time_until(Id::MIN, &date, now).0.as_secs()
     };
     assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);
 }

@@ -32,9 +32,10 @@ use crate::ring::{Directory, Overlay};
 use crate::serve::{Entry, Feed, Grants, Queued};
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, PeerInfo,
-    Position, Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, ms,
-    secs,
+    Position, Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, codec, kept,
+    ms, secs,
 };
+use crate::wire::Rank;
 
 /// The roles look over their work this often, and sooner when one of them has set the alarm.
 const TICK_MAX: Duration = ms(500);
@@ -63,6 +64,7 @@ pub struct Node {
     intake: Intake,
     has_declined: bool,
     saved_position: Option<Position>,
+    saved_rank: Rank,
     stall: Stall,
     timekeeper: Timekeeper,
     has_stopped: bool,
@@ -90,6 +92,9 @@ impl Node {
         config.me.set_lan_ip(lan_ip_at(config.me.contact.addr, &config.me, &disk));
         crate::replica::founding::regain_first_roster(&config, &mut disk);
         let mut cx = Context::new(config, now);
+        let saved_rank =
+            disk.meta(Meta::TopRank).filter(|_| kept("ranks-outlive-a-restart")).unwrap_or_default();
+        cx.ring_clock.top_rank = saved_rank;
         let mut remembered: Vec<Contact> = disk.meta(Meta::RememberedPeers).unwrap_or_default();
         // In a young ring, rosters may be on the disk before that list is whole.
         for seat in disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats) {
@@ -129,6 +134,7 @@ impl Node {
             intake,
             has_declined: false,
             saved_position,
+            saved_rank,
             stall: Stall::default(),
             has_stopped: false,
             tickets: 0,
@@ -318,6 +324,10 @@ impl Node {
         if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
             self.saved_position = Some(position);
             self.replica.disk_mut().set_meta(Meta::Position, &position);
+        }
+        if self.cx.ring_clock.top_rank > self.saved_rank {
+            self.saved_rank = self.cx.ring_clock.top_rank;
+            self.replica.disk_mut().set_meta(Meta::TopRank, &self.saved_rank);
         }
         if let Some(mut peers) = self.ring.poll_remembered() {
             // Those of a lone node have left. If it looked for them after losing its store, it could not be recovered.

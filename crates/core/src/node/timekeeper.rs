@@ -182,14 +182,7 @@ impl Timekeeper {
                 {
                     self.herald = Some(peer.clone());
                 }
-                let tell = TimeCheck::Tell {
-                    nonce,
-                    time: clock.at(now),
-                    is_set: clock.is_set(),
-                    seconded: standing.and(clock.standing(now)).map(|own| own.seconded),
-                    timeline: clock.timeline().cloned(),
-                    is_unproven: (!clock.is_proven()).then_some(true),
-                };
+                let tell = clock.tell(nonce, standing.is_some(), now);
                 cx.send(&from.contact, tell)
             }
             TimeCheck::Tell { nonce, time, is_set, seconded, timeline, is_unproven } => {
@@ -400,7 +393,7 @@ impl Timekeeper {
                 if !cx.ring_clock.is_set() {
                     cx.ring_clock.take_up(new_name(cx), now);
                 }
-                cx.ring_clock.settle_doubt(&[], now);
+                cx.ring_clock.settle_doubt();
                 cx.ring_clock.open(now);
             }
             return cx.ring_clock.note_poll(now, true);
@@ -535,7 +528,8 @@ impl Timekeeper {
 
     /// Ends a doubt once most members of each range have vouched for the clock, or can't be expected to.
     fn review_doubt(&mut self, cx: &mut Context, slots: &Slots, correction: i64) {
-        let (now, me, clock) = (cx.pace.real_now(), cx.me.id(), &mut cx.ring_clock);
+        let (now, wall_clock) = (cx.pace.real_now(), cx.mark());
+        let (me, clock) = (cx.me.id(), &mut cx.ring_clock);
         let Some((doubt, own)) = clock.doubt().zip(clock.name()) else { return };
         let vouches = |it: Answer| {
             it.is_proven && own.is_vouched_by(it.name.unwrap_or(own), it.lead.after(correction).correction())
@@ -561,7 +555,8 @@ impl Timekeeper {
         let since = self.first_poll_at.filter(|_| !clock.is_open()).unwrap_or(doubt.since);
         if now >= since + VOUCHING_TIME || unvouched == short_of(&|id| has_vouched(id) || !has_declined(id)) {
             self.has_news = !clock.is_proven() && !unvouched.is_empty();
-            clock.settle_doubt(&unvouched, now);
+            clock.break_time(&unvouched, wall_clock, cx.me.boot, now);
+            clock.settle_doubt();
             self.vouchers.clear();
         }
     }

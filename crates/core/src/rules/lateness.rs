@@ -4,11 +4,12 @@
 //! begun only by a time that has been kept without a break, by a quorum, since its own time began. Such a time is a
 //! [`Timeline`]. A member that takes up a time, as after a restart, can't tell what it saved by that time. Unless most
 //! members of a range vouch for it, it *breaks* the timeline there, which voids that range's writes from before.
+//! The broken time can't say which those are, so a write names the breaks that its entry node knew at its outset.
 //!
 //! Times come here as arguments. `node/timekeeper.rs` gathers them.
 
-use crate::types::{Id, Span, kept, majority};
-use crate::wire::{Break, Date, Outset, RingTime, Timeline, TimelineName};
+use crate::types::{Id, kept, majority};
+use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
@@ -40,59 +41,65 @@ impl TimelineName {
 }
 
 impl Date {
-    pub fn made_at(self) -> RingTime {
+    pub fn made_at(&self) -> RingTime {
         RingTime(self.begin_by.0.wrapping_sub(u64::from(self.left_ms) * 1000))
     }
 
     /// Whether its sender may have had the write applied, under another ID, and forgotten that.
-    pub fn is_stale(self, now: RingTime) -> bool {
+    pub fn is_stale(&self, now: RingTime) -> bool {
         self.way_ms_max.is_some_and(|max| now.lead_over(self.made_at()) > i64::from(max) * 1000)
             && kept("a-stale-date-is-refused")
     }
 }
 
-impl Break {
-    fn implies(self, other: Break) -> bool {
-        let [own, theirs] = [self, other].map(|it| it.span.unwrap_or(Span::ALL));
-        self.at.lead_over(other.at) >= 0 && own.first <= theirs.first && theirs.last <= own.last
+impl Outset {
+    fn follows(&self, rank: Rank) -> bool {
+        rank <= self.floor || self.breaks.contains(&rank) || !kept("a-write-names-the-breaks-before-it")
     }
 }
 
 impl Timeline {
     pub fn named(name: TimelineName) -> Timeline {
-        Timeline { name, breaks: Vec::new() }
+        Timeline { name, ..Timeline::default() }
+    }
+
+    /// The lowest first.
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> {
+        let floor = Some(self.floor).filter(|it| *it != Rank::default());
+        floor.into_iter().chain(self.breaks.iter().map(|it| it.rank))
+    }
+
+    pub fn outset(&self, was_known: impl Fn(&Rank) -> bool) -> Outset {
+        let floor = Some(self.floor).filter(&was_known).unwrap_or_default();
+        let breaks = self.breaks.iter().map(|it| it.rank).filter(was_known).collect();
+        Outset { timeline: self.name, floor, breaks }
     }
 
     /// Whether the date of a write to `key` means anything by this time. If not, it may be of any age.
-    pub fn covers(&self, key: Id, outset: Outset) -> bool {
-        let just_after = Break { at: RingTime(outset.time.0.wrapping_add(1)), span: Some(Span::point(key)) };
-        self.name.is(outset.timeline) && !self.has(just_after)
-    }
-
-    pub fn has(&self, other: Break) -> bool {
-        self.breaks.iter().any(|known| known.implies(other))
+    pub fn covers(&self, key: Id, outset: &Outset) -> bool {
+        self.name.is(outset.timeline)
+            && outset.follows(self.floor)
+            && self.breaks.iter().all(|it| !it.span.contains(key) || outset.follows(it.rank))
     }
 
     pub fn add(&mut self, new: Break) {
-        if self.has(new) {
+        if new.rank <= self.floor || self.breaks.contains(&new) {
             return;
         }
-        self.breaks.retain(|known| !new.implies(*known));
-        self.breaks.insert(self.breaks.partition_point(|known| new.at.lead_over(known.at) > 0), new);
+        self.breaks.insert(self.breaks.partition_point(|known| known.rank <= new.rank), new);
         if self.breaks.len() > BREAKS_MAX {
-            self.widen_until(self.breaks[1].at);
+            self.raise_floor(self.breaks[0].rank);
         }
     }
 
-    /// Makes one break of the whole ring from those up to `time`. That saves room, and voids no fewer writes.
-    pub fn widen_until(&mut self, time: RingTime) {
-        if let Some(&Break { at, .. }) = self.breaks.iter().rfind(|it| time.lead_over(it.at) >= 0) {
-            self.add(Break { at, span: None });
-        }
+    pub fn raise_floor(&mut self, rank: Rank) {
+        self.floor = self.floor.max(rank);
+        self.breaks.retain(|it| it.rank > rank);
     }
 
     pub fn learn(&mut self, other: &Timeline) {
         if self.name.is(other.name) && kept("a-break-is-passed-on") {
+            self.raise_floor(other.floor);
             other.breaks.iter().for_each(|it| self.add(*it));
         }
     }

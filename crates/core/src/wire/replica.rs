@@ -372,7 +372,7 @@ impl Submit {
 }
 
 /// When a write's client stops waiting. The owner must not begin it after that.
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Expiry {
     /// `owners_clock` is reckoned from the reading in an [`Outcome::Expired`], and is zero without one.

@@ -24,25 +24,32 @@ impl TimelineName {
 #[rustfmt::skip]
 pub struct Timeline {
     #[n(0)] pub name: TimelineName,
-    /// The oldest first.
+    /// By rank.
     #[n(1)] pub breaks: Vec<Break>,
+    /// A break of the whole ring, which stands for all up to its rank.
+    #[n(2)] pub floor: Rank,
 }
 
-/// For the keys of a span, a time may have stood still for any length of time before `at`.
+/// Names a break. It is past its maker's wall clock, and past every rank that its maker's disk has known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Rank(#[n(0)] pub u64);
+
+/// For the keys of a span, a time may have stood still or gone back, by any amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Break {
-    #[n(0)] pub at: RingTime,
-    /// `None` is the whole ring.
-    #[n(1)] pub span: Option<Span>,
+    #[n(0)] pub rank: Rank,
+    #[n(1)] pub span: Span,
 }
 
-/// When a write's time began: no later than it reached its entry node, or than the reading behind its fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+/// What a write's entry node knew of its timeline before the write arrived, and before the reading behind its fence.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Outset {
     #[n(0)] pub timeline: TimelineName,
-    #[n(1)] pub time: RingTime,
+    #[n(1)] pub floor: Rank,
+    #[n(2)] pub breaks: Vec<Rank>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -72,7 +79,7 @@ pub struct Standing {
 }
 
 /// The time from which no node may begin a write. It holds at any node.
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Date {
     #[n(0)] pub begin_by: RingTime,

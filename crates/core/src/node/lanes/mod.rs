@@ -120,7 +120,7 @@ fn drop_expired_writes(node: &Context, lane: &mut Context) {
     lane.outbox.retain(|_, messages| {
         messages.retain(|message| match message {
             Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) => {
-                date.is_none_or(|date| date.begin_by.lead_over(now) > 0)
+                date.as_ref().is_none_or(|date| date.begin_by.lead_over(now) > 0)
             }
             _ => true,
         });

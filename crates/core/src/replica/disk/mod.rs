@@ -113,6 +113,8 @@ pub(crate) enum Meta {
     CacheExpiries = 32,
     /// Where damage may have hidden a deletion.
     BlindSpots = 41,
+    /// The highest rank of any break of the ring's time that this node has heard of.
+    TopRank = 55,
 }
 
 impl Meta {

@@ -6,7 +6,7 @@
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::types::{Id, kept};
+use crate::types::{Id, Sender, kept};
 use crate::wire::{Expiry, Outcome};
 
 pub(super) fn expired(cx: &Context) -> Outcome {
@@ -14,17 +14,24 @@ pub(super) fn expired(cx: &Context) -> Outcome {
 }
 
 /// A node that is put back with its memory takes its sockets' writes again. Only its clock shows that, by lagging.
-pub(super) fn is_stale(cx: &Context, expiry: Option<Expiry>) -> bool {
+pub(super) fn is_stale(cx: &Context, expiry: Option<&Expiry>) -> bool {
     let now = cx.ring_clock.at(cx.pace.real_now());
     matches!(expiry, Some(Expiry::At { date: Some(date), .. }) if cx.ring_clock.is_set() && date.is_stale(now))
 }
 
+/// Each write of an entry node's is void until it has heard of a break, and its next poll may be seconds off.
+pub(super) fn tell_of_breaks(cx: &mut Context, entry: &Sender, key: Id, expiry: Option<&Expiry>) {
+    if matches!(expiry, Some(Expiry::At { date: Some(date), .. }) if cx.ring_clock.voids(key, date)) {
+        cx.send(&entry.contact, cx.ring_clock.tell(0, false, cx.pace.real_now()));
+    }
+}
+
 /// The time from which a request must not be begun.
-pub(super) fn expires_at(cx: &mut Context, key: Id, expiry: Option<Expiry>) -> RealTime {
+pub(super) fn expires_at(cx: &mut Context, key: Id, expiry: Option<&Expiry>) -> RealTime {
     let now = cx.pace.real_now();
     match expiry {
         Some(Expiry::At { owners_clock, date }) => {
-            let by_reading = now + (RealTime::from_micros(owners_clock) - cx.ring_clock.reading(now));
+            let by_reading = now + (RealTime::from_micros(*owners_clock) - cx.ring_clock.reading(now));
             let Some(date) = date else { return by_reading };
             let (likely, certain) = cx.ring_clock.time_until(key, date, now);
             let latest = by_reading.max(now + certain);

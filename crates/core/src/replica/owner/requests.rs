@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::client::{Client, refusal};
-use super::expiry::{expired, expires_at, is_stale};
+use super::expiry::{expired, expires_at, is_stale, tell_of_breaks};
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
@@ -71,12 +71,13 @@ impl Requests {
             return None;
         }
         let (client, command) = (Client { sender: *from, serial }, submit.command);
+        tell_of_breaks(env.cx, from, command.id(), submit.expiry.as_ref());
         Some(Job {
             client,
             id: command.id(),
-            expires_at: match is_stale(env.cx, submit.expiry) {
+            expires_at: match is_stale(env.cx, submit.expiry.as_ref()) {
                 true => env.cx.pace.real_now(),
-                false => expires_at(env.cx, command.id(), submit.expiry),
+                false => expires_at(env.cx, command.id(), submit.expiry.as_ref()),
             },
             len: OVERHEAD + command.len(),
             command,
@@ -119,7 +120,7 @@ impl Requests {
     /// Returns false if the claim has more to do for it.
     pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, mut job: Job) -> bool {
         // The ring clock may have been put forward while it waited.
-        job.expires_at = job.expires_at.min(expires_at(env.cx, job.id, job.expiry));
+        job.expires_at = job.expires_at.min(expires_at(env.cx, job.id, job.expiry.as_ref()));
         let now = env.cx.pace.real_now();
         if now >= job.expires_at && !job.only_asks() && kept("no-write-begins-after-its-deadline") {
             match job.expiry {

@@ -236,9 +236,9 @@ fn a_write_is_refused_from_a_read_only_node_with_no_deadline_or_with_a_birth_and
     let in_time = Some(crate::wire::Expiry::At { owners_clock: u64::MAX / 2, date: None });
     let born = Some(Resend { after: 0, birth: Default::default(), silent: None });
     for (is_read_only, expiry, resend, refusal) in [
-        (true, in_time, None, Some(Outcome::Refused(None))),
+        (true, in_time.clone(), None, Some(Outcome::Refused(None))),
         (false, None, None, Some(Outcome::Refused(None))),
-        (false, in_time, born, Some(Outcome::Misborn { due: None, clock: None })),
+        (false, in_time.clone(), born, Some(Outcome::Misborn { due: None, clock: None })),
         (false, in_time, None, None),
     ] {
         let mut case = Case::leading();
@@ -361,8 +361,8 @@ fn held_writes_begin_only_as_far_as_the_uplink_has_room() {
     const VALUE: &[u8] = &[0; 500];
     let mut case = Case::bidding();
     let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
-    let expiry = Some(Expiry::At { owners_clock: 1 << 40, date: None });
     for serial in 1..=WRITES as u64 {
+        let expiry = Some(Expiry::At { owners_clock: 1 << 40, date: None });
         let write = Write::new(format!("k{serial}").into(), Change::Put(VALUE.into()), Vec::new());
         let command = Command::Write(write);
         case.hear(ToOwner::Submit(Submit { serial, open_from: 1, owner, command, resend: None, expiry }));

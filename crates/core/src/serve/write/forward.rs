@@ -475,7 +475,7 @@ impl Forward {
             open_from: self.load.open_from,
             owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
             command,
-            expiry: attempt.expiry,
+            expiry: attempt.expiry.clone(),
             resend: attempt.resend,
         };
         Parcel::wrap(self.parcel.as_ref(), Letter::Submit(submit))

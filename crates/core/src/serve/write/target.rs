@@ -90,7 +90,9 @@ impl Target {
             true => Some(clock.reading(deadline)),
             false => env.cx.clocks.translate((self.id(), self.boot), deadline, now),
         };
-        if date.is_none_or(|date| date.error_ms.is_none()) || !self.peer.supports(Features::RING_CLOCK) {
+        if date.as_ref().is_none_or(|date| date.error_ms.is_none())
+            || !self.peer.supports(Features::RING_CLOCK)
+        {
             let is_vouched_for = self.is_vouched_for(env, key, begin_by);
             self.keep_clock_known(env, key);
             by_reading.filter(|_| is_vouched_for)?;
