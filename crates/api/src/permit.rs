@@ -1,9 +1,9 @@
 //! What one token may do, and how a token file says so.
 
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
-use ringkeep_core::{WRITER_LEN_MAX, Write};
+use ringkeep_core::{WRITER_LEN_MAX, Warrant, Write};
 
 use crate::sequencer::Action;
 
@@ -23,8 +23,8 @@ pub(crate) struct Permit {
     pub name: Option<Box<str>>,
     /// With any, it reaches only the keys that begin with one, and nothing else on the node.
     pub prefixes: Vec<Vec<u8>>,
-    /// Set once its token is gone, or has another permit.
-    withdrawn: OnceLock<()>,
+    /// Withdrawn once its token is gone, or has another permit.
+    warrant: Warrant,
 }
 
 /// Why a confined token is refused.
@@ -37,7 +37,7 @@ impl Permit {
     pub fn nameless(right: Right) -> &'static Arc<Permit> {
         static PERMITS: LazyLock<[Arc<Permit>; 3]> = LazyLock::new(|| {
             [Right::None, Right::Read, Right::Write].map(|right| {
-                Arc::new(Permit { right, name: None, prefixes: Vec::new(), withdrawn: OnceLock::new() })
+                Arc::new(Permit { right, name: None, prefixes: Vec::new(), warrant: Warrant::default() })
             })
         });
         &PERMITS[right as usize]
@@ -45,7 +45,8 @@ impl Permit {
 
     /// From the words after a token. An error repeats none of them, as one may be part of the secret.
     pub fn parse<'a>(right: Right, words: impl Iterator<Item = &'a str>) -> Result<Permit, String> {
-        let mut permit = Permit { right, name: None, prefixes: Vec::new(), withdrawn: OnceLock::new() };
+        let mut permit =
+            Permit { right, name: None, prefixes: Vec::new(), warrant: Warrant::until_withdrawn() };
         for word in words {
             match word.split_once('=') {
                 Some(("name", _)) if permit.name.is_some() => return Err("has two names".into()),
@@ -71,15 +72,16 @@ impl Permit {
     }
 
     pub fn withdraw(&self) {
-        self.withdrawn.get_or_init(|| ());
+        self.warrant.withdraw();
     }
 
     pub fn is_withdrawn(&self) -> bool {
-        self.withdrawn.get().is_some()
+        self.warrant.is_withdrawn()
     }
 
     pub fn sign(&self, write: &mut Write) -> Result<(), Confined> {
         write.writer.clone_from(&self.name);
+        write.warrant.clone_from(&self.warrant);
         self.check(&write.key)
     }
 

@@ -292,9 +292,6 @@ impl Sequencer {
                 running.call.give_up();
             }
             let ran = &mut running.ran;
-            if ran.bytes >= CROWDING_BYTES_MIN {
-                oldest_long = oldest_long.max(now - ran.since);
-            }
             if !ran.is_stuck && now - ran.since.max(self.slowly_served_at) >= STUCK_AFTER {
                 (ran.is_stuck, self.stuck) = (true, self.stuck + 1);
                 self.writing_bytes -= ran.bytes;
@@ -302,6 +299,9 @@ impl Sequencer {
                 self.are_all_stuck |= self.served_at <= ran.since;
                 // Gets that bring nothing must not keep the window as narrow as the first guess.
                 self.value_bytes *= usize::from(self.has_read_a_value);
+            }
+            if ran.bytes >= CROWDING_BYTES_MIN && !ran.is_stuck {
+                oldest_long = oldest_long.max(now - ran.since);
             }
             run(&mut self.alarm, &self.running, running, now);
         }
@@ -376,6 +376,9 @@ impl Sequencer {
                 return self.crowded.push_front(key);
             }
             let answer = match (&step.merged.action, &mut step.swap) {
+                (_, Some(swap)) if matches!(**swap, Swap::Reading) && step.permit.is_withdrawn() => {
+                    Some(Err(Failure::Overdue))
+                }
                 (Action::Write(write), Some(swap)) => swap.follow(write, answer, &self.pool),
                 _ => Some(answer),
             };

@@ -6,6 +6,7 @@ mod common;
 use std::time::{Duration, Instant};
 
 use common::{exchange, start};
+use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 #[tokio::test]
@@ -27,4 +28,19 @@ async fn a_pipeline_of_long_puts_begins_only_a_few_at_a_time() {
     }
     // Nine at first, and nine more each time that those have been stuck for half a second.
     assert!(begun() <= 9 + 9 * (began.elapsed().as_millis() / 500));
+}
+
+#[tokio::test]
+async fn a_long_write_that_is_stuck_stops_no_later_write() {
+    let ports = start(&[]);
+    let mut stream = tokio::net::TcpStream::connect(ports.resp).await.unwrap();
+    for command in [format!("SET first v\r\nSET stuck {}", "x".repeat(4000)), "SET later v".into()] {
+        stream.write_all((command + "\r\n").as_bytes()).await.unwrap();
+        sleep(Duration::from_millis(400)).await;
+    }
+    // The port drops a call at its deadline.
+    while ports.archive.lock().unwrap().calls < 2 && !ports.archive.lock().unwrap().stuck[0].is_closed() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(!ports.archive.lock().unwrap().stuck[0].is_closed());
 }

@@ -132,7 +132,7 @@ pub(super) struct Watched<'a, 'p, R> {
 impl<R: AsyncRead + Unpin> AsyncRead for Watched<'_, '_, R> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
         // Hyper reads on only once it has used all that it can, so what is still ahead is part of a head.
-        if !self.head_room.may_hold(self.fragments.lock().ahead.len()) {
+        if !self.head_room.may_hold(self.fragments.lock().ahead.len(), cx.waker()) {
             return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
         }
         let filled = buf.filled().len();

@@ -348,7 +348,10 @@ async fn route_read(
         if permit == call.permit {
             return response;
         }
-        renewed = Some(Call { permit, ..*call });
+        // A follower may have waited for longer than a request's time.
+        let deadline = port.service.http_limit.counted_from(Moment::now());
+        let deadline = if head.uri.path() == "/v1/changes" { deadline } else { call.deadline };
+        renewed = Some(Call { permit, deadline, ..*call });
     }
 }
 

@@ -42,7 +42,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use self::fragments::Fragments;
-use self::heads::{HeadRoom, LONG_HEADS_MAX};
+use self::heads::{HeadRoom, LongHeads};
 use self::inbound::Inbound;
 use self::refusal::Refusal;
 use crate::listener::Client;
@@ -71,7 +71,7 @@ pub(crate) struct Port {
     clock: fence::Clock,
     /// A permit for each byte that streams of HTTP/2 may hold.
     stream_room: Arc<Semaphore>,
-    long_heads: Semaphore,
+    long_heads: LongHeads,
 }
 
 impl Port {
@@ -116,7 +116,7 @@ impl Port {
             name,
             clock,
             stream_room: Semaphore::new(streams::ROOM_BYTES).into(),
-            long_heads: Semaphore::new(LONG_HEADS_MAX),
+            long_heads: LongHeads::default(),
         })
     }
 
@@ -158,7 +158,7 @@ impl Port {
         let handler = service_fn(|request: axum::http::Request<_>| {
             let request = request.map(Inbound::One);
             let had_fragment = fragments.is_in_next(request.method(), request.body().len());
-            head_room.may_hold(0);
+            head_room.release();
             guard::handle(self, caller, client.pool.lease(), request, had_fragment).map(Ok::<_, Infallible>)
         });
         {

@@ -61,6 +61,8 @@ pub(super) async fn serve(
     builder.max_pending_accept_reset_streams(STREAMS_MAX as usize);
     // Excess streams count as such resets. They pile up nowhere, as nothing is read until they have been sent.
     builder.max_local_error_reset_streams(None);
+    // The library never refunds a refused stream's short frames. Those of one read are taken up before the next.
+    builder.data_frame_budget(usize::MAX);
     builder.initial_window_size(VALUE_LEN_MAX as u32).initial_connection_window_size(WINDOW_BYTES);
     let handshake = timeout(HEADER_WAIT, builder.handshake::<_, Unsent>(&wire));
     let mut connection = handshake.await?.map_err(io::Error::other)?;
@@ -117,7 +119,9 @@ pub(super) async fn serve(
         // The wire holds little, and nothing more is read while it holds any, so a full pool is no reason to end it.
         let is_covered = lease.resize(backlog.cost() + wire.unsent_len()) || lease.take_over(backlog.cost());
         // One that has shown a token may have writes under way.
-        if !is_covered || !head_room.may_hold(if is_stranger { wire.unfinished_head_len() } else { 0 }) {
+        if !is_covered
+            || !head_room.may_hold(if is_stranger { wire.unfinished_head_len() } else { 0 }, cx.waker())
+        {
             return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
         }
         while let Poll::Ready(Some(closes)) = unconstrained(running.next()).poll_unpin(cx) {

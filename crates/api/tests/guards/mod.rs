@@ -64,9 +64,7 @@ async fn a_read_that_waits_is_judged_by_the_tokens_as_they_are_when_it_ends() {
             let ports = start(&["--token-file", path.to_str().unwrap()]);
             let head = format!("GET /v1/{target} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer bot\r\n\r\n");
             let (mut stream, call) = (send(&ports, &head).await, stuck_call(&ports).await);
-            std::fs::write(&path, tokens).unwrap();
-            (ports.reload)().unwrap();
-            std::fs::remove_file(&path).unwrap();
+            replace_tokens(&ports, &path, tokens);
             call.send(Ok(response.clone())).unwrap();
             assert_eq!(status(&mut stream).await, expected, "{target}, {tokens}");
         }
@@ -205,9 +203,7 @@ async fn what_waits_in_a_pipeline_or_a_batch_ends_with_its_token() {
                 ),
             };
             let (mut reply, call) = (tokio::spawn(exchange(port, request)), stuck_call(&ports).await);
-            std::fs::write(&path, tokens).unwrap();
-            (ports.reload)().unwrap();
-            std::fs::remove_file(&path).unwrap();
+            replace_tokens(&ports, &path, tokens);
             call.send(Ok(first)).unwrap();
             let (reply, has_written) = tokio::select! {
                 reply = &mut reply => (reply.unwrap(), false),
@@ -223,4 +219,58 @@ async fn what_waits_in_a_pipeline_or_a_batch_ends_with_its_token() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn a_swap_whose_token_goes_while_it_reads_returns_no_value() {
+    let path = std::env::temp_dir().join(format!("ringkeep-swap-{}", std::process::id()));
+    let record = Record::new("stuck".into(), "secret".into(), Version { boot: Boot(1), serial: 1 });
+    for (tokens, stands) in [("other", false), ("bot\nother", true)] {
+        std::fs::write(&path, "bot").unwrap();
+        let ports = start(&["--token-file", path.to_str().unwrap()]);
+        let reply = tokio::spawn(exchange(ports.resp, "AUTH bot\r\nSET stuck v NX GET\r\n"));
+        let read = stuck_call(&ports).await;
+        replace_tokens(&ports, &path, tokens);
+        read.send(Ok(Response::Value(Some(record.clone())))).unwrap();
+        assert_eq!(reply.await.unwrap().contains("secret"), stands);
+    }
+}
+
+#[tokio::test]
+async fn a_follower_whose_token_is_renamed_after_a_long_wait_reads_again() {
+    let path = std::env::temp_dir().join(format!("ringkeep-renamed-{}", std::process::id()));
+    let record = Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial: 1 });
+    std::fs::write(&path, "bot").unwrap();
+    let ports = start(&["--token-file", path.to_str().unwrap()]);
+    let head = "GET /v1/changes?cursor=all&wait=300 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer bot\r\n\r\n";
+    let mut stream = send(&ports, head).await;
+    for _ in 0..10 {
+        let lap = stuck_call(&ports).await;
+        sleep(Duration::from_secs(1)).await;
+        lap.send(Ok(changes(Vec::new()))).unwrap();
+    }
+    let lap = stuck_call(&ports).await;
+    replace_tokens(&ports, &path, "bot name=new");
+    lap.send(Ok(changes(vec![record.clone()]))).unwrap();
+    let again = timeout(SOON, stuck_call(&ports)).await.expect("it was refused");
+    again.send(Ok(changes(vec![record]))).unwrap();
+    assert_eq!(status(&mut stream).await, 200);
+}
+
+fn replace_tokens(ports: &Ports, path: &std::path::Path, tokens: &str) {
+    std::fs::write(path, tokens).unwrap();
+    (ports.reload)().unwrap();
+    std::fs::remove_file(path).unwrap();
+}
+
+#[tokio::test]
+async fn long_heads_that_never_end_keep_no_other_out() {
+    let (ports, mut streams) = (start(&[]), Vec::new());
+    let head = format!("GET /healthz HTTP/1.1\r\nHost: localhost\r\nLong: {}", "a".repeat(50_000));
+    for _ in 0..129 {
+        streams.push(send(&ports, &head).await);
+    }
+    // Once one has been refused, every place is taken.
+    futures_util::future::select_all(streams.iter_mut().map(|stream| Box::pin(status(stream)))).await;
+    assert!(exchange(ports.http, head + "\r\n\r\n").await.starts_with("HTTP/1.1 200"));
 }

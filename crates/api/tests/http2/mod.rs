@@ -342,3 +342,16 @@ async fn any_number_of_excess_streams_are_refused_and_the_rest_answered() {
     raw.send([frame(DATA, END_STREAM, 1, b"v")]);
     assert_eq!(raw.outcomes(1).await, [201]);
 }
+
+#[tokio::test]
+async fn the_short_bodies_of_refused_puts_end_no_connection() {
+    let mut raw = Raw::open(&start(&[]), NO_WINDOW).await;
+    for streams in Vec::from_iter((1..1200).step_by(2)).chunks(20) {
+        raw.send(streams.iter().map(|stream| head(*stream, 0, "PUT", "k")));
+        assert_eq!(raw.outcomes(20).await, [411; 20]);
+        let body = |stream| [frame(DATA, 0, stream, b"v").repeat(20), frame(DATA, END_STREAM, stream, b"")];
+        raw.send(streams.iter().copied().flat_map(body));
+    }
+    raw.send([put(1201, "k")]);
+    assert_eq!(raw.outcomes(1).await, [201]);
+}

@@ -35,6 +35,7 @@ mod time;
 mod trail;
 mod tuning;
 mod vitals;
+mod warrant;
 
 pub use self::birth::*;
 pub use self::clause::*;
@@ -70,3 +71,4 @@ pub use self::time::*;
 pub use self::trail::*;
 pub use self::tuning::*;
 pub use self::vitals::*;
+pub use self::warrant::Warrant;

@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 
 use crate::types::{
     Changes, Contact, Doubts, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
-    RecoveryOrder, Span, Status, Tag, TagRefusal, Tick, Version,
+    RecoveryOrder, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -112,6 +112,9 @@ pub struct Write {
     /// How many earlier commands of that writer it stands for as well.
     #[cbor(n(7), default, skip_if = "crate::types::codec::is_zero")]
     pub merged: u32,
+    /// Once this is withdrawn, the entry node sends the write no more. It stays in that node.
+    #[cbor(skip)]
+    pub warrant: Warrant,
 }
 
 impl Write {
@@ -125,6 +128,7 @@ impl Write {
             tag: None,
             writer: None,
             merged: 0,
+            warrant: Warrant::default(),
         }
     }
 

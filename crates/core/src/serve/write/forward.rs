@@ -212,6 +212,26 @@ impl Forward {
         matches!(self.command, Command::Write(_))
     }
 
+    fn is_called_off(&self) -> bool {
+        matches!(&self.command, Command::Write(write) if write.warrant.is_withdrawn())
+    }
+
+    /// A write that is called off is sent no more, but waits to hear what became of the attempts that have left.
+    pub fn heed_warrant(&mut self, env: &mut Env) -> Step {
+        if !self.is_called_off() || matches!(self.state, State::Settling(Some(_))) {
+            return Step::Waiting;
+        }
+        self.serials.iter().for_each(|serial| env.cx.budget.withdraw(*serial));
+        self.begin_settling();
+        self.give_up(env, Failure::Overdue)
+    }
+
+    fn begin_settling(&mut self) {
+        if let State::Sent(latest) = std::mem::replace(&mut self.state, State::Settling(None)) {
+            self.resends.others.push(latest);
+        }
+    }
+
     /// What the client is told if the forward ends here.
     pub fn failure(&self, env: &Env) -> Failure {
         let is_open = matches!(self.state, State::Sent(_)) && self.is_write() || self.resends.is_in_doubt();
@@ -543,9 +563,7 @@ impl Forward {
         if !written.is_rejection() || !kept("a-rejection-speaks-for-every-attempt") {
             return Step::Done(Ok(Response::Written(written)));
         }
-        if let State::Sent(latest) = std::mem::replace(&mut self.state, State::Settling(None)) {
-            self.resends.others.push(latest);
-        }
+        self.begin_settling();
         self.resends.others.retain(|attempt| attempt.serial != serial);
         self.await_refusals(env, Some(Ok(Response::Written(written))))
     }
@@ -560,7 +578,7 @@ impl Forward {
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, serial: u64, from: &Sender, outcome: Outcome) -> Step {
-        let is_write = self.is_write();
+        let (is_write, is_called_off) = (self.is_write(), self.is_called_off());
         let is_for_owner = scans::speaks_for_owner(&self.command, &outcome);
         let Some(attempt) = self.open_attempt(serial).filter(|it| it.owner.id() == from.id() || is_for_owner)
         else {
@@ -571,7 +589,7 @@ impl Forward {
         match &outcome {
             Outcome::Written(written) => return self.conclude(env, serial, written.clone()),
             Outcome::Page(_) | Outcome::PageComing { .. } if is_write => return Step::Waiting,
-            Outcome::Lost if attempt.resend.is_some() => self.resends.is_lost = true,
+            Outcome::Lost if attempt.resend.is_some() || is_called_off => self.resends.is_lost = true,
             Outcome::Refused(Some(route)) => env.hints.learn(route, env.cx.now),
             _ => {}
         }
@@ -748,7 +766,7 @@ impl Forward {
             State::Sent(_) => self.resend(env),
             State::Settling(answer) => {
                 let answer = answer.take();
-                for attempt in &self.resends.others {
+                for attempt in self.resends.others.iter().filter(|_| !self.is_called_off()) {
                     env.cx.send(&attempt.owner.contact, self.compose(attempt));
                 }
                 self.settle(env, answer)

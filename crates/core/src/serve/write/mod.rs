@@ -76,7 +76,10 @@ impl<Caller> Forwards<Caller> {
         let step = self.open.update(tag, |(_, forward)| {
             let known = forward.serials.len().max(1);
             forward.load = load;
-            let step = input(forward, env);
+            let step = match forward.heed_warrant(env) {
+                Step::Waiting => input(forward, env),
+                done => done,
+            };
             self.tags.extend(forward.serials.iter().skip(known).map(|serial| (*serial, tag)));
             step
         });

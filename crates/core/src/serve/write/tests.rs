@@ -5,7 +5,7 @@ use crate::context::pace::RealTime;
 use crate::serve::bench::{Bench, KEY, node, report, route};
 use crate::types::{
     Answer, Ballot, Birth, Boot, Change, Failure, Response, Roster, Sender, Tick, TickBounds, Time, Vote,
-    Write, Written, ms, secs,
+    Warrant, Write, Written, ms, secs,
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOwner};
 
@@ -15,6 +15,7 @@ const WRITTEN: Written =
 struct Case {
     bench: Bench,
     forwards: Forwards<()>,
+    warrant: Warrant,
 }
 
 impl Case {
@@ -25,9 +26,10 @@ impl Case {
         if is_known {
             bench.cx.links.note_heard_directly(&node(0), Time(0));
         }
-        let write = Write::new(KEY.into(), change, Vec::new());
+        let warrant = Warrant::until_withdrawn();
+        let write = Write { warrant: warrant.clone(), ..Write::new(KEY.into(), change, Vec::new()) };
         forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
-        Case { bench, forwards }
+        Case { bench, forwards, warrant }
     }
 
     fn put() -> (Case, Submit) {
@@ -187,7 +189,7 @@ fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time(
 fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile() {
     for is_answered in [true, false] {
         let mut case = Case::begin(Change::Delete, true);
-        let Case { bench, forwards } = &mut case;
+        let Case { bench, forwards, .. } = &mut case;
         (bench.cx.clocks, *forwards, _) = (Default::default(), Forwards::default(), bench.sent());
         let write = Write::new(KEY.into(), Change::Delete, Vec::new());
         forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
@@ -322,5 +324,43 @@ fn a_write_takes_another_birth_only_once_every_attempt_is_refused() {
         assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), is_late.then_some(birth));
         assert_eq!(case.hear(node(1), &standby, Outcome::Refused(None)), None);
         assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), (!is_late).then_some(due));
+    }
+}
+
+#[test]
+fn a_write_that_is_called_off_before_it_is_sent_is_refused() {
+    let mut case = Case::begin(Change::Delete, false);
+    let answer = Report { tag: case.forwards.open_from(), ..report(0, 1) };
+    case.warrant.withdraw();
+    case.forwards.handle_report(&mut case.bench.env(), &node(0), &answer);
+    assert_eq!((case.submit(), case.forwards.poll()), (None, failed(Failure::Overdue)));
+
+    // This one was still in the node's line.
+    let write = Write { warrant: case.warrant.clone(), ..Write::new(KEY.into(), Change::Delete, Vec::new()) };
+    case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
+    assert_eq!((case.submit(), case.forwards.poll()), (None, failed(Failure::Overdue)));
+}
+
+#[test]
+fn a_write_that_is_called_off_is_not_sent_again_and_ends_as_its_owner_says() {
+    for (outcome, answer) in [
+        (Some(Outcome::Written(WRITTEN)), Ok(Response::Written(WRITTEN))),
+        (Some(Outcome::Refused(None)), Err(Failure::Overdue)),
+        (Some(Outcome::Later { wait_ms: 1 }), Err(Failure::Overdue)),
+        (Some(Outcome::Lost), Err(Failure::OutcomeUnknown)),
+        (None, Err(Failure::OutcomeUnknown)),
+    ] {
+        let (mut case, submit) = Case::put();
+        case.warrant.withdraw();
+        while case.forwards.next_timer() < Time(0) + secs(2) {
+            case.bench.go_to(case.forwards.next_timer());
+            case.forwards.handle_timer(&mut case.bench.env());
+            assert_eq!((case.submit(), case.forwards.poll()), (None, None));
+        }
+        let end = match outcome {
+            Some(outcome) => case.hear(node(0), &submit, outcome),
+            None => case.expire(),
+        };
+        assert_eq!((case.submit(), end), (None, Some(((), answer))));
     }
 }
