@@ -137,3 +137,30 @@ drive shared1 read-back --history run/back --preloaded run/{relay,member,router}
 echo "ok: every answer was right"
 eventually "a node whose port opens does without relays" shows filter2 '.relays == null and .process.relaying.reach == "open"'
 eventually "the ring is whole at the end" is_whole
+
+# Another ring, whose only open nodes are behind forwards that also rewrite the caller's address.
+counts() { http "$1" /v1/check | jq -e ".ok and .nodes == $2"; }
+kill -9 "${pids[@]}" 2>/dev/null || true
+rm ring.invite
+"$ringkeep" init --data seed >/dev/null
+"$ringkeep" invite --data seed --out ring.invite >/dev/null
+ip -n public1 address flush dev eth
+machine seed
+plug seed eth internet 203.0.113.1/24
+run seed
+for number in 1 2 3; do
+    router "rm$number" "14$number"
+    on "rm$number" nft add rule ip router forwards iifname wan meta l4proto '{ tcp, udp }' th dport 7402 dnat to 192.168.1.2
+    on "rm$number" nft add rule ip router postrouting oifname lan masquerade
+    home "masked$number" "rm$number" 2
+done
+eventually "nodes that see every caller at their router's address join" counts seed 4
+for number in 1 2 3 4 5; do
+    router "rt$number" "15$number" fully-random
+    home "tenant$number" "rt$number" 2
+    eventually "tenant$number holds ranges, through three relays" has_relays "tenant$number"
+done
+eventually "that ring is whole" counts seed 9
+kill -9 "${pids[seed]}"
+eventually "and is so with only such relays" counts tenant1 8
+eventually "they pass large values between hidden nodes" carries_large_value tenant2 tenant3

@@ -4,7 +4,7 @@
 Usage: router.py ADDRESS FOLDER [HABIT]
 
 It speaks UPnP. If `vague`, it refuses a lease as an invalid argument. If `idle-first`, it lists a
-connection that is down before the one in use. If `nat-pmp`, it speaks only that.
+connection that is down before the one in use. If `nat-pmp`, it speaks only that, and grants leases of 4 s.
 """
 
 import socket
@@ -108,7 +108,7 @@ def answer_nat_pmp() -> None:
             outer = int(mapping.name[4:])
         else:
             mapping.unlink()
-        listener.sendto(struct.pack("!BBHIHHI", 0, 128 + kind, 0, 0, inner, outer, lease), client)
+        listener.sendto(struct.pack("!BBHIHHI", 0, 128 + kind, 0, 0, inner, outer, min(lease, 4)), client)
 
 
 threading.Thread(target=answer_nat_pmp if HABIT == "nat-pmp" else answer_searches, daemon=True).start()

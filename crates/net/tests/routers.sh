@@ -54,6 +54,11 @@ for habit in plain vague idle-first nat-pmp; do
     eventually "a router that is $habit starts" on home curl --fail --silent http://192.168.1.1:5000/
     asks home "the router forwards" "it forwards the port"
     [[ $(cat mappings/{UDP,TCP}-7402) == 192.168.1.2192.168.1.2 ]] || fail "the mappings do nothing"
+    if [[ $habit == nat-pmp ]]; then
+        rm mappings/*
+        sleep 3.5
+        [[ -f mappings/UDP-7402 && -f mappings/TCP-7402 ]] || fail "a short lease lapses"
+    fi
     first=$node
     asks neighbour "another machine" "a second node is told who has it"
     stop "$node"

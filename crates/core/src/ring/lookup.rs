@@ -92,6 +92,18 @@ fn hash_of(found: &Neighbourhood) -> u32 {
     (hash ^ hash >> 32) as u32
 }
 
+/// The first hop would name the asker by the source of its datagram, which a NAT may keep for that hop alone. So a member
+/// names itself, and a gateway is answered through that hop. Some retries take the other way, in case this one is at fault.
+fn choose_way_back(env: &Env, query: &mut Query, first_hop: Contact) {
+    match (env.view.chord.is_gateway, query.attempt) {
+        (true, attempt) if attempt % 2 == 0 => {}
+        (true, _) | (false, 3) => query.via = Some(first_hop),
+        // That hop is most likely the owner.
+        (false, 1) if query.past => {}
+        (false, _) => query.asker = Some(env.cx.me.contact),
+    }
+}
+
 impl Lookups {
     pub fn has(&self, purpose: Purpose) -> bool {
         self.own.values().any(|lookup| lookup.purpose == purpose)
@@ -274,8 +286,11 @@ impl Lookups {
 
     fn send_hop(&mut self, env: &mut Env, query: Query, to: Contact, past: bool, tried: Vec<Id>) {
         let number = env.cx.next_serial() as u32;
-        env.cx
-            .send(&to, OverlayMessage::Lookup(number, Query { hops: query.hops + 1, past, ..query.clone() }));
+        let mut sent = Query { hops: query.hops + 1, past, ..query.clone() };
+        if sent.asker.is_none() && sent.want != Want::Place {
+            choose_way_back(env, &mut sent, to);
+        }
+        env.cx.send(&to, OverlayMessage::Lookup(number, sent));
         if self.hops.len() < LOOKUPS_MAX {
             let due = env.cx.now + env.cx.links.timeout(to.id()) + env.own_delay();
             self.hops.insert(number, Hop { query, to, tried, sent: env.cx.now, due });

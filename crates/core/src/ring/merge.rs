@@ -215,15 +215,21 @@ impl Merge {
         let mut peers: Vec<&Peer> = near.chain(far).collect();
         // A contact alone is no way to a hidden node.
         peers.sort_by_key(|peer| peer.is_hidden());
-        let live = peers.into_iter().map(|peer| peer.contact).take(SEEDS_MAX * 3 / 4);
+        let live = peers.iter().map(|peer| peer.contact).take(SEEDS_MAX * 3 / 4);
         let mut contacts = Vec::new();
         for contact in live.chain(self.seeds.iter().copied()) {
             if contacts.len() < SEEDS_MAX && !contacts.contains(&contact) {
                 contacts.push(contact);
             }
         }
-        let new = contacts.iter().filter(|contact| !self.remembered.contains(contact)).count();
-        if 4 * new > contacts.len() {
+        let is_open =
+            |contact: &Contact| peers.iter().any(|peer| peer.contact == *contact && !peer.is_hidden());
+        let open: Vec<Contact> = contacts.iter().copied().filter(is_open).collect();
+        let is_much_changed = |list: &[Contact]| {
+            4 * list.iter().filter(|it| !self.remembered.contains(it)).count() > list.len()
+        };
+        // The few that can be called may all change, among many that can't.
+        if is_much_changed(&open) || is_much_changed(&contacts) {
             self.remembered.clone_from(&contacts);
             self.to_remember = Some(contacts);
         }

@@ -1,6 +1,8 @@
 //! The envelope round a sealed datagram that goes through a relay: a mark, the [`Envelope`], the datagram, and the ring's
 //! MAC of all that. So only invited nodes can use a relay, and it can read nothing that it carries.
 
+use std::net::SocketAddr;
+
 use minicbor::Decoder;
 use ringkeep_core::NodeKey;
 use ringkeep_core::wire::Envelope;
@@ -51,6 +53,12 @@ impl Sessions {
     /// Who sent a challenge, if this is one.
     pub fn challenger(&self, datagram: &[u8]) -> Option<NodeKey> {
         Some(self.peers.peek(Challenge::read(datagram)?.from)?.0.key)
+    }
+
+    /// The address of a datagram's sender, as the datagram or else the table has it.
+    pub fn announced_by(&self, datagram: &[u8]) -> Option<SocketAddr> {
+        let named = Header::read(datagram).and_then(|header| header.credential).map(|(_, addr)| addr);
+        named.or_else(|| Some(self.directory.find(sender_of(datagram)?)?.contact.addr))
     }
 
     /// Whether the datagram names a node that this one has met, and that has been shut out.

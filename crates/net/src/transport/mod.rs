@@ -16,6 +16,7 @@ mod inbox;
 mod knock;
 mod line;
 mod links;
+mod masked;
 mod notices;
 mod parallel;
 mod reach;

@@ -3,10 +3,10 @@
 use std::net::{IpAddr, SocketAddr};
 
 use ringkeep_core::relays::{Path, Paths, Switchboard};
-use ringkeep_core::wire::{Cargo, Envelope, Onward, Pass};
+use ringkeep_core::wire::{Cargo, Envelope, Pass};
 use ringkeep_core::{Contact, Time};
 
-use super::address::scope;
+use super::masked::MaskedCallers;
 use super::traffic::Meter;
 use super::udp::{Route, Run};
 use super::{Shared, State};
@@ -22,6 +22,7 @@ const REPEAT_GAP: Tick = TICKS_A_SECOND / 2;
 #[derive(Default)]
 pub struct Relaying {
     pub switchboard: Switchboard,
+    pub masked: MaskedCallers,
     /// The ring's, once it has been needed.
     key: Option<MacKey>,
     /// Envelopes that were lately forwarded. Whoever has recorded one can't spend the budget with it.
@@ -92,20 +93,16 @@ impl Shared {
         it: &Unwrapped,
         now: Tick,
     ) -> Option<()> {
-        let me = state.sessions.me.addr;
-        // A tenant gets no way into this node's own machine or home.
-        let is_inward = |(Onward::Node(next) | Onward::Relay(next))| scope(next.ip()) < scope(me.ip());
-        if pass.onward.is_some_and(is_inward)
-            || state.sessions.is_from_outcast(it.datagram)
-            || state.relaying.is_repeat(it.mac, now)
-        {
+        let (me, pass) = (state.sessions.me.addr, state.mask(pass, now)?);
+        if state.sessions.is_from_outcast(it.datagram) || state.relaying.is_repeat(it.mac, now) {
             return None;
         }
         let (board, len) = (&mut state.relaying.switchboard, it.datagram.len() + OVERHEAD);
         let shed = board.traffic.shed;
-        let Some((next, envelope)) = board.forward(source, pass, len, self.time()) else {
+        let Some((next, mut envelope)) = board.forward(source, pass, len, self.time()) else {
             return (board.traffic.shed > shed).then_some(());
         };
+        state.unmask(&mut envelope, source, it.datagram, now);
         let from = state.meter.meet(next, None, now).or(state.source_for(next));
         let wrapped = wrap(state.relaying.key()?, &envelope, it.datagram);
         self.emit(&mut state.meter, &mut state.run, me, Route { to: next, from }, &wrapped);

@@ -3,6 +3,7 @@
 mod absence;
 mod figures;
 mod known_issues;
+mod nat;
 mod net;
 mod positions;
 mod table;

@@ -43,6 +43,8 @@ pub struct Net {
     pub nodes: Vec<Process>,
     pub paths: Paths,
     pub loss: f64,
+    /// A process whose router lends a port for each peer. Its own port is forwarded, unless it is a gateway.
+    pub behind_nat: Option<usize>,
     pub table_capacity: usize,
     pub shared_ring: Option<SharedRing>,
     pub rng: fastrand::Rng,
@@ -52,7 +54,7 @@ pub struct Net {
     pub kinds: Option<BTreeMap<String, usize>>,
     /// Timers have no parcel.
     queue: BinaryHeap<Reverse<(Time, usize, Option<u64>)>>,
-    parcels: FxHashMap<u64, (Sender, NodeKey, Vec<Message>)>,
+    parcels: FxHashMap<u64, (Sender, Contact, Vec<Message>)>,
     parcels_sent: u64,
 }
 
@@ -62,6 +64,10 @@ pub fn flat(_: usize, _: usize) -> Option<Duration> {
 
 fn address(index: usize) -> SocketAddr {
     (Ipv4Addr::from_bits(index as u32), 7000).into()
+}
+
+fn port_lent_for(index: usize) -> u16 {
+    10_000 + index as u16
 }
 
 fn index_of(addr: SocketAddr) -> usize {
@@ -76,6 +82,7 @@ impl Net {
             nodes: Vec::new(),
             paths: Box::new(flat),
             loss: 0.005,
+            behind_nat: None,
             table_capacity,
             shared_ring: None,
             rng: fastrand::Rng::with_seed(seed),
@@ -183,7 +190,7 @@ impl Net {
             node.remembered = remembered;
         }
         node.is_up &= node.cx.events.is_empty();
-        let from = Sender::new(node.cx.me.contact, node.cx.me.boot);
+        let mut from = Sender::new(node.cx.me.contact, node.cx.me.boot);
         for ((to, _), messages) in std::mem::take(&mut node.cx.outbox) {
             let len: usize = messages.iter().map(crate::types::codec::encoded_len).sum();
             node.datagrams_sent += len.div_ceil(DATAGRAM_PAYLOAD);
@@ -200,9 +207,12 @@ impl Net {
                 }
             }
             let target = index_of(to.addr);
+            if self.behind_nat == Some(index) {
+                from.contact.addr.set_port(port_lent_for(target));
+            }
             if let Some(delay) = (self.paths)(index, target).filter(|_| self.rng.f64() >= self.loss) {
                 self.parcels_sent += 1;
-                self.parcels.insert(self.parcels_sent, (from, to.key, messages));
+                self.parcels.insert(self.parcels_sent, (from, to, messages));
                 let arrival = self.now + delay + Duration::from_micros(self.rng.u64(..5000));
                 self.queue.push(Reverse((arrival, target, Some(self.parcels_sent))));
             }
@@ -224,7 +234,11 @@ impl Net {
                 continue;
             }
             match parcel.and_then(|parcel| self.parcels.remove(&parcel)) {
-                Some((from, key, messages)) if node.is_up && key == node.cx.me.contact.key => {
+                Some((from, to, _))
+                    if self.behind_nat == Some(index)
+                        && to.addr.port() != port_lent_for(index_of(from.contact.addr))
+                        && (node.cx.config.gateway || to != node.cx.me.contact) => {}
+                Some((from, to, messages)) if node.is_up && to.key == node.cx.me.contact.key => {
                     self.with(index, |overlay, cx| {
                         cx.links.note_heard_directly(&from, cx.now);
                         messages.into_iter().for_each(|message| deliver(overlay, cx, &from, message));

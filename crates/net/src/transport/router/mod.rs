@@ -5,7 +5,7 @@ mod upnp;
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use igd_next::PortMappingProtocol as Protocol;
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use super::Shared;
 const LEASE_SECONDS: u32 = 3600;
 /// Also how long a router that restarts may keep the node unreachable.
 const RENEW_INTERVAL: Duration = Duration::from_secs(120);
+const RENEW_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +72,18 @@ impl PortMapping {
         forwards.into_iter().map(remove).collect::<JoinSet<_>>().join_all().await;
     }
 
+    /// The router chooses a lease's length. Half of what is left leaves time to try again, if a renewal fails.
+    fn time_to_renewal(&self) -> Duration {
+        let half = |forward: &Forward| match &forward.grant {
+            Grant::Pcp(mapping) => {
+                let left = mapping.expiration().checked_duration_since(Instant::now());
+                left.unwrap_or(Duration::from_secs(mapping.lifetime().into())) / 2
+            }
+            Grant::Upnp(_) => RENEW_INTERVAL,
+        };
+        self.0.lock().iter().map(half).fold(RENEW_INTERVAL, Duration::min).max(RENEW_INTERVAL_MIN)
+    }
+
     /// PCP goes first, as a router without it says so at once, where a search for UPnP takes ten seconds.
     async fn renew(&self, local: SocketAddr) -> Result<(), Refusal> {
         let Err(refusal) = self.ask(local, None).await else { return Ok(()) };
@@ -121,7 +134,7 @@ impl Shared {
                 }
             }
             self.is_port_settled.send_replace(true);
-            sleep(RENEW_INTERVAL).await;
+            sleep(mapping.time_to_renewal()).await;
         }
     }
 }
