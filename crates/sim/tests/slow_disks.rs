@@ -97,3 +97,58 @@ fn an_owner_whose_reads_all_hang_hands_its_range_over_until_one_ends() -> Checke
     assert!(!is_stalled(&mut ring));
     ring.finish()
 }
+
+/// Puts to machine 0's range go on through the last machine.
+fn write_for(ring: &mut Ring, seconds: u64) -> Checked {
+    let (keys, entry) = (Vec::from_iter(ring.keys_of(0).take(200)), ring.world.machines.len() - 1);
+    keys.iter().cycle().take(5 * seconds as usize).try_for_each(|key| {
+        ring.begin_write(entry, key, true);
+        ring.run_for(200 * MS)
+    })
+}
+
+/// Tells a story for each sync time below that of a handover, with the owner's disk slow and with a member's.
+fn beside_a_slow_disk(story: impl Fn(&mut Ring, &str, u64) -> Checked<bool>) -> Checked {
+    let mut failures = Vec::new();
+    for (seed, millis) in (1..).zip([400, 800, 1_500, 2_500, 5_000, 7_500]) {
+        for slow in 0..2 {
+            let mut ring = Ring::formed(seed, Settings::default(), 0..5)?;
+            ring.fill(200)?;
+            ring.world.machines[slow].sync_extra = millis * MS;
+            write_for(&mut ring, 12)?;
+            let key = ring.keys_of(0).nth(200).unwrap();
+            // A sweep, a seal and its confirmation each wait for two syncs at most, and so may a promise.
+            if !story(&mut ring, &key, 15 + 8 * millis / 1_000)? {
+                failures.push((slow, millis));
+            }
+            ring.world.machines[slow].sync_extra = 0;
+            ring.finish()?;
+        }
+    }
+    assert_eq!(failures, []);
+    Ok(())
+}
+
+fn puts_at_once(ring: &mut Ring, key: &str) -> Checked<bool> {
+    let began = ring.world.now;
+    Ok(ring.put(4, key)?.is_ok() && ring.world.now - began < SECOND)
+}
+
+#[test]
+fn a_dead_member_is_replaced_beside_a_slow_disk() -> Checked {
+    beside_a_slow_disk(|ring, key, seconds| {
+        ring.world.destroy(2);
+        write_for(ring, seconds)?;
+        Ok(ring.range_at(3, key).is_some() && puts_at_once(ring, key)?)
+    })
+}
+
+#[test]
+fn a_restarted_member_is_seated_again_beside_a_slow_disk() -> Checked {
+    beside_a_slow_disk(|ring, key, seconds| {
+        ring.world.crash(2);
+        ring.world.start(2);
+        write_for(ring, seconds)?;
+        puts_at_once(ring, key)
+    })
+}

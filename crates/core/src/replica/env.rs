@@ -1,16 +1,19 @@
 //! What a replica's roles work on for the length of one input. Nothing outside `replica` can reach it.
 
+use std::time::Duration;
+
 use crate::context::Context;
 use crate::context::routes::Routes;
 use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::dropped::DroppedNotes;
+use crate::replica::lags::Lags;
 use crate::replica::line::LineJudge;
 use crate::replica::logbooks::Logbooks;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
-use crate::types::{Boot, Contact, Id, Mode, Peer, Span, kept};
+use crate::types::{Boot, Contact, Id, Mode, Peer, Span, Time, kept};
 use crate::wire::{Message, Reply, Route, ToOwner};
 
 const SHORT_LISTING_MAX: usize = 32;
@@ -29,8 +32,9 @@ pub(crate) struct Holdings {
     pacer: Pacer,
     line: LineJudge,
     pub logbooks: Logbooks,
-    /// Replies that show state which is not yet synced.
-    withheld: Vec<(Barrier, Contact, Message)>,
+    lags: Lags,
+    /// Replies that show state which is not yet synced, the oldest first.
+    withheld: Vec<(Barrier, Contact, Message, Time)>,
 }
 
 pub(crate) struct Env<'a> {
@@ -44,7 +48,8 @@ pub(crate) struct Env<'a> {
     pub pacer: &'a mut Pacer,
     pub line: &'a mut LineJudge,
     pub logbooks: &'a mut Logbooks,
-    withheld: &'a mut Vec<(Barrier, Contact, Message)>,
+    pub lags: &'a mut Lags,
+    withheld: &'a mut Vec<(Barrier, Contact, Message, Time)>,
 }
 
 impl Holdings {
@@ -59,13 +64,15 @@ impl Holdings {
             old_runs: OldRuns::default(),
             pacer: Pacer::default(),
             line: LineJudge::default(),
+            lags: Lags::default(),
             withheld: Vec::new(),
         }
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, logbooks, withheld } = self;
-        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, logbooks, withheld }
+        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, logbooks, lags, withheld } =
+            self;
+        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, logbooks, lags, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {
@@ -75,7 +82,10 @@ impl Holdings {
     /// Sends the replies that were waiting for this batch.
     pub fn note_synced(&mut self, cx: &mut Context) {
         self.disk.note_synced();
-        for (_, to, message) in self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier)) {
+        for (_, to, message, since) in
+            self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier))
+        {
+            self.lags.note_wait(since, cx.now);
             send_reply(cx, &to, message);
         }
     }
@@ -122,7 +132,13 @@ impl Env<'_> {
             send_reply(self.cx, to, message.into());
         } else if self.withheld.len() < self.cx.config.tuning.withheld_max || to.key == self.cx.me.contact.key
         {
-            self.withheld.push((barrier, *to, message.into()));
+            let message = message.into();
+            let is_for_owner = matches!(message, Message::Owner(_));
+            self.withheld.push((barrier, *to, message, self.cx.now));
+            if is_for_owner {
+                self.lags.note_wait(self.withheld[0].3, self.cx.now);
+                self.lags.tell(self.cx, to);
+            }
         } else {
             self.cx.modes.note(Mode::WithheldFull);
         }
@@ -136,6 +152,13 @@ impl Env<'_> {
         if self.disk.slots.holding(id).is_some_and(|(_, held)| is_meant(held)) {
             self.line.note_setback(self.cx);
         }
+    }
+
+    /// What a member's slow disk may add to the wait for its answer. Nobody waits for one that is dead or going.
+    pub fn lag_of(&self, member: &Peer) -> Duration {
+        let lag = self.lags.allowance(member.id(), self.cx.now);
+        let is_gone = || member.intake.is_closed() || self.ring.dead_since(member.id()).is_some();
+        if lag.is_zero() || is_gone() { Duration::ZERO } else { lag }
     }
 
     pub fn is_in_outage(&self) -> bool {
@@ -171,7 +194,7 @@ impl Bench {
 
     pub fn new() -> Bench {
         use crate::context::config::Config;
-        use crate::types::{PeerInfo, Time};
+        use crate::types::PeerInfo;
         let config = Config::new(PeerInfo::new(Bench::contact(1), Boot(1), "a"), 3, 0);
         let disk = Disk::open(Box::new(crate::replica::founding::EmptyStore), &config);
         let mut cx = Context::new(config, Time(0));

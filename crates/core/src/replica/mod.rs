@@ -11,6 +11,7 @@ mod dropped;
 mod election;
 mod env;
 pub(crate) mod founding;
+mod lags;
 pub(crate) mod leave;
 mod line;
 mod logbooks;

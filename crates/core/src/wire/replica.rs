@@ -114,6 +114,8 @@ pub enum ToOwner {
     #[n(34)] Poll(#[n(0)] super::Poll),
     /// The neighbourhood has changed. It is `None` if the sender no longer succeeds `at`.
     #[n(38)] Neighbours { #[n(0)] at: Id, #[n(1)] around: Option<crate::types::Neighbourhood> },
+    /// The sender's answers have lately waited so long for its disk, and one is waiting now.
+    #[n(47)] Lagging { #[n(0)] millis: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -35,7 +35,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span, Time, kept};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span, Time, kept, ms};
 use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -184,6 +184,7 @@ impl Owner {
                 let claim = ids.first().and_then(|id| claim_at(&mut self.claims, *id));
                 self.checks.receive(env, claim.as_deref(), from.contact, batch, ids);
             }
+            ToOwner::Lagging { millis } => env.lags.hear(from.id(), ms(millis.into()), env.cx.now),
             ToOwner::Poll(poll) => self.polls.receive(from.contact, poll, env.cx.now),
             ToOwner::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
             ToOwner::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),

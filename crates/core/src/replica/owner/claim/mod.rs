@@ -95,8 +95,14 @@ impl Follower {
         ms(600) + 2 * env.cx.links.timeout(self.peer.id())
     }
 
-    pub fn is_silent(&self, env: &Env) -> bool {
+    /// Whether it is silent, or waits for its disk.
+    pub fn is_late(&self, env: &Env) -> bool {
         self.unanswered_since.is_some_and(|since| env.cx.now - since > self.patience(env))
+    }
+
+    pub fn is_silent(&self, env: &Env) -> bool {
+        self.unanswered_since
+            .is_some_and(|since| env.cx.now - since > self.patience(env) + env.lag_of(&self.peer))
     }
 
     /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
@@ -174,7 +180,7 @@ impl Claim {
 
     /// Asks for the promises still missing. False once it is time to give up.
     pub fn pursue_promises(&mut self, env: &mut Env) -> bool {
-        let timeout = self.timeout(env);
+        let (timeout, lag) = (self.timeout(env), self.lag(env));
         let Phase::Preparing(preparing) = &mut self.phase else { return true };
         if env.cx.is_due(preparing.resend_at) {
             preparing.resend_at = env.cx.wake_after(timeout);
@@ -187,7 +193,7 @@ impl Claim {
                 env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
             }
         }
-        !env.cx.is_due(preparing.began + PREPARE_TIME_MAX)
+        !env.cx.is_due(preparing.began + PREPARE_TIME_MAX + lag)
     }
 
     /// With the last promise needed, returns the claim as it goes on: one part for each seal that was found.
@@ -246,6 +252,11 @@ impl Claim {
             self.followers.iter().map(|member| env.cx.links.timeout(member.peer.id())).collect();
         let quorum_last = (timeouts.len() / 2 + 1).min(timeouts.len() - 1);
         *timeouts.select_nth_unstable(quorum_last).1
+    }
+
+    /// What slow disks may add to the wait for a quorum.
+    pub fn lag(&self, env: &Env) -> Duration {
+        self.followers.iter().map(|member| env.lag_of(&member.peer)).max().unwrap_or_default()
     }
 
     pub fn has_written(&self, votes: Votes) -> bool {

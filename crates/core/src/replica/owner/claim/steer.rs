@@ -244,7 +244,8 @@ impl Claim {
     /// the next roster, while the rest never learn of it. Such a cut may be just what has brought a newcomer in reach,
     /// and what restarted one member may have stopped the rest.
     pub fn has_just_heard_quorum(&mut self, env: &Env) -> bool {
-        let is_recent = env.cx.now - self.beat.started < QUORUM_WORD_LIFE + 2 * self.timeout(env)
+        let is_recent = env.cx.now - self.beat.started
+            < QUORUM_WORD_LIFE + 2 * self.timeout(env) + self.lag(env)
             && self.followers.iter().all(|follower| follower.restarted_at < Some(self.beat.started));
         if !is_recent {
             self.beat.hurry();

@@ -43,7 +43,7 @@ impl Claim {
         let can_audit = |it: &Follower| {
             it.peer.supports(Features::PEDIGREES)
                 && !env.cx.is_me(&it.peer)
-                && (!it.is_silent(env) || has_answered_inquiry(it))
+                && (!it.is_late(env) || has_answered_inquiry(it))
         };
         (0..)
             .zip(&self.followers)

@@ -61,7 +61,7 @@ impl Claim {
         // Counting tries too keeps a pause of this process from passing for the members' silence.
         self.beat.is_confirmed()
             || !is_complete && self.beat.tries < 4
-            || now - self.beat.started < QUORUM_WAIT_MAX
+            || now - self.beat.started < QUORUM_WAIT_MAX + self.lag(env)
     }
 
     fn is_round_complete(&self) -> bool {

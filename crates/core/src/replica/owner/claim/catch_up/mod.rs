@@ -109,7 +109,7 @@ impl Claim {
             }
         }
         self.catch_up = catch_up;
-        !env.cx.is_due(self.catch_up.progress_at + STALL_MAX)
+        !env.cx.is_due(self.catch_up.progress_at + STALL_MAX + self.lag(env))
     }
 
     /// Whether the members that answer have long made a quorum in which nobody has the records.

@@ -181,7 +181,8 @@ impl Claim {
         let mut owed = Vec::new();
         for index in 0..self.followers.len() {
             if !self.awaits_pull(env, index) && !self.followers[index].lacks_room(env) {
-                self.followers[index].sweeps.requeue_overdue(env);
+                let lag = env.lag_of(&self.followers[index].peer);
+                self.followers[index].sweeps.requeue_overdue(env, lag);
                 owed.extend((!self.followers[index].sweeps.owed.is_empty()).then_some(index));
             }
         }

@@ -123,9 +123,9 @@ impl Sweeps {
         Some(self.in_flight.remove(place))
     }
 
-    pub fn requeue_overdue(&mut self, env: &mut Env) {
+    pub fn requeue_overdue(&mut self, env: &mut Env, lag: Duration) {
         let overdue: Vec<_> =
-            self.in_flight.extract_if(.., |flight| env.cx.is_due(flight.resend_at)).collect();
+            self.in_flight.extract_if(.., |flight| env.cx.is_due(flight.resend_at + lag)).collect();
         if !overdue.is_empty() {
             self.timeouts += 1;
             self.needed_repair = true;

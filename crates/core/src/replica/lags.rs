@@ -1,0 +1,62 @@
+//! How long answers wait for slow disks. A member says so at once, or its owner would take it for silent, and ask
+//! anew before any answer could come. This affects only how long owners wait.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::types::{Contact, Id, Time, ms, secs};
+use crate::wire::ToOwner;
+
+/// An owner's own patience covers less.
+const LAG_MIN: Duration = ms(250);
+/// An answer waits for two syncs at most, and a node whose sync takes over half of this gives its seats up.
+const LAG_MAX: Duration = secs(16);
+const LAG_LIFE: Duration = secs(20);
+
+/// The longest wait lately, and when it was seen.
+#[derive(Clone, Copy, Default)]
+struct Lag(Duration, Time);
+
+impl Lag {
+    fn at(self, now: Time) -> Duration {
+        if now - self.1 < LAG_LIFE { self.0 } else { Duration::ZERO }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lags {
+    own: Lag,
+    told_at: FxHashMap<Id, Time>,
+    heard: FxHashMap<Id, Lag>,
+}
+
+impl Lags {
+    /// An answer has waited for this node's disk since then.
+    pub fn note_wait(&mut self, since: Time, now: Time) {
+        if (self.own.at(now).max(LAG_MIN)..=LAG_MAX).contains(&(now - since)) {
+            self.own = Lag(now - since, now);
+        }
+    }
+
+    /// For an owner whose answer is held back.
+    pub fn tell(&mut self, cx: &mut Context, owner: &Contact) {
+        let lag = self.own.at(cx.now);
+        if !lag.is_zero() && self.told_at.get(&owner.id()).is_none_or(|at| cx.now - *at >= LAG_MIN) {
+            self.told_at.retain(|_, at| cx.now - *at < LAG_MIN);
+            self.told_at.insert(owner.id(), cx.now);
+            cx.send(owner, ToOwner::Lagging { millis: lag.as_millis() as u32 });
+        }
+    }
+
+    pub fn hear(&mut self, member: Id, lag: Duration, now: Time) {
+        self.heard.retain(|_, lag| !lag.at(now).is_zero());
+        self.heard.insert(member, Lag(lag, now));
+    }
+
+    /// What to add to a wait for a member. The lag that it told may have been of one sync only.
+    pub fn allowance(&self, member: Id, now: Time) -> Duration {
+        self.heard.get(&member).map_or(Duration::ZERO, |lag| (2 * lag.at(now)).min(LAG_MAX))
+    }
+}
