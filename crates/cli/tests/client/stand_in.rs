@@ -192,7 +192,7 @@ async fn changes(State(world): State<Shared>) -> Reply<Value> {
     let change =
         |(key, tick)| json!({ "key": key, "version": "1", "revision": 2, "deleted": true, "tick": tick });
     let changes = Vec::from_iter(world.lock().unwrap().deletion.map(change));
-    let steps = vec![(Id::MIN, Since::Tick { tick: Tick(1), recovered_at: 0 })];
+    let steps = vec![(Id::MIN, Since::Tick { tick: Tick(1), recovered_at: 0, era: None })];
     let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Lineage(0), serial: 0, steps });
     let lagging = Vec::from_iter(world.lock().unwrap().is_cut_off.then(|| IdSpan::from(Span::ALL)));
     Ok(Json(

@@ -40,6 +40,10 @@ impl Votes {
         self.answered & Votes::bit(seat) != 0
     }
 
+    pub fn has_fresh(self) -> bool {
+        self.fresh != 0
+    }
+
     pub fn includes(self, others: Votes) -> bool {
         self.answered & others.answered == others.answered
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Lineage, Record, Span, Tick};
+use crate::types::{Era, Id, Lineage, Record, Span, Tick};
 
 /// No cursor has more steps.
 pub const CURSOR_STEPS_MAX: usize = 1024;
@@ -15,7 +15,8 @@ pub enum Since {
     /// Every record.
     #[n(0)] Ever,
     /// The changes above a tick. That holds only within one history: a recovery's, or one run's of an only member.
-    #[n(1)] Tick { #[n(0)] tick: Tick, #[n(1)] recovered_at: u64 },
+    /// And only within one era, of which release 0.4.0 says nothing.
+    #[n(1)] Tick { #[n(0)] tick: Tick, #[n(1)] recovered_at: u64, #[n(2)] era: Option<Era> },
     /// What changes once its orderer has been asked. No cursor has this.
     #[n(2)] Now,
 }

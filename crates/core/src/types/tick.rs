@@ -1,11 +1,12 @@
 //! The time that orderers put on writes.
 
+use std::hash::{Hash, Hasher};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Mark, secs};
+use crate::types::{Era, Mark, codec, secs};
 
 /// Near to microseconds since 1970. Safety rests only on the order of ticks, so a wrong clock costs retries or space.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -43,7 +44,7 @@ impl Sub for Tick {
 }
 
 /// What one orderer of a span must tell the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct TickBounds {
     /// The next orderer's ticks start above it.
@@ -51,6 +52,20 @@ pub struct TickBounds {
     /// Graves up to it may have been purged, with their notes.
     #[n(1)] pub horizon: Tick,
     #[cbor(n(2), default)] pub past: Past,
+    #[cbor(n(3), default, skip_if = "codec::is_zero")] pub era: Era,
+}
+
+/// Release 0.4.0 passes a roster on without the era, and that is still the same roster.
+impl PartialEq for TickBounds {
+    fn eq(&self, other: &TickBounds) -> bool {
+        (self.ceiling, self.horizon, self.past) == (other.ceiling, other.horizon, other.past)
+    }
+}
+
+impl Hash for TickBounds {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.ceiling, self.horizon, self.past).hash(state);
+    }
 }
 
 impl TickBounds {
@@ -61,7 +76,7 @@ impl TickBounds {
 
     /// What holds of two spans together.
     pub fn across(self, other: TickBounds) -> TickBounds {
-        self.each(other, Tick::max, Tick::min)
+        TickBounds { era: self.era.across(other.era), ..self.each(other, Tick::max, Tick::min) }
     }
 
     pub fn lowest(self, other: TickBounds) -> TickBounds {
@@ -80,6 +95,7 @@ impl TickBounds {
             ceiling: of_bounds(self.ceiling, other.ceiling),
             horizon: of_bounds(self.horizon, other.horizon),
             past: Past { recent, old },
+            era: self.era.later(other.era),
         }
     }
 }

@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 
 use super::Route;
-use crate::types::{Id, Interest, Record, Since, Span, Tick};
+use crate::types::{Era, Id, Interest, Record, Since, Span, Tick};
 
 /// Asks the orderer of a span's first ID what has changed. Any copy of it may be answered.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -49,4 +49,5 @@ pub struct ChangePage {
     #[n(5)] pub records: Vec<Record>,
     /// Deletions up to this time may be forgotten. Release 0.4.0 doesn't say.
     #[n(6)] pub forgotten_until: Option<Tick>,
+    #[n(7)] pub era: Option<Era>,
 }

@@ -16,6 +16,7 @@ pub(crate) const SHORT_MESSAGE_LEN: usize = 125;
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
+#[allow(clippy::large_enum_variant, reason = "a box would cost each sweep an allocation")]
 pub enum ToMember {
     #[n(0)] Read(#[n(0)] Read),
     #[n(1)] Accept(#[cbor(n(0), with = "codec::marked")] Box<Accept>),

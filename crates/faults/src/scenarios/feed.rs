@@ -16,6 +16,15 @@ use crate::trial::{HEALING, Trial};
 
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// The most that a script does to a range.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Upset {
+    SomeMembers,
+    /// The range is sent again whole, and still no key goes back.
+    AllMembers,
+    Recovery,
+}
+
 #[derive(Default)]
 struct Copy {
     latest: BTreeMap<String, Change>,
@@ -26,18 +35,20 @@ struct Copy {
 }
 
 impl Copy {
-    fn apply(&mut self, dataset: Dataset, reply: Changes) -> Result<()> {
+    fn apply(&mut self, dataset: Dataset, reply: Changes, upset: Upset) -> Result<()> {
+        let mut dropped = BTreeMap::new();
         for span in &reply.reread {
-            // Only a recovery may take a key back, and it is the only cause of a reread here but for the start.
             let ids = span.first.to_string()..=span.last.to_string();
-            for (name, _) in self.latest.extract_if(.., |name, _| ids.contains(&id_of_key(name))) {
-                key_named(dataset, &name).and_then(|key| self.last_put.remove(&key));
-                self.rereads += 1;
-            }
+            dropped.extend(self.latest.extract_if(.., |name, _| ids.contains(&id_of_key(name))));
+        }
+        self.rereads += dropped.len();
+        // Only a recovery may take a key back.
+        for (name, _) in dropped.extract_if(.., |_, _| upset == Upset::Recovery) {
+            key_named(dataset, &name).and_then(|key| self.last_put.remove(&key));
         }
         for change in reply.changes {
             let name = String::from_utf8_lossy(&change.key.0).into_owned();
-            if let Some(earlier) = self.latest.get(&name) {
+            if let Some(earlier) = self.latest.get(&name).or(dropped.get(&name)) {
                 let is_repeat = (change.revision, &change.value) == (earlier.revision, &earlier.value);
                 ensure!(change.revision > earlier.revision || is_repeat, "{change:?} came after {earlier:?}");
             }
@@ -80,7 +91,13 @@ fn key_named(dataset: Dataset, name: &str) -> Option<Key> {
 }
 
 /// Follows until it is told, after `is_over` has been set, that it has everything.
-fn follow(targets: &Targets, dataset: Dataset, roams: bool, is_over: &AtomicBool) -> Result<Copy> {
+fn follow(
+    targets: &Targets,
+    dataset: Dataset,
+    roams: bool,
+    upset: Upset,
+    is_over: &AtomicBool,
+) -> Result<Copy> {
     let (mut copy, mut cursor, mut entry, mut give_up) = (Copy::default(), CURSOR_ALL.to_owned(), None, None);
     loop {
         give_up = give_up.or(is_over.load(Relaxed).then(|| Instant::now() + HEALING));
@@ -93,7 +110,7 @@ fn follow(targets: &Targets, dataset: Dataset, roams: bool, is_over: &AtomicBool
             }
             Some(Ok(reply)) => {
                 cursor.clone_from(&reply.cursor);
-                copy.apply(dataset, reply)?;
+                copy.apply(dataset, reply, upset)?;
             }
             _ => entry = None,
         }
@@ -108,11 +125,11 @@ struct Exported {
 }
 
 /// Runs a script with one follower that keeps to its node, and one that takes another for each request.
-pub fn during(trial: &mut Trial, script: fn(&mut Trial) -> Result<()>, recovers: bool) -> Result<()> {
+pub fn during(trial: &mut Trial, script: fn(&mut Trial) -> Result<()>, upset: Upset) -> Result<()> {
     let (targets, dataset, is_over) = (&trial.ring.targets(), trial.history.dataset, &AtomicBool::new(false));
     let (ending, copies) = std::thread::scope(|threads| {
         let followers =
-            [false, true].map(|roams| threads.spawn(move || follow(targets, dataset, roams, is_over)));
+            [false, true].map(|roams| threads.spawn(move || follow(targets, dataset, roams, upset, is_over)));
         let ending = script(trial).and_then(|()| trial.await_healed()).and_then(|()| trial.await_in_step());
         is_over.store(true, Relaxed);
         (ending, followers.map(|follower| follower.join().expect("a follower does not panic")))
@@ -128,7 +145,11 @@ pub fn during(trial: &mut Trial, script: fn(&mut Trial) -> Result<()>, recovers:
             BTreeMap::from_iter(copy.latest.iter().filter_map(|(key, it)| Some((key, it.value.as_ref()?))));
         let unlike = live.keys().chain(exported.keys()).find(|key| live.get(**key) != exported.get(**key));
         ensure!(unlike.is_none(), "promise 12: a follower's copy differs from an export at {unlike:?}");
-        ensure!(recovers == (copy.rereads > 0), "promise 12: {} records were sent again whole", copy.rereads);
+        ensure!(
+            (upset != Upset::SomeMembers) == (copy.rereads > 0),
+            "promise 12: {} records were sent again whole",
+            copy.rereads
+        );
         trial.note(format!("a follower was shown {} puts, and has {} records", copy.shown.len(), live.len()));
     }
     Ok(())

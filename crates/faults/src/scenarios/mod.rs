@@ -26,6 +26,7 @@ mod upgrade;
 
 use anyhow::Result;
 
+use self::feed::Upset;
 use crate::system::Need;
 use crate::trial::Trial;
 
@@ -189,12 +190,12 @@ pub const ALL: &[Scenario] = &[
     full("founder-second-archive", 3, identity::second_archive, "that old founder gathers nodes of its own").short(),
     full("recover", 3, recovery::recover, "a lost quorum is recovered; the missing nodes return").short(),
     full("recover-revoked", 3, recovery::revoked_behind_a_cut, "the missing members are revoked while they serve behind a cut").short(),
-    full("feed-rough", 7, |it| feed::during(it, marathon::rough, false), "marathon-rough, with followers whose copies must equal an export").short(),
-    full("feed-crowded", 3, |it| feed::during(it, marathon::crowded, false), "the same for marathon-crowded"),
-    full("feed-kill-all", 5, |it| feed::during(it, membership::kill_all, false), "the same for kill-all"),
-    full("feed-clocks", 5, |it| feed::during(it, time::clocks, false), "the same for clocks").needs(Need::Faketime),
-    full("feed-recover", 3, |it| feed::during(it, recovery::recover, true), "the same for recover").short(),
-    internet("internet-feed-rough", |it| feed::during(it, marathon::rough, false)),
+    full("feed-rough", 7, |it| feed::during(it, marathon::rough, Upset::SomeMembers), "marathon-rough, with followers whose copies must equal an export").short(),
+    full("feed-crowded", 3, |it| feed::during(it, marathon::crowded, Upset::SomeMembers), "the same for marathon-crowded"),
+    full("feed-kill-all", 5, |it| feed::during(it, membership::kill_all, Upset::AllMembers), "the same for kill-all"),
+    full("feed-clocks", 5, |it| feed::during(it, time::clocks, Upset::SomeMembers), "the same for clocks").needs(Need::Faketime),
+    full("feed-recover", 3, |it| feed::during(it, recovery::recover, Upset::Recovery), "the same for recover").short(),
+    internet("internet-feed-rough", |it| feed::during(it, marathon::rough, Upset::SomeMembers)),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
     full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").short(),

@@ -133,6 +133,51 @@ fn a_range_that_is_down_is_named_and_holds_up_no_other_and_is_sent_whole_once_re
     })
 }
 
+/// Follows to the end, and returns what came, which spans were sent whole, and the cursor.
+fn catch_up(ring: &mut Ring, entry: usize, mut cursor: Cursor) -> Checked<(usize, Vec<Span>, Cursor)> {
+    let (mut records, mut reread) = (0, Vec::new());
+    loop {
+        let reply = follow(ring, entry, Some(&cursor))?;
+        assert_eq!(reply.lagging, [], "at {} s", ring.world.now / SECOND);
+        if reply.records.is_empty() && reply.reread.is_empty() {
+            return Ok((records, reread, reply.cursor));
+        }
+        reread.extend(reply.reread);
+        (records, cursor) = (records + reply.records.len(), reply.cursor);
+    }
+}
+
+#[test]
+fn a_ring_is_sent_whole_each_time_that_it_is_restored_and_not_for_later_faults() -> Checked {
+    on_some_seeds(5, Settings { wall_clock_error: 20 * SECOND, ..settings() }, |ring| {
+        ring.fill(20)?;
+        let backups = Vec::from_iter((0..5).map(|m| ring.world.machines[m].disk.copy()));
+        let mut cursor = follow(ring, 0, None)?.cursor;
+        ring.allow_loss();
+        for _ in 0..2 {
+            assert!(ring.delete(1, "k0")?.is_ok());
+            cursor = catch_up(ring, 0, cursor)?.2;
+            (0..5).for_each(|m| ring.world.replace_disk(m, backups[m].clone()));
+            // Packets that are still on their way would give some disks away, and stop their ranges.
+            ring.run_for(10 * SECOND)?;
+            (0..5).for_each(|m| ring.world.start(m));
+            ring.run_for(90 * SECOND)?;
+            let (records, reread, next) = catch_up(ring, 0, cursor)?;
+            assert!(records == 20 && holds(&reread, "k0"), "{records} records, of {reread:?}");
+            cursor = next;
+        }
+        for m in 0..5 {
+            ring.world.crash(m);
+            if m < 4 {
+                ring.world.start(m);
+            }
+            ring.run_for(40 * SECOND)?;
+        }
+        assert_eq!(catch_up(ring, 2, cursor)?.1, []);
+        Ok(())
+    })
+}
+
 #[test]
 fn a_cursor_that_is_older_than_the_graves_is_sent_their_span_whole() -> Checked {
     let trails = TrailTuning { grave_life: Duration::from_secs(20), ..TrailTuning::default() };

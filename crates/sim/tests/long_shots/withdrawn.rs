@@ -51,7 +51,11 @@ fn a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn() -> Checked {
     ring.world.deliver(answer);
     ring.run_for(10 * SECOND)?;
     ring.world.lift_snares();
+    // Once it is found out, the owner is blank. Beside the dead member, that leaves no quorum but with the newcomer.
+    ring.world.screen([OWNER], is!(Pulse(_) | Time(_)));
     assert!(ring.version(MEMBER, &key)? == version, "the put is undone");
+    ring.wait(|ring| ring.range_at(NEWCOMER, &key).is_some())?;
+    ring.world.lift_snares();
     ring.finish()
 }
 

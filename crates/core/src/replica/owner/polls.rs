@@ -123,9 +123,11 @@ fn changes_above(since: Since, ticks: &Ticks, recovered_at: u64) -> Option<Tick>
     match since {
         Since::Ever => None,
         Since::Now => Some(Tick(u64::MAX)),
-        Since::Tick { tick, recovered_at: followed } => {
+        Since::Tick { tick, recovered_at: followed, era } => {
             // Ticks go back only with a whole ring that is restored, or in a recovery.
-            let is_same_history = followed == recovered_at && tick <= ticks.now();
+            let is_same_history = followed == recovered_at
+                && tick <= ticks.now()
+                && era.is_none_or(|era| era.overlaps(ticks.offered().era));
             let has_its_graves = tick >= ticks.offered().horizon;
             let is_told = (is_same_history || !kept("a-recovery-is-read-again"))
                 && (has_its_graves || !kept("a-cursor-under-the-horizon-reads-again"));
@@ -237,6 +239,7 @@ impl Job {
                 is_whole,
                 records: Vec::new(),
                 forgotten_until: Some(forgotten_until),
+                era: Some(ticks.offered().era),
             },
             began: env.cx.now,
             unread: Some(span),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rangemap::RangeInclusiveMap;
 
 use super::queue::{Queue, REPLY_LEN_MAX, Spans, in_turn, parts};
-use super::rounding::{STEPS_SHORT, gap, lowest, round_down, share, ticks};
+use super::rounding::{STEPS_SHORT, era, gap, lowest, round_down, share, ticks};
 use crate::types::{Id, Interest, Record, Since, Span, Tick, Time, kept, ms, secs};
 use crate::wire::ChangePage;
 
@@ -58,7 +58,8 @@ pub(super) struct Follower {
 pub(super) fn are_close(one: Since, other: Since) -> bool {
     one == other
         || [one, other].contains(&Since::Now)
-        || ticks(one, other).is_some_and(|(one, other)| one.max(other) - one.min(other) <= CLOSE)
+        || era(one) == era(other)
+            && ticks(one, other).is_some_and(|(one, other)| one.max(other) - one.min(other) <= CLOSE)
 }
 
 impl Follower {
@@ -193,7 +194,7 @@ impl Follower {
     /// The poll must have been sent since this follower came, and since any other of these IDs ended. Its keys then only
     /// move forward.
     pub fn take_page(&mut self, (span, asked): (Span, Since), sent_at: Time, page: &ChangePage, ids: &[Id]) {
-        let ChangePage { closed, recovered_at, is_whole, .. } = *page;
+        let ChangePage { closed, recovered_at, era, is_whole, .. } = *page;
         self.forgotten_until = self.forgotten_until.max(page.forgotten_until.unwrap_or(closed));
         for (span, Reach { since: had, .. }) in Vec::from_iter(self.within(span)) {
             let above = match had {
@@ -202,8 +203,11 @@ impl Follower {
                 Since::Tick { tick, .. } if lowest(had, asked) == asked => Some(Some(tick)),
                 _ => continue,
             };
-            let since =
-                Since::Tick { tick: above.flatten().map_or(closed, |had| had.max(closed)), recovered_at };
+            let since = Since::Tick {
+                tick: above.flatten().map_or(closed, |had| had.max(closed)),
+                recovered_at,
+                era,
+            };
             self.read.insert(span.range(), Reach { since, read_at: Some(sent_at) });
             let is_news = |(id, record): &(&Id, &Record)| {
                 span.contains(**id)

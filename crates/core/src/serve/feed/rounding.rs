@@ -1,6 +1,6 @@
 //! Fits a follower's place in every range into a cursor. Rounding down is safe, and costs repeats.
 
-use crate::types::{CURSOR_STEPS_MAX, Id, Since, Span, Tick};
+use crate::types::{CURSOR_STEPS_MAX, Era, Id, Since, Span, Tick};
 
 /// So many fit a URL, and are never rounded.
 pub(super) const STEPS_SHORT: usize = 128;
@@ -50,11 +50,19 @@ fn join(places: &[(Span, Since)], tolerance: f64) -> (Vec<(Id, Since)>, f64) {
     (steps, total)
 }
 
+pub(super) fn era(since: Since) -> Option<Era> {
+    if let Since::Tick { era, .. } = since { era } else { None }
+}
+
 /// The two ticks, if they can be compared.
 pub(super) fn ticks(one: Since, other: Since) -> Option<(Tick, Tick)> {
     match (one, other) {
-        (Since::Tick { tick, recovered_at }, Since::Tick { tick: theirs, recovered_at: same }) => {
-            (recovered_at == same).then_some((tick, theirs))
+        (Since::Tick { tick, recovered_at, .. }, Since::Tick { tick: theirs, recovered_at: same, .. }) => {
+            // Between two eras, a step must hide none that either span has begun since.
+            let hides_none =
+                |(one, other): (Era, Era)| one == other || one.across(other).is_well_before(tick.min(theirs));
+            (recovered_at == same && era(one).zip(era(other)).is_none_or(hides_none))
+                .then_some((tick, theirs))
         }
         _ => None,
     }
@@ -62,8 +70,15 @@ pub(super) fn ticks(one: Since, other: Since) -> Option<(Tick, Tick)> {
 
 /// What brings all that either lacks.
 pub(super) fn lowest(one: Since, other: Since) -> Since {
-    let is_comparable = ticks(one, other).is_some() || one == Since::Now || other == Since::Now;
-    if is_comparable { one.min(other) } else { Since::Ever }
+    match one.min(other) {
+        lower if one == Since::Now || other == Since::Now => lower,
+        Since::Tick { tick, recovered_at, .. } if ticks(one, other).is_some() => Since::Tick {
+            tick,
+            recovered_at,
+            era: era(one).zip(era(other)).map(|(one, other)| one.across(other)),
+        },
+        _ => Since::Ever,
+    }
 }
 
 pub(super) fn gap(since: Since, lower: Since) -> f64 {
@@ -79,7 +94,11 @@ mod tests {
     use super::*;
 
     fn at(seconds: f64, recovered_at: u64) -> Since {
-        Since::Tick { tick: Tick(1 << 50) + std::time::Duration::from_secs_f64(seconds), recovered_at }
+        Since::Tick {
+            tick: Tick(1 << 50) + std::time::Duration::from_secs_f64(seconds),
+            recovered_at,
+            era: Some(Era::default()),
+        }
     }
 
     /// The steps for so many ranges, and the seconds of the ring's changes that they repeat.
@@ -116,6 +135,21 @@ mod tests {
             _ => at(86_400.0 + 3.0 * rng.f64(), 0),
         });
         assert!(steps <= STEPS_SHORT && repeats <= REPEATS_MAX, "{steps} steps repeat {repeats} s");
+    }
+
+    #[test]
+    fn eras_share_a_step_only_once_they_are_old() {
+        let in_era = |began: u64, seconds: u64| {
+            let [began, tick] = [began, seconds].map(|it| Tick(1 << 50) + crate::types::secs(it));
+            Since::Tick {
+                tick,
+                recovered_at: 0,
+                era: Some(Era::default().next(began, crate::types::Boot(1))),
+            }
+        };
+        assert_eq!(lowest(at(0.0, 0), in_era(10, 9000)), Since::Ever);
+        let (steps, repeats) = rounded(20_000, |n| in_era(n as u64 % 100, 9000));
+        assert!(steps <= STEPS_SHORT && repeats == 0.0, "{steps} steps repeat {repeats} s");
     }
 
     #[test]

@@ -215,6 +215,9 @@ impl Claim {
             return None;
         }
         let parts = preparing.promises.conclude(&self.roster)?;
+        if self.roster.keeps_trails() && !preparing.promises.votes().has_fresh() {
+            self.ticker.begin_era(self.ballot.boot);
+        }
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
             let mut part = Claim { electorate, ..self.restricted(self.span.overlap(span)?) };
             if part.span == self.span && part.electorate == self.electorate {

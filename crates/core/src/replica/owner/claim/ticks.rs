@@ -167,7 +167,7 @@ impl Claim {
             let is_past_stale = is_needed && real_now - self.ticker.raised_at >= PAST_GAP;
             if is_low || is_past_stale || horizon.is_some() || !ticks.is_synced() {
                 let (horizon, past) = (horizon.unwrap_or_default(), self.ticker.dates.past(real_now));
-                let bounds = TickBounds { ceiling: ticks.now() + lead, horizon, past };
+                let bounds = TickBounds { ceiling: ticks.now() + lead, horizon, past, ..ticks.offered() };
                 self.ticker.raised_at = real_now;
                 self.ticker.ticks.offer(bounds);
                 self.ticker.raise = Some(Tally::new(self.ticker.ticks.offered(), env.cx.next_serial(), now));

@@ -74,6 +74,12 @@ impl Ticker {
         self.crowded_to = earlier.crowded_to;
     }
 
+    /// For a range whose members have all restarted, and so may all have old disks.
+    pub fn begin_era(&mut self, run: Boot) {
+        let (bounds, now) = (self.ticks.offered(), self.ticks.now().max(self.median_clock()));
+        self.ticks.offer(TickBounds { era: bounds.era.next(now, run), ..bounds });
+    }
+
     pub fn for_seal(&self) -> TickBounds {
         TickBounds { past: self.dates.past(self.wound_at), ..self.ticks.for_seal() }
     }
