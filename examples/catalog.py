@@ -24,8 +24,9 @@ from urllib.parse import quote, unquote, unquote_to_bytes, urlsplit
 
 Book = dict[str, Any]
 REPLY_SECONDS = 2
-# With one reply, this is within the 30 s for which an idempotency key holds.
+# Together, these are within the 30 s for which an idempotency key holds.
 PATIENCE_SECONDS = 20
+FENCE_SECONDS = 5
 # A node that honours keys says so in its reply to any request that has one.
 ASK_ABOUT_KEYS = {"Idempotency-Key": "?"}
 
@@ -54,6 +55,26 @@ class Patience:
 
     def lasts(self) -> bool:
         return max(time.monotonic() - self.steady, time.time() - self.wall) < PATIENCE_SECONDS
+
+
+class Clocks:
+    """The nodes' clocks. A proxy may hold a write until its key is forgotten, so it must be void by then."""
+
+    def __init__(self) -> None:
+        self.readings: dict[str, tuple[int, float]] = {}
+
+    def recent(self) -> dict[str, tuple[int, float]]:
+        oldest = time.monotonic() - 2 * FENCE_SECONDS
+        return {run: (millis, at) for run, (millis, at) in self.readings.items() if at > oldest}
+
+    def note(self, run: str, millis: str) -> None:
+        self.readings = {**self.recent(), run: (int(millis), time.monotonic())}
+
+    def fence(self) -> str:
+        """A node that it doesn't name refuses the write, and tells its clock. Either clock may be slewed."""
+        until = time.monotonic() + FENCE_SECONDS
+        ends = {run: millis + (until - at) * 1000 * 11 / 13 for run, (millis, at) in self.recent().items()}
+        return ",".join(f"{run}.{int(end)}" for run, end in ends.items()) or "0.0"
 
 
 def attempts() -> Iterator[None]:
@@ -85,6 +106,7 @@ class Archive:
     def __init__(self, nodes: list[str]) -> None:
         self.nodes = [urlsplit(node) for node in nodes]
         self.current = 0
+        self.clocks = Clocks()
 
     def send(self, method: str, path: str, body: bytes | None = None, **guards: str) -> Reply | None:
         """One try. `None` means no answer, and the next try goes to the next node."""
@@ -94,7 +116,9 @@ class Archive:
         connection = kind(node.netloc, timeout=REPLY_SECONDS)
         # A proxy may tidy the path into another key's.
         guards["Ringkeep-Key-Id"] = hashlib.sha256(unquote_to_bytes(path.partition("/")[2])).hexdigest()[:32]
-        guarded = [method, *(f"{name.lower()}:{value}" for name, value in guards.items()), ""]
+        if method != "GET" and "Idempotency-Key" in guards:
+            guards["Ringkeep-Until"] = self.clocks.fence()
+        guarded = [method, *sorted(f"{name.lower()}:{value}" for name, value in guards.items()), ""]
         checksum = zlib.crc32("\n".join(guarded).encode() + (body or b""))
         request_id = uuid.uuid4().hex
         headers = {**guards, "Ringkeep-Request-Id": request_id, "Ringkeep-Checksum": f"{checksum:08x}"}
@@ -102,7 +126,11 @@ class Archive:
             headers["Authorization"] = f"Bearer {token}"
         try:
             connection.request(method, node.path.rstrip("/") + "/v1/" + path, body, headers)
-            if reply := verified(connection.getresponse(), request_id):
+            response = connection.getresponse()
+            if reply := verified(response, request_id):
+                run, _, millis = response.headers.get("Ringkeep-Clock", "").partition(".")
+                if run:
+                    self.clocks.note(run, millis)
                 code = json.loads(reply.body)["code"] if reply.status >= 400 else None
                 # The 404 of a wrong path says nothing about the key.
                 if reply.status in (200, 201, 204, 412) or code == "no_such_key":
@@ -111,6 +139,9 @@ class Archive:
                 if reply.status <= 501 and reply.status != 500 and not is_misrouted:
                     error = WrongKindError if code == "wrong_kind" else ValueError
                     raise error(reply.body.decode())
+                # Only its clock was lacking, so this node gets the next try too.
+                if run not in guards.get("Ringkeep-Until", run):
+                    return None
         except (OSError, http.client.HTTPException):
             pass
         finally:

@@ -114,6 +114,28 @@ def test_the_example_edits_no_other_key_if_its_path_is_rewritten(
     assert node.http("GET", f"/v1/keys/{key}").status == 404
 
 
+def test_the_example_voids_a_write_that_a_proxy_holds_back(catalog: ModuleType, node: Node, key: str) -> None:
+    held: list[tuple[str, bytes, dict[str, str]]] = []
+
+    class Holds(BaseHTTPRequestHandler):
+        def do_PATCH(self) -> None:
+            held.append((self.path, self.rfile.read(int(self.headers["Content-Length"])), dict(self.headers)))
+
+    with HTTPServer(("127.0.0.1", 0), Holds) as proxy:
+        Thread(target=proxy.handle_request, daemon=True).start()
+        archive = catalog.Archive([node.url, f"http://127.0.0.1:{proxy.server_port}"])
+        assert archive.patch(key, {"increment": 1}) == {"value": 1}
+        archive.current = 1
+        assert archive.patch(key, {"increment": 1}) == {"value": 2}
+    wait_for(lambda: node.http("PATCH", *held[0]).json.get("code") == "overdue", "the try to be void", 10)
+
+
+def test_the_example_counts_through_a_pool(catalog: ModuleType, ring: Ring, key: str, tmp_path: Path) -> None:
+    with nginx(tmp_path, ring.nodes[:3]) as proxy:
+        archive = catalog.Archive([proxy.url])
+        assert [archive.patch(key, {"increment": 1})["value"] for _ in range(4)] == [1, 2, 3, 4]
+
+
 def test_the_example_writes_nothing_if_its_condition_is_dropped(
     catalog: ModuleType, node: Node, key: str, tmp_path: Path
 ) -> None:
