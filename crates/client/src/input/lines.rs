@@ -17,6 +17,8 @@ pub struct Line {
     pub flaw: Option<Flaw>,
     /// Whether it ends in CR or CRLF.
     pub has_return: bool,
+    /// Whether it ends in CR alone, though earlier lines have had LF.
+    pub has_stray_return: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -51,6 +53,7 @@ pub struct Lines {
     put_back: Vec<std::iter::Peekable<Replay>>,
     count: u64,
     after_carriage_return: bool,
+    has_line_feeds: bool,
     /// Whether the input has ended with no line end.
     is_unended: bool,
 }
@@ -62,6 +65,7 @@ impl Lines {
             put_back: Vec::new(),
             count: 0,
             after_carriage_return: false,
+            has_line_feeds: false,
             is_unended: false,
         }
     }
@@ -121,6 +125,7 @@ impl Lines {
                 break;
             }
             let start = usize::from(std::mem::take(&mut self.after_carriage_return) && buffer[0] == b'\n');
+            self.has_line_feeds |= start > 0;
             let end = memchr::memchr2(b'\n', b'\r', &buffer[start..]).map(|at| start + at);
             let part = &buffer[start..end.unwrap_or(buffer.len())];
             if bytes.len() <= LINE_LEN_MAX {
@@ -136,6 +141,10 @@ impl Lines {
             }
         }
         self.count += 1;
+        self.has_line_feeds |= !self.after_carriage_return;
+        let has_stray_return = self.after_carriage_return
+            && self.has_line_feeds
+            && self.reader.fill_buf()?.first().is_some_and(|next| *next != b'\n');
         let (text, flaw) = match bytes.len() {
             ..=LINE_LEN_MAX => match String::from_utf8(bytes) {
                 Ok(text) => (text, None),
@@ -144,7 +153,13 @@ impl Lines {
             // An odd number of quotes opens a cell, or closes one.
             _ => ("\"".repeat((count_quotes(&bytes) + quotes_unkept) % 2), Some(Flaw::TooLong)),
         };
-        Ok(Some(Line { number: self.count, text, flaw, has_return: self.after_carriage_return }))
+        Ok(Some(Line {
+            number: self.count,
+            text,
+            flaw,
+            has_return: self.after_carriage_return,
+            has_stray_return,
+        }))
     }
 }
 

@@ -260,6 +260,9 @@ impl Table {
                     line.number
                 )));
             }
+            None if last_line.is_none() && self.is_cut_by_return(line, lines)? => {
+                Parsed::Bad("its last cell has a carriage return; quote that cell, or remove it".into())
+            }
             None if last_line.is_none() && self.may_be_title(line, lines)? => {
                 Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
             }
@@ -307,6 +310,19 @@ impl Table {
         let split = || self.dialect.split(&line.text, &mut Lines::new(io::empty()));
         line.text.ends_with(self.dialect.delimiter)
             && split().is_ok_and(|row| row.fault.is_none() && filled_len(&row.cells) <= 1)
+    }
+
+    /// If a whole row follows, a file with other line ends may have been joined on.
+    fn is_cut_by_return(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {
+        if !line.has_stray_return {
+            return Ok(false);
+        }
+        let rest = lines.next()?;
+        let is_cut = rest.as_ref().is_some_and(|rest| {
+            !is_blank(&rest.text) && rest.text.split(self.dialect.delimiter).count() < self.width
+        });
+        lines.put_back(Vec::from_iter(rest));
+        Ok(is_cut)
     }
 
     fn may_be_title(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {

@@ -413,6 +413,15 @@ fn whatever_a_spreadsheet_saves_is_read_back() {
 }
 
 #[test]
+fn a_stray_carriage_return_stores_no_half_value() {
+    for end in ["\n", "\r\n"] {
+        let file = "key\tvalue\n1\tThe Mill\ron the Floss\n2\tEmma\n".replace('\n', end);
+        assert_eq!(read("a.tsv", file), ["2 bad", "3 bad", "2=Emma"]);
+    }
+    assert_eq!(read("a.csv", "key,value\n1,a\r2,b\r\r\n3,c\r"), ["1=a", "2=b", "3=c"]);
+}
+
+#[test]
 fn the_lines_of_a_cell_that_is_cut_off_are_not_rows() {
     for end in ["", "\n", "\n2,\"\"Exile\"\"\n3,Ret"] {
         assert_eq!(
