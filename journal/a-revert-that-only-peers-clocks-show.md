@@ -16,7 +16,8 @@ An owner can't tell a lag from a delay. A delayed write passes with its next dat
 
 ## Test and cost
 
-`a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock` shows the second half. The first is in the driver, and was shown only by the independent test's scripts.
+`a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock` shows the second half. The first is in the driver, and has `crates/cli/tests/node/frozen.rs`.
+Two tries with libfaketime showed nothing: it does not reach a node's steady clock, and a lone member that restarts with a later wall clock begins another timeline.
 
 After a virtual machine's pause, its writes in hand get 504 where most got 503 `overdue`, and the node starts a new run. A write that is over 1.8 s on its way may be sent twice.
 

@@ -26,7 +26,7 @@ impl Moment {
     }
 
     /// Makes every moment that this process has taken so much older.
-    pub(crate) fn skip(missed: Duration) {
+    pub fn skip(missed: Duration) {
         MISSED.fetch_add(missed.as_micros() as u64, Ordering::Relaxed);
     }
 

@@ -6,6 +6,7 @@ mod first_day;
 mod fleets;
 mod folders;
 mod formats;
+mod frozen;
 mod harness;
 mod invitations;
 mod leaving;
