@@ -16,7 +16,7 @@
 Every round in such a roster now needs a quorum of answers that passed, whoever is thought silent. A member that has restarted can't say, and no longer counts.
 So the writes are lost only if those that missed them are a quorum with the owner, which is the limit as 0.4.0 stated it. The words "a member of 0.3.0 counts as having missed it" are gone from the promises.
 
-An owner that a postmark has put in doubt had the same fault. It now waits for any member that it has heard since.
+An owner that a postmark has put in doubt had the same fault. Its [inquiry](an-owners-own-vote-told-nobody.md) now asks every member for an audit.
 
 **Cost.** Only in rosters with a member of 0.3.0: three small packets more to and from each such member for a round and its batch. An owner whose other members all run 0.3.0 now takes the second round trip too.
 

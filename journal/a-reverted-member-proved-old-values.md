@@ -15,7 +15,7 @@
 
 **Fix.** Rule 24. A packet with a request or a vote begins with a *postmark*: the ring's time, and for a fellow the count of synced batches. A node that gets one from over half a second in its future
 holds its messages back, and asks its fellows. One that has counted a forgotten vote now knows of a batch that the node lacks, which ends the run. A node that has forgotten nothing goes on.
-For 2 s it is also [audited as an owner](one-old-member-let-an-owner-undo.md), so a slow member that has a forgotten write is heard before a laggard takes another.
+It is also [audited as an owner](an-owners-own-vote-told-nobody.md), so a slow member that has a forgotten write is heard before a laggard takes another.
 
 **Cost.** About 9 bytes on such a packet, and up to 14 between fellows. Earlier releases skip the message, and send none.
 A wrong clock holds a node up for a round trip, or for 1 s beside a dead fellow: once a minute for each peer that stays ahead, and once in 2 s at most.

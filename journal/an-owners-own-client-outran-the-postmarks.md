@@ -15,10 +15,10 @@
 **Fix.** A member holds the writes and sweeps of a run whose postmark is over half a second old, and sends it a challenge (`rollback/challenges.rs`). An owner whose packets were only late answers at once.
 To one that has lost time, the challenge comes from its future. It asks its fellows, is audited by all that answer, and replies only then. If it has forgotten anything its run ends, and the held writes are dropped.
 
-**Cost.** Message 29, which earlier releases are never sent. A member that wakes from a stall of over half a second votes one round trip later. On a line whose queue is that long, so it does once in 10 s, and whenever the queue grows by as much again. It holds up to 16 MiB.
+**Cost.** Message 29, which earlier releases are never sent. A member that wakes from a stall of over half a second votes one round trip later. On a line whose queue is that long, so it does once in 10 s, and whenever the queue grows by as much again. It holds up to 4 MiB for each owner.
 
 **Tests.** `a_laggard_holds_the_write_of_a_reverted_owners_own_client`, and `crates/model/src/challenges.rs`, which was first run after the rule was built.
 
 **What has no fix.** A member with the write that answers nothing for over a second looks dead, and promise 9 has the rest serve: [the proof](a-state-replaces-only-its-ancestors.md#what-is-left) holds for any bound on the wait.
 If snapshot and restore take under half a second together, no clock shows them. Only a wait for every member at every write could then help, a dead one too.
-A laggard that gets no postmark, as one of 0.4.0 or over a detour, holds nothing. All three are within the stated limit, as those that missed the write are a quorum with the owner.
+A laggard of an earlier release holds nothing. All three are within the stated limit, as those that missed the write are a quorum with the owner.

@@ -23,5 +23,5 @@ address compared seats by the looser rule. It also went down to three copies on 
 looks at its owner's successors too, and refuses from the moment that one is at another public address: `guests_take_no_write_alone_while_a_member_elsewhere_waits_for_its_copy`.
 So an unlabelled office that outsiders join takes no writes until its ranges are on three hosts, as in 0.4.0.
 
-**What has no fix.** While no member at another public address is in their ring, three guests with their own machine IDs and private addresses send and receive the same
+**What has no fix.** Until a member at another public address has joined their ring, three guests with their own machine IDs and private addresses send and receive the same
 bytes as three machines of an office, which must serve. Only `--host` tells them apart. The same goes for members at private addresses over a VPN, which look like more of the office.

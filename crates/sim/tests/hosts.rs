@@ -44,14 +44,19 @@ fn five_machines() -> Checked<(Ring, Vec<(usize, u16)>)> {
     Ok((ring, (0..5).zip(PORT_FIRST..).collect()))
 }
 
-#[test]
-fn an_offices_machines_keep_their_copies_and_take_writes_once_they_learn_their_routers_address() -> Checked {
+fn five_behind_one_router() -> Checked<Ring> {
     let (mut ring, ports) = five_machines()?;
     // A simulated machine answers at one address only, so all at once would lose each other.
     for (m, port) in ports {
         move_to(&mut ring, m, [203, 0, 0, 1], port);
         ring.run_for(3 * SECOND)?;
     }
+    Ok(ring)
+}
+
+#[test]
+fn an_offices_machines_keep_their_copies_and_take_writes_once_they_learn_their_routers_address() -> Checked {
+    let mut ring = five_behind_one_router()?;
     ring.run_for(60 * SECOND)?;
     for m in 0..5 {
         assert_eq!(ring.put(m, "k0")?.err(), None, "through {m}");
@@ -87,11 +92,7 @@ fn join_from_elsewhere(ring: &mut Ring) -> Checked {
 
 #[test]
 fn guests_at_one_public_address_are_one_host_once_a_member_is_elsewhere() -> Checked {
-    let (mut ring, ports) = five_machines()?;
-    for (m, port) in ports {
-        move_to(&mut ring, m, [203, 0, 0, 1], port);
-        ring.run_for(3 * SECOND)?;
-    }
+    let mut ring = five_behind_one_router()?;
     let copies = |ring: &Ring| (0..5).map(|m| records_of(ring, m)).sum::<usize>();
     join_from_elsewhere(&mut ring)?;
     assert_eq!(ring.put(0, "k0")?, Err(Failure::TooFewHosts));
@@ -104,16 +105,43 @@ fn guests_at_one_public_address_are_one_host_once_a_member_is_elsewhere() -> Che
 
 #[test]
 fn guests_take_no_write_alone_while_a_member_elsewhere_waits_for_its_copy() -> Checked {
-    let (mut ring, ports) = five_machines()?;
-    for (m, port) in ports {
-        move_to(&mut ring, m, [203, 0, 0, 1], port);
-        ring.run_for(3 * SECOND)?;
-    }
+    let mut ring = five_behind_one_router()?;
     ring.world.screen(0..6, is!(Transfer(_)));
     join_from_elsewhere(&mut ring)?;
     assert_eq!(records_of(&ring, 5), 0);
     for key in 0..KEYS {
         assert_eq!(ring.put(0, &format!("k{key}"))?, Err(Failure::TooFewHosts));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_office_with_a_dead_machine_takes_writes_once_its_router_has_a_new_address() -> Checked {
+    let mut ring = Ring::formed(1, Settings { names_hosts: false, ..Settings::default() }, 0..3)?;
+    for (last_byte, machines) in [(1, 0..3), (2, 0..2)] {
+        for (m, port) in machines.zip(PORT_FIRST..) {
+            move_to(&mut ring, m, [203, 0, 0, last_byte], port);
+            ring.run_for(10 * SECOND)?;
+        }
+        ring.world.crash(2);
+        ring.run_for(40 * SECOND)?;
+        for key in 0..KEYS {
+            assert_eq!(ring.put(0, &format!("k{key}"))?.err(), None);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn guests_stay_one_host_when_their_outsider_is_gone_and_after_restarts() -> Checked {
+    let mut ring = five_behind_one_router()?;
+    join_from_elsewhere(&mut ring)?;
+    ring.world.crash(5);
+    for m in 0..5 {
+        restart(&mut ring, m)?;
+        for key in 0..KEYS {
+            assert_eq!(ring.put(0, &format!("k{key}"))?, Err(Failure::TooFewHosts));
+        }
     }
     Ok(())
 }

@@ -19,6 +19,18 @@ pub fn spans_sites<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> bool {
     public.next().is_some_and(|first| public.any(|ip| ip != first))
 }
 
+/// Whether a node with a LAN address sits beside one that joined from elsewhere, or beside a housemate that did.
+///
+/// It says so in its record from then on, and so in later rosters. A cut that hid the outsider would otherwise make one
+/// machine's guests several hosts again. Housemates that learn their router's new address one by one are no outsiders.
+pub fn has_met_outsider(me: &PeerInfo, roster: &RosterInfo) -> bool {
+    let ip = |node: &PeerInfo| node.contact.addr.ip();
+    let site =
+        || roster.seats.iter().filter(|seat| seat.lan_ip().is_some()).map(|seat| ip(seat)).chain([ip(me)]);
+    let is_outsider = |seat: &Peer| provider_network(ip(seat)).is_some() && site().all(|it| it != ip(seat));
+    roster.seats.iter().any(|seat| is_outsider(seat) || seat.has_met_outsider())
+}
+
 /// The first node of each host, for up to `count` hosts.
 pub(super) fn first_of_each<'a>(peers: impl IntoIterator<Item = &'a Peer>, count: usize) -> Candidates<'a> {
     let (mut all, mut peers) = (Candidates::new(), peers.into_iter().fuse());

@@ -93,7 +93,7 @@ impl Replica {
         {
             (self.cold.count, self.cold.len) = (self.cold.count - 1, self.cold.len - waiting.len);
             self.cold.resumed = Some(waiting.wait);
-            self.handle_message(cx, ring, &waiting.from, waiting.message);
+            self.hand_to_role(cx, ring, &waiting.from, waiting.message);
             self.cold.resumed = None;
         }
     }

@@ -1,13 +1,11 @@
 //! This run's [logbooks](crate::rules::proof::logbook) as an owner, and what it has seen of others' as a member.
 
-use std::ops::Range;
-
 use rustc_hash::FxHashMap;
 
 use crate::replica::disk::Disk;
 use crate::replica::rollback::elders::Elders;
 use crate::rules::proof::logbook::{Logbook, Sightings};
-use crate::types::{Ballot, Id, Roster, Span, Time};
+use crate::types::{Ballot, Id, Roster, Span};
 use crate::wire::{Order, Seen};
 
 /// Ranges can have equal ballots, so each goes with its roster's nonce. The parts of a claim that splits share one.
@@ -17,14 +15,12 @@ pub(crate) struct Logbooks {
     own: FxHashMap<Term, Logbook>,
     seen: FxHashMap<Term, Sightings>,
     pub elders: Elders,
-    /// While this node suspects that it was put back.
-    pub doubt: Range<Time>,
 }
 
 impl Logbooks {
     pub fn open(disk: &Disk) -> Logbooks {
         let seen = promised(disk).map(|term| (term, Sightings::after_a_restart())).collect();
-        Logbooks { own: FxHashMap::default(), seen, elders: Elders::default(), doubt: Range::default() }
+        Logbooks { own: FxHashMap::default(), seen, elders: Elders::default() }
     }
 
     pub fn own(&mut self, roster: &Roster, ballot: Ballot) -> &mut Logbook {

@@ -39,6 +39,7 @@ use self::strays::Strays;
 use self::transfer::Transfer;
 use self::trimming::Trimming;
 use crate::context::Context;
+use crate::placement;
 use crate::ring::Overlay;
 use crate::types::{
     Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Stock, Time, ms,
@@ -85,9 +86,22 @@ impl Replica {
         let env = &mut self.holdings.env(cx, ring);
         if let Message::Pulse(pulse) = message {
             pulse.set_clock.into_iter().for_each(|clock| self.owner.note_clock(env, from.id(), clock));
-            return self.rollback.handle_pulse(env, from, pulse);
+            let released = self.rollback.handle_pulse(env, from, pulse);
+            return released.into_iter().for_each(|message| self.hand_to_role(cx, ring, from, message));
+        }
+        if let Message::Owner(ToOwner::Reply { at, tag, reply }) = &message
+            && self.rollback.take_audit(from.id(), *at, *tag)
+        {
+            return self.owner.audit(env, from, *at, reply);
         }
         let Some(message) = self.rollback.challenges.hold(from, message) else { return };
+        let Some(message) = self.rollback.elder_owners.hold(env, from, message) else { return };
+        self.hand_to_role(cx, ring, from, message);
+    }
+
+    /// For a message whose sender is in no doubt.
+    fn hand_to_role(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Message) {
+        let env = &mut self.holdings.env(cx, ring);
         let Some(message) = self.rollback.defer(env, from, message) else { return };
         let Some(message) = self.cold.defer(env.cx, env.disk, from, message) else { return };
         match message {
@@ -175,6 +189,16 @@ impl Replica {
             return;
         }
         self.rollback.follow_rosters(env);
+        if env.cx.me.lan_ip().is_some()
+            && !env.cx.me.has_met_outsider()
+            && env
+                .disk
+                .slots
+                .held(Span::ALL)
+                .any(|(_, it)| placement::has_met_outsider(&env.cx.me, &it.roster))
+        {
+            env.ring.publish_outsider(env.cx);
+        }
         env.line.advance(env.cx, env.ring);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
@@ -204,8 +228,9 @@ impl Replica {
 
     /// Does one step of the work that inputs have left. Returns whether there was any.
     pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) -> bool {
+        self.rollback.ask_for_audits(&mut self.holdings.env(cx, ring), &self.owner);
         if let Some(deferred) = self.rollback.pursue(&mut self.holdings.env(cx, ring)) {
-            deferred.into_iter().for_each(|(from, message)| self.handle_message(cx, ring, &from, message));
+            deferred.into_iter().for_each(|(from, message)| self.hand_to_role(cx, ring, &from, message));
             return true;
         }
         let env = &mut self.holdings.env(cx, ring);

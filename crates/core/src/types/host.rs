@@ -46,7 +46,9 @@ impl PeerInfo {
 
     fn shares_address(&self, other: &PeerInfo) -> bool {
         match (self.lan_ip(), other.lan_ip()) {
-            (Some(mine), Some(theirs)) => (mine, self.contact.addr.ip()) == (theirs, other.contact.addr.ip()),
+            (Some(mine), Some(theirs)) if !self.has_met_outsider() && !other.has_met_outsider() => {
+                (mine, self.contact.addr.ip()) == (theirs, other.contact.addr.ip())
+            }
             _ => self.addresses().any(|mine| other.addresses().any(|theirs| mine == theirs)),
         }
     }
@@ -62,6 +64,10 @@ impl PeerInfo {
 
     pub fn lan_ip(&self) -> Option<IpAddr> {
         self.profile.as_ref()?.lan_ip
+    }
+
+    pub fn has_met_outsider(&self) -> bool {
+        self.profile.as_ref().is_some_and(|profile| profile.has_met_outsider == Some(true))
     }
 
     pub fn lan_contact(&self) -> Option<Contact> {

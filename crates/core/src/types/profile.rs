@@ -132,6 +132,9 @@ pub struct Profile {
     /// The private address at which it counted as a host, before it learned its router's.
     #[n(6)]
     pub lan_ip: Option<IpAddr>,
+    /// Once it [has](crate::placement::has_met_outsider), that address tells it from no other node.
+    #[n(7)]
+    pub has_met_outsider: Option<bool>,
 }
 
 impl Default for Profile {
@@ -144,6 +147,7 @@ impl Default for Profile {
             relays: None,
             machine: None,
             lan_ip: None,
+            has_met_outsider: None,
         }
     }
 }

@@ -27,13 +27,24 @@ pub enum Challenge {
 }
 
 /// How far a postmark is in its reader's past.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lag(i32);
 
 impl Lag {
     /// Delay on the way looks the same.
     pub fn may_be_lost_time(self, usual: Lag) -> bool {
         self.0 - usual.0 > LEAD_MAX && kept("a-late-postmark-draws-a-challenge")
+    }
+}
+
+/// How far a postmark is ahead of its reader's steady clock, which no peer sets.
+#[derive(Clone, Copy, Debug)]
+pub struct Lead(u32);
+
+impl Lead {
+    /// Whether the reader may have lost time between the two.
+    pub fn exceeds(self, earlier: Lead) -> bool {
+        self.0.wrapping_sub(earlier.0) as i32 > LEAD_MAX && kept("a-greater-lead-opens-another-inquiry")
     }
 }
 
@@ -44,6 +55,10 @@ fn in_units(time: RingTime) -> u32 {
 impl Postmark {
     pub fn new(time: Option<RingTime>, batches: Option<u64>) -> Postmark {
         Postmark { time: time.map(in_units), batches: batches.filter(|_| kept("a-vote-tells-its-progress")) }
+    }
+
+    pub fn lead(self, steady_micros: u64) -> Option<Lead> {
+        Some(Lead(self.time?.wrapping_sub(in_units(RingTime(steady_micros)))))
     }
 
     pub fn lag(self, now: RingTime) -> Option<Lag> {

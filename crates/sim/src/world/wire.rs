@@ -57,7 +57,8 @@ impl World {
         from: Sender,
         Transmit { to, mut packet, bulk }: Transmit,
     ) {
-        if self.machines[source].lacks.includes(Features::PEDIGREES) {
+        let is_old = |m: &usize| self.machines[*m].lacks.includes(Features::PEDIGREES);
+        if is_old(&source) || self.addresses.get(&to.addr).is_some_and(is_old) {
             packet.messages.iter_mut().for_each(drop_sightings);
         }
         let sent = self.now;
@@ -260,7 +261,7 @@ impl World {
     }
 }
 
-/// Release 0.3.0 can't say what it was sent.
+/// Release 0.3.0 can't say what it was sent, and does not read what others say.
 fn drop_sightings(message: &mut Message) {
     if let Message::Owner(ToOwner::Reply { reply: Reply::Alive { seen, .. }, .. }) = message {
         *seen = None;

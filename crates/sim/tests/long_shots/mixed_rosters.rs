@@ -9,10 +9,14 @@ const OLD: usize = 2;
 
 /// The key is absent. Another has just been deleted, so a pass is due.
 fn mixed_ring() -> Checked<(Ring, String)> {
+    ring_beside(OLD)
+}
+
+fn ring_beside(old: usize) -> Checked<(Ring, String)> {
     let mut ring = Ring::formed(1, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
-    ring.world.crash(OLD);
-    ring.world.machines[OLD].lacks = Features::PEDIGREES;
-    ring.world.start(OLD);
+    ring.world.crash(old);
+    ring.world.machines[old].lacks = Features::PEDIGREES;
+    ring.world.start(old);
     ring.settle()?;
     ring.run_for(40 * SECOND)?;
     let [key, other] = [0, 1].map(|n| ring.keys_of(OWNER).nth(n).unwrap());
@@ -132,4 +136,28 @@ fn a_dead_upgraded_member_holds_up_only_the_first_write() -> Checked {
         assert!(ring.world.now - began < time_max);
     }
     ring.finish()
+}
+
+/// As [`put_back`], but the owner runs 0.3.0 and so sends no postmarks. Both members are upgraded, and up.
+fn put_back_an_old_owner(later_puts: usize) -> Checked<(Ring, String, Option<Version>)> {
+    let ((mut ring, key), snapshot) = (ring_beside(OWNER)?, ring_beside(OWNER)?.0.world.into_snapshot(OWNER));
+    let keys = Vec::from_iter(ring.keys_of(OWNER).take(1 + later_puts));
+    for key in &keys {
+        assert!(ring.put(UPGRADED, key)?.is_ok());
+    }
+    let version = ring.version(UPGRADED, &key)?;
+    ring.run_for(400 * MS)?;
+    ring.world.screen(0..3, is!(Postmark(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+    Ok((ring, key, version))
+}
+
+#[test]
+fn an_old_owner_whose_pulse_gives_it_away_creates_no_key_twice() -> Checked {
+    create_again(put_back_an_old_owner(5)?, 0)
+}
+
+#[test]
+fn an_old_owner_lists_no_page_without_the_key() -> Checked {
+    list(put_back_an_old_owner(0)?)
 }

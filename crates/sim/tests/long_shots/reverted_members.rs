@@ -1,6 +1,7 @@
 //! A member goes back to a snapshot with its memory and both clocks, beside laggards that it is a quorum with.
 //! Nothing is screened, and only the owner's side knows what it has forgotten.
 
+use ringkeep_core::Response;
 use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings};
 
 const OWNER: usize = 0;
@@ -117,4 +118,66 @@ fn a_member_that_wakes_votes_for_a_waiting_write_within_a_round_trip() -> Checke
     ring.run_for(100 * MS)?;
     assert!(ring.take_watched(put).is_some_and(|answer| answer.is_ok()));
     ring.finish()
+}
+
+/// Machine 2 misses a put, and can't reach the owner. After `meanwhile` the member forgets that put, and is asked for it.
+fn get_a_forgotten_put(
+    before_snapshot: impl Fn() -> Checked<(Ring, Vec<String>)>,
+    meanwhile: impl Fn(&mut Ring) -> Checked,
+) -> Checked {
+    let ((mut ring, keys), snapshot) =
+        (before_snapshot()?, before_snapshot()?.0.world.into_snapshot(REVERTED));
+    ring.world.cuts = vec![Cut::Apart(vec![2])];
+    assert!(ring.put(OWNER, &keys[0])?.is_ok());
+    let version = ring.version(OWNER, &keys[0])?;
+    meanwhile(&mut ring)?;
+    ring.world.cuts = vec![Cut::Pair(OWNER, 2)];
+    ring.world.revert(snapshot, Clocks::GoBack);
+    if let Ok(Response::Value(record)) = ring.get(2, &keys[0])? {
+        assert_eq!(record.map(|record| record.version), version);
+    }
+    assert!(ring.world.totals().plights.has(Plight::RevertFoundOut));
+    Ok(())
+}
+
+#[test]
+fn one_that_stood_still_just_before_its_snapshot_proves_no_old_value() -> Checked {
+    (0..8).try_for_each(|seed| {
+        let stunned = || {
+            let ((mut ring, keys), stun) = (story(seed, 3)?, story(seed, 3)?.0.world.into_snapshot(REVERTED));
+            ring.run_for(SECOND)?;
+            ring.world.revert(stun, Clocks::GoBack);
+            assert!(ring.put(OWNER, &keys[0])?.is_ok());
+            ring.run_for(100 * MS)?;
+            Ok((ring, keys))
+        };
+        get_a_forgotten_put(stunned, |ring| ring.run_for(SECOND))
+    })
+}
+
+#[test]
+fn an_owner_that_has_restarted_does_not_clear_it() -> Checked {
+    let restart = |ring: &mut Ring| {
+        ring.world.cuts.push(Cut::Apart(vec![REVERTED]));
+        ring.world.crash(OWNER);
+        ring.world.start(OWNER);
+        ring.run_for(1_500 * MS)
+    };
+    (0..8).try_for_each(|seed| get_a_forgotten_put(|| story(seed, 3), restart))
+}
+
+#[test]
+fn a_reverted_owner_proves_no_old_value_though_nobody_heard_of_its_last_batch() -> Checked {
+    for seed in 0..8 {
+        let ((mut ring, keys), snapshot) = (story(seed, 3)?, story(seed, 3)?.0.world.into_snapshot(OWNER));
+        ring.run_for(SECOND)?;
+        ring.world.cuts = vec![Cut::Apart(vec![2])];
+        assert!(ring.put(OWNER, &keys[0])?.is_ok());
+        ring.run_for(5 * MS)?;
+        ring.world.cuts = vec![Cut::Pair(1, 2)];
+        ring.world.revert(snapshot, Clocks::GoBack);
+        _ = ring.get(2, &keys[0])?;
+        ring.finish()?;
+    }
+    Ok(())
 }

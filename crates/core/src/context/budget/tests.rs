@@ -345,6 +345,7 @@ fn a_pulse_never_waits() {
     let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
     let mine = Reading { progress: Progress { life: 1, batches: 1 }, seconds: 0 };
     let pulse = Pulse {
+        millis: None,
         set_clock: None,
         mine,
         yours: None,

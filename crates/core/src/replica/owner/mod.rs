@@ -35,7 +35,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span, Time, kept, ms};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span, kept, ms};
 use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -84,10 +84,22 @@ impl Owner {
         }
     }
 
-    /// Whether every claim [is](Claim::is_vetted).
-    pub fn is_vetted(&mut self, env: &mut Env, since: Time) -> bool {
-        let begun = self.claims.values_mut().filter(|claim| !matches!(claim.phase, Phase::Preparing(_)));
-        begun.fold(true, |are_all, claim| claim.is_vetted(env, since) & are_all)
+    /// Sends a beat to each claim's other members. Returns them, each with an ID that its answer names.
+    pub fn ask_for_audits(&self, env: &mut Env, tag: u64) -> Vec<(Id, Id)> {
+        let mut asked = Vec::new();
+        for claim in self.claims.values().filter(|claim| !matches!(claim.phase, Phase::Preparing(_))) {
+            let others = Vec::from_iter(claim.followers.iter().filter(|it| !env.cx.is_me(&it.peer)));
+            claim.send_extra_beats(env, tag, &others);
+            asked.extend(others.iter().map(|it| (it.peer.id(), claim.span.first)));
+        }
+        asked
+    }
+
+    /// Takes an answer to such a beat for its audit alone.
+    pub fn audit(&mut self, env: &mut Env, from: &Sender, at: Id, reply: &Reply) {
+        if let (Some(claim), Reply::Alive { vote, seen, .. }) = (claim_at(&mut self.claims, at), reply) {
+            claim.audit(env, from, 0, *vote, seen.as_ref());
+        }
     }
 
     pub fn is_idle(&self) -> bool {

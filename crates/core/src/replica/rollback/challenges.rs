@@ -7,16 +7,15 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::held::{Held, is_write};
 use super::{INQUIRY_RESEND, nonce};
 use crate::context::Context;
-use crate::types::{Boot, Id, Sender, Time, codec, secs};
-use crate::wire::{Challenge, Lag, Message, ToMember};
+use crate::types::{Boot, Id, Sender, Time, secs};
+use crate::wire::{Challenge, Lag, Message};
 
 /// For so long a late postmark counts against a run, and so does its answer for it. A slow line thus costs a round trip
 /// once in this time.
 const VERDICT_LIFE: Duration = secs(10);
-/// For all owners together. What is not held is as good as lost on the way, and is sent again.
-const HELD_LEN_MAX: usize = 16 << 20;
 
 #[derive(Default)]
 pub(in crate::replica) struct Challenges(FxHashMap<(Id, Boot), Suspect>);
@@ -29,7 +28,7 @@ struct Suspect {
 
 enum Standing {
     Doubted(Doubt),
-    /// Its answer was as late as this.
+    /// Its answer and every postmark since were at least as late as this.
     Cleared(Lag),
 }
 
@@ -39,8 +38,7 @@ struct Doubt {
     lag: Lag,
     nonce: u32,
     ask_at: Time,
-    held: Vec<Message>,
-    held_len: usize,
+    held: Held,
 }
 
 impl Suspect {
@@ -57,7 +55,10 @@ impl Challenges {
         let known = self.0.get_mut(&(from.id(), from.boot)).filter(|suspect| cx.now < suspect.until);
         let usual = match known.map(|suspect| &mut suspect.standing) {
             Some(Standing::Doubted(doubt)) => return doubt.lag = lag,
-            Some(Standing::Cleared(usual)) => *usual,
+            Some(Standing::Cleared(usual)) => {
+                *usual = lag.min(*usual);
+                *usual
+            }
             None => Lag::default(),
         };
         if lag.may_be_lost_time(usual) {
@@ -71,19 +72,9 @@ impl Challenges {
 
     /// Gives a message back, unless it must wait for its sender's answer.
     pub fn hold(&mut self, from: &Sender, message: Message) -> Option<Message> {
-        let run = (from.id(), from.boot);
-        if !matches!(message, Message::Member(ToMember::Accept(_) | ToMember::Sweep(_)))
-            || !self.0.contains_key(&run)
-        {
-            return Some(message);
-        }
-        let held_len: usize =
-            self.0.values_mut().filter_map(Suspect::doubt).map(|doubt| doubt.held_len).sum();
-        let Some(doubt) = self.0.get_mut(&run).and_then(Suspect::doubt) else { return Some(message) };
-        if held_len < HELD_LEN_MAX || doubt.held.is_empty() {
-            doubt.held_len += size_of::<Message>() + codec::encoded_len(&message);
-            doubt.held.push(message);
-        }
+        let doubt = self.0.get_mut(&(from.id(), from.boot)).and_then(Suspect::doubt);
+        let Some(doubt) = doubt.filter(|_| is_write(&message)) else { return Some(message) };
+        doubt.held.push(message);
         None
     }
 
@@ -93,7 +84,7 @@ impl Challenges {
         let Some(doubt) = suspect.doubt().filter(|doubt| doubt.nonce == nonce) else { return Vec::new() };
         let Doubt { lag, held, .. } = std::mem::take(doubt);
         (suspect.standing, suspect.until) = (Standing::Cleared(lag), now + VERDICT_LIFE);
-        held
+        held.into_messages()
     }
 
     /// Sends the challenges that are due. A run that never answers may have been found out, so its writes are dropped.

@@ -25,6 +25,7 @@ pub(super) struct Farthest {
 struct Clock {
     run: u32,
     seconds: u32,
+    millis: Option<u16>,
     heard_at: RealTime,
     /// Against this node's, in sixteenths. A clock that is only slow has lost nothing.
     rate: u32,
@@ -82,6 +83,11 @@ impl Fellow {
         Some(theirs - (now - clock.heard_at).as_millis() as i64)
     }
 
+    /// The same, to the millisecond if both pulses say them.
+    pub fn exact_lead_ms(&self, boot: Boot, pulse: &Pulse, now: RealTime) -> Option<i64> {
+        Some(self.lead_ms(boot, pulse.mine, now)? + i64::from(pulse.millis?) - i64::from(self.clock?.millis?))
+    }
+
     pub fn has_clock(&self) -> bool {
         self.clock.is_some()
     }
@@ -114,7 +120,7 @@ impl Fellow {
                 (reading.seconds.saturating_sub(last.seconds), (now - last.heard_at).as_secs());
             if ours < 2 { last.rate } else { (u64::from(theirs) * 15 / ours).min(15) as u32 }
         });
-        self.clock = Some(Clock { run, seconds: reading.seconds, heard_at: now, rate });
+        self.clock = Some(Clock { run, seconds: reading.seconds, millis: pulse.millis, heard_at: now, rate });
         known.is_none_or(|known| known.progress != reading.progress)
     }
 }

@@ -22,6 +22,10 @@ pub(super) struct Inquiry {
     pub leap: Option<Leap>,
     /// Whether a packet has come from this node's future.
     pub has_lost_time: bool,
+    /// Whether a fellow that has restarted has been heard since.
+    pub has_forgetful_witness: bool,
+    /// The members that have yet to audit this node as their owner, each with its span's first ID. `None` until asked.
+    pub auditors: Option<Vec<(Id, Id)>>,
     pub deferred: Vec<(Sender, Message)>,
     pub ask_at: Time,
     pub end_at: Time,
@@ -62,6 +66,8 @@ impl Inquiry {
             accusers,
             leap: None,
             has_lost_time: false,
+            has_forgetful_witness: false,
+            auditors: None,
             deferred,
             ask_at: now,
             end_at: now + INQUIRY_TIME_MAX,
@@ -75,6 +81,11 @@ impl Inquiry {
     pub fn begin_again(&mut self, now: Time, nonce: u32) {
         (self.nonce, self.ask_at, self.end_at) = (nonce, now, now + INQUIRY_TIME_MAX);
         self.answered.clear();
+        self.auditors = None;
+    }
+
+    pub fn audit_tag(&self) -> u64 {
+        u64::from(self.nonce) | 1 << 63
     }
 
     /// Returns whether it answers this inquiry.
@@ -97,7 +108,9 @@ impl Inquiry {
             let least = if kept("an-inquiry-waits-for-all") { seats.len() } else { majority(seats.len()) };
             holding.superseded.is_some() || heard.count() >= least
         });
-        has_heard_roster && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
+        has_heard_roster
+            && self.auditors.as_ref().is_none_or(Vec::is_empty)
+            && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
     }
 
     /// The spans that may have been recovered while a quorum was off or asleep, which only other nodes can tell.

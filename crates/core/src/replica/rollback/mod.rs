@@ -6,9 +6,11 @@
 //! it was restored with its memory, and must become a new run first.
 
 mod challenges;
+mod elder_owners;
 pub(super) mod elders;
 mod fellow;
 mod former;
+mod held;
 mod inquiry;
 mod offers;
 mod postmarks;
@@ -21,6 +23,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::challenges::Challenges;
+use self::elder_owners::{ElderOwners, confirms_an_elder};
 use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
 use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
@@ -56,7 +59,10 @@ pub(super) struct Rollback {
     sole: SoleCopies,
     set_clock: SetClock,
     leaders: Leaders,
+    /// When a fellow's steady clock last showed that this node's had missed time.
+    outrun_at: Option<Time>,
     pub challenges: Challenges,
+    pub elder_owners: ElderOwners,
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
@@ -98,6 +104,13 @@ fn is_behind(reading: Reading, least: Reading) -> bool {
     least.seconds > reading.seconds.saturating_add(LAG_MAX_S)
 }
 
+fn has_gone_back(fellow: &Fellow, from: &Sender, pulse: &Pulse, now: RealTime) -> bool {
+    fellow.recollection(Some(pulse.mine.progress.life), now).is_some_and(|Recollection { run, least }| {
+        least.progress.is_beyond(pulse.mine.progress)
+            || run == run_of(from.boot) && is_behind(pulse.mine, least)
+    })
+}
+
 /// The holdings whose rosters seat an earlier run of this node.
 fn unseated<'a>(env: &'a Env) -> impl Iterator<Item = &'a Holding> {
     let holdings = env.disk.slots.held(Span::ALL).map(|(_, holding)| holding);
@@ -130,7 +143,9 @@ impl Rollback {
             sole,
             set_clock: SetClock::default(),
             leaders: Leaders::default(),
+            outrun_at: None,
             challenges: Challenges::default(),
+            elder_owners: ElderOwners::default(),
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
             may_be_old: unseated(env).any(|holding| !holding.roster.is_founders_first()),
@@ -222,6 +237,7 @@ impl Rollback {
             epoch_max: None,
             has_lost_seats: false,
             gap: None,
+            millis: Some((env.cx.pace.real_now() - self.started).subsec_millis() as u16),
             set_clock: self.set_clock.news(env.cx),
         }
     }
@@ -243,8 +259,14 @@ impl Rollback {
                     now - at >= if told == progress { PULSE_INTERVAL_IDLE } else { PULSE_INTERVAL_BUSY }
                 })
         };
-        let packets = env.cx.outbox.keys().filter(|(_, is_bulk)| !is_bulk).map(|(to, _)| *to);
-        let due: Vec<Contact> = packets.filter(|to| self.fellows.get(&to.id()).is_some_and(is_due)).collect();
+        let packets = env.cx.outbox.iter().filter(|((to, is_bulk), messages)| {
+            !is_bulk
+                && self
+                    .fellows
+                    .get(&to.id())
+                    .is_some_and(|it| is_due(it) || confirms_an_elder(env, to, messages))
+        });
+        let due: Vec<Contact> = packets.map(|((to, _), _)| *to).collect();
         for to in due {
             // A new fellow's first pulse may have come before the roster did.
             let is_question = self.fellows.get(&to.id()).is_some_and(|fellow| !fellow.has_clock());
@@ -255,7 +277,18 @@ impl Rollback {
         self.tell_elders(env);
     }
 
-    pub fn handle_pulse(&mut self, env: &mut Env, from: &Sender, pulse: Pulse) {
+    /// Returns the sender's writes that waited for it.
+    pub fn handle_pulse(&mut self, env: &mut Env, from: &Sender, pulse: Pulse) -> Vec<Message> {
+        let has_gone_back = self
+            .fellows
+            .get(&from.id())
+            .is_some_and(|it| has_gone_back(it, from, &pulse, env.cx.pace.real_now()));
+        let released = self.elder_owners.hear(from, &pulse, has_gone_back, env.cx.now);
+        self.weigh_pulse(env, from, pulse);
+        released
+    }
+
+    fn weigh_pulse(&mut self, env: &mut Env, from: &Sender, pulse: Pulse) {
         if self.ends_after.is_some() {
             return;
         }
@@ -265,6 +298,7 @@ impl Rollback {
         let is_answered = self.answer(env, from, &pulse);
         let is_answer = !pulse.is_question
             && self.inquiry.as_mut().is_some_and(|inquiry| inquiry.note_answer(from.id(), &pulse));
+        self.weigh_lost_time(env, from, &pulse);
         if sole::is_overtaken(env, &pulse) {
             self.take_disk_for_old(env, from);
         } else if is_answer {
@@ -308,12 +342,8 @@ impl Rollback {
     fn answer(&self, env: &mut Env, from: &Sender, pulse: &Pulse) -> bool {
         let (now, life) = (env.cx.pace.real_now(), Some(pulse.mine.progress.life));
         let must_be_told = |fellow: &Fellow| {
-            let has_gone_back = fellow.recollection(life, now).is_some_and(|Recollection { run, least }| {
-                least.progress.is_beyond(pulse.mine.progress)
-                    || run == run_of(from.boot) && is_behind(pulse.mine, least)
-            });
             // Two nodes that each seem put back to the other must not answer each other's answers for ever.
-            (has_gone_back || fellow.is_on_old_disk(from.boot, pulse))
+            (has_gone_back(fellow, from, pulse, now) || fellow.is_on_old_disk(from.boot, pulse))
                 && fellow.told.is_none_or(|(at, _)| now - at >= INQUIRY_RESEND)
         };
         let is_answered = pulse.is_question || self.fellows.get(&from.id()).is_some_and(must_be_told);
@@ -422,6 +452,7 @@ impl Rollback {
     pub fn pursue(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
         let deferred = if self.ends_after.is_none() { self.pursue_inquiry(env) } else { None };
         self.challenges.pursue(env.cx);
+        self.ask_elder_owners(env);
         let stop = Event::Stop(Stop::LostTime);
         if self.ends_after.is_some_and(|barrier| env.disk.is_synced(barrier))
             && !env.cx.events.contains(&stop)

@@ -6,37 +6,62 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
+use super::fellow::Fellow;
 use super::inquiry::Inquiry;
-use super::nonce;
+use super::{Rollback, nonce};
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::replica::disk::{Barrier, Disk};
+use crate::replica::env::Env;
+use crate::replica::owner::Owner;
 use crate::ring::Overlay;
-use crate::types::{Id, Sender, Time, codec, secs};
-use crate::wire::{Challenge, Message, Postmark, RingTime, ToEntry};
+use crate::types::{Contact, Id, Peer, Sender, Span, Time, codec, is_excused, kept, secs};
+use crate::wire::{Challenge, Lead, Message, Postmark, Pulse, RingTime, ToEntry, ToParcels};
 
 /// A ring clock that has only fallen behind is set right by then.
 const INQUIRY_GAP: Duration = secs(2);
 /// A peer whose clock stays ahead brings on one inquiry in this time.
 const LEADER_GAP: Duration = secs(60);
+const STEADY_LEAD_MAX_MS: i64 = 400;
 
-/// Keeps wrong clocks from holding a node in one inquiry after another.
+/// Keeps wrong clocks from holding a node in one inquiry after another. This comes back with the node's memory, so it
+/// excuses only the leads that were inquired into.
 #[derive(Default)]
-pub(super) struct Leaders {
-    unheeded_until: FxHashMap<Id, Time>,
-    quiet_until: Time,
+pub(super) struct Leaders(FxHashMap<Id, Leader>);
+
+#[derive(Clone, Copy)]
+struct Leader {
+    lead: Lead,
+    at: Time,
 }
 
 impl Leaders {
-    fn heeds(&mut self, leader: Id, now: Time) -> bool {
-        if now < self.quiet_until || self.unheeded_until.get(&leader).is_some_and(|until| now < *until) {
-            return false;
-        }
-        self.unheeded_until.retain(|_, until| now < *until);
-        self.unheeded_until.insert(leader, now + LEADER_GAP);
-        self.quiet_until = now + INQUIRY_GAP;
-        true
+    fn heeds(&mut self, id: Id, new: Leader) -> bool {
+        self.0.retain(|_, known| new.at - known.at < LEADER_GAP);
+        let excuses = |(known_id, known): (&Id, &Leader)| {
+            let is_same_loss = new.at - known.at < INQUIRY_GAP && !known.lead.exceeds(new.lead);
+            (*known_id == id || is_same_loss) && !new.lead.exceeds(known.lead)
+        };
+        let is_news = !self.0.iter().any(excuses);
+        self.0.extend(is_news.then_some((id, new)));
+        is_news
     }
+}
+
+/// Whether a roster in which this run is fresh seats an earlier run of the sender. The votes that that run counted
+/// last were never saved.
+fn may_have_forgotten_votes(disk: &Disk, me: &Peer, from: &Sender) -> bool {
+    disk.slots.held(Span::ALL).any(|(_, holding)| {
+        holding.superseded.is_none()
+            && holding.vote(me).is_some_and(|vote| vote.fresh)
+            && holding
+                .roster
+                .seats
+                .iter()
+                .any(|seat| seat.id() == from.id() && seat.boot != from.boot && !is_excused(seat))
+    }) && kept("a-restarted-fellow-clears-nobody")
 }
 
 fn ring_time(cx: &Context) -> Option<RingTime> {
@@ -53,6 +78,7 @@ fn needs_postmark(message: &Message) -> bool {
             | Message::Time(_)
             | Message::Challenge(_)
             | Message::Relayed { .. }
+            | Message::Parcel(ToParcels::Cover { .. })
     ) || is_vote_for_entry(message)
 }
 
@@ -60,14 +86,71 @@ fn is_vote_for_entry(message: &Message) -> bool {
     matches!(message, Message::Entry(ToEntry::Report(_) | ToEntry::Receipt { .. }))
 }
 
+/// A fellow on a detour gets one of its own, since the go-between's says nothing of this node's clock or disk.
+fn postmarks_of(
+    to: &Contact,
+    messages: &[Message],
+    postmark_for: impl Fn(&Contact) -> Postmark,
+) -> SmallVec<[Message; 1]> {
+    let mut postmarks =
+        SmallVec::from_iter(messages.iter().any(needs_postmark).then(|| Message::Postmark(postmark_for(to))));
+    for message in messages {
+        if let Message::Relay { to, .. } = message
+            && let postmark @ Postmark { batches: Some(_), .. } = postmark_for(to)
+        {
+            let postmark = Message::Relay { to: *to, message: codec::encode(&Message::Postmark(postmark)) };
+            postmarks.extend(Some(postmark).filter(|it| !postmarks.contains(it)));
+        }
+    }
+    postmarks
+}
+
+impl Rollback {
+    /// Ends a run that has lost time, if a fellow that could have counted its votes has restarted. Ring clocks may be
+    /// apart just after a restart, so a fellow's steady clock must show the loss too.
+    pub(super) fn weigh_lost_time(&mut self, env: &Env, from: &Sender, pulse: &Pulse) {
+        let lead_of = |fellow: &Fellow| fellow.exact_lead_ms(from.boot, pulse, env.cx.pace.real_now());
+        if self.fellows.get(&from.id()).and_then(lead_of) > Some(STEADY_LEAD_MAX_MS) {
+            self.outrun_at = Some(env.cx.now);
+        }
+        let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.has_lost_time) else { return };
+        inquiry.has_forgetful_witness |= may_have_forgotten_votes(env.disk, &env.cx.me, from);
+        if inquiry.has_forgetful_witness && self.outrun_at.is_some_and(|at| env.cx.now - at < LEADER_GAP) {
+            self.end_run(Barrier::default());
+        }
+    }
+
+    /// An owner's vote for its own write tells nobody of its progress. So its members' audits are part of the inquiry.
+    pub fn ask_for_audits(&mut self, env: &mut Env, owner: &Owner) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.has_lost_time && env.cx.now >= it.ask_at)
+            && self.ends_after.is_none()
+            && kept("an-inquiry-audits-an-owner")
+        {
+            let asked = owner.ask_for_audits(env, inquiry.audit_tag());
+            inquiry.auditors.get_or_insert(asked);
+        }
+    }
+
+    /// Whether a reply is such an audit.
+    pub fn take_audit(&mut self, from: Id, at: Id, tag: u64) -> bool {
+        let auditors =
+            self.inquiry.as_mut().filter(|it| it.audit_tag() == tag).and_then(|it| it.auditors.as_mut());
+        auditors.map(|auditors| auditors.retain(|it| *it != (from, at))).is_some()
+    }
+}
+
 impl Replica {
     /// For packets that leave now. A postmark that had waited for the line would show less.
     pub fn add_postmarks(&self, cx: &mut Context) {
         let (time, batches) = (ring_time(cx), self.disk().history.progress().batches);
         for ((to, is_bulk), messages) in &mut cx.outbox {
-            if !is_bulk && messages.iter().any(needs_postmark) {
-                let is_fellow = self.rollback.fellows.contains_key(&to.id());
-                let postmark = Message::Postmark(Postmark::new(time, is_fellow.then_some(batches)));
+            if *is_bulk {
+                continue;
+            }
+            let postmark_for = |node: &Contact| {
+                Postmark::new(time, self.rollback.fellows.contains_key(&node.id()).then_some(batches))
+            };
+            for postmark in postmarks_of(to, messages, postmark_for).into_iter().rev() {
                 cx.budget.add_to(
                     &messages[0],
                     codec::encoded_len(&postmark),
@@ -88,17 +171,19 @@ impl Replica {
         {
             rollback.challenges.note_postmark(cx, from, lag);
         }
-        if !ring_time(cx).is_some_and(|now| postmark.is_after(now)) {
-            rollback.leaders.unheeded_until.remove(&from.id());
-        } else if !rollback.fellows.is_empty() && rollback.leaders.heeds(from.id(), cx.now) {
+        let is_after = ring_time(cx).is_some_and(|now| postmark.is_after(now));
+        let Some(lead) = postmark.lead(cx.pace.real_now().as_micros()).filter(|_| is_after) else {
+            rollback.leaders.0.remove(&from.id());
+            return;
+        };
+        if !rollback.fellows.is_empty() && rollback.leaders.heeds(from.id(), Leader { lead, at: cx.now }) {
             let inquiry = rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, 0));
             inquiry.begin_again(cx.now, nonce(cx));
             (inquiry.has_lost_time, cx.ring_clock.wants_check) = (true, true);
-            self.holdings.logbooks.doubt = cx.now..cx.now + INQUIRY_GAP;
         }
     }
 
-    /// A question has waited for any inquiry. One that comes while the audits are under way is asked again.
+    /// A question has waited for any inquiry.
     pub(in crate::replica) fn handle_challenge(
         &mut self,
         cx: &mut Context,
@@ -108,12 +193,7 @@ impl Replica {
     ) {
         match challenge {
             Challenge::Question(nonce) => {
-                let doubt = self.holdings.logbooks.doubt.clone();
-                if !doubt.contains(&cx.now)
-                    || self.owner.is_vetted(&mut self.holdings.env(cx, ring), doubt.start)
-                {
-                    cx.send(&from.contact, Message::Challenge(Challenge::Answer(nonce)));
-                }
+                cx.send(&from.contact, Message::Challenge(Challenge::Answer(nonce)))
             }
             Challenge::Answer(nonce) => {
                 for message in self.rollback.challenges.release(from, nonce, cx.now) {
@@ -132,12 +212,45 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::Ballot;
+    use crate::wire::{Accept, Label, Letter, Order};
+
+    #[test]
+    fn a_write_has_its_senders_postmark_however_it_is_wrapped() {
+        let (postmark, to) = (Postmark::new(Some(RingTime(0)), Some(7)), Bench::contact(2));
+        let accept = Accept::new(Order { span: Span::ALL, ballot: Ballot::first(1), tag: 1 }, Id(1), None);
+        let label = Label { key: Id(1), digest: Id(1), len: 1, piece_len: 1 };
+        let cover =
+            Message::from(ToParcels::Cover { label, letter: Box::new(Letter::Accept(Box::new(accept))) });
+        let relay = |message: &Message| Message::Relay { to, message: codec::encode(message) };
+        let head = Message::Postmark(postmark);
+        assert_eq!(
+            postmarks_of(&Bench::contact(3), &[relay(&cover), relay(&cover)], |_| postmark)[..],
+            [relay(&head)]
+        );
+        assert_eq!(postmarks_of(&to, &[cover], |_| postmark)[..], [head]);
+    }
+
+    /// Each postmark is its sender, its lead in seconds, and the second in which it comes.
+    fn heeded<const N: usize>(postmarks: [(u128, u64, u64); N]) -> [bool; N] {
+        let mut leaders = Leaders::default();
+        postmarks.map(|(id, lead, at)| {
+            let lead = Postmark::new(Some(RingTime(lead * 1_000_000)), None).lead(0).unwrap();
+            leaders.heeds(Id(id), Leader { lead, at: Time(0) + secs(at) })
+        })
+    }
 
     #[test]
     fn a_clock_that_stays_ahead_is_heeded_once_a_minute_and_hides_no_other() {
-        let mut leaders = Leaders::default();
-        let heeded = [(1, 0), (2, 1), (1, 3), (2, 3), (1, 60)]
-            .map(|(id, at)| leaders.heeds(Id(id), Time(0) + secs(at)));
-        assert_eq!(heeded, [true, false, false, true, true]);
+        assert_eq!(
+            heeded([(1, 9, 0), (2, 9, 1), (1, 9, 3), (2, 9, 3), (1, 9, 60)]),
+            [true, false, false, true, true]
+        );
+    }
+
+    #[test]
+    fn one_lead_excuses_no_other() {
+        assert_eq!(heeded([(1, 9, 0), (2, 1, 0), (2, 2, 0), (3, 2, 0)]), [true, true, true, false]);
     }
 }

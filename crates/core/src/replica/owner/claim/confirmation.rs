@@ -86,7 +86,7 @@ impl Confirmation {
 
     /// Asks the nearest quorum, and after that all the rest.
     pub fn pursue(&mut self, env: &mut Env, claim: &mut Claim) {
-        if self.resend_at.is_none() && claim.needs_vetting(env) {
+        if self.resend_at.is_none() && claim.needs_vetting() {
             return self.ask_all(env, claim);
         }
         self.give_up_on_auditors(env, claim);

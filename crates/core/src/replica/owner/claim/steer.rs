@@ -5,12 +5,13 @@ use std::time::Duration;
 use super::plan::{Goals, Member, Situation, Volunteer};
 use super::sweeps::state::Pulling;
 use super::{Claim, Follower};
-use crate::placement::spans_sites;
+use crate::placement::{are_surely_apart, spans_sites};
 use crate::replica::env::Env;
 use crate::replica::owner::candidates::Candidates;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, PeerInfo, Roster, RosterInfo, Time, hosts_min, is_excused,
+    kept, secs,
 };
 use crate::wire::Priority;
 
@@ -78,21 +79,27 @@ impl Claim {
 
     /// Whether only LAN addresses tell the members apart, in a ring that has a member elsewhere and so no longer goes by them.
     fn has_yet_to_leave_its_site(&self, env: &Env) -> bool {
-        let members = || self.followers.iter().map(|follower| &follower.peer);
-        members().any(|member| member.lan_ip().is_some())
-            && !spans_sites(members())
-            && spans_sites(members().chain(&env.ring.successors()))
-            && !self.shares_only_old_addresses()
+        self.voters().any(|member| member.lan_ip().is_some())
+            && !spans_sites(self.voters())
+            && spans_sites(self.voters().chain(&env.ring.successors()))
+            && !are_surely_apart(&Vec::from_iter(self.voters()))
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Peer> {
+        let members = self.followers.iter().zip(&self.roster.seats);
+        members.filter(|(_, seat)| !is_excused(seat)).map(|(follower, _)| &follower.peer)
     }
 
     /// Whether the members are on distinct hosts but for the last address of an excused one, which may have gone to
-    /// another machine since. It has no vote, so no write rests on its being elsewhere.
+    /// another machine since, or have been the whole site's. It has no vote, so no write rests on where it is.
     fn shares_only_old_addresses(&self) -> bool {
         let members = || self.followers.iter().map(|follower| &follower.peer).zip(&self.roster.seats);
+        let is_one_host =
+            if spans_sites(self.voters()) { PeerInfo::may_share_host } else { PeerInfo::shares_host };
         members().enumerate().all(|(at, (one, seat))| {
             members().take(at).all(|(other, other_seat)| match is_excused(seat) || is_excused(other_seat) {
                 true => !one.shares_machine(other),
-                false => !one.may_share_host(other),
+                false => !is_one_host(one, other),
             })
         })
     }

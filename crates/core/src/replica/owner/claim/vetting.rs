@@ -2,7 +2,6 @@
 //!
 //! That release takes whatever its owner sends. It and an owner that was put back with its memory would be a quorum
 //! before any other member could object. Only the quorum is sure, as a member's silence comes back with the memory.
-//! An owner that has just found its clock behind does the same, as a laggard is no better a judge.
 
 use std::time::Duration;
 
@@ -24,26 +23,17 @@ pub(in crate::replica::owner) struct Vetting {
 }
 
 impl Claim {
-    pub(super) fn needs_vetting(&self, env: &Env) -> bool {
-        let is_mixed = !self.roster.follows_descent() && kept("a-mixed-roster-hears-its-upgraded-members");
-        let is_in_doubt = env.logbooks.doubt.contains(&env.cx.now) && kept("an-owner-in-doubt-is-audited");
-        is_mixed || is_in_doubt
+    pub(super) fn needs_vetting(&self) -> bool {
+        !self.roster.follows_descent() && kept("a-mixed-roster-hears-its-upgraded-members")
     }
 
     /// The seats whose audits a round must wait for, as a bit set.
     pub(super) fn auditors(&self, env: &Env) -> u32 {
-        if !self.needs_vetting(env) {
+        if !self.needs_vetting() {
             return 0;
         }
-        let doubt = &env.logbooks.doubt;
-        let has_answered_inquiry = |it: &Follower| {
-            doubt.contains(&env.cx.now)
-                && env.cx.links.heard_at(it.peer.id(), it.peer.boot) >= Some(doubt.start)
-        };
         let can_audit = |it: &Follower| {
-            it.peer.supports(Features::PEDIGREES)
-                && !env.cx.is_me(&it.peer)
-                && (!it.is_late(env) || has_answered_inquiry(it))
+            it.peer.supports(Features::PEDIGREES) && !env.cx.is_me(&it.peer) && !it.is_late(env)
         };
         (0..)
             .zip(&self.followers)
@@ -53,7 +43,7 @@ impl Claim {
 
     /// Whether a round that began no sooner than `since` is over. If not, it sees that one will be.
     pub fn is_vetted(&mut self, env: &mut Env, since: Time) -> bool {
-        if !self.needs_vetting(env) {
+        if !self.needs_vetting() {
             self.vetting.round = None;
             return true;
         }
@@ -83,7 +73,7 @@ impl Claim {
         env: &mut Env,
         send: impl FnOnce(&mut Claim, &mut Env) -> bool,
     ) {
-        if !self.needs_vetting(env) {
+        if !self.needs_vetting() {
             self.vetting.sweeps_due = None;
             send(self, env);
             return;
