@@ -81,11 +81,12 @@ fn salvage_earlier(stores: &[PathBuf], last: &DiskFolder, new: &mut Filling) -> 
         let is_known = current.contains(key) || was_whole && unharmed.contains(key);
         if is_known { Ok(()) } else { keep(new, key, value) }
     };
+    // One that can't be opened stays for a person, and must not keep the node down.
     for store in stores {
-        if format1::is_at(store)? {
+        if format1::is_at(store).unwrap_or(false) {
             OldStore::salvage(store, &mut keep_if_lost)?;
-        } else {
-            ringkeep_store::salvage(&DiskFolder::lock(store)?, &mut keep_if_lost)?;
+        } else if let Ok(folder) = DiskFolder::lock(store) {
+            ringkeep_store::salvage(&folder, &mut keep_if_lost)?;
         }
     }
     Ok(was_whole)
