@@ -342,3 +342,18 @@ fn the_command_does_not_wait_for_an_agent_that_has_left_after_its_work() {
     assert!(began.elapsed() < ringkeep_core::RecoveryOrder::SILENCE_MAX);
     assert!(ring[0].wait().success());
 }
+
+#[test]
+fn a_damaged_node_whose_peers_are_all_gone_is_recovered_with_the_newcomers_that_call_it() {
+    let place = Place::founded(3);
+    let ring = place.ring(3);
+    let records = place.load(0, 100);
+    place.settle(0..3);
+    place.until("it remembers a peer", || place.read("node0/state.json").contains("addr"));
+    drop(ring);
+    std::fs::remove_file(place.path("node0/store/witness")).unwrap();
+    let _ring = [0, 3, 4].map(|node| place.node(node));
+    place.until("they are one ring", || check(&place).is_some_and(|check| check.nodes == 3));
+    place.ok(&format!("recover --data node0 --yes --doubtful keep {}", place.at(3)));
+    assert_eq!(place.records(3), records);
+}

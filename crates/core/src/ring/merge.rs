@@ -121,11 +121,7 @@ impl Merge {
         }
     }
 
-    /// As a founder that has lost its store. It starts no ring, and can only join that of a node which remembers it.
-    fn knows_nobody(&self, env: &Env) -> bool {
-        self.seeds.is_empty() && !env.view.is_joined()
-    }
-
+    /// A node that has lost its store may have no seed that is alive. It then joins the ring of one that calls it.
     pub fn note_ping(&mut self, from: &Sender) {
         self.caller = Some(from.contact);
     }
@@ -133,7 +129,7 @@ impl Merge {
     /// A ring gives no right to answer, so one that is started too soon only refuses until it has merged.
     pub fn handle_answer(&mut self, env: &mut Env, from: &Sender, role: Role) {
         let Some(&seed) = self.seeds.iter().find(|seed| seed.key == from.contact.key) else {
-            if role == Role::Member && self.knows_nobody(env) {
+            if role == Role::Member && !env.view.is_joined() {
                 self.greet(env, from.contact);
             }
             return;
@@ -181,7 +177,7 @@ impl Merge {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        if let Some(caller) = self.caller.take().filter(|_| self.knows_nobody(env)) {
+        if let Some(caller) = self.caller.take().filter(|_| !env.view.is_joined()) {
             env.view.chord.echoes.ping(env.cx, &caller);
         }
         let count = self.seeds.len();
