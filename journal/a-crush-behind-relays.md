@@ -31,7 +31,7 @@ So in some the usual load may be more than the relays can carry. The simulator's
 
 **To try next.** Nodes hear that a relay is busy, but only change relays for it. Admission and retries could slow down too. By reading, a relay's own gauge also leaves out what it forwards.
 
-**Test.** Since 5c2d6d20, seed 145 shows it: in a ring of hidden nodes, an owner still puts writes off over 20 s after a crush began. `known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush` expects that, and the first 300 seeds excuse just that failure. Whether that commit's stricter count of the uplink plays a part was not traced. A change of the protocol may redraw the seed.
+**Test.** Since 5c2d6d20, seed 145 shows it: in a ring of hidden nodes, an owner still puts writes off over 20 s after a crush began. `known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush` expects that, and the first 300 seeds excuse just that failure. Whether that commit's stricter count of the uplink plays a part was not traced. The next change of the protocol redrew that seed. The excuse is gone, and the test now crushes rings of hidden nodes until one shows it.
 
 ## Also open: a run ends for nothing
 

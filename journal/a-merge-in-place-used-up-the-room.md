@@ -6,7 +6,9 @@
 
 **Cause.** Garbage of a third of the room began a merge of all runs, with tables of that length. Each table wastes part of a page and a line of the manifest, and together they wasted more than the garbage.
 
-**Fix.** A squeezed merge begins, and takes each step, only while the garbage outweighs a page for every table that is left to write.
+**Fix.** A squeezed merge begins, and takes each step, only while the garbage is eight times a page for every table that is left to write.
+The first fix asked for only as much as those pages. The case passed once, though it still left 651 files, and that was wrongly taken for a merge that paid. An independent test then failed it twice in three runs. A trace showed most of the garbage at the end of the order, so the merge lost room at every step and stopped halfway.
+The first rule also held for a store that could not open. An independent test found stores that stayed shut by it, though their first steps would have freed plenty. Those now merge regardless.
 
 **Test.** `no_merge_in_place_takes_more_room_than_it_frees`. At first it failed with the fix too. A fifth of the tests' keys share a prefix, and so one block, whose whole length is counted as garbage when one of its rows is replaced. Real keys are hashes.
 

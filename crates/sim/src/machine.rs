@@ -141,7 +141,8 @@ impl Machine {
 
 pub(crate) enum Input {
     Packet(Sender, Packet),
-    Request(u64, Request),
+    /// With its tag, and when it arrived by the machine's clock.
+    Request(u64, Request, Time),
     Seed(Contact),
     Synced,
     Fetched(Fetch),

@@ -1,16 +1,12 @@
 //! A fixed set of seeds. `ringkeep-sim run SEED` replays one.
 
+use rayon::prelude::*;
 use ringkeep_sim::campaign::{Summary, campaign};
-use ringkeep_sim::{Options, run};
-
-/// An open bug. No other seed may fail so, and this one in no other way.
-const KNOWN_FAILURE: &str =
-    "FAILED 1 x promise 9: a request failed with no fault under way (Overloaded)\n    seeds [145]\n";
+use ringkeep_sim::{Options, Plan, run};
 
 fn passing(seeds: std::ops::Range<u64>) -> Summary {
     let summary = campaign(seeds, &[], rayon::current_num_threads(), false, &Options::default());
-    let is_known = summary.to_string().starts_with(KNOWN_FAILURE);
-    assert!(summary.failures.len() == usize::from(is_known), "{summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
     summary
 }
 
@@ -43,5 +39,10 @@ fn a_seed_replays_exactly() {
 #[test]
 #[should_panic(expected = "Overloaded")]
 fn known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush() {
-    run(145, &Options::default()).verdict.unwrap();
+    let options = Options { faults: Vec::new(), hidden_share: Some(1.0), ..Options::default() };
+    let is_crushed = |seed: &u64| Plan::draw(&mut fastrand::Rng::with_seed(*seed), &[]).is_crushed;
+    let failure = (0..6400).into_par_iter().filter(is_crushed).find_map_any(|seed| {
+        run(seed, &options).verdict.err().filter(|violation| violation.kind.contains("Overloaded"))
+    });
+    assert!(failure.is_none(), "{failure:?}");
 }

@@ -130,16 +130,21 @@ impl Keeper {
     pub(crate) fn merge(&mut self, garbage_max: Option<u64>, is_quiet: bool) -> Result<bool> {
         let squeezed_len = self.squeezed_table_len()?;
         let mut view = View::clone(&self.reader.view());
-        if let Some(inputs) = self.choose_merge(&view, garbage_max, squeezed_len, is_quiet) {
+        // A store that can't go on without room has nothing to lose.
+        let garbage = self.facts.garbage;
+        let pays = |view: &View, inputs: &Range<usize>| {
+            garbage_max.is_some() || squeeze::pays(view, inputs, garbage, squeezed_len)
+        };
+        if let Some(inputs) =
+            self.due_merges(&view, garbage_max.or(squeezed_len), is_quiet).find(|it| pays(&view, it))
+        {
             let tables = view.runs[inputs.clone()].iter().flat_map(|run| &run.tables);
             let age = tables.map(|table| table.file.name.age).max().unwrap_or_default();
             let expected_garbage = if inputs.len() == view.runs.len() { self.facts.garbage } else { 0 };
             view.runs.insert(inputs.end, Run::default());
             self.merges.push(Merge { inputs, next: Key::MIN, age, expected_garbage });
         }
-        let garbage = self.facts.garbage;
-        let pays = |merge: &mut Merge| squeeze::pays(&view, &merge.inputs, garbage, squeezed_len);
-        let Some(mut merge) = self.merges.pop_if(pays) else { return Ok(false) };
+        let Some(mut merge) = self.merges.pop_if(|it| pays(&view, &it.inputs)) else { return Ok(false) };
         let mut cursor = Cursor::new(&[], &view.runs[merge.inputs.clone()], merge.next, Patience::Full)?;
         let len = view.runs[merge.inputs.clone()].iter().map(Run::bytes).sum();
         let len_max = squeezed_len.unwrap_or_else(|| self.table_len());
@@ -165,23 +170,20 @@ impl Keeper {
         self.publish(view).map(|()| true)
     }
 
-    fn choose_merge(
+    fn due_merges(
         &self,
         view: &View,
         garbage_max: Option<u64>,
-        squeezed_len: Option<u64>,
         is_quiet: bool,
-    ) -> Option<Range<usize>> {
+    ) -> impl Iterator<Item = Range<usize>> + use<> {
         let (limits, lens) = (self.reader.limits, view.runs.iter().map(Run::bytes).collect::<Vec<_>>());
         let first_free = self.merges.last().map_or(0, |merge| merge.inputs.end + 1);
-        let is_wasteful = garbage_max.or(squeezed_len).is_some_and(|max| self.facts.garbage > max)
+        let is_wasteful = garbage_max.is_some_and(|max| self.facts.garbage > max)
             || limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet, self.reader.is_cramped());
         let all = (first_free == 0 && is_wasteful).then_some(0..lens.len());
         let alike =
             limits.alike(&lens[first_free..]).map(|runs| first_free + runs.start..first_free + runs.end);
-        all.into_iter()
-            .chain(alike)
-            .find(|inputs| squeeze::pays(view, inputs, self.facts.garbage, squeezed_len))
+        all.into_iter().chain(alike)
     }
 
     pub(crate) fn table_len(&self) -> u64 {

@@ -15,6 +15,8 @@ use crate::view::{Run, View};
 const SLACK_TABLE_PARTS: u64 = 4;
 /// A table takes one part in so many of the room that is left.
 const ROOM_PARTS: u64 = 3;
+/// Garbage may lie late in the order, and tables shorten until it is reached. So it must be many times the waste.
+const GAIN_MIN: u64 = 8;
 const READER_POLL: Duration = Duration::from_millis(1);
 
 /// Each table wastes about a page, so very short ones could use up more room than their merge frees.
@@ -23,7 +25,7 @@ pub(crate) fn pays(view: &View, inputs: &Range<usize>, garbage: u64, squeezed_le
     let tables = view.runs[inputs.clone()].iter().map(Run::bytes).sum::<u64>() / table_len.max(1);
     // Garbage is counted for the whole store, and only a merge of all runs is sure to drop it.
     let freed = if inputs.start == 0 { garbage } else { 0 };
-    tables * PAGE as u64 <= freed + table_len / SLACK_TABLE_PARTS
+    tables * PAGE as u64 <= freed / GAIN_MIN + table_len / SLACK_TABLE_PARTS
 }
 
 impl Keeper {

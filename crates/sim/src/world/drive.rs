@@ -127,7 +127,7 @@ impl World {
 
     /// An input that no process will ever see.
     pub(super) fn discard(&mut self, input: Input) {
-        if let Input::Request(tag, _) = input {
+        if let Input::Request(tag, ..) = input {
             self.answers.push_back((tag, Err(Failure::Stopping)));
         }
     }
@@ -156,7 +156,7 @@ impl World {
                 packet.messages.iter_mut().for_each(|it| self.strip_ring_time(from, m, it));
                 packet.messages.iter().for_each(|it| self.note_received(m, from.boot, it))
             }
-            Input::Request(_, request) => self.note_sent(request),
+            Input::Request(_, request, _) => self.note_sent(request),
             _ => {}
         }
         let is_from_copy = matches!(&input, Input::Packet(from, _) if self.is_copy(from, m));
@@ -170,13 +170,24 @@ impl World {
         }
         match input {
             Input::Packet(from, packet) => node.handle_packet(now, from, packet),
-            Input::Request(tag, request) => {
+            Input::Request(tag, request, arrived) => {
                 if let (Request::Write(Write { change: Change::Put(value), .. }), Some(_)) =
                     (&request, &self.ledger)
                 {
                     process.put_deadlines.insert(value.clone(), now + self.settings.deadline);
                 }
-                process.open.insert(node.handle_request(now, request), (tag, now + self.settings.deadline));
+                // A port dates a write by its arrival, and a key's look back relies on that. Others begin as the node wakes.
+                let is_keyed = matches!(request, Request::Write(Write { tag: Some(_), .. }));
+                let begin_by =
+                    if is_keyed { arrived + self.settings.deadline } else { ringkeep_core::Time::NEVER };
+                let ticket = node.handle_request_by(
+                    now,
+                    request,
+                    Default::default(),
+                    begin_by,
+                    ringkeep_core::Time::NEVER,
+                );
+                process.open.insert(ticket, (tag, now + self.settings.deadline));
             }
             Input::Seed(seed) => node.handle_seed(now, seed),
             Input::Synced => node.handle_synced(now),

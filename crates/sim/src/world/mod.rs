@@ -531,7 +531,7 @@ impl World {
         if self.is_frozen(m) {
             self.note_sent(&request);
         }
-        self.give(m, Input::Request(tag, request));
+        self.give(m, Input::Request(tag, request, self.machines[m].clock.read(self.now)));
     }
 
     /// Includes what the running nodes have counted so far.

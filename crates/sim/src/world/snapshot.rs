@@ -77,7 +77,7 @@ impl World {
 
     pub(super) fn pass_quarantine(&mut self, m: usize, mut input: Input) -> Option<Input> {
         match &mut input {
-            Input::Request(tag, _) if self.is_in_quarantine(m) => {
+            Input::Request(tag, ..) if self.is_in_quarantine(m) => {
                 self.answers.push_back((*tag, Err(Failure::Stopping)));
                 None
             }

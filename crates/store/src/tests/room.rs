@@ -91,14 +91,21 @@ fn long_rows_that_short_ones_replace_free_their_room_though_they_are_cold() {
     assert!(store.reader.usage().table_bytes < before / 2);
 }
 
-#[test]
-fn no_merge_in_place_takes_more_room_than_it_frees() {
+/// `dead` are places in the order of the keys.
+fn with_dead_rows(count: u64, dead: std::ops::Range<usize>) -> (Disk, Store) {
     let disk = new_disk();
     let mut store = open_whole(&disk).unwrap();
-    for keys in [0..3000, 0..12] {
-        commit(&mut store, &keys.map(|n| (key(5 * n + 1), Some(vec![1; 1500]))).collect()).unwrap();
+    let rows: Changes = (0..count).map(|n| (key(5 * n + 1), Some(vec![1; 1500]))).collect();
+    for rows in [rows.clone(), rows.into_iter().take(dead.end).skip(dead.start).collect()] {
+        commit(&mut store, &rows).unwrap();
         store.keeper.flush().unwrap();
     }
+    (disk, store)
+}
+
+#[test]
+fn no_merge_in_place_takes_more_room_than_it_frees() {
+    let (disk, mut store) = with_dead_rows(3000, 2200..3000);
     let size = disk.state().bytes();
     disk.state().size = Some(size);
     store.keeper.squeezed_table_len().unwrap();
@@ -108,17 +115,8 @@ fn no_merge_in_place_takes_more_room_than_it_frees() {
     assert!(disk.state().bytes() <= size);
 }
 
-#[test]
-#[should_panic(expected = "it stays shut")]
-fn known_issue_a_merge_in_place_cannot_reach_dead_rows_behind_many_live_ones() {
-    let disk = new_disk();
-    let mut store = open_whole(&disk).unwrap();
-    let mut rows: Changes = (0..20_000).map(|n| (key(5 * n + 1), Some(vec![1; 1500]))).collect();
-    for _ in 0..2 {
-        commit(&mut store, &rows).unwrap();
-        store.keeper.flush().unwrap();
-        rows = rows.into_iter().rev().take(2500).collect();
-    }
+fn open_with_little_room(dead_rows: std::ops::Range<usize>) {
+    let (disk, store) = with_dead_rows(20_000, dead_rows);
     drop(store);
     let journals: usize = (disk.list().unwrap().iter().filter(|name| name.ends_with(".jnl")))
         .map(|name| disk.state().file(name).cached.len())
@@ -126,4 +124,15 @@ fn known_issue_a_merge_in_place_cannot_reach_dead_rows_behind_many_live_ones() {
     let size = disk.state().bytes() - journals + 50_000;
     disk.state().size = Some(size);
     assert!(open_whole(&disk).is_ok(), "it stays shut");
+}
+
+#[test]
+fn a_store_that_cannot_open_otherwise_merges_whatever_that_may_cost() {
+    open_with_little_room(0..2500);
+}
+
+#[test]
+#[should_panic(expected = "it stays shut")]
+fn known_issue_a_merge_in_place_cannot_reach_dead_rows_behind_many_live_ones() {
+    open_with_little_room(17_500..20_000);
 }
