@@ -151,7 +151,7 @@ def test_an_outage_shows_steadily_on_nodes_that_it_does_not_touch(page: Page, tm
         expect(page.locator("#state")).to_have_text("Ready")
 
 
-def all_but_one_of_the_narrowest_range(ring: Ring) -> tuple[list[int], list[Node]]:
+def members_of_the_narrowest_range(ring: Ring, spares_one: bool = True) -> tuple[list[int], list[Node]]:
     """Their processes, and the nodes that are not its members."""
     statuses = [node.http("GET", "/v1/status").json for node in ring.nodes]
     ids = [status["id"] for status in statuses]
@@ -159,15 +159,16 @@ def all_but_one_of_the_narrowest_range(ring: Ring) -> tuple[list[int], list[Node
     narrowest = min(ranges, key=lambda held: (int(held["end"], 16) - int(held["start"], 16)) % 2**128)
     # Its first and last members share no other range.
     members = {member["id"] for member in narrowest["members"]}
-    first, _, last = sorted(members, key=lambda id: (int(id, 16) - int(narrowest["end"], 16)) % 2**128)
+    first, middle, last = sorted(members, key=lambda id: (int(id, 16) - int(narrowest["end"], 16)) % 2**128)
     others = [node for node, id in zip(ring.nodes, ids, strict=True) if id not in members]
-    return [ring.pids()[ids.index(id)] for id in (first, last)], others
+    chosen = (first, last) if spares_one else (first, middle, last)
+    return [ring.pids()[ids.index(id)] for id in chosen], others
 
 
 def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page, tmp_path: Path) -> None:
     with dev_ring(tmp_path, 14, 3, "--id-choices=1") as ring:
         ring.wait_until_sound(14)
-        pids, (watched, checked, *_) = all_but_one_of_the_narrowest_range(ring)
+        pids, (watched, checked, *_) = members_of_the_narrowest_range(ring)
         page.goto(watched.url)
         expect(page.locator("#state")).to_have_text("Ready")
         try:
@@ -184,13 +185,13 @@ def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page,
         expect(page.locator("#state")).to_have_text("Ready")
 
 
-@pytest.mark.parametrize("flags", [[], ["--table-capacity=36"]])
+@pytest.mark.parametrize(("flags", "spares_one"), [([], True), (["--table-capacity=36"], True), ([], False)])
 def test_every_node_of_a_large_ring_shows_a_narrow_outage(
-    page: Page, tmp_path: Path, flags: list[str]
+    page: Page, tmp_path: Path, flags: list[str], spares_one: bool
 ) -> None:
     with dev_ring(tmp_path, 40, 3, "--id-choices=1", *flags) as ring:
         ring.wait_until_sound(40)
-        pids, others = all_but_one_of_the_narrowest_range(ring)
+        pids, others = members_of_the_narrowest_range(ring, spares_one)
 
         def outages() -> set[str | None]:
             with ThreadPoolExecutor(len(others)) as pool:

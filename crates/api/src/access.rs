@@ -7,9 +7,11 @@ use sha2::{Digest, Sha256};
 
 use crate::permit::{Permit, Right};
 
+pub(crate) type TokenDigest = [u8; 32];
+
 /// Holds only digests, so the time that a lookup takes says nothing about a token's bytes.
 #[derive(Clone, Default)]
-pub(crate) struct Tokens(Option<HashMap<[u8; 32], Arc<Permit>>>);
+pub(crate) struct Tokens(Option<HashMap<TokenDigest, Arc<Permit>>>);
 
 impl Tokens {
     /// Clients need a token from now on, even if none is granted.
@@ -38,6 +40,11 @@ impl Tokens {
         self.0.is_some()
     }
 
+    /// Tells clients apart, whatever becomes of their permits. With no tokens, all are one.
+    pub fn digest_of(&self, token: Option<&[u8]>) -> TokenDigest {
+        token.filter(|_| self.are_needed()).map(|token| Sha256::digest(token).into()).unwrap_or_default()
+    }
+
     /// Why a client that may read may not write.
     pub fn why_read_only(&self) -> &'static str {
         if self.are_needed() {
@@ -52,7 +59,7 @@ impl Tokens {
         let Some(permits) = &self.0 else {
             return Permit::nameless(if is_owner { Right::Write } else { Right::Read }).clone();
         };
-        let permit = token.and_then(|token| permits.get::<[u8; 32]>(&Sha256::digest(token).into()));
+        let permit = token.and_then(|token| permits.get::<TokenDigest>(&Sha256::digest(token).into()));
         permit.unwrap_or(Permit::nameless(Right::None)).clone()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use ringkeep_core::{Failure, Id, Located, Peer, RangePhase, Request, Response, Status};
 use ringkeep_node::{Alarm, Deadline, Handle};
 use tokio::time::sleep;
@@ -54,12 +55,23 @@ pub(crate) async fn raise_in_outages(node: Handle, walked_max: usize) {
 pub(crate) async fn reported(node: &Handle) -> Vec<Id> {
     for alarm in Alarm::read_all(node).await {
         let Ok(Some(peer)) = raiser(node, &alarm).await else { continue };
-        let asked = node.call_by(Request::Inspect(Some(peer.contact)), Deadline::within(PEER_WAIT));
-        let Ok(Response::Status(status)) = asked.await else { continue };
-        match lost_ends(&status) {
-            ends if ends.is_empty() => alarm.set(node, None).await,
-            ends => return ends,
+        match ask(node, &peer).await {
+            Some(ends) if ends.is_empty() => alarm.set(node, None).await,
+            Some(ends) => return ends,
+            None => {}
         }
     }
     Vec::new()
+}
+
+/// The same from so many nodes at random, for a ring that takes no posts as it may have an earlier release.
+pub(crate) async fn sampled(node: &Handle, peers: &[Peer], count: usize) -> Vec<Id> {
+    let asked = fastrand::choose_multiple(peers, count).into_iter().map(|peer| ask(node, peer));
+    join_all(asked).await.into_iter().flatten().flatten().collect()
+}
+
+async fn ask(node: &Handle, peer: &Peer) -> Option<Vec<Id>> {
+    let asked = node.call_by(Request::Inspect(Some(peer.contact)), Deadline::within(PEER_WAIT));
+    let Ok(Response::Status(status)) = asked.await else { return None };
+    Some(lost_ends(&status))
 }

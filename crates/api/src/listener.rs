@@ -29,7 +29,8 @@ use crate::tls::ReadByRead;
 
 /// How long a client may take over one request's bytes, or go without taking any of its replies.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
-const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
+/// As long as a first request may take. Thousands of handshakes that begin together all end late.
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(60);
 /// A connection that was used more recently is never closed to make room.
 const IDLE_MIN: Duration = Duration::from_secs(1);
 /// When memory is short, how long a client may take to finish a large request or to take a large reply.
@@ -37,6 +38,8 @@ const HOARDING_MIN: Duration = Duration::from_millis(500);
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(2);
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
+/// For replies with the only copies of old values. The service's unit allows a stop 15 s in all.
+const OLD_VALUES_WAIT: Duration = Duration::from_secs(8);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// How often the kernel's queues are marked within a deadline's margin. A date may be early by one interval.
 const MARKS_A_MARGIN: u32 = 4;
@@ -184,9 +187,16 @@ impl Listener {
             });
             open.insert(task.id(), Connection { socket, activity, pool, task });
         }
-        drop((entrance, open));
+        drop(entrance);
+        let pools = Vec::from_iter(open.into_values().map(|connection| (connection.task, connection.pool)));
         announce_stop.send_replace(());
         let _ = timeout(FLUSH_WAIT, async { while tasks.join_next().await.is_some() {} }).await;
+        let old_values_sent = async {
+            while pools.iter().any(|(task, pool)| !task.is_finished() && pool.debt().has_old_values) {
+                sleep(SEARCH_INTERVAL).await;
+            }
+        };
+        let _ = timeout(OLD_VALUES_WAIT, old_values_sent).await;
     }
 }
 

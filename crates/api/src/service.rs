@@ -85,6 +85,8 @@ pub(crate) struct Service {
     /// A permit for each byte of `PAGES_LEN_MAX`.
     page_room: Semaphore,
     lobby: Lobby,
+    /// As many as the ports have threads, so that work aside takes no more memory than it would in place.
+    side_jobs: Arc<Semaphore>,
 }
 
 impl Service {
@@ -106,6 +108,7 @@ impl Service {
             batch_room: Arc::new(Semaphore::new(batch_rooms * BATCHED_MAX)),
             turnstile: Default::default(),
             lobby: Lobby::default(),
+            side_jobs: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()).into(),
             page_room: Semaphore::new(page_rooms * PAGES_LEN_MAX),
         }
     }
@@ -127,6 +130,16 @@ impl Service {
     pub async fn stand_back(&self) {
         let _turn = self.turnstile.lock().await;
         tokio::task::yield_now().await;
+    }
+
+    /// Runs a long job on another thread.
+    pub async fn work_aside<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.side_jobs.clone().acquire_owned().await;
+        let work = move || {
+            let _turn = turn;
+            job()
+        };
+        tokio::task::spawn_blocking(work).await.expect("the runtime outlives its requests")
     }
 
     /// Whether a listing may read ahead, and keep no other waiting.

@@ -125,3 +125,41 @@ async fn a_connection_that_is_owed_old_values_is_not_closed_to_free_memory() {
     let keys: String = (0..KEYS).map(|n| format!(" k{n}")).collect();
     assert_eq!(exchange(ports.resp, format!("DEL{keys}\r\n")).await, format!(":{}\r\n", KEYS - returned));
 }
+
+/// A connection that has sent `GETDEL` for so many values of 1 MiB, and reads nothing yet.
+async fn take_unread(ports: &common::Ports, name: usize, count: usize) -> TcpStream {
+    static VALUE: [u8; 1 << 20] = [b'x'; 1 << 20];
+    (0..count).for_each(|n| _ = ports.archive.lock().unwrap().put(format!("k{name}/{n}"), &VALUE[..]));
+    let mut taker = TcpStream::connect(ports.resp).await.unwrap();
+    let deletes: String = (0..count).map(|n| format!("GETDEL k{name}/{n}\r\n")).collect();
+    taker.write_all(deletes.as_bytes()).await.unwrap();
+    taker.readable().await.unwrap();
+    taker
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_slow_client_to_take_its_old_values() {
+    let ports = start(&[]);
+    let mut taker = take_unread(&ports, 0, 12).await;
+    while ports.archive.lock().unwrap().calls < 24 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    ports.stop.notify_one();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let mut replies = String::new();
+    taker.read_to_string(&mut replies).await.unwrap();
+    assert_eq!(replies.matches("x\r\n").count(), 12);
+}
+
+#[tokio::test]
+#[should_panic(expected = "unread old values keep the memory")]
+async fn known_issue_writers_that_read_no_old_values_have_others_long_gets_refused() {
+    let (ports, mut takers) = (start(&[]), Vec::new());
+    for name in 0..40 {
+        takers.push(take_unread(&ports, name, 30).await);
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    ports.archive.lock().unwrap().put("long", vec![b'x'; 1 << 20]);
+    let reply = exchange(ports.resp, format!("MGET{}\r\n", " long".repeat(30))).await;
+    assert!(reply.starts_with("*30"), "unread old values keep the memory");
+}

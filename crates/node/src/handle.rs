@@ -171,6 +171,10 @@ impl Inbox {
         self.board.set_ready(ready);
     }
 
+    pub fn set_takes_tags(&self, takes_tags: bool) {
+        self.board.set_takes_tags(takes_tags);
+    }
+
     pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
         self.board.update(update);
     }

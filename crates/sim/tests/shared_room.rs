@@ -46,3 +46,20 @@ fn a_busy_keys_excess_is_refused_and_leaves_room_for_other_keys_and_the_operator
     assert!(ring.waits(&tags[6_000..])?.longest() < SECOND / 2);
     Ok(())
 }
+
+#[test]
+fn long_puts_to_a_survivors_dead_range_hold_up_no_long_put_to_its_sound_one() -> Checked {
+    let mut ring = Ring::formed(1, Settings { table_capacity: 100, ..Settings::default() }, 0..10)?;
+    let (lost, sound): (Vec<String>, Vec<String>) =
+        (ring.keys_of(1).take(300).collect(), ring.keys_of(3).take(5).collect());
+    [1, 2].into_iter().for_each(|m| ring.world.crash(m));
+    ring.pad_values(1 << 20);
+    for (key, entry) in lost.iter().zip((3..9).cycle()) {
+        ring.begin_write(entry, key, true);
+        ring.run_for(20 * MS)?;
+    }
+    ring.pad_values(100_000);
+    let tags = Vec::from_iter(sound.iter().map(|key| ring.begin_write(9, key, true)));
+    assert!(ring.waits(&tags)?.longest() < 3 * SECOND);
+    Ok(())
+}

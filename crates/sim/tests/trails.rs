@@ -282,3 +282,34 @@ fn a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time() -> Checked {
         ring.clear_away()
     })
 }
+
+#[test]
+fn graves_go_though_their_range_is_written_without_a_pause() -> Checked {
+    let mut ring = with_trails(0, 3, LIFE)?;
+    ring.fill(100)?;
+    let (busy, deleted_at) = (Vec::from_iter((0..30).map(|n| format!("busy{n}"))), ring.world.now);
+    (0..100).for_each(|n| _ = ring.begin_write(0, &format!("k{n}"), false));
+    while ring.world.now < deleted_at + 70 * SECOND {
+        for key in &busy {
+            ring.begin_write(0, key, true);
+            ring.run_for(SECOND / 500)?;
+        }
+    }
+    assert_eq!(rows_of_records(&ring), [busy.len(); 3], "graves outstay their life");
+    Ok(())
+}
+
+#[test]
+fn graves_go_after_most_clocks_were_years_ahead() -> Checked {
+    let mut ring = with_trails(0, 3, LIFE)?;
+    (0..2).for_each(|m| ring.world.set_wall_clock(m, 100_000_000 * SECOND));
+    ring.run_for(20 * SECOND)?;
+    ring.fill(100)?;
+    (0..2).for_each(|m| ring.world.set_wall_clock(m, ring.world.now));
+    ring.run_for(20 * SECOND)?;
+    delete_all(&mut ring, 100)?;
+    assert!(stored(&ring, 0, "k0").unwrap().trail.unwrap().last_tick().0 > 100_000_000 * SECOND);
+    ring.run_for(60 * SECOND)?;
+    assert_eq!(rows_of_records(&ring), [0; 3], "graves outstay their life");
+    Ok(())
+}

@@ -269,7 +269,7 @@ pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<St
     responses((status = 202, description = "The order was taken. `/v1/check` shows what comes of it."),
         (status = 200, description = "Nothing was changed, as these keys are in doubt.", body = Doubts)))]
 pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<Response, Refusal> {
-    let Recover { first, last, intact, order } = parse_json(&body)?;
+    let Recover { first, last, intact, order } = parse_json(&service, &body).await?;
     if first > last {
         return Err(Refusal::bad_request("`first` is after `last`; recover a range that wraps as two spans"));
     }
@@ -290,7 +290,7 @@ pub(super) async fn announce(
     Extension(deadline): Due,
     body: Bytes,
 ) -> Result<Json<Announced>, Refusal> {
-    let Order { order, now } = parse_json(&body)?;
+    let Order { order, now } = parse_json(&service, &body).await?;
     service.node.announce(&order.0, now, deadline).await?;
     Ok(Json(Announced { confirmed: true, stored: true }))
 }

@@ -49,7 +49,7 @@ pub(super) async fn get(
     Extension(permit): Permitted,
     body: Bytes,
 ) -> Result<Reply, Refusal> {
-    let BatchGet { keys } = parse_json(&body)?;
+    let BatchGet { keys } = parse_json(&service, &body).await?;
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let full = || {
         Refusal::new(
@@ -114,7 +114,7 @@ pub(super) async fn put(
     Extension(tries): Extension<Tries>,
     body: Bytes,
 ) -> Result<Reply, Refusal> {
-    let BatchPut { records } = parse_json(&body)?;
+    let BatchPut { records } = parse_json(&service, &body).await?;
     drop(body);
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
     let actions = records.into_iter().map(|put| put_action(put, tries));
@@ -139,7 +139,7 @@ pub(super) async fn delete(
     Extension(tries): Extension<Tries>,
     body: Bytes,
 ) -> Result<Reply, Refusal> {
-    let BatchDelete { records } = parse_json(&body)?;
+    let BatchDelete { records } = parse_json(&service, &body).await?;
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
     let actions = records.into_iter().map(|Delete { key, if_version, idempotency_key }| {
         let conditions = if_version.map(version_is).into_iter().collect();
@@ -165,7 +165,7 @@ pub(super) async fn patch(
     Extension(tries): Extension<Tries>,
     body: Bytes,
 ) -> Result<Reply, Refusal> {
-    let BatchPatch { records } = parse_json(&body)?;
+    let BatchPatch { records } = parse_json(&service, &body).await?;
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
     let actions = records.into_iter().map(|KeyPatch { key, patch, idempotency_key }| {
         let write = write(valid_key(key.0)?, change_of(patch)?, Vec::new());

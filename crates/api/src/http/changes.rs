@@ -65,7 +65,8 @@ pub(super) async fn by_body(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Refusal> {
-    let request = if body.is_empty() { ChangesRequest::default() } else { parse_json(&body)? };
+    let request =
+        if body.is_empty() { ChangesRequest::default() } else { parse_json(&service, &body).await? };
     Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline).await?))
 }
 
@@ -90,10 +91,13 @@ async fn follow(
     let (mut start, interest) = (parse_cursor(cursor.as_deref())?, Interest { prefix, keys_only: !values });
     let until = Moment::now() + Duration::from_secs_f64(if start == FeedStart::Now { 0.0 } else { wait });
     let mut continues = continues.unwrap_or(false);
+    let client = std::ptr::from_ref(permit).addr();
     let tokens = service.credentials.get().clone();
     loop {
-        let (request, asked_at) =
-            (Request::Follow(Follow { start, interest: interest.clone(), limit, continues }), Moment::now());
+        let (request, asked_at) = (
+            Request::Follow(Follow { start, interest: interest.clone(), limit, continues, client }),
+            Moment::now(),
+        );
         let found: Result<ringkeep_core::Changes, _> = expect(service.node.call_by(request, deadline).await)?;
         let ringkeep_core::Changes { records, reread, forgotten_until, lagging, is_caught_up, cursor } =
             found?;

@@ -1,7 +1,7 @@
 //! Lets a client say when its write becomes void, on this node's own clock. Nothing else bounds a wait in a proxy or in
 //! the network, which the node can't see. Before that time, a write's ID makes its second copy void.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -11,12 +11,9 @@ use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER,
 use ringkeep_node::Moment;
 
 use super::refusal::Refusal;
+use super::write_ids::WriteIds;
+use crate::access::TokenDigest;
 
-const WRITES_KEPT: usize = 1 << 16;
-/// The room for writes whose fences are further ahead than each time. With all of it, they would crowd out others for
-/// as long. The commands' long writes fall between the two.
-const FAR_ROOMS: [(Duration, usize); 2] =
-    [(Duration::from_secs(15), WRITES_KEPT / 2), (Duration::from_secs(60), WRITES_KEPT / 4)];
 const FENCE_TIME_MAX: Duration = Duration::from_secs(3600);
 /// What the clock gains as its node is first ready. A pause before then goes unseen, so earlier fences must be void.
 const FIRST_LEAP: Duration = Duration::from_secs(24 * 3600);
@@ -47,8 +44,7 @@ pub(super) struct Clock {
     put_back_at: Box<dyn Fn() -> Option<Moment> + Send + Sync>,
     has_been_ready: Box<dyn Fn() -> bool + Send + Sync>,
     origin: Moment,
-    /// The fence, in milliseconds, and the ID of each write that has come. Those with the earliest fences make room.
-    writes: Mutex<BTreeSet<(u64, u64)>>,
+    writes: Mutex<WriteIds>,
 }
 
 impl Clock {
@@ -90,7 +86,11 @@ impl Clock {
     }
 
     /// A proxy may send a write twice. Its first copy may have been applied, so the second's outcome is unknown.
-    pub fn refuse_second_copy(&self, headers: &HeaderMap) -> Result<(), Refusal> {
+    pub fn refuse_second_copy(
+        &self,
+        headers: &HeaderMap,
+        token: impl FnOnce() -> TokenDigest,
+    ) -> Result<(), Refusal> {
         let Some(id) = headers.get(WRITE_ID_HEADER) else { return Ok(()) };
         let id = id.to_str().ok().and_then(|id| u64::from_str_radix(id, 16).ok());
         let (id, limit) = match (id, self.limit_in(headers)) {
@@ -107,15 +107,7 @@ impl Clock {
         };
         let write = ((limit - self.origin).as_millis() as u64, id);
         let mut writes = self.writes.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_full = |(ahead, room): (Duration, usize)| {
-            let far = ((self.origin.elapsed() + ahead).as_millis() as u64, 0);
-            write >= far && writes.range(far..).nth(room).is_some()
-        };
-        if FAR_ROOMS.into_iter().any(is_full) {
-            return Err(Failure::OutcomeUnknown.into());
-        }
-        // A write that was forgotten comes before all that are kept, and so is at once forgotten again.
-        match writes.insert(write) && (writes.len() <= WRITES_KEPT || writes.pop_first() != Some(write)) {
+        match writes.take(token(), write, self.origin.elapsed()) {
             true => Ok(()),
             false => Err(Failure::OutcomeUnknown.into()),
         }
@@ -150,12 +142,13 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use super::*;
+    use crate::http::write_ids::WRITES_KEPT;
 
     fn is_taken(clock: &Clock, millis: u64, id: &str) -> bool {
         let until = Reading { run: clock.run(), time: Duration::from_millis(millis) }.to_string();
         let headers = [(UNTIL_HEADER, &*until), (WRITE_ID_HEADER, id)];
         let headers = headers.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
-        clock.refuse_second_copy(&HeaderMap::from_iter(headers)).is_ok()
+        clock.refuse_second_copy(&HeaderMap::from_iter(headers), TokenDigest::default).is_ok()
     }
 
     #[tokio::test(start_paused = true)]
@@ -211,11 +204,11 @@ mod tests {
     #[test]
     fn writes_with_far_fences_leave_room_for_others() {
         let clock = Clock::new(|| false, || None);
+        let mut kept = 0;
         for (millis, room, nearer) in [(600_000, WRITES_KEPT / 4, 30_000), (40_000, WRITES_KEPT / 2, 10_000)]
         {
-            // As they would stand after a client had sent so many.
-            let kept = clock.writes.lock().unwrap().len();
-            clock.writes.lock().unwrap().extend((kept..room).map(|id| (millis, id as u64)));
+            let ids = std::mem::replace(&mut kept, room + 2)..room;
+            assert!(ids.into_iter().all(|id| is_taken(&clock, millis, &format!("{id:x}"))));
             assert!(is_taken(&clock, millis + 1, "a") && !is_taken(&clock, millis + 2, "a"));
             assert!(is_taken(&clock, nearer, "a"));
         }

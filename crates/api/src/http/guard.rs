@@ -183,8 +183,9 @@ async fn check(
     if needs > Right::None {
         caller.activity.note_admitted();
     }
+    let token = || port.service.credentials.get().tokens.digest_of(token_in(&head.headers));
     let first_copy =
-        if needs == Right::Write { port.clock.refuse_second_copy(&head.headers) } else { Ok(()) };
+        if needs == Right::Write { port.clock.refuse_second_copy(&head.headers, token) } else { Ok(()) };
     refuse_unread_parts(head, had_fragment)?;
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
@@ -452,10 +453,14 @@ fn heeds_prefixes(path: &str) -> bool {
 }
 
 pub(super) fn permit_in(headers: &HeaderMap, tokens: &Tokens, caller: &Caller) -> Arc<Permit> {
+    tokens.permit_of(token_in(headers), caller.is_owner)
+}
+
+fn token_in(headers: &HeaderMap) -> Option<&[u8]> {
     let credentials =
         headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
-    tokens.permit_of(token.map(|(_, token)| token.trim_ascii()), caller.is_owner)
+    token.map(|(_, token)| token.trim_ascii())
 }
 
 fn admit(port: &Port, caller: &Caller, head: &Parts, needs: Right) -> Result<Arc<Permit>, Refusal> {

@@ -53,7 +53,7 @@ pub(super) async fn list_unknown(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Refusal> {
-    Ok(packing::json(&headers, &page(&service, &permit, parse_json(&body)?, deadline).await?))
+    Ok(packing::json(&headers, &page(&service, &permit, parse_json(&service, &body).await?, deadline).await?))
 }
 
 async fn page(

@@ -24,6 +24,7 @@ mod token;
 mod tries;
 mod unsent;
 mod wire;
+mod write_ids;
 
 use std::convert::Infallible;
 use std::sync::Arc;

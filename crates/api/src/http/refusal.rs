@@ -4,11 +4,17 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use ringkeep_core::{Failure, TagRefusal};
 use ringkeep_json::Problem;
 use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use ringkeep_node::OrderError;
 use serde::de::DeserializeOwned;
+
+use crate::service::Service;
+
+/// A longer body of tiny members would hold up the thread that serves every client.
+const PARSED_IN_PLACE_MAX: usize = 256 << 10;
 
 use crate::permit::Confined;
 
@@ -48,9 +54,14 @@ impl Refusal {
     }
 }
 
-pub(super) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
-    serde_json::from_slice(body)
-        .map_err(|error| Refusal::bad_request(format!("the body is not valid: {error}")))
+pub(super) async fn parse_json<T: DeserializeOwned + Send + 'static>(
+    service: &Service,
+    body: &Bytes,
+) -> Result<T, Refusal> {
+    let (is_long, body) = (body.len() > PARSED_IN_PLACE_MAX, body.clone());
+    let parse = move || serde_json::from_slice(&body);
+    let parsed = if is_long { service.work_aside(parse).await } else { parse() };
+    parsed.map_err(|error| Refusal::bad_request(format!("the body is not valid: {error}")))
 }
 
 impl From<Failure> for Refusal {

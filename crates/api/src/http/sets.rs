@@ -68,9 +68,9 @@ pub(super) async fn patch(
     service: &Service,
     call: &Call,
     head: &Parts,
-    body: &[u8],
+    body: &bytes::Bytes,
 ) -> Result<Response, Refusal> {
-    let written = apply(service, call, head, change_of(parse_json(body)?)?).await?;
+    let written = apply(service, call, head, change_of(parse_json(service, body).await?)?).await?;
     let reply = patched(&written).and_then(|it| it.ok_or_else(|| failure(&head.headers)));
     Ok((etag(written.version), reply.map(Json)).into_response())
 }

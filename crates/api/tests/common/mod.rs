@@ -125,6 +125,8 @@ pub struct Ports {
     pub inbox: Arc<Mutex<Inbox>>,
     #[allow(dead_code, reason = "not every test's binary uses it")]
     pub reload: Box<dyn Fn() -> Result<(), StartError> + Send + Sync>,
+    #[allow(dead_code, reason = "not every test's binary uses it")]
+    pub stop: Arc<tokio::sync::Notify>,
 }
 
 /// Each request takes effect at a random moment between its arrival and its answer.
@@ -138,8 +140,9 @@ pub fn start(flags: &[&str]) -> Ports {
         resp: server.resp_addr().unwrap(),
         archive: Arc::default(),
         reload: Box::new(server.reloader()),
+        stop: Arc::default(),
     };
-    tokio::spawn(server.serve(node, std::future::pending()));
+    tokio::spawn(server.serve(node, ports.stop.clone().notified_owned()));
     let (archive, inbox) = (ports.archive.clone(), ports.inbox.clone());
     tokio::spawn(async move {
         let mut random = fastrand::Rng::with_seed(1);

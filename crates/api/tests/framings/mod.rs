@@ -158,3 +158,14 @@ async fn no_write_that_a_socket_held_when_its_node_was_put_back_is_begun() {
         assert_eq!(ports.archive.lock().unwrap().calls, 0);
     }
 }
+
+#[tokio::test]
+async fn a_handshake_may_take_as_long_as_a_crowds_do() {
+    let [(ports, tls), _] = with_and_without_tls();
+    let socket = TcpStream::connect(ports.http).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    tokio::time::resume();
+    tls.unwrap().connect("localhost".try_into().unwrap(), socket).await.unwrap();
+}

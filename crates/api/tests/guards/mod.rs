@@ -121,9 +121,6 @@ async fn only_so_many_long_heads_are_held_unfinished() {
 async fn a_batch_get_spends_nothing_on_the_values_that_it_leaves_out() {
     let ports = start(&[]);
     ports.archive.lock().unwrap().put("k", vec![b'v'; 1 << 20]);
-    // The ports run on this thread, and its processor time is the same on a busy machine.
-    let spent =
-        || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
     let cost_of = async |count: usize| {
         let (body, before) = (serde_json::json!({ "keys": vec!["k"; count] }).to_string(), spent());
         assert!(http(&ports, "POST /v1/batch/get", &body).await.len() > 16 << 20);
@@ -273,4 +270,24 @@ async fn long_heads_that_never_end_keep_no_other_out() {
     // Once one has been refused, every place is taken.
     futures_util::future::select_all(streams.iter_mut().map(|stream| Box::pin(status(stream)))).await;
     assert!(exchange(ports.http, head + "\r\n\r\n").await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn a_long_body_of_tiny_members_is_not_parsed_on_the_ports_thread() {
+    let ports = start(&[]);
+    let cost_of = async |patch: serde_json::Value| {
+        let body =
+            serde_json::json!({ "records": vec![serde_json::json!({"key": "refused", "patch": patch}); 3] });
+        let (body, before) = (body.to_string(), spent());
+        assert_eq!(statuses(&ports, "patch", &body).await.len(), 3);
+        spent() - before
+    };
+    let few = cost_of(serde_json::json!({ "add": ["m".repeat(2_700_000)] })).await;
+    let many = cost_of(serde_json::json!({ "add": vec![""; 900_000] })).await;
+    assert!(many < 5 * few, "{many:?} against {few:?}");
+}
+
+/// The ports run on this thread, and its processor time is the same on a busy machine.
+fn spent() -> Duration {
+    Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap()
 }

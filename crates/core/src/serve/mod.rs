@@ -299,7 +299,7 @@ impl Entry {
             (Forwarder::Round(tag), Ok(Response::Written(written))) => {
                 self.finish_round(env, tag, written.previous);
             }
-            (Forwarder::Round(_), _) => {}
+            (Forwarder::Round(tag), _) => self.gets.note_owner_failed(tag),
         }
     }
 
@@ -448,8 +448,40 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use super::bench::Bench;
+    use super::bench::{Bench, KEY, node, report};
     use super::*;
+    use crate::types::secs;
+    use crate::wire::{Message, Outcome, ToMember, ToOwner};
+
+    #[test]
+    fn a_contested_get_that_its_owner_refuses_asks_again() {
+        let (mut bench, mut entry, mut refusals) = (Bench::new(), Entry::default(), 0);
+        let (request, time) = (Request::Get { key: KEY.into() }, secs(10));
+        let queued = Queued::new(&bench.cx, Ticket(1), request, Duration::ZERO, time, time);
+        entry.start(&mut bench.env(), queued, false);
+        while refusals < 2 {
+            assert!(bench.cx.now < Time(0) + secs(9), "it asked {refusals} times");
+            while entry.advance(&mut bench.env()) {}
+            for (to, message) in bench.sent() {
+                let reply = match message {
+                    Message::Member(ToMember::Read(read)) if to < 4 => {
+                        ToEntry::Report(Report { tag: read.tag, ..report(to, 1 + u64::from(to / 2)) })
+                    }
+                    Message::Owner(ToOwner::Submit(submit)) if entry.forwards.awaits(submit.serial) => {
+                        refusals += 1;
+                        ToEntry::Outcome {
+                            serial: submit.serial,
+                            outcome: Outcome::Later { wait_ms: 10_000 },
+                        }
+                    }
+                    _ => continue,
+                };
+                entry.handle(&mut bench.env(), &node(to), reply);
+            }
+            bench.go_to(entry.next_timer());
+            entry.handle_timer(&mut bench.env());
+        }
+    }
 
     #[test]
     fn only_a_member_that_is_over_a_second_behind_in_an_upheaval_refuses_its_clients() {

@@ -66,6 +66,8 @@ pub struct Follow {
     pub limit: u32,
     /// The follower has applied no reply since the one that gave this cursor, so what was read ahead for it is good.
     pub continues: bool,
+    /// The same for all that show one token. It is only for sharing out the followers' places.
+    pub client: usize,
 }
 
 /// With no records and no rereads, the follower has all that was acknowledged before it asked, but for what lags.

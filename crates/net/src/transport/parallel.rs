@@ -110,11 +110,15 @@ impl Reader {
     pub fn read(&mut self) -> (Vec<(Sender, Packet)>, bool) {
         let (shared, mut frames, mut has_more) = (&self.transport.shared, Vec::new(), false);
         for _ in 0..READ_TURNS_MAX {
-            let (turn, mut filled) = (lock_unfairly(&shared.reading), 0);
-            has_more = self.batches.iter_mut().all(|batch| {
+            let (turn, mut filled, mut len) = (lock_unfairly(&shared.reading), 0, 0);
+            for batch in &mut self.batches {
+                has_more = shared.sockets.udp.read(batch).is_ok() && batch.is_full();
                 filled += 1;
-                shared.sockets.udp.read(batch).is_ok() && batch.is_full()
-            });
+                len += batch.datagrams().map(|it| it.bytes.len()).sum::<usize>();
+                if !has_more || len > READ_LEN_MAX {
+                    break;
+                }
+            }
             let datagrams = self.batches[..filled].iter_mut().flat_map(Batch::datagrams);
             let unlabelled = datagrams.map(|it| shared.unlabel(it.source, it.bytes));
             let senders =

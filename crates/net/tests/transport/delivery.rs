@@ -221,3 +221,18 @@ async fn reachability_is_tested_by_a_peer_that_the_node_never_called() {
         _ = async { tokio::join!(other.idle(), ring.founder.idle()) } => unreachable!(),
     }
 }
+
+#[tokio::test]
+async fn a_gateways_reader_takes_few_long_datagrams_in_one_turn() {
+    let ring = Ring::found();
+    let node = ring.join().await;
+    node.deliver(&ring.founder, &packet(1)).await;
+    ring.founder.deliver(&node, &packet(1)).await;
+    // The system may grant less, and the socket then drops the rest.
+    rustix::net::sockopt::set_socket_recv_buffer_size_force(ring.founder.socket(), 16 << 20).ok();
+    let packet = Packet { lineage: None, messages: vec![message(700); 60] };
+    node.send_all(vec![Transmit { to: ring.founder.contact(), packet, bulk: false }; 100]);
+    let len: usize =
+        ring.founder.reader().read().0.iter().map(|(_, packet)| 700 * packet.messages.len()).sum();
+    assert!((1..1 << 20).contains(&len), "{len}");
+}

@@ -104,8 +104,13 @@ impl Clients {
             let Some(entry) = follower.entry else { continue };
             let interest = Interest { prefix: follower.habits.prefix.into(), keys_only: false };
             let continues = follower.continues && follower.habits.says_it_continues;
-            let follow =
-                Follow { start: follower.start.clone(), interest, limit: follower.habits.limit, continues };
+            let follow = Follow {
+                client: 0,
+                start: follower.start.clone(),
+                interest,
+                limit: follower.habits.limit,
+                continues,
+            };
             self.followers[n].open = Some(self.ask(world, entry, Request::Follow(follow)));
         }
     }

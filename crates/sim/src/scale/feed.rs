@@ -38,6 +38,7 @@ impl Follower {
     pub fn request(&mut self, now: Micros) -> Request {
         self.asked_at = now;
         Request::Follow(Follow {
+            client: 0,
             start: self.start.clone(),
             interest: Interest::default(),
             limit: 10_000,

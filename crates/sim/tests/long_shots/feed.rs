@@ -23,7 +23,13 @@ fn on_some_seeds(nodes: usize, settings: Settings, story: impl Fn(&mut Ring) -> 
 fn try_to_follow(ring: &mut Ring, entry: usize, start: FeedStart) -> Checked<Result<Changes, FeedRefusal>> {
     match ring.ask(
         entry,
-        Request::Follow(Follow { start, interest: Interest::default(), limit: 1000, continues: false }),
+        Request::Follow(Follow {
+            client: 0,
+            start,
+            interest: Interest::default(),
+            limit: 1000,
+            continues: false,
+        }),
     )? {
         Ok(Response::Changes(reply)) => Ok(reply),
         other => panic!("{other:?}"),
@@ -258,8 +264,13 @@ fn a_ring_with_no_trails_and_a_cursor_that_is_not_its_own_are_refused() -> Check
 fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() -> Checked {
     // Going round the ring takes longer than that.
     on_some_seeds(20, Settings { deadline: Duration::from_secs(1), ..settings() }, |ring| {
-        let start =
-            Follow { start: FeedStart::Now, interest: Interest::default(), limit: 1, continues: false };
+        let start = Follow {
+            client: 0,
+            start: FeedStart::Now,
+            interest: Interest::default(),
+            limit: 1,
+            continues: false,
+        };
         assert_eq!(ring.ask(0, Request::Follow(start))?, Err(Failure::Unavailable));
         assert_eq!(follow(ring, 0, None)?.lagging, []);
         Ok(())
@@ -270,8 +281,10 @@ fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() ->
 fn a_cursor_skips_nothing_when_its_follower_comes_back_for_more_keys() -> Checked {
     let mut ring = Ring::formed(0, settings(), 0..3)?;
     let interest = Interest { prefix: "other".into(), keys_only: false };
-    let start =
-        ring.ask(0, Request::Follow(Follow { start: FeedStart::Now, interest, limit: 1, continues: false }))?;
+    let start = ring.ask(
+        0,
+        Request::Follow(Follow { client: 0, start: FeedStart::Now, interest, limit: 1, continues: false }),
+    )?;
     let Ok(Response::Changes(Ok(Changes { cursor, .. }))) = start else { panic!("{start:?}") };
     ring.fill(1)?;
     ring.run_for(20 * SECOND)?;
@@ -287,7 +300,7 @@ fn follow_from(
     continues: bool,
 ) -> Checked<Changes> {
     let (start, interest) = (FeedStart::At(cursor.clone()), Interest::default());
-    match ring.ask(entry, Request::Follow(Follow { start, interest, limit, continues }))? {
+    match ring.ask(entry, Request::Follow(Follow { client: 0, start, interest, limit, continues }))? {
         Ok(Response::Changes(Ok(changes))) => Ok(changes),
         other => panic!("{other:?}"),
     }
@@ -386,4 +399,17 @@ fn neither_clocks_that_were_slow_nor_one_that_still_is_date_a_change() -> Checke
         assert!(misdating(ring, &key)? < 5 * SECOND);
         Ok(())
     })
+}
+
+#[test]
+fn a_client_that_has_every_followers_place_gives_one_up_to_another() -> Checked {
+    let mut ring = Ring::formed(0, settings(), 0..5)?;
+    let tags = Vec::from_iter([1; 300].into_iter().chain([2]).map(|client| {
+        let (start, interest) = (FeedStart::Beginning, Interest::default());
+        ring.begin(0, Request::Follow(Follow { client, start, interest, limit: 1, continues: false }))
+    }));
+    let answers = ring.wait_for(&tags)?;
+    assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 256);
+    assert!(answers[300].is_ok());
+    Ok(())
 }

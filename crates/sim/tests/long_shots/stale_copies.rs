@@ -41,6 +41,7 @@ fn request(read: Read, key: &str) -> Request {
         Read::Batch => Request::Get { key: key.to_owned().into() },
         Read::Listing => Request::Scan { span, limit: 1, keys_only: false, filter: Default::default() },
         Read::Poll => Request::Follow(Follow {
+            client: 0,
             start: FeedStart::Beginning,
             interest: Default::default(),
             limit: 100,

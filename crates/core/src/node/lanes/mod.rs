@@ -13,6 +13,7 @@ pub use self::shift::Shift;
 use self::shift::{Input, Lane};
 use super::Node;
 use crate::context::Context;
+use crate::context::clocks::Clocks;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::ring::Snapshot;
 use crate::serve::{Line, Queued, value_len};
@@ -25,6 +26,8 @@ const SNAPSHOT_LIFE: Duration = ms(50);
 const CLOSING_PARTS: usize = 4;
 const CLOSING_WAIT: Duration = secs(10);
 const SHIFT_TIME_USUAL_MAX: Duration = ms(20);
+/// Past so many inputs for a lane whose thread is held up, its replies are dropped, as a full socket would drop them.
+const INPUTS_MAX: usize = 1 << 16;
 
 /// What the node keeps of a lane, also while that is on a shift.
 struct Berth {
@@ -35,6 +38,19 @@ struct Berth {
     /// No write of the lane has a lower serial, or will have in this shift.
     open_from: u64,
     line: Line,
+}
+
+impl Berth {
+    fn take_reply(&mut self, from: Sender, message: ToEntry, clocks: &Clocks) {
+        if self.inputs.len() - self.clients.1 >= INPUTS_MAX {
+            return;
+        }
+        if let ToEntry::Outcome { outcome: Outcome::Expired { .. }, .. } = message {
+            let run = (from.id(), from.boot);
+            self.inputs.push(Input::Vouchers(run, clocks.copy_vouchers(run)));
+        }
+        self.inputs.push(Input::Message(from, message));
+    }
 }
 
 #[derive(Default)]
@@ -188,14 +204,10 @@ impl Node {
 
     /// Gives a reply to the lane that asked for it, or else to the node's own entry role.
     pub(super) fn hand_to_entry(&mut self, from: &Sender, message: ToEntry) {
-        let Some(berth) = self.lanes.of_message(&message) else {
-            return self.serve(|entry, env| entry.handle(env, from, message));
-        };
-        if let ToEntry::Outcome { outcome: Outcome::Expired { .. }, .. } = message {
-            let run = (from.id(), from.boot);
-            berth.inputs.push(Input::Vouchers(run, self.cx.clocks.copy_vouchers(run)));
+        match self.lanes.of_message(&message) {
+            Some(berth) => berth.take_reply(*from, message, &self.cx.clocks),
+            None => self.serve(|entry, env| entry.handle(env, from, message)),
         }
-        berth.inputs.push(Input::Message(*from, message));
     }
 
     /// Makes a shift of each lane that has work, and drops the lanes once they are no longer needed.
@@ -221,4 +233,14 @@ impl Node {
         }
         cx.open_elsewhere_from = lanes.open_from(None);
     }
+}
+
+#[test]
+fn only_so_many_replies_wait_for_a_lane_that_is_away() {
+    use crate::types::{Boot, Contact, NodeKey};
+    let (lane, inputs, clients, open_from, line) = Default::default();
+    let (mut berth, clocks) = (Berth { lane, inputs, clients, open_from, line }, Clocks::default());
+    let from = Sender::new(Contact { key: NodeKey([1; 32]), addr: ([127, 0, 0, 1], 1).into() }, Boot(1));
+    (0..2 * INPUTS_MAX).for_each(|_| berth.take_reply(from, ToEntry::HubFull { tag: 1 }, &clocks));
+    assert_eq!(berth.inputs.len(), INPUTS_MAX);
 }

@@ -65,6 +65,7 @@ enum State {
 
 struct Asking {
     ticket: Ticket,
+    client: usize,
     lineage: Lineage,
     limit: usize,
     is_start: bool,
@@ -122,6 +123,7 @@ impl Feed {
         let (now, lap) = (env.cx.now, self.lap(env));
         let mut asking = Asking {
             ticket,
+            client: follow.client,
             lineage,
             limit: follow.limit.max(1) as usize,
             is_start: follow.start == FeedStart::Now,
@@ -146,7 +148,7 @@ impl Feed {
             self.sessions.insert(id, Session { follower, state: State::Asking(asking) });
             return None;
         }
-        if !self.make_room(env) {
+        if !self.make_room(env) && !self.turn_one_out(env, follow.client) {
             return Some(Err(Failure::Overloaded));
         }
         let (given, owed) = self.frontier(&follow);
@@ -187,6 +189,22 @@ impl Feed {
             let Some((_, id)) = away.min() else { return false };
             self.set_aside(env, id);
         }
+        true
+    }
+
+    /// Refuses the newest follower of the client that has most, if that leaves it no fewer than the `newcomer`.
+    fn turn_one_out(&mut self, env: &mut Env, newcomer: usize) -> bool {
+        let mut by_client = BTreeMap::<usize, Vec<(u64, Ticket)>>::new();
+        for (id, session) in &self.sessions {
+            if let State::Asking(asking) = &session.state {
+                by_client.entry(asking.client).or_default().push((*id, asking.ticket));
+            }
+        }
+        let own = by_client.get(&newcomer).map_or(0, Vec::len);
+        let most = by_client.into_values().max_by_key(Vec::len).filter(|most| most.len() > own + 1);
+        let Some((id, ticket)) = most.and_then(|mut most| most.pop()) else { return false };
+        self.sessions.remove(&id);
+        env.cx.events.push_back(Event::Answer(ticket, Err(Failure::Overloaded)));
         true
     }
 

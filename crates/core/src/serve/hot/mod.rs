@@ -100,6 +100,10 @@ impl Gets {
         self.questions.remove(tag);
     }
 
+    pub fn note_owner_failed(&mut self, tag: u64) {
+        self.reads.note_owner_failed(tag);
+    }
+
     /// Ends a get that has an answer.
     pub fn finish(&mut self, env: &mut Env, tag: u64, id: Id) {
         self.cancel(tag);

@@ -498,6 +498,10 @@ impl Get {
         if needs_owner { Step::NeedsOwner } else { Step::Waiting }
     }
 
+    pub fn note_owner_failed(&mut self) {
+        self.has_asked_owner = false;
+    }
+
     /// The source tells of a new roster. A silent member likely has the earlier reads in its queue, and is asked every other time.
     fn ask_those_needed(&mut self, env: &mut Env, awaits_quorum: bool) {
         let asks_silent = self.retries == 1 || self.retries.is_multiple_of(2);

@@ -79,6 +79,11 @@ impl Reads {
         }
     }
 
+    /// The get may ask for the owner again, at its next timeout.
+    pub fn note_owner_failed(&mut self, tag: u64) {
+        self.gets.update(tag, Get::note_owner_failed);
+    }
+
     /// What a get was begun with, if it is under way.
     pub fn get(&self, tag: u64) -> Option<Read> {
         self.gets.get(tag).map(|get| get.read)
