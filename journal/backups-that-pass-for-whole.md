@@ -5,9 +5,12 @@
 | how it showed | cause | fix | cost |
 | --- | --- | --- | --- |
 | What a failed export had printed was imported with exit 0. | It ended between lines. | The last line's `}` is held back until more follows, or the export is complete. | A reader gets each chunk's last line late. |
-| So was a copy with no manifest that was cut between lines. | Nothing marks the end. | Keys' IDs are even and in order, so `import` sees that they end early, and exits 4. That works on earlier releases' exports too. | One whole export in 10^9 is named. So is a part with no manifest, but for the last. |
+| So was a copy with no manifest that was cut between lines. | Nothing marks the end. | Keys' IDs are even and in order, so `import` sees that they end early, and exits 4. That works on earlier releases' exports too. | One whole export in 10^9 is named. So is a first part with no manifest. |
 | Piped changes applied whatever the ring held. | A pipe names no base, and only files were refused for that. | The first record decides, for both. | Scripts that pipe changes, or begin with a deletion, need `--ignore-base`. |
 | `verify` took parts of different nights. | Each part is a command of its own. | A pause of over eight hours between parts is a problem. | A slower backup needs `--ignore-times`. Backups that are closer than that are not told apart. |
+
+**A false alarm.** An independent test of the fix had whole files of `set-aside` called cut, as they are one range in ID order. So were later parts, and the pieces that `split` makes.
+Now only input that begins with the ring is judged, and `set-aside` prints its first record last. `no_whole_export_is_taken_for_a_cut_one` has such a span.
 
 **What can't be mended.** A copy with no manifest that loses under about 20 lines, or keeps only a few, is byte for byte a likely export of a smaller ring.
 No mark in the file can help, not even white space. The manual promises that parts, joined, are the whole export, so a whole export's beginning is a sound one too.

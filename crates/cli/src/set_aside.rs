@@ -34,6 +34,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));
     let is_shown = io::stdout().is_terminal();
+    // It goes last. In the order of their IDs, the records could pass for an export that was cut short.
+    let mut first = Vec::new();
     let read = folder.read_set_aside(|record| {
         if ringkeep_core::is_reserved(&record.key) {
             return ControlFlow::Continue(());
@@ -45,9 +47,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         let (value, mut line) = (ringkeep_json::Value::of(&record), Vec::new());
         Line::new(Blob(record.key), Some(value), None, None).write(&mut line);
-        written = print_json_lines(&mut out, is_shown, &line);
+        match first.is_empty() {
+            true => first = line,
+            false => written = print_json_lines(&mut out, is_shown, &line),
+        }
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    written.and_then(|()| out.flush())?;
+    written.and_then(|()| print_json_lines(&mut out, is_shown, &first)).and_then(|()| out.flush())?;
     Ok(read?)
 }

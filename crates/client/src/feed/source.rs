@@ -87,11 +87,12 @@ impl Source<'_> {
             self.pass_over_silent_nodes().await;
             // A node that was turned to may be too old for the feed, or know other tokens.
             let can_turn_back = self.others_lags().any(|lag| lag.is_some_and(|ids| ids < NO_ANSWER));
+            let has_untried = failures + 1 < self.lags.len() as u32;
             match self.client.send_only_to(self.turn, &request).await.and_then(|reply| reply.json()) {
                 Err(error)
                     if can_turn_back
-                        || is_passing(&error)
-                            && (began.elapsed() < patience || failures + 1 < self.lags.len() as u32) =>
+                        || has_untried && error.status() == Some(404)
+                        || is_passing(&error) && (began.elapsed() < patience || has_untried) =>
                 {
                     self.note_lag(NO_ANSWER);
                     if failures > 0 && Instant::now() >= complain_at {

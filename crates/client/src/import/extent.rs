@@ -23,12 +23,14 @@ impl Extent {
         }
     }
 
-    /// The share of the ring that lies past the last key, if chance would not have left that empty.
+    /// The share of the ring that lies past the last key, if chance would not have left that empty. Keys that begin
+    /// late too are some span's, such as a later part's, and never were a whole export.
     pub fn missing_share(&self) -> Option<f64> {
         let (first, last) = self.ends?;
-        let missing = last.distance_to(Id::MAX) as f64;
-        let chance = (1.0 - missing / first.distance_to(Id::MAX) as f64).powf((self.records - 1) as f64);
-        (chance < FALSE_ALARMS).then_some(missing / u128::MAX as f64)
+        let [before, within, after] =
+            [first.0, first.distance_to(last), last.distance_to(Id::MAX)].map(|it| it as f64);
+        let is_missing = |gap: f64| (within / (within + gap)).powf((self.records - 1) as f64) < FALSE_ALARMS;
+        (is_missing(after) && !is_missing(before)).then_some(after / u128::MAX as f64)
     }
 }
 
@@ -45,5 +47,6 @@ fn no_whole_export_is_taken_for_a_cut_one() {
         };
         assert_eq!(missing(&keys), None);
         assert!(records < 150 || missing(&keys[..records / 2]).is_some(), "{records}");
+        assert_eq!(missing(&keys[records / 2..records * 3 / 4]), None);
     }
 }

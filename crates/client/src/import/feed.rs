@@ -299,7 +299,7 @@ impl Feed {
         self.tally.ends_early.store(true, Ordering::Relaxed);
         self.progress.note(&format!(
             "The input is an export that ends after line {}, without the last {}% of the ring: it was cut short, or is \
-             a part. If that is meant, keep a part's manifest beside it, or pass --ignore-manifest.",
+             a first part. If that is meant, keep a part's manifest beside it, or pass --ignore-manifest.",
             self.line,
             (missing * 1e4).ceil() / 100.0
         ));
