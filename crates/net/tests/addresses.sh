@@ -208,3 +208,50 @@ ip -n desk1 link set eth down
 eventually "the one that kept its private address reaches the other with no hairpin" carries_records desk3 desk2
 
 stops_a_copy_in_one_home 1 || fail "a copy in the same home was not stopped once its peers had moved"
+
+# An office whose router turns calls back inwards under its own private address, and gets another public one.
+ip link add floor up type bridge
+server edge 203.0.113.110/24
+plug edge lan floor 192.168.1.1/24
+on edge sysctl -q net.ipv4.ip_forward=1
+on edge nft -f - <<'RULES'
+table ip router {
+    chain forwards { type nat hook prerouting priority dstnat; }
+    chain postrouting { type nat hook postrouting priority srcnat; ip saddr 192.168.1.0/24 masquerade; }
+    chain input { type filter hook input priority filter; drop; }
+}
+RULES
+rm ring.invite
+"$ringkeep" init --data room1 --replicas 3 >/dev/null
+"$ringkeep" invite --data room1 --out ring.invite >/dev/null
+for number in 1 2 3; do
+    machine "room$number"
+    plug "room$number" eth floor "192.168.1.8$number/24"
+    ip -n "room$number" route add default via 192.168.1.1
+    on edge nft add rule ip router forwards fib daddr type local meta l4proto '{ tcp, udp }' th dport "748$number" dnat to "192.168.1.8$number"
+done
+server caller 203.0.113.60/24
+
+# Its argument is the router's address.
+opens_office() {
+    running=()
+    for number in 1 2 3; do
+        start "room$number" --listen "0.0.0.0:748$number" --join 192.168.1.81:7481
+        running+=($!)
+    done
+    eventually "the office serves over its LAN" carries_records room1 room3
+    start caller --gateway --join "$1:7481"
+    running+=($!)
+    for number in 1 2 3; do
+        eventually "an outsider that calls at $1 is served" carries_records caller "room$number"
+        eventually "machine $number takes that address" is_at "room$number" "$1:748$number"
+    done
+    eventually "the office is whole" on room1 "$ringkeep" check
+}
+
+opens_office 203.0.113.110
+kill -9 "${running[@]}"
+wait "${running[@]}" 2>/dev/null || true
+ip -n edge address flush dev eth
+ip -n edge address add 203.0.113.111/24 dev eth
+opens_office 203.0.113.111

@@ -36,7 +36,12 @@ pub struct Hiding {
 
 pub fn relay_terms(is_port_closed: bool, transport: &Transport, allowance: &Allowance) -> RelayTerms {
     let may_hide = transport.release_min() >= Some(Release::RELAYS);
-    RelayTerms { is_port_closed, may_hide, is_spent: allowance.is_short() }
+    RelayTerms {
+        is_port_closed,
+        may_hide,
+        is_spent: allowance.is_short(),
+        do_new_flows_pass: transport.do_new_flows_pass(),
+    }
 }
 
 fn explain(lack: RelayLack) -> String {
@@ -61,6 +66,9 @@ impl Hiding {
 
     /// A member that neither its port nor a relay has served for long gives up its ranges, until one does again.
     pub fn review(&mut self, status: RelayStatus, transport: &Transport, board: &Board, now: Time) -> Intake {
+        if status.suspects_router {
+            transport.test_new_flows();
+        }
         let is_stranded = self.port.is_some_and(|port| !port.udp) && status.relays.is_empty();
         self.stranded_since = self.stranded_since.or(Some(now)).filter(|_| is_stranded);
         self.lacking_since = self.lacking_since.or(Some(now)).filter(|_| status.lack.is_some());

@@ -1,6 +1,7 @@
 //! Finds out whether the router's table is full. Flows that are in it go on working then, and new ones don't.
 //!
 //! Strangers are hailed both directly and through a steady peer. One that is dead, or beyond a cut, answers neither.
+//! A partial cut looks just like a full table, so the driver tries new flows to steady peers between the two tests.
 
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ pub(super) struct Crowding {
     next_at: Time,
     /// Whether there is reason for a test, apart from many detours.
     is_suspected: bool,
-    has_found_once: bool,
+    pub has_found_once: bool,
 }
 
 impl Crowding {
@@ -53,7 +54,7 @@ impl Crowding {
         }
     }
 
-    /// Says when the table has been found full.
+    /// Says when strangers have twice been found shut out.
     pub fn tick(&mut self, cx: &mut Context, ring: &Overlay) -> bool {
         if cx.now < self.next_at {
             return false;

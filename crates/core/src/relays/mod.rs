@@ -132,6 +132,7 @@ impl Relays {
             lack: lack.filter(|_| reach != Reach::Open),
             is_waiting: self.is_waiting,
             is_retiring: self.stance == Stance::Retiring && cx.has_tenants,
+            suspects_router: self.crowding.has_found_once,
         }
     }
 
@@ -153,7 +154,11 @@ impl Relays {
         self.is_departing = is_departing;
         self.is_waiting &= !has_departed;
         self.leases.expire(cx.now);
-        if !cx.config.gateway && cx.now >= self.tunnelled_until && self.crowding.tick(cx, ring) {
+        if !cx.config.gateway
+            && cx.now >= self.tunnelled_until
+            && self.crowding.tick(cx, ring)
+            && !self.terms.do_new_flows_pass
+        {
             self.tunnelled_until = cx.now + TUNNEL_LIFE;
         }
         self.advance(cx, ring);

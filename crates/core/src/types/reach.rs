@@ -27,6 +27,8 @@ pub struct RelayTerms {
     pub may_hide: bool,
     /// The owner's cap on traffic leaves nothing for others.
     pub is_spent: bool,
+    /// A test has just shown room in the router's table.
+    pub do_new_flows_pass: bool,
 }
 
 /// Why a node that needs relays has them on under two hosts.
@@ -51,6 +53,8 @@ pub struct RelayStatus {
     pub is_waiting: bool,
     /// Whether it would stop relaying, if its tenants had others.
     pub is_retiring: bool,
+    /// Whether the router's table seems full, so that the driver should test it.
+    pub suspects_router: bool,
 }
 
 impl PeerInfo {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use ringkeep_core::{Boot, NodeKey};
 
-use crate::crypto::{MAC_LEN, Mac, TAG_LEN, prefix};
+use crate::crypto::{MAC_LEN, Mac, TAG_LEN, prefix, random};
 use crate::keys::Credential;
 use crate::wire::{AddrBytes, addr_bytes, addr_from, take};
 
@@ -116,6 +116,13 @@ impl Header {
     pub fn len(&self) -> usize {
         self.form.overhead() - PREAMBLE_LEN - TAG_LEN
     }
+}
+
+/// A datagram that any node answers with a challenge, and that disturbs no session.
+pub fn from_nobody() -> [u8; Form::Short.overhead()] {
+    let mut datagram = random();
+    datagram[0] = Form::Short as u8;
+    datagram
 }
 
 /// "I can't accept that datagram from that address." It is shorter than any datagram that earns one.

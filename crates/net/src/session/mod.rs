@@ -24,13 +24,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use ciphers::Ciphers;
-pub use datagram::name_of;
 use datagram::{Form, Header, Opening};
+pub use datagram::{from_nobody, name_of};
 pub use envelope::{Unwrapped, is_wrapped, sender_of, unwrap, wrap};
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments, Parked};
 pub use open::Output;
 pub use peers::PEERS_MAX;
-use peers::{PEER_LIFE, Peer};
+use peers::{FormerRun, PEER_LIFE, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
 use ringkeep_core::{Boot, Contact, Directory, NodeKey};
@@ -80,6 +80,7 @@ pub struct Sessions {
     peers: Recent<Peer>,
     /// Peers' sessions that later ones have replaced. A recording of one must not bring it back.
     retired: Recent<()>,
+    former_runs: Recent<FormerRun>,
     ciphers: Ciphers,
     parked: Parked,
     fragments: Fragments,
@@ -126,6 +127,7 @@ impl Sessions {
             cookies: MacKey::new(&Secret::random()),
             peers: Recent::new(PEERS_MAX),
             retired: Recent::new(RETIRED_MAX),
+            former_runs: Recent::new(RETIRED_MAX),
             ciphers: Ciphers::new(),
             parked: Parked::default(),
             fragments: Fragments::default(),

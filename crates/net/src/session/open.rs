@@ -185,7 +185,7 @@ impl Sessions {
         self.missed += if was_proven { skipped.min(GAP_COUNTED_MAX) } else { 0 };
         announced.into_iter().for_each(|addr| peer.note_announced(addr, self.me.addr));
         if let Some(opening) = header.opening {
-            peer.note_run(opening.boot, now);
+            peer.note_run(opening.boot, &mut self.former_runs, now);
             peer.is_acknowledged = opening.acknowledged == peer.session;
         }
         // Only a peer that has heard us sends short datagrams.

@@ -8,7 +8,7 @@ use ringkeep_core::{Boot, Contact, NodeKey};
 
 use super::datagram::{SessionId, name_of};
 use super::width::Width;
-use super::{ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
+use super::{Recent, ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
 use crate::crypto::{Cipher, Secret, random};
 use crate::keys::{Acquaintance, Credential, InvitationId};
 use crate::wire::{AddrBytes, addr_from};
@@ -53,9 +53,6 @@ pub struct Peer {
     pub inbound: SessionId,
     pub window: ReplayWindow,
     pub boot: Boot,
-    former_boot: Boot,
-    /// Until when two runs of it are taken to be alive, as one was heard again after another.
-    has_twin_until: Tick,
     pub heard: Tick,
     /// Of its notices, as last heard.
     pub digest: Option<[u8; 4]>,
@@ -66,18 +63,25 @@ pub struct Peer {
     pub shares_ip: bool,
 }
 
+/// The run of a peer that was heard before its present one. Few peers have one, so it is kept apart.
+pub struct FormerRun {
+    boot: Boot,
+    /// Both are taken to be alive, as one was heard again after the other.
+    is_twin: bool,
+}
+
 impl Peer {
-    pub fn note_announced(&mut self, addr: SocketAddr, me: SocketAddr) {
-        (self.listen_port, self.shares_ip) = (addr.port(), addr.ip() == me.ip());
+    pub fn note_run(&mut self, boot: Boot, former_runs: &mut Recent<FormerRun>, now: Tick) {
+        let (former, name) = (std::mem::replace(&mut self.boot, boot), name_of(&self.key));
+        self.wants_credential &= former == boot;
+        if former != boot && former != Boot(0) {
+            let is_twin = former_runs.peek(name).is_some_and(|(run, _)| run.boot == boot);
+            former_runs.insert(name, FormerRun { boot: former, is_twin }, now);
+        }
     }
 
-    pub fn note_run(&mut self, boot: Boot, now: Tick) {
-        if boot != self.boot {
-            if boot == self.former_boot {
-                self.has_twin_until = now + MAPPING_LIFE;
-            }
-            (self.former_boot, self.boot, self.wants_credential) = (self.boot, boot, false);
-        }
+    pub fn note_announced(&mut self, addr: SocketAddr, me: SocketAddr) {
+        (self.listen_port, self.shares_ip) = (addr.port(), addr.ip() == me.ip());
     }
 
     pub fn renew_session(&mut self) {
@@ -114,8 +118,6 @@ impl Sessions {
                 inbound: 0,
                 window: ReplayWindow::default(),
                 boot: Boot(0),
-                former_boot: Boot(0),
-                has_twin_until: 0,
                 heard: 0,
                 digest: None,
                 heard_from: AddrBytes::default(),
@@ -196,7 +198,12 @@ impl Sessions {
     }
 
     pub fn has_twin(&self, key: &NodeKey, now: Tick) -> bool {
-        self.known(key).is_some_and(|peer| now < peer.has_twin_until)
+        self.former_runs.peek(name_of(key)).is_some_and(|(run, at)| run.is_twin && now < at + MAPPING_LIFE)
+    }
+
+    /// Whether the table lists it.
+    pub fn is_member(&self, key: &NodeKey) -> bool {
+        self.directory.find(name_of(key)).is_some()
     }
 
     pub fn lan_contact_of(&self, peer: &Contact) -> Option<Contact> {

@@ -103,8 +103,10 @@ impl Shared {
             return;
         }
         let is_same_scope = scope(ip) == scope(old.addr.ip());
-        let peers = state.sessions.live_peers(now).len();
-        if !state.votes.elects(old.addr.ip(), witness, ip, peers, now) {
+        let (mut peers, housemates) = (state.sessions.live_peers(now), state.live_housemates(now));
+        // They see no public address, and can only pass one on.
+        peers.retain(|peer| scope(ip) != Scope::World || peer.key == witness || !housemates.contains(peer));
+        if !state.votes.elects(old.addr.ip(), witness, ip, peers.len(), now) {
             if is_same_scope {
                 self.ask_witnesses(state, now);
             }
@@ -116,6 +118,10 @@ impl Shared {
             let request = codec::encode(&Control::PleaseProbe(state.sessions.me, 0));
             for peer in state.last_heard(TOLD_OF_MOVE) {
                 self.enqueue(state, peer, Lane::Probe, frame::CONTROL, request.clone());
+            }
+            // No outsider can call them at the old address.
+            for housemate in housemates.into_iter().filter(|_| scope(ip) == Scope::World) {
+                self.send_control(state, housemate, &Control::Seen(ip));
             }
         }
     }

@@ -45,6 +45,18 @@ impl Housemates {
         }
     }
 
+    fn note_published(&mut self, inside: Contact) {
+        if self.published.len() >= HOUSEMATES_MAX {
+            self.published.clear();
+        }
+        self.published.insert(inside.key, inside.addr);
+    }
+
+    /// Where a peer was on the LAN, if it has ever been a housemate.
+    fn lan_of(&self, key: &NodeKey) -> Option<SocketAddr> {
+        self.published.get(key).or(self.known.get(key).map(|(addr, _)| addr)).copied()
+    }
+
     pub fn note_greeted(&mut self, seed: Contact, now: Tick) {
         self.note(seed, GREETED_LIFE, now);
     }
@@ -63,22 +75,42 @@ impl State {
     /// Where to send to a peer. This node may not know its router's address, if only the peer has met an outsider.
     pub fn inside(&mut self, to: Contact, now: Tick) -> Contact {
         let me = self.sessions.me.addr.ip();
-        if scope(to.addr.ip()) != Scope::World || to.addr.ip() != me && scope(me) != Scope::Site {
+        if scope(to.addr.ip()) != Scope::World {
             return to;
+        }
+        if to.addr.ip() != me && scope(me) != Scope::Site {
+            return self.inside_under_other_address(to, now);
         }
         if let Some(&(addr, _)) = self.housemates.known.get(&to.key).filter(|(_, until)| now < *until) {
             return Contact { addr, ..to };
         }
-        let published = &mut self.housemates.published;
         if let Some(inside) = self.sessions.lan_contact_of(&to) {
-            if published.len() >= HOUSEMATES_MAX {
-                published.clear();
-            }
-            published.insert(to.key, inside.addr);
+            self.housemates.note_published(inside);
         }
-        let Some(&lan) = published.get(&to.key) else { return to };
+        let Some(&lan) = self.housemates.published.get(&to.key) else { return to };
         let heard_from = self.sessions.source_of(&to.key, now).map(|(addr, _)| addr);
         Contact { addr: way_to(to.addr, lan, heard_from), ..to }
+    }
+
+    /// Housemates learn the router's new address one by one. But one that announces another may also have moved out.
+    fn inside_under_other_address(&mut self, to: Contact, now: Tick) -> Contact {
+        let heard_from = self.sessions.source_of(&to.key, now).map(|(addr, _)| addr);
+        if let Some(source) = heard_from.filter(|source| is_across_router(to.addr, *source))
+            && let Some(inside) = self.sessions.lan_contact_of(&to).filter(|it| it.addr == source)
+        {
+            self.housemates.note_published(inside);
+        }
+        let Some(lan) = self.housemates.lan_of(&to.key) else { return to };
+        Contact { addr: way_to(to.addr, lan, heard_from), ..to }
+    }
+
+    /// Those that are being heard, at their sources.
+    pub fn live_housemates(&self, now: Tick) -> Vec<Contact> {
+        let mut peers = self.sessions.live_peers(now);
+        peers.retain(|peer| {
+            scope(peer.addr.ip()) == Scope::Site && self.housemates.lan_of(&peer.key).is_some()
+        });
+        peers
     }
 }
 

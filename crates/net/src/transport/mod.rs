@@ -17,6 +17,7 @@ mod knock;
 mod line;
 mod links;
 mod masked;
+mod new_flows;
 mod notices;
 mod parallel;
 mod reach;
@@ -160,6 +161,7 @@ struct State {
     /// The announced address, if it is one of several that this machine may have.
     own_ip: Option<IpAddr>,
     housemates: housemates::Housemates,
+    new_flows: new_flows::NewFlows,
     relaying: relaying::Relaying,
     probes: reach::Probes,
     trains: line::Trains,
@@ -225,6 +227,7 @@ impl Transport {
             votes: AddressVotes::new(is_open, remembered.is_some()),
             own_ip: None,
             housemates: housemates::Housemates::default(),
+            new_flows: new_flows::NewFlows::default(),
             relaying: relaying::Relaying::default(),
             probes: reach::Probes::default(),
             trains: line::Trains::default(),
@@ -298,6 +301,16 @@ impl Transport {
     /// Comes before the packet that it is for.
     pub fn note_hint(&self, to: &Contact, hint: Hint) {
         self.shared.state.lock().relaying.switchboard.note_hint(to, hint, self.shared.time());
+    }
+
+    /// Begins a test whose outcome [`Transport::do_new_flows_pass`] gives.
+    pub fn test_new_flows(&self) {
+        self.shared.test_new_flows();
+    }
+
+    /// Whether the router's table has just been shown to have room.
+    pub fn do_new_flows_pass(&self) -> bool {
+        self.shared.state.lock().new_flows.pass(self.shared.now())
     }
 
     /// Whether it calls nobody but its relays.
