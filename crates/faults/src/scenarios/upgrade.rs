@@ -71,6 +71,7 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
     trial.barred_binary = Some(old.clone());
     trial.spec(latecomer).binary = old;
     trial.start_and_question(latecomer, &trial.sample_keys())?;
+    trial.add_gets_through(latecomer);
     trial.await_complaint(latecomer, Duration::from_secs(30), &["requires Ringkeep 0.4.0"])?;
     trial.run_for(2);
     ensure!(trial.status(latecomer)?.ranges.is_empty(), "a node of the earlier release took ranges");
@@ -117,6 +118,7 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.fault("require-version");
     trial.barred_binary = Some(old.clone());
     trial.spare_if_barred(laggard);
+    trial.add_gets_through(laggard);
     order(trial, 0, &["require-version", "0.4.0", "--data", &key], None)?;
     // Nodes act on it within a few seconds.
     std::thread::sleep(Duration::from_millis(rand::random_range(0..4000)));
@@ -130,7 +132,11 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.await_healed()?;
     trial.delete_all(&[0], &doomed[500..])?;
     let put = trial.command(laggard, &["put", "barred", "value"])?;
-    ensure!(!put.status.success(), "a node that drops idempotency keys has written");
+    let get = trial.command(laggard, &["get", "barred"])?;
+    ensure!(
+        [put.status.code(), get.status.code()] == [Some(2), Some(1)],
+        "a node that drops idempotency keys must be refused, and still read: {put:?}, {get:?}"
+    );
     order(trial, 0, &["put", "barred", "value"], None)?;
     order(trial, 0, &["delete", "barred"], None)?;
 

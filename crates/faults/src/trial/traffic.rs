@@ -65,6 +65,16 @@ impl Trial {
         self.loads.push(Load::start(&self.ring.targets(), options));
     }
 
+    /// Gets of the hot keys through one node, until the traffic stops.
+    pub fn add_gets_through(&mut self, node: usize) {
+        let workload =
+            Workload { ranking: Some((0..HOT_KEYS).collect()), write_share: 0.0, ..Workload::uniform() };
+        let generator = self.loads.len() as u16;
+        let options =
+            LoadOptions { protocol: Protocol::Http, generator, ..self.load_options(workload, 50.0) };
+        self.loads.push(Load::start(&Targets::new([self.ring.nodes[node].spec.endpoint]), options));
+    }
+
     pub fn stop_traffic(&mut self) {
         for load in std::mem::take(&mut self.loads) {
             self.history.extend(load.stop());
