@@ -10,5 +10,5 @@
 
 **Test.** `an_office_with_a_dead_machine_takes_writes_once_its_router_has_a_new_address`.
 
-**What stays.** While some live machines have learned the new address and others have not, they look like two sites. Writes are refused until all have, and a range may go down to three copies meanwhile.
+**What stays.** While some live machines have learned the new address and others have not, they look like two sites. Writes are refused until all have, and a range may go down to three copies meanwhile. `known_issue_an_office_refuses_writes_*` shows it.
 To count all nodes with LAN addresses as one site would mend that, but would keep three guests apart for good after a fourth had moved away.

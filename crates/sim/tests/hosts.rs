@@ -145,3 +145,14 @@ fn guests_stay_one_host_when_their_outsider_is_gone_and_after_restarts() -> Chec
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "TooFewHosts")]
+fn known_issue_an_office_refuses_writes_while_only_some_know_their_routers_new_address() {
+    let mut ring = five_behind_one_router().unwrap();
+    move_to(&mut ring, 0, [203, 0, 0, 2], PORT_FIRST);
+    ring.run_for(40 * SECOND).unwrap();
+    for key in 0..KEYS {
+        assert_eq!(ring.put(1, &format!("k{key}")).unwrap().err(), None);
+    }
+}
