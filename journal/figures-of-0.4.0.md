@@ -87,6 +87,7 @@ A lone increment had read 236 ms, against a target of 160. That was one key thro
 Three runs of `links` for each release went on beside those imports. I gave them 300 s, which was too little: all of 0.4.0's and two of 0.3.0's were cut off with no figures.
 The one that ended had gets of 129 / 226, writes of 179 / 516, slowest puts of 0.5 s for 64 KiB and 1.8 s for 1 MiB, and a handoff of 14 s with a longest wait of 0.73 s.
 A later run of `72c1a8d`, alone but on a busy machine, ended in 248 s, and is the manual's. So the limit was near, but what held up the other five is not known.
+A run of 0.4.1 with no such limit ended soundly in 315 s. It spent 100 s of that in the tool's wait for the ring to rest before the handoff, so a sound run can pass 300 s.
 
 ## Throughput
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Failure, is_excused};
+use ringkeep_core::{Failure, Filter, Id, Request, Span, is_excused};
 use ringkeep_sim::luck::{Measured, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
 
@@ -206,4 +206,26 @@ fn are_quorums_served_through_a_cut_and_its_end(seed: u64) -> Checked<bool> {
 #[test]
 fn a_range_with_no_quorum_holds_up_no_other() -> Checked {
     demand_no_worse(8, Measured { misses: 0, seeds: 48 }, are_quorums_served_through_a_cut_and_its_end)
+}
+
+#[test]
+fn a_listing_leaves_an_owner_that_has_gone_deaf() -> Checked {
+    for (seed, nodes) in (0..8).zip([3, 5].into_iter().cycle()) {
+        let settings = Settings { table_capacity: 100, latency: Latency::Flat(200), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..nodes)?;
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        ring.world.cuts.push(Cut::Deaf(vec![1]));
+        let span = Span::point(Id::of_key(key.as_bytes()));
+        let page =
+            ring.begin(ENTRY, Request::Scan { span, limit: 1, keys_only: true, filter: Filter::default() });
+        // Its own clients keep it talking.
+        for other in Vec::from_iter(ring.keys_of(ENTRY).take(250)) {
+            ring.begin_get(1, &other);
+            ring.run_for(40 * MS)?;
+        }
+        let wait = ring.waits(&[page])?.longest();
+        assert!(wait < WAIT_MAX, "seed {seed}: {wait} µs");
+    }
+    Ok(())
 }

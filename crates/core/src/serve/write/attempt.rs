@@ -28,6 +28,8 @@ pub(super) struct Attempt {
     pub resent_at: Time,
     /// Whether the members have been seen to follow another owner.
     pub is_overtaken: bool,
+    /// And under a later ballot, so that it is no stale word.
+    pub is_outvoted: bool,
 }
 
 impl Attempt {
@@ -49,6 +51,7 @@ impl Attempt {
             sent_at,
             resent_at,
             is_overtaken: false,
+            is_outvoted: false,
             is_rejected: false,
         }
     }
@@ -57,7 +60,9 @@ impl Attempt {
     pub fn handle_report(&mut self, from: &Sender, report: &Report) {
         self.owner.follow(from);
         let route = report.route.as_ref().filter(|route| route.roster.is_well_formed());
-        self.is_overtaken |= route.is_some_and(|route| route.roster.owner(route.ballot).1 != self.owner.boot);
+        let other = route.filter(|route| route.roster.owner(route.ballot).1 != self.owner.boot);
+        self.is_overtaken |= other.is_some();
+        self.is_outvoted |= other.is_some_and(|route| Some(route.ballot) > self.owner.ballot);
     }
 
     /// When the owner was last heard from, or else when the attempt began.
@@ -70,9 +75,12 @@ impl Attempt {
         self.resend?.silent
     }
 
-    /// Whether the members follow another owner, and this one has been silent for several timeouts.
+    /// Whether the members follow another owner, and this one has been silent for several timeouts. A read, which
+    /// can go anywhere, needs only to have had no answer: a deaf owner is still heard.
     pub fn is_deserted(&self, env: &Env) -> bool {
-        let silence = env.cx.now - self.heard_at(env);
+        let is_read = self.expiry.is_none();
+        let silence =
+            env.cx.now - if is_read && self.is_outvoted { self.sent_at } else { self.heard_at(env) };
         self.is_overtaken && silence > ms(200) + 3 * paths::timeout(env, self.owner.id())
     }
 
