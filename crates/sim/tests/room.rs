@@ -176,3 +176,47 @@ fn a_full_ring_takes_only_so_many_deletes_of_absent_keys_until_their_graves_go()
     }
     Ok(())
 }
+
+#[test]
+fn a_full_node_takes_back_the_ranges_whose_records_it_still_has() -> Checked {
+    for (seed, replicas) in (0..8).zip([3, 7].into_iter().cycle()) {
+        let mut ring = Ring::formed(seed, Settings { replicas, ..Settings::default() }, 0..4)?;
+        ring.fill(300)?;
+        ring.world.set_intake(2, Intake::Full);
+        ring.run_for(10 * SECOND)?;
+        let (before, key) = (held(&ring, 2), ring.keys_of(0).next().unwrap());
+        ring.world.crash(2);
+        ring.run_for(15 * SECOND)?;
+        ring.world.start(2);
+        ring.world.set_intake(2, Intake::Full);
+        for _ in 0..60 {
+            ring.run_for(SECOND)?;
+            assert_eq!(held(&ring, 2), before, "seed {seed}");
+        }
+        assert!(ring.range_at(2, &key).is_some());
+        ring.world.set_intake(2, Intake::Open);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_declined_a_large_range_takes_a_small_one() -> Checked {
+    for seed in 0..8 {
+        let mut ring = Ring::formed(seed, Settings::default(), 0..5)?;
+        ring.pad_values_to(VALUE_LEN);
+        for (owner, count) in [(0, 3), (1, 100)] {
+            for key in Vec::from_iter(ring.keys_of(owner).take(count)) {
+                assert!(ring.put(0, &key)?.is_ok());
+            }
+        }
+        ring.world.machines[4].set_room(20 * VALUE_LEN as u64);
+        ring.world.destroy(3);
+        ring.run_for(30 * SECOND)?;
+        assert_eq!((intake(&mut ring, 4), held(&ring, 4)), (Intake::Full, 0));
+        ring.world.crash(2);
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(held(&ring, 4), 3, "seed {seed}");
+    }
+    Ok(())
+}

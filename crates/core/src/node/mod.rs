@@ -523,6 +523,7 @@ impl Node {
         self.replica.set_resigning(self.stall.is_reported || is_leaving == Some(false));
         let is_closing = self.stall.is_reported || is_leaving == Some(true);
         let intake = if is_closing { self.intake.max(Intake::Closed) } else { self.intake };
+        self.replica.disk_mut().room.is_open_to_less = self.has_declined && intake == Intake::Open;
         let intake = if self.has_declined { intake.max(Intake::Full) } else { intake };
         let addr = self.cx.me.contact.addr;
         if intake != self.cx.me.intake {

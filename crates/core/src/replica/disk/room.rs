@@ -15,6 +15,8 @@ pub(crate) struct Room {
     pub for_copies: Option<u64>,
     /// Whether a cache could bring the node near to being full.
     pub is_short: bool,
+    /// Whether the node is full only in that it has declined a copy.
+    pub is_open_to_less: bool,
     /// What the copies under way have yet to add.
     pub promised: u64,
     /// While the node is spent: what is left for the writes that had begun, and for small repairs.
@@ -35,6 +37,12 @@ impl Room {
 
     fn fits_copy(&self, len: u64) -> bool {
         self.for_copies.is_none_or(|room| len <= room.saturating_sub(self.promised))
+    }
+
+    /// A full node keeps the ranges that it has, so it takes back one of which it still has four fifths.
+    pub fn suits_a_full_node(&self, wanted: Summary, own: Summary) -> bool {
+        let (needed, had) = (Room::needed(wanted, own), Room::needed(own, Summary::default()));
+        (self.is_open_to_less || needed < had / 4) && self.fits_copy(needed)
     }
 
     pub fn admits_copy(&mut self, len: u64, now: Time) -> bool {

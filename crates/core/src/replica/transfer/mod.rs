@@ -61,8 +61,11 @@ impl Transfer {
             ToTransfer::Fill(fill) if env.disk.drafts.stands_still(fill.route.span) => {}
             ToTransfer::Chunk(chunk) if env.disk.drafts.stands_still(chunk.span) => {}
             ToTransfer::Fill(fill) => {
-                self.purge.put_off(fill.route.span);
+                let span = fill.route.span;
                 self.puller.handle_fill(env, from, *fill);
+                if self.puller.spans().any(|job| job == span) {
+                    self.purge.put_off(span);
+                }
             }
             ToTransfer::Compare { tag, chunks } => source::compare(env, &from.contact, tag, &chunks),
             ToTransfer::Compared { tag, alike } => self.puller.handle_compared(tag, &alike),

@@ -138,7 +138,9 @@ impl Puller {
         let (span, roster) = (route.span, &route.roster);
         let is_seated = roster.seat_of(env.cx.me.id()).is_some();
         let (is_under_way, intake) = (self.spans().any(|other| other.covers(span)), env.cx.me.intake);
-        let is_willing = is_seated || intake == Intake::Open || intake == Intake::Full && is_under_way;
+        let is_willing = is_seated
+            || intake == Intake::Open
+            || intake == Intake::Full && (is_under_way || env.disk.room.suits_a_full_node(summary, own));
         if !is_willing || !roster.is_well_formed() || self.jobs.len() >= JOBS_MAX && !is_under_way {
             return;
         }

@@ -7,6 +7,7 @@ pub mod beat;
 mod catch_up;
 pub mod confirmation;
 mod fills;
+mod full_nodes;
 mod graves;
 mod line_up;
 mod merge;

@@ -161,15 +161,18 @@ impl Claim {
         candidates.retry_shunned(env, &around.successors);
         let members = self.members(env);
         let situation = self.situation(env, &members);
-        // These very records may have made it full, and giving up would only empty it again.
-        let is_willing = |peer: &Peer| {
-            peer.intake == Intake::Open || peer.intake == Intake::Full && self.fills.is_under_way(peer.id())
+        let staying = members.iter().filter(|member| !member.is_broken).count();
+        let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying);
+        let is_available = |peer: &Peer| {
+            self.fills.is_willing(peer) && self.roster.admits(peer) && !candidates.is_shunned(peer.id())
         };
-        let is_available =
-            |peer: &Peer| is_willing(peer) && self.roster.admits(peer) && !candidates.is_shunned(peer.id());
         let has_copy = |peer: &Peer| self.witnesses.iter().any(|witness| witness.id() == peer.id());
         let goals = |nodes: &[Peer]| situation.goals(self.span.first, nodes, is_available, has_copy);
         let Goals { due, best } = goals(&around.successors);
+        full_nodes.retain(|full| {
+            let if_willing = |peer: &Peer| peer == *full || is_available(peer);
+            situation.goals(self.span.first, &around.successors, if_willing, has_copy).best.contains(full)
+        });
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         self.bearings.is_at_rest = false;
 
@@ -186,11 +189,15 @@ impl Claim {
         }
         let is_steady = !awaits_reboot && self.bearings.is_steady(&best, &around.successors, env.cx.now);
         let turn = self.turn_to_move(env, &members).filter(|_| !situation.is_seated_as(&best));
-        if turn.is_some_and(|at| !env.cx.is_due(at)) {
-            return;
-        }
+        let awaits_turn = turn.is_some_and(|at| !env.cx.is_due(at));
         let is_at_leisure = (is_placed || turn.is_some()) && is_steady && best != due;
         let wanted = if is_at_leisure { &best } else { &due };
+        for peer in full_nodes.into_iter().filter(|peer| awaits_turn || !wanted.contains(peer)) {
+            self.ask_full_node(env, peer);
+        }
+        if awaits_turn {
+            return;
+        }
         let recruit = |peer: &Peer| {
             let priority = match is_at_leisure {
                 true => Priority::GENTLE,

@@ -1,6 +1,6 @@
 //! What a claim knows of its place on the ring.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
@@ -8,6 +8,7 @@ use rustc_hash::FxBuildHasher;
 use crate::types::{Id, Neighbourhood, Peer, Position, Time, ms, secs};
 
 const STEADY_TIME: Duration = secs(6);
+const ASKING_GAP_MAX: Duration = secs(600);
 
 /// A member that has shut down, and for whose return a copy waits.
 #[derive(Clone, Debug)]
@@ -40,6 +41,8 @@ pub struct Bearings {
     /// Those that the best holders were last chosen from.
     pub candidates: Vec<Peer>,
     pub reboot: Option<Reboot>,
+    /// A hash of the circumstances in which full nodes were last asked, since when they stand, and when to ask again.
+    asking: (u64, Time, Time),
 }
 
 impl Bearings {
@@ -57,6 +60,7 @@ impl Bearings {
             best: (0, now),
             candidates: Vec::new(),
             reboot: None,
+            asking: (0, now, now),
         }
     }
 
@@ -82,6 +86,20 @@ impl Bearings {
             self.candidates = candidates.to_vec();
         }
         is_steady
+    }
+
+    /// At once when circumstances have changed, and then ever more rarely.
+    pub fn may_ask_full_nodes(&mut self, circumstances: impl Hash, now: Time) -> bool {
+        let print = FxBuildHasher.hash_one(circumstances);
+        if print != self.asking.0 {
+            self.asking = (print, now, now);
+        }
+        let (_, since, ask_at) = &mut self.asking;
+        let is_due = now >= *ask_at;
+        if is_due {
+            *ask_at = now + (now - *since).clamp(secs(1), ASKING_GAP_MAX);
+        }
+        is_due
     }
 
     pub fn forget(&mut self) {

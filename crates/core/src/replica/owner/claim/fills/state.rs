@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Boot, Id, Peer, Roster, Sender, Time, secs};
+use crate::types::{Boot, Id, Intake, Peer, Roster, Sender, Time, secs};
 
 /// A node gives a job up when it is no longer repeated, so an older answer says nothing.
 pub const ANSWER_LIFE: Duration = secs(4);
@@ -36,7 +36,12 @@ impl Fills {
         }
     }
 
-    pub fn is_under_way(&self, node: Id) -> bool {
+    /// The records of a copy may themselves have made it full, and giving up would only empty it again.
+    pub fn is_willing(&self, peer: &Peer) -> bool {
+        peer.intake == Intake::Open || peer.intake == Intake::Full && self.is_under_way(peer.id())
+    }
+
+    fn is_under_way(&self, node: Id) -> bool {
         self.0.iter().any(|filling| filling.node == node && filling.answer.is_some())
     }
 
