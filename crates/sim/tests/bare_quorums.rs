@@ -1,6 +1,6 @@
 //! Ranges that have a quorum and none to spare, or only with a member that is still being copied to.
 
-use ringkeep_core::{Id, RangePhase, Request, Span, Tuning};
+use ringkeep_core::{Id, RangePhase, Request, Response, Span, Tuning};
 use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
 
 /// A ring with records, and a key that machine 0 owns.
@@ -78,6 +78,33 @@ fn listings_go_on_when_a_member_restarts_during_a_copy() -> Checked {
     restart(&mut ring, 1);
     ring.run_for(15 * SECOND)?;
     assert!(lists(&mut ring, 1, &key)?);
+    Ok(())
+}
+
+#[test]
+fn a_new_owner_lists_keys_long_before_the_copy_that_its_quorum_needs_has_ended() -> Checked {
+    // The range is far longer than what may be sent at once after a rest.
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(50), ..Settings::default() }, 0..3)?;
+    ring.pad_values_to(500);
+    ring.fill(3_000)?;
+    ring.world.destroy(2);
+    ring.join_at(ring.world.machines[2].id().previous(), 3);
+    ring.run_for(20 * SECOND)?;
+    let key = ring.keys_of(0).take(20).min_by_key(|key| Id::of_key(key.as_bytes())).unwrap();
+    let page_from = |ring: &mut Ring, key: &str| -> Checked<Vec<_>> {
+        let span = Span::new(Id::of_key(key.as_bytes()), Id::MAX);
+        match ring.ask(0, Request::Scan { span, limit: 500, keys_only: false, filter: <_>::default() })? {
+            Ok(Response::Page(page)) => Ok(page.records),
+            other => panic!("a listing is refused: {other:?}"),
+        }
+    };
+    let whole = page_from(&mut ring, &key)?;
+    restart(&mut ring, 0);
+    ring.run_for(25 * SECOND)?;
+    let swept = page_from(&mut ring, &key)?;
+    assert!((1..whole.len()).contains(&swept.len()), "{} of {}", swept.len(), whole.len());
+    assert_eq!(swept, whole[..swept.len()]);
+    assert_eq!(ring.range_at(3, &key).unwrap().phase, RangePhase::Copying);
     Ok(())
 }
 

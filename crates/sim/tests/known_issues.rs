@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Id, Intake, RangePhase, Request, Span, Tuning};
+use ringkeep_core::{Id, RangePhase};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
@@ -99,21 +99,6 @@ fn known_issue_a_seal_that_is_found_waits_for_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a listing is refused")]
-fn known_issue_a_new_owner_lists_nothing_during_a_copy() {
-    tell(|seed| {
-        let (mut ring, key) = three_in_a_copy(seed)?;
-        let listing = || Request::Scan { span: Span::ALL, limit: 1, keys_only: true, filter: <_>::default() };
-        assert!(ring.ask(0, listing())?.is_ok());
-        restart(&mut ring, 0);
-        ring.run_for(25 * SECOND)?;
-        ring.version(0, &key)?;
-        assert!(ring.ask(0, listing())?.is_ok(), "a listing is refused");
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "two of three members refuse")]
 fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
     tell(|seed| {
@@ -200,42 +185,6 @@ fn known_issue_a_newcomer_forgets_the_run_that_one_members_seal_names() {
             let holdings = ring.world.machines[newcomer].disk.holdings();
             assert!(holdings.iter().all(|(_, held)| !held.blank), "a sound disk is blank");
             ring.run_for(10 * MS)?;
-        }
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the put waits for the copy")]
-fn known_issue_a_full_disk_stops_puts_during_a_copy() {
-    tell(|seed| {
-        let (mut ring, key) =
-            filled(seed, 5, 3_000, Settings { copy_rate: Some(100), ..Settings::default() })?;
-        (1..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
-        await_copying(&mut ring, 3, &key)?;
-        assert!(ring.put(0, &key)?.is_ok(), "the put waits for the copy");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "a get needs a write that the full member drops")]
-fn known_issue_a_quorum_that_needs_a_full_member_serves_no_get_of_what_that_lacks() {
-    tell(|seed| {
-        let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };
-        let mut ring = Ring::formed(seed, Settings { tuning, ..Settings::default() }, 0..3)?;
-        ring.pad_values_to(1_000);
-        let keys = Vec::from_iter(ring.keys_of(0).take(60));
-        ring.world.screen([2], is!(Member(Accept(_) | Sweep(_))));
-        let tags = Vec::from_iter(keys.iter().map(|key| ring.begin_write(0, key, true)));
-        assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
-        ring.world.set_intake(2, Intake::Spent);
-        ring.world.crash(1);
-        ring.world.lift_snares();
-        ring.run_for(20 * SECOND)?;
-        assert!(ring.delete(0, &keys[0])?.is_ok());
-        for key in &keys {
-            assert!(ring.get(0, key)?.is_ok(), "a get needs a write that the full member drops");
         }
         Ok(())
     });

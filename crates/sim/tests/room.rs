@@ -1,7 +1,7 @@
 //! No way by which records come fills a disk.
 
 use ringkeep_core::wire::{Errand, ToRecovery};
-use ringkeep_core::{Failure, Id, Intake, Span, Table, Tuning};
+use ringkeep_core::{Failure, Id, Intake, RangePhase, Span, Table, Tuning};
 use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 const VALUE_LEN: usize = 1_000;
@@ -217,6 +217,67 @@ fn a_node_that_has_declined_a_large_range_takes_a_small_one() -> Checked {
         ring.world.crash(2);
         ring.run_for(20 * SECOND)?;
         assert_eq!(held(&ring, 4), 3, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn puts_go_on_without_a_spent_member_that_keeps_its_seat_until_a_copy_ends() -> Checked {
+    for seed in 1..=8 {
+        let mut ring = Ring::formed(seed, Settings { copy_rate: Some(100), ..Settings::default() }, 0..5)?;
+        ring.fill(3_000)?;
+        ring.run_for(10 * SECOND)?;
+        let keys = Vec::from_iter(ring.keys_of(0).skip(3_000).take(20));
+        (1..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
+        ring.wait(|ring| {
+            (3..5).any(|m| ring.range_at(m, &keys[0]).is_some_and(|it| it.phase == RangePhase::Copying))
+        })?;
+        ring.run_for(4 * SECOND)?;
+        for key in &keys {
+            assert!(ring.put(0, key)?.is_ok(), "seed {seed}: the put waits for the copy");
+        }
+        ring.run_for(15 * SECOND)?;
+        for key in &keys {
+            let has_it = |m: usize| {
+                ring.world.machines[m].disk.ids(Table::Records).contains(&Id::of_key(key.as_bytes()))
+            };
+            assert!(!has_it(1) && !has_it(2), "seed {seed}: a reserve is used up");
+            assert!(ring.version(4, key)?.is_some());
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_whose_quorum_needs_a_spent_member_serves_gets_of_what_that_lacks() -> Checked {
+    get_what_a_spent_member_lacks(1)
+}
+
+/// Neither value is safe to show.
+#[test]
+#[should_panic(expected = "a get needs a write that the full member drops")]
+fn known_issue_a_new_owner_beside_a_full_member_serves_no_get_of_what_that_lacks() {
+    get_what_a_spent_member_lacks(0).unwrap()
+}
+
+fn get_what_a_spent_member_lacks(dead: usize) -> Checked {
+    for seed in 1..=60 {
+        let mut ring = three_nodes(seed)?;
+        let keys = Vec::from_iter(ring.keys_of(0).take(60));
+        ring.world.screen([2], is!(Member(Accept(_) | Sweep(_))));
+        let tags = Vec::from_iter(keys.iter().map(|key| ring.begin_write(0, key, true)));
+        assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+        ring.world.set_intake(2, Intake::Spent);
+        ring.world.crash(dead);
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert!(ring.delete(1 - dead, &keys[0])?.is_ok());
+        for (key, entry) in keys.iter().zip([1 - dead, 2].into_iter().cycle()) {
+            assert!(
+                ring.get(entry, key)?.is_ok(),
+                "seed {seed}: a get needs a write that the full member drops"
+            );
+        }
     }
     Ok(())
 }

@@ -248,7 +248,7 @@ impl Written {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Page {
     /// May be empty although more follow. With `keys_only`, the values are empty.
     #[n(0)]

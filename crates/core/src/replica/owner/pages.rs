@@ -1,4 +1,4 @@
-//! The pages of scans: when one may be shown, and which member sends it.
+//! The pages of scans: when one may be shown, and which member sends it. A get can be shown in the same way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,12 +6,15 @@ use std::time::Duration;
 use super::claim::confirmation::{Answer, Confirmation};
 use super::claim::{Claim, Follower};
 use super::client::{Client, refusal};
-use super::proposals::Proposals;
+use super::proposals::{OVERHEAD, Proposals};
 use super::requests;
+use super::writes::as_read;
 use crate::replica::env::Env;
 use crate::replica::transfer::pages::{self, Asker, PAGE_TIME, QUEUE_TIME, Query};
 use crate::rules::proof::owners_copy_stands;
-use crate::types::{Ballot, Contact, Features, Filter, Id, PAGE_LEN_MAX, Page, Span, Time, codec, secs};
+use crate::types::{
+    Ballot, Contact, Features, Filter, Id, PAGE_LEN_MAX, Page, Record, Span, Time, Written, codec, secs,
+};
 use crate::wire::{Outcome, PassedPage, ToTransfer};
 
 const WAIT_MAX: Duration = secs(3);
@@ -25,6 +28,8 @@ struct Snapshot {
     page: Page,
     len: usize,
     keys_only: bool,
+    /// The answer to a get, whose page is empty.
+    got: Option<Written>,
     /// The member that is to send it.
     helper: Option<(Contact, Filter)>,
     span: Span,
@@ -52,7 +57,7 @@ pub(super) struct Pages {
 }
 
 impl Pages {
-    /// `None` while the page's first records are fetched.
+    /// `None` while the page's first records are fetched, or a quorum is swept with them.
     pub fn begin(
         &mut self,
         env: &mut Env,
@@ -63,9 +68,10 @@ impl Pages {
         filter: Filter,
     ) -> Option<()> {
         let (asker, now) = ((client.sender, client.serial), env.cx.now);
+        let owned = claim.listable_part(now, span)?;
         self.passed.retain(|(_, until)| now < *until);
         if self.snapshots.len() * PAGE_LEN_MAX >= env.cx.config.tuning.owner_held_len_max
-            || self.snapshots.iter().any(|other| (other.client.sender, other.client.serial) == asker)
+            || self.has(asker)
             || self.passed.iter().any(|(other, _)| *other == asker)
             || pages::is_waiting(env, asker)
         {
@@ -79,7 +85,6 @@ impl Pages {
             return Some(());
         }
         let len_max = if is_local { PAGE_LEN_MAX } else { pages::len_max(env.cx) };
-        let owned = Span::new(span.first, span.last.min(claim.span.last));
         let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
         let (covered, mut page) =
             pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
@@ -101,6 +106,7 @@ impl Pages {
             page,
             len,
             keys_only,
+            got: None,
             helper: helper.map(|it| (it, filter)),
             span: covered,
             ballot: claim.ballot,
@@ -109,6 +115,36 @@ impl Pages {
             give_up_at,
         });
         Some(())
+    }
+
+    /// `None` while the record is fetched.
+    pub fn begin_get(&mut self, env: &mut Env, claim: &Claim, client: Client, id: Id) -> Option<()> {
+        let record = env.disk.cell(id)?.record;
+        let held_len: usize = self.snapshots.iter().map(|it| it.len + OVERHEAD).sum();
+        if held_len >= env.cx.config.tuning.owner_held_len_max || self.has((client.sender, client.serial)) {
+            return Some(());
+        }
+        let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + requests::WAIT_MAX);
+        let mut check = Confirmation::new(env, (client.sender.boot, client.serial));
+        check.ask_all(env, claim);
+        self.snapshots.push(Snapshot {
+            client,
+            page: Page::default(),
+            len: record.as_ref().map_or(0, Record::len),
+            keys_only: false,
+            got: Some(as_read(record)),
+            helper: None,
+            span: Span::point(id),
+            ballot: claim.ballot,
+            seq,
+            check,
+            give_up_at,
+        });
+        Some(())
+    }
+
+    fn has(&self, asker: Asker) -> bool {
+        self.snapshots.iter().any(|other| (other.client.sender, other.client.serial) == asker)
     }
 
     /// How long a page would wait for this node's cap.
@@ -157,8 +193,12 @@ impl Pages {
             let is_mine = snapshot.belongs_to(claim);
             let saw_unchosen = || proposals.has_unchosen(snapshot.span, snapshot.seq);
             if is_mine && owners_copy_stands(snapshot.seq, snapshot.check.confirmed(claim), saw_unchosen) {
-                let Snapshot { client, page, len, keys_only, helper, span: covered, .. } =
+                let Snapshot { client, page, len, keys_only, got, helper, span: covered, .. } =
                     self.snapshots.swap_remove(index);
+                if let Some(read) = got {
+                    client.answer(env, Outcome::Written(read));
+                    continue;
+                }
                 let asker = (client.sender, client.serial);
                 let Some((helper, filter)) = helper else {
                     pages::send(env, asker, page, keys_only);

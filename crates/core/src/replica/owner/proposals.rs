@@ -52,6 +52,8 @@ struct Proposal {
     abridged: Option<Accept>,
     /// The seats, as a bit set, that can't restore that.
     unabridged_for: u32,
+    /// Those that get it only if the rest make no quorum.
+    spared: u32,
     parcel: Option<Parcel>,
     is_owner_busy: bool,
     roster: Roster,
@@ -137,6 +139,9 @@ impl Proposal {
         let lacks_it =
             |seat: &u8| !self.votes.has(*seat) && !env.cx.is_me(&self.roster.seats[usize::from(*seat)]);
         let mut seats = SmallVec::<[u8; 8]>::from_iter((0..self.roster.size()).filter(lacks_it));
+        if self.is_chosen() || self.tries < TRIES_FOR_ALL {
+            seats.retain(|seat| self.spared >> *seat & 1 == 0);
+        }
         let timeout = |seat: &u8| env.cx.links.timeout(self.roster.seats[usize::from(*seat)].id());
         let mut timeouts = SmallVec::<[_; 8]>::from_iter(seats.iter().map(timeout));
         if self.tries > 0 && env.cx.links.policy().paces_writes && self.parcel.is_none() {
@@ -292,6 +297,11 @@ impl Proposals {
             double_stride: None,
             abridged: None,
             unabridged_for: 0,
+            spared: if accept.record.as_ref().is_some_and(|it| !it.is_grave()) {
+                claim.spared_seats(env)
+            } else {
+                0
+            },
             parcel: None,
             is_owner_busy: self.by_seq.len() >= BUSY_PROPOSALS && env.cx.links.policy().passes_writes_on,
             accept,

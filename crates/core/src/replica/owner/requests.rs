@@ -151,11 +151,11 @@ impl Requests {
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
         // A spent member soon loses its seat if the ring can spare it, so until then a put only waits.
         let lacks_room = matches!(&job.command, Command::Write(write) if write.change.may_take_room())
-            && claim.lacks_room(env);
+            && claim.lacks_room(env)
+            && claim.spared_seats(env) == 0;
         match job.command {
             Command::Scan { span, limit, keys_only, ref filter }
                 if is_open
-                    && claim.has_chosen_copy()
                     && self
                         .pages
                         .begin(env, claim, job.client, span, (limit, keys_only), filter.clone())
@@ -175,6 +175,14 @@ impl Requests {
             }
             Command::Write(_) if is_open && lacks_room && claim.bearings.is_ring_short_of_hosts => {
                 self.answer(env, job.client, Outcome::NoRoom);
+                return true;
+            }
+            // To write the key again would take room, if the spent member lacks it.
+            Command::Get(id)
+                if claim.needs_a_spent_member(env)
+                    && claim.vouches_for_its_copy(env)
+                    && self.pages.begin_get(env, claim, job.client, id).is_some() =>
+            {
                 return true;
             }
             Command::Write(_) | Command::Get(_)

@@ -177,7 +177,7 @@ fn next_tip(
     })
 }
 
-fn as_read(tip: Option<Record>) -> Written {
+pub(super) fn as_read(tip: Option<Record>) -> Written {
     let previous = tip.and_then(Record::for_readers);
     let (version, existed) = (previous.as_ref().map(|record| record.version), Some(previous.is_some()));
     Written { applied: false, version, existed, previous, edited: None }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::pages::Outbox;
+use super::pages::{Outbox, Share};
 use crate::context::Context;
 use crate::types::{Time, ms, secs};
 
@@ -20,6 +20,8 @@ pub(crate) struct Pacer {
     clear_at: Time,
     /// Pages of records, and of keys alone, which must not wait for an export.
     pub(super) pages: [Outbox; 2],
+    /// Sweeps that pages wait for have a share like theirs, and so wait behind no copy.
+    pub listed: Share,
 }
 
 impl Pacer {

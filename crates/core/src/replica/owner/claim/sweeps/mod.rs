@@ -24,6 +24,8 @@ const RECORDS_TIMEOUT: Duration = secs(5);
 const LISTING_TIMEOUT: Duration = secs(1);
 /// What surely fits one datagram. In several, a digest might overtake the writes that it follows.
 const SHORT_LEN: usize = 1_100;
+/// Sweeps run on so long after a page was asked for, to have the next one ready.
+const LISTING_LEAD: Duration = secs(2);
 const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
@@ -56,7 +58,10 @@ impl Follower {
         self.sweeps.sent_len += if is_digest { SHORT_MESSAGE_LEN } else { records_len };
         let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), self.sweeps.timeouts);
         if !is_digest {
-            env.pacer.charge(env.cx, records_len);
+            match env.cx.now < self.sweeps.listed_until {
+                true => env.pacer.listed = env.pacer.listed.charged(env, records_len, false),
+                false => env.pacer.charge(env.cx, records_len),
+            }
             timeout = 2 * timeout + env.cx.budget.transfer_time(len);
         }
         if !is_urgent && *means == Means::Copy
@@ -134,7 +139,26 @@ impl Claim {
             self.followers[index].sweeps.pulling = Pulling::Over;
             self.fills.forget(peer.id());
         }
-        !is_done
+        !is_done && env.cx.now >= self.followers[index].sweeps.listed_until
+    }
+
+    /// Rule 12: as much of the start of a span as a page may show. Where the quorum needs a member that is being copied
+    /// to, that is what it has been swept with, so its sweeps go ahead of the listing.
+    pub fn listable_part(&mut self, now: Time, span: Span) -> Option<Span> {
+        if self.has_chosen_copy() {
+            return span.overlap(self.span);
+        }
+        let reach = |it: &Follower| match it.in_step {
+            true => Some(self.span.last),
+            false => it.sweeps.swept.get(&span.first).map(|part| *part.end()),
+        };
+        let is_chosen = |last: &Id| self.has_written(self.votes_of(|it| reach(it) >= Some(*last)));
+        let last = self.followers.iter().filter_map(reach).filter(is_chosen).max();
+        for follower in self.followers.iter_mut().filter(|follower| !follower.in_step) {
+            follower.sweeps.skip_to(span.first);
+            follower.sweeps.listed_until = now + LISTING_LEAD;
+        }
+        Some(Span::new(span.first, last?.min(span.last)))
     }
 
     /// A write would void a seal that this owner has found.
@@ -178,9 +202,10 @@ impl Claim {
             self.begin_pass(env, tag);
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
-        let mut owed = Vec::new();
+        let (mut owed, spared) = (Vec::new(), if self.takes_requests() { self.spared_seats(env) } else { 0 });
         for index in 0..self.followers.len() {
-            if !self.awaits_pull(env, index) && !self.followers[index].lacks_room(env) {
+            let is_spared = spared >> index & 1 == 1 && self.followers[index].in_step;
+            if !is_spared && !self.awaits_pull(env, index) && !self.followers[index].lacks_room(env) {
                 let lag = env.lag_of(&self.followers[index].peer);
                 self.followers[index].sweeps.requeue_overdue(env, lag);
                 owed.extend((!self.followers[index].sweeps.owed.is_empty()).then_some(index));
@@ -231,6 +256,9 @@ impl Claim {
         follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
         sweeps.needed_repair |= !matches!(reply, Reply::Swept(..));
+        if matches!(reply, Reply::Swept(..)) && !follower.in_step {
+            sweeps.swept.insert(span.range());
+        }
         match reply {
             Reply::Differs(theirs) => {
                 let (own, records_max) =

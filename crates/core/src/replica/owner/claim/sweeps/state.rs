@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rangemap::RangeInclusiveSet;
+
 use super::super::parts::{may_add_request, parts_of};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
@@ -29,6 +31,10 @@ pub struct Sweeps {
     pub held_back: Option<u64>,
     /// The lowest tag that has been answered.
     pub first_tag: u64,
+    /// The parts that a member which is not in step has acknowledged.
+    pub swept: RangeInclusiveSet<Id>,
+    /// Until when a listing waits for sweeps, so that they don't wait for the member's pull.
+    pub listed_until: Time,
 }
 
 /// A member pulls records for itself at most once in a pass.
@@ -84,6 +90,8 @@ impl Sweeps {
             pulling: Pulling::NotYet,
             held_back: None,
             first_tag: u64::MAX,
+            swept: RangeInclusiveSet::new(),
+            listed_until: Time(0),
         }
     }
 
@@ -115,6 +123,17 @@ impl Sweeps {
         parts_of(span, count).into_iter().rev().for_each(|part| self.owed.push_front((part, means.clone())));
     }
 
+    /// Goes on from this key, and leaves those before it for last.
+    pub fn skip_to(&mut self, id: Id) {
+        let Some(place) = self.owed.iter().position(|(span, _)| span.contains(id)) else { return };
+        self.owed.rotate_left(place);
+        let (span, means) = self.owed[0].clone();
+        if span.first < id {
+            self.owed[0].0.first = id;
+            self.owed.push_back((Span::new(span.first, id.previous()), means));
+        }
+    }
+
     /// Those that were sent later are only behind it in some queue, so their time starts again.
     pub fn land(&mut self, (at, tag): (Id, u64), now: Time) -> Option<Flight> {
         let place = self.in_flight.iter().position(|flight| (flight.span.first, flight.tag) == (at, tag))?;
@@ -136,7 +155,10 @@ impl Sweeps {
     fn may_send_records(&self, env: &mut Env, means: &Means) -> bool {
         let is_backed_up = !self.in_flight.is_empty() && env.cx.uplink.copy_backlog() > BACKLOG_MAX;
         let lead = if *means == Means::Copy { Lead::Copy } else { Lead::Repair };
-        !is_backed_up && env.pacer.permits(env.cx, lead)
+        let is_listed = env.cx.now < self.listed_until;
+        !is_backed_up
+            && (env.pacer.permits(env.cx, lead)
+                || is_listed && env.cx.is_due(env.cx.now + env.pacer.listed.wait(env)))
     }
 
     /// The next step that the window, the line and the disk allow.
