@@ -19,6 +19,7 @@ from typing import Any
 
 import pytest
 from harness import FAKETIME, MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
+from known_issue import known_issue, the_bug
 
 TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
 
@@ -333,6 +334,28 @@ def test_a_reverts_plan_undoes_no_removal_that_found_its_work_done(
     imported = as_admin(named.url, "import", str(tmp_path / "plan"), "--json")
     assert [members(named, name) for name in removed] == [["b"], []]
     assert (imported.returncode, json.loads(imported.stdout)["outdated"]) == (4, 2)
+
+
+@known_issue
+@pytest.mark.parametrize("is_named", [True, False])
+@pytest.mark.parametrize("edit", [None, {"remove": ["a"]}], ids=["delete", "removal"])
+def test_an_undo_file_spares_a_write_that_its_writer_repeats(
+    named: Node, small_ring: Ring, tmp_path: Path, is_named: bool, edit: dict[str, list[str]] | None
+) -> None:
+    key = f"repeated/{is_named}/{bool(edit)}"
+    node, headers = (named, signed("editor")) if is_named else (small_ring.nodes[0], {})
+    method, path, backup = "PATCH" if edit else "DELETE", f"/v1/keys/{key}", str(tmp_path / "backup")
+    assert node.http("PATCH", path, {"add": ["a", "b"]}, headers).status == 200
+    as_admin(named.url, "export", "--prefix", key, "--out", backup).check_returncode()
+    assert node.http(method, path, edit, headers).status in (200, 204)
+    undo = as_admin(named.url, "diff", backup, "--undo").stdout
+    assert json.loads(undo)["key"] == key
+    assert node.http(method, path, edit, headers).status in (200, 204)
+    (tmp_path / "undo").write_text(undo)
+    assert as_admin(named.url, "import", str(tmp_path / "undo")).returncode in (0, 4)
+    left = members(named, key)
+    with the_bug():
+        assert "a" not in left
 
 
 def test_a_revision_counts_each_command_of_a_pipeline(node: Node, key: str) -> None:

@@ -157,6 +157,76 @@ fn piped_changes_are_refused_as_their_base_is_unknown() {
     run_piped(&shell, "import --ignore-base", changes).exits(0);
 }
 
+/// Exports `full`, then `monday`, which adds the key `new`, then `tuesday`, after a put of `key`. Empties the ring.
+fn chain_that_ends_with_a_put_of(key: &str) -> (StandIn, Shell) {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 400)).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import --no-header", "new,1\n").exits(0);
+    shell.run("export --since full --out monday").exits(0);
+    shell.run_with_input("import --no-header", format!("{key},2\n")).exits(0);
+    shell.run("export --since monday --out tuesday").exits(0);
+    node.world().records.clear();
+    (node, shell)
+}
+
+#[test]
+fn changes_that_contradict_the_export_before_them_are_named() {
+    let (node, shell) = chain_that_ends_with_a_put_of("new");
+    let [full, monday, tuesday] = ["full", "monday", "tuesday"].map(|name| shell.read(name));
+    run_piped(&shell, "import", format!("{full}{tuesday}")).exits(4).says("Line 401 changes \"new\"");
+    assert_eq!(node.world().records.len(), 401);
+    run_piped(&shell, "import", format!("{full}{tuesday}{monday}")).exits(4).says("out of order");
+    run_piped(&shell, "import --ignore-base", format!("{full}{tuesday}")).exits(0);
+    let last_part = String::from_iter(full.split_inclusive('\n').skip(200));
+    for sound in [
+        format!("{full}{monday}{tuesday}"),
+        format!("{last_part}{tuesday}"),
+        format!("{{\"key\":\"a\",\"value\":\"1\"}}\n{tuesday}"),
+        format!("{full}{{\"key\":\"new\",\"change\":\"deleted\"}}\n"),
+    ] {
+        run_piped(&shell, "import", sound).exits(0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "Imported 401 records")]
+fn known_issue_joined_changes_may_lack_a_file_of_other_keys() {
+    let (_node, shell) = chain_that_ends_with_a_put_of("other");
+    run_piped(&shell, "import", shell.read("full") + &shell.read("tuesday")).exits(4);
+}
+
+#[test]
+#[should_panic(expected = "Imported 50 records")]
+fn known_issue_a_later_part_with_no_manifest_passes_for_whole_when_cut() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 400)).exits(0);
+    let part = shell.run("export --part 2/2").exits(0).text();
+    run_piped(&shell, "import", String::from_iter(part.split_inclusive('\n').take(50))).exits(4);
+}
+
+fn long_table(key_prefix: &str) -> String {
+    (1..=30).fold("id,title\n".into(), |table, number| format!("{table}{key_prefix}{number},Kokoro\n"))
+}
+
+#[test]
+fn the_keys_name_below_numbers_begins_another_table() {
+    let ((_node, shell), line) = (StandIn::start(), "import --dry-run --key-field id");
+    let ran = shell.run_with_input(line, long_table("") + "id,author\n1,Soseki\n");
+    assert!(!ran.exits(2).says("line 32 is a header").text().contains("Soseki"));
+    let ran = shell.run_with_input(line, long_table("") + "hu,Hungarian\n31,Emma\nid,Indonesian\n");
+    assert!(ran.exits(0).text().contains("Indonesian"));
+    let pairs = long_table("").replace("id,title", "key,value") + "key,lock\n";
+    shell.run_with_input("import --dry-run", pairs).exits(0);
+}
+
+#[test]
+#[should_panic(expected = "Imported 32 records")]
+fn known_issue_a_joined_table_below_keys_with_letters_is_read_as_rows() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import --key-field id", long_table("b") + "id,author\na1,Soseki\n").exits(2);
+}
+
 #[test]
 fn a_page_of_the_rings_log_that_0_3_0_lists_is_neither_exported_nor_a_bad_line() {
     let (node, shell) = StandIn::start();

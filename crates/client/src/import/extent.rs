@@ -6,6 +6,8 @@ use ringkeep_core::Id;
 
 /// How seldom a whole export may be taken for a cut one.
 const FALSE_ALARMS: f64 = 1e-9;
+/// Fewer could not tell a part from the whole.
+const WHOLE_RECORDS_MIN: u64 = 40;
 
 #[derive(Default)]
 pub struct Extent {
@@ -26,11 +28,21 @@ impl Extent {
     /// The share of the ring that lies past the last key, if chance would not have left that empty. Keys that begin
     /// late too are some span's, such as a later part's, and never were a whole export.
     pub fn missing_share(&self) -> Option<f64> {
+        let [before, after] = self.missing_ends()?;
+        after.filter(|_| before.is_none())
+    }
+
+    /// Whether the keys are too many to be in order by chance, and reach both ends of the ring.
+    pub fn is_whole_export(&self) -> bool {
+        self.records >= WHOLE_RECORDS_MIN && self.missing_ends() == Some([None, None])
+    }
+
+    fn missing_ends(&self) -> Option<[Option<f64>; 2]> {
         let (first, last) = self.ends?;
         let [before, within, after] =
             [first.0, first.distance_to(last), last.distance_to(Id::MAX)].map(|it| it as f64);
         let is_missing = |gap: f64| (within / (within + gap)).powf((self.records - 1) as f64) < FALSE_ALARMS;
-        (is_missing(after) && !is_missing(before)).then_some(after / u128::MAX as f64)
+        Some([before, after].map(|gap| is_missing(gap).then_some(gap / u128::MAX as f64)))
     }
 }
 

@@ -7,6 +7,7 @@ mod brake;
 mod extent;
 mod feed;
 mod flight;
+mod joined;
 mod ledger;
 mod pump;
 mod repeats;
@@ -265,7 +266,7 @@ fn verdict(tally: &Tally, records: u64) -> Exit {
         words::note(&format!("Took {} that may each be several, named above.", count(doubtful, "row")));
     }
     match tally.bad_lines.load(Relaxed) {
-        0 if doubtful > 0 || tally.ends_early.load(Relaxed) => Exit::Problems,
+        0 if doubtful > 0 || tally.is_incomplete.load(Relaxed) => Exit::Problems,
         // Most likely --key-field is misspelt.
         0 if keyless > 0 && records + passed_over == 0 => Exit::Problems,
         0 => Exit::Done,

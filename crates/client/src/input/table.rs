@@ -27,6 +27,8 @@ pub struct Table {
     first_line: u64,
     /// No quote before this line can close a cell that was left open.
     searched: u64,
+    /// How many rows there have been, until a key has a letter.
+    numbered_rows: Option<usize>,
 }
 
 impl Table {
@@ -148,6 +150,7 @@ impl Table {
                 first_line: line,
                 spare: 0,
                 searched: 0,
+                numbered_rows: Some(0),
             })
         });
         let Some(table) = readings.next() else { return Ok(None) };
@@ -223,6 +226,7 @@ impl Table {
             first_line: first.number,
             spare: 0,
             searched: 0,
+            numbered_rows: Some(0),
         })
     }
 
@@ -346,7 +350,7 @@ impl Table {
             && header_names(cells) == self.names
     }
 
-    /// The key's name alone makes no header, as a cell may be the language `id`.
+    /// The key's name alone makes no header, as a cell may be the language `id`. Below keys that are all numbers, it does.
     fn is_other_header(&self, cells: &[String]) -> bool {
         let place = |name: &String| {
             cells.iter().position(|cell| name.eq_ignore_ascii_case(cell.trim().trim_matches('"')))
@@ -356,16 +360,24 @@ impl Table {
             self.names.iter().filter(|name| !name.is_empty()).filter_map(place).any(|at| at != key);
         let has_only_words = cells[..filled_len(cells)].iter().all(|cell| cell.contains(char::is_alphabetic))
             && !cells.get(self.key).is_some_and(|cell| cell.contains(char::is_numeric));
-        shares_more || key != self.key && has_only_words && (self.value.is_none() || self.is_index)
+        let follows_numbers = self.numbered_rows.is_some_and(|rows| rows >= TITLE_LINES_MAX);
+        shares_more
+            || (key != self.key || follows_numbers)
+                && has_only_words
+                && (self.value.is_none() || self.is_index)
     }
 
-    fn record(&self, mut cells: Vec<String>) -> Result<Pair, String> {
+    fn record(&mut self, mut cells: Vec<String>) -> Result<Pair, String> {
         let width = filled_len(&cells).clamp(self.width, self.width + self.spare);
         if cells.len() < width || !cells[width..].iter().all(|cell| is_blank(cell)) {
             let hint = if cells.len() > width { "; quote the cells that hold the delimiter" } else { "" };
             return Err(format!("it has {} cells, where the table has {width}{hint}", cells.len()));
         }
         cells.truncate(width);
+        self.numbered_rows = self
+            .numbered_rows
+            .filter(|_| !cells[self.key].contains(char::is_alphabetic))
+            .map(|rows| rows + 1);
         let value = match self.value {
             Some(value) if self.is_index => cells[value].clone().into_bytes(),
             Some(value) => {
