@@ -400,3 +400,16 @@ fn a_second_salvage_takes_no_row_from_the_first_that_is_known_to_have_been_remov
     set_aside(data).unwrap();
     assert!(read_all(data)[4] == rows(Table::Records, 1500..2000));
 }
+
+#[test]
+fn an_earlier_damaged_store_that_cannot_be_opened_stays_and_stops_no_salvage() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    // Unlike a permission, a link to itself stops root too.
+    let link = data.join(format!("{DAMAGED}.1/keyspaces"));
+    fs::create_dir(link.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&link, &link).unwrap();
+    assert_eq!(read_all(data)[4].len(), 2000);
+    assert!(link.is_symlink());
+}
