@@ -171,13 +171,15 @@ type Cells = BTreeMap<Id, (Cell, Option<Stamp>)>;
 
 /// A span's summary, its cells if they are few, and its first unmatched digests. `None` while they are fetched.
 fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>, Vec<Shortfall>)> {
-    let (summary, shortfalls) = (disk.summary(span)?, disk.shortfalls(span, SHORTFALLS_MAX + 1)?);
+    // No division of a span sheds a digest that covers it.
+    let shortfalls_max = SHORTFALLS_MAX + disk.digests_over(span);
+    let (summary, shortfalls) = (disk.summary(span)?, disk.shortfalls(span, shortfalls_max + 1)?);
     let lines = disk.tombstones(span).count()
         + disk.as_of(span).skip(1).count()
         + disk.blind_spots(span).skip(1).count();
     let with_tombstones = Summary { count: summary.count + lines as u64, ..summary };
     let is_short = with_tombstones.buckets(disk.bucket_records_max()) <= LISTED_BUCKETS_MAX
-        && (shortfalls.len() <= SHORTFALLS_MAX || span.first == span.last);
+        && shortfalls.len() <= shortfalls_max;
     Some((summary, if is_short { Some(disk.dated_cells(span)?) } else { None }, shortfalls))
 }
 
@@ -204,4 +206,21 @@ fn list(env: &mut Env, span: Span) -> Option<Done> {
 fn lend(env: &mut Env, span: Span, keys: &[Id]) -> Option<Done> {
     let mut cells = read(env.disk, span)?.1?;
     keys.iter().map(|id| cells.remove(id)?.0.record).collect::<Option<_>>().map(Done::Lent)
+}
+
+#[test]
+fn a_span_under_many_overlapping_digests_is_listed_after_few_divisions() {
+    let mut bench = crate::replica::env::Bench::new();
+    let disk = &mut bench.holdings.disk;
+    let buckets = Vec::from_iter((1..=12).map(|n| Span::new(Id((n << 120) + 7), Id(3 << 126))));
+    buckets.iter().for_each(|bucket| disk.add_unmatched_digest(*bucket));
+    let mut unread = vec![Span::ALL];
+    for _ in 0..1000 {
+        let Some(span) = unread.pop() else { return };
+        match read(disk, span).unwrap() {
+            (_, None, _) => unread.extend(span.divide(2)),
+            (_, _, listed) => assert_eq!(listed.len(), buckets.iter().flat_map(|it| it.overlap(span)).count()),
+        }
+    }
+    panic!("the division does not end");
 }

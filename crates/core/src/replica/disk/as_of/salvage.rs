@@ -125,6 +125,18 @@ impl Disk {
         all
     }
 
+    /// How many unmatched digests cover all of a span. Those of different salvages may overlap.
+    pub fn digests_over(&self, span: Span) -> usize {
+        self.buckets.as_of.unmatched(span).filter(|(bucket, _)| bucket.covers(span)).count()
+    }
+
+    #[cfg(test)]
+    pub fn add_unmatched_digest(&mut self, bucket: Span) {
+        let parts = vec![(bucket.last, Some(Stamp::first(2)))];
+        let row = BucketRow { summary: Default::default(), parts, is_unharmed: false, is_current: false };
+        self.buckets.as_of.unmatched.insert(bucket.first, row);
+    }
+
     /// What the first few unmatched digests that reach into a span lack now. `None` while records are fetched.
     pub fn shortfalls(&mut self, span: Span, limit: usize) -> Option<Vec<Shortfall>> {
         let whole = |(bucket, row): (Span, &BucketRow)| Shortfall {
