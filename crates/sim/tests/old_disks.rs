@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ringkeep_core::{Boot, Failure, Id, RangeStatus, Response, Row, Span, Table};
+use ringkeep_core::{Boot, Failure, Id, RangeStatus, Response, Row, Span, Table, decode_set_aside};
 use ringkeep_sim::{Checked, Cut, FaultKind, MS, Options, Plight, Ring, Rows, SECOND, Settings, is};
 
 const SITE: Range<usize> = 0..5;
@@ -109,9 +109,9 @@ fn old_disks_stop_when_word_comes_late_and_the_good_copies_are_kept() -> Checked
     ring.finish()
 }
 
-/// Four old disks hand the range on, and three are then gone. Machine 5 can't tell that more than one was old.
-fn is_a_put_undone_by_old_disks() -> Checked<bool> {
-    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..6)?;
+/// Four old disks hand a key's range on, while machine 0 and its fifth member are cut off. Only that one has the key.
+fn old_disks_hand_a_range_on(seed: u64) -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..6)?;
     let key = ring.keys_of(1).next().unwrap();
     let backups = Vec::from_iter((1..5).map(|m| (m, ring.world.machines[m].disk.copy())));
     for _ in 0..1000 {
@@ -126,15 +126,92 @@ fn is_a_put_undone_by_old_disks() -> Checked<bool> {
     heirs.into_iter().for_each(|m| ring.world.offer_seed(m, 1));
     ring.run_for(60 * SECOND)?;
     (2..5).for_each(|m| ring.world.destroy(m));
+    Ok((ring, key))
+}
+
+/// Whether the put is served or set aside once the cut has healed.
+fn is_the_put_kept(seed: u64, meanwhile: fn(&mut Ring) -> Checked) -> Checked<bool> {
+    let (mut ring, key) = old_disks_hand_a_range_on(seed)?;
+    let id = Id::of_key(key.as_bytes());
+    let version = |ring: &Ring, table, id| {
+        let row = ring.world.machines[5].disk.synced(Row { table, id });
+        row.map(|row| decode_set_aside(&row).unwrap().1.version)
+    };
+    let put = version(&ring, Table::Records, id).unwrap();
+    meanwhile(&mut ring)?;
     ring.world.cuts.clear();
     ring.run_for(60 * SECOND)?;
-    Ok(ring.get(0, &key)? == Ok(Response::Value(None)))
+    let says_so = ring.world.machines[5].status().unwrap().has_set_aside;
+    Ok(says_so && version(&ring, Table::SetAside, Id(id.0 ^ put.bits())) == Some(put)
+        || matches!(ring.get(0, &key)?, Ok(Response::Value(Some(_)))))
+}
+
+fn assert_the_put_is_kept(meanwhile: fn(&mut Ring) -> Checked) {
+    (1..=8).for_each(|seed| assert!(is_the_put_kept(seed, meanwhile).unwrap(), "a put is lost: seed {seed}"));
+}
+
+#[test]
+fn the_last_good_member_keeps_what_old_disks_handed_on_without() {
+    assert_the_put_is_kept(|_| Ok(()));
+}
+
+#[test]
+fn the_last_good_member_hears_of_an_old_disk_that_another_found_out() {
+    assert_the_put_is_kept(|ring| {
+        ring.world.cuts = vec![Cut::Apart(vec![5])];
+        ring.run_for(60 * SECOND)
+    });
+}
+
+#[test]
+fn the_last_good_member_hears_its_fellows_before_it_retires() {
+    assert_the_put_is_kept(|ring| {
+        ring.world.cuts.clear();
+        let key = ring.keys_of(1).next().unwrap();
+        let id = Id::of_key(key.as_bytes());
+        let is_dismissal = is!(Member(Retire { span, .. }) if span.contains(id));
+        for _ in 0..600 {
+            ring.world.screen([5], is!(Pulse(_)));
+            ring.world.screen([5], is_dismissal);
+            ring.run_for(100 * MS)?;
+            let dismissal = ring.world.lift_snares().into_iter().find(|it| is_dismissal(it.message()));
+            if let Some(dismissal) = dismissal {
+                ring.world.deliver(vec![dismissal]);
+                return Ok(());
+            }
+        }
+        panic!("it is never told to retire");
+    });
+}
+
+#[test]
+fn the_last_good_member_remembers_an_old_disk_through_a_restart() {
+    assert_the_put_is_kept(|ring| {
+        ring.world.cuts = vec![Cut::Apart(vec![1, 5])];
+        ring.run_for(60 * SECOND)?;
+        ring.world.destroy(1);
+        ring.world.crash(5);
+        ring.world.start(5);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a put is lost")]
+fn known_issue_a_put_is_not_set_aside_if_all_the_old_disks_are_gone() {
+    assert_the_put_is_kept(|ring| {
+        ring.world.destroy(1);
+        Ok(())
+    });
 }
 
 #[test]
 #[should_panic(expected = "a put is undone")]
 fn stated_limit_a_quorum_of_old_disks_that_has_handed_its_range_on_undoes_a_put() {
-    assert!(!is_a_put_undone_by_old_disks().unwrap(), "a put is undone");
+    let (mut ring, key) = old_disks_hand_a_range_on(1).unwrap();
+    ring.world.cuts.clear();
+    ring.run_for(60 * SECOND).unwrap();
+    assert!(ring.get(0, &key).unwrap() != Ok(Response::Value(None)), "a put is undone");
 }
 
 #[test]

@@ -10,16 +10,14 @@ use crate::replica::dropped::DroppedNotes;
 use crate::replica::lags::Lags;
 use crate::replica::line::LineJudge;
 use crate::replica::logbooks::Logbooks;
+use crate::replica::rollback::old_runs::OldRuns;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
-use crate::types::{Boot, Contact, Id, Mode, Peer, Span, Time, kept};
+use crate::types::{Contact, Id, Mode, Peer, Span, Time, kept};
 use crate::wire::{Message, Reply, Route, ToOwner};
 
 const SHORT_LISTING_MAX: usize = 32;
-
-/// The fellows' runs that this node has seen on an old disk, and that have yet to own up. Each with that disk's life.
-pub(crate) type OldRuns = rustc_hash::FxHashMap<Id, (Boot, u32)>;
 
 /// What the node holds, and what it knows about that.
 pub(crate) struct Holdings {
@@ -57,11 +55,11 @@ impl Holdings {
         let archive = Archive::open(cx, &mut disk);
         Holdings {
             dropped: DroppedNotes::load(cx, &mut disk),
+            old_runs: OldRuns::load(&mut disk),
             logbooks: Logbooks::open(&disk),
             disk,
             archive,
             announced: Routes::default(),
-            old_runs: OldRuns::default(),
             pacer: Pacer::default(),
             line: LineJudge::default(),
             lags: Lags::default(),
@@ -194,7 +192,7 @@ impl Bench {
 
     pub fn new() -> Bench {
         use crate::context::config::Config;
-        use crate::types::PeerInfo;
+        use crate::types::{Boot, PeerInfo};
         let config = Config::new(PeerInfo::new(Bench::contact(1), Boot(1), "a"), 3, 0);
         let disk = Disk::open(Box::new(crate::replica::founding::EmptyStore), &config);
         let mut cx = Context::new(config, Time(0));

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::replica::env::Env;
+use crate::replica::rollback::old_runs;
 use crate::replica::names::Names;
 use crate::replica::{aside, dropped, recovery};
 use crate::rules::descent::{Verdict, salt_of};
@@ -12,7 +13,7 @@ use crate::rules::pedigrees::Account;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
-    Absences, Ballot, Contact, Id, Pedigree, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick,
+    Absences, Ballot, Contact, Id, Pedigree, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick,
     TickBounds, Version, Vote, kept,
 };
 use crate::wire::{
@@ -533,10 +534,7 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
 
 /// Whether a roster that was drawn up without this node may not descend from the one that it holds.
 fn is_suspect(env: &Env, old: &Holding, new: &Roster) -> bool {
-    let is_on_old_disk = |seat: &Peer| env.old_runs.get(&seat.id()).is_some_and(|old| old.0 == seat.boot);
-    let seats_old_disk =
-        new.seats.iter().any(|seat| is_on_old_disk(seat) && !old.roster.seats.contains(seat));
-    (old.may_have_forked(new, &env.cx.me) || seats_old_disk && !old.is_sealed_into(new.nonce) && !old.hollow)
+    (old.may_have_forked(new, &env.cx.me) || old_runs::casts_doubt(env, old, new))
         && kept("a-doubted-roster-drops-no-record")
 }
 
@@ -547,7 +545,9 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state
     tell_fellows(env, span, old, new);
     let took_part =
         old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.has_same_recoveries(new, span));
-    if took_part && !is_suspect(env, old, new) {
+    if took_part && old_runs::awaits_fellows(env, span, old, new) {
+        return None;
+    } else if took_part && !is_suspect(env, old, new) {
         return Some(span);
     }
     aside::take(env, Unproven::All, span, is_first_state)
@@ -557,7 +557,7 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state
 mod tests {
     use super::*;
     use crate::replica::env::Bench;
-    use crate::types::{Lineage, PeerInfo, Profile, Release, RosterInfo, test_peer};
+    use crate::types::{Lineage, Peer, PeerInfo, Profile, Release, RosterInfo, test_peer};
 
     fn blank_member_promises(bidder: Profile) -> bool {
         let mut bench = Bench::new();

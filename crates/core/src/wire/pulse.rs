@@ -29,6 +29,8 @@ pub struct Pulse {
     #[n(10)] pub millis: Option<u16>,
     /// The sender's wall clock, if that has lately been set.
     #[n(16)] pub set_clock: Option<crate::types::Tick>,
+    /// The sender's last run that was seated before it was found on an old disk, and where that run began.
+    #[n(19)] pub old_run: Option<(u32, Progress)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

@@ -113,6 +113,10 @@ pub(crate) enum Meta {
     CacheExpiries = 32,
     /// Where damage may have hidden a deletion.
     BlindSpots = 41,
+    /// The rosters that old disks may have ended.
+    DoubtedRosters = 42,
+    /// The last run that was seated before it was found on an old disk.
+    OldRun = 43,
     /// The highest rank of any break of the ring's time that this node has heard of.
     TopRank = 55,
 }

@@ -20,6 +20,12 @@ pub(super) struct Farthest {
     progress: Progress,
 }
 
+impl Farthest {
+    fn shows_old(&self, run: u32, at_open: Progress) -> bool {
+        self.run != run && self.progress.is_beyond(at_open)
+    }
+}
+
 /// A run's clock, as last heard.
 #[derive(Clone, Copy)]
 struct Clock {
@@ -72,7 +78,12 @@ impl Fellow {
     /// Whether a run began on less than another run of that life had synced. It may have synced more since.
     pub fn is_on_old_disk(&self, boot: Boot, pulse: &Pulse) -> bool {
         let at_open = Progress { batches: pulse.batches_at_open, ..pulse.mine.progress };
-        self.lives.iter().any(|farthest| farthest.run != run_of(boot) && farthest.progress.is_beyond(at_open))
+        self.lives.iter().any(|farthest| farthest.shows_old(run_of(boot), at_open))
+    }
+
+    /// The same of a run that has ended, unless a later life has been heard from already.
+    pub fn is_given_away_by(&self, run: u32, at_open: Progress) -> bool {
+        self.lives.last().is_some_and(|farthest| farthest.shows_old(run, at_open))
     }
 
     /// How much further a run's clock has come than this node's own, in milliseconds, since this node last noted it.

@@ -13,6 +13,7 @@ mod former;
 mod held;
 mod inquiry;
 mod offers;
+pub(super) mod old_runs;
 mod postmarks;
 mod set_clock;
 mod sole;
@@ -37,7 +38,7 @@ use crate::replica::clearance::Clearance;
 use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Holding;
-use crate::types::{Contact, Event, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
+use crate::types::{Contact, Event, Id, Notice, Progress, Sender, Span, Stop, Time, kept, ms, secs};
 use crate::wire::{
     Message, Pulse, Reading, Recollection, Refusal, ToElection, ToMember, ToOwner, ToTransfer,
 };
@@ -68,6 +69,8 @@ pub(super) struct Rollback {
     started: RealTime,
     /// Whether the disk had seats when this run began, other than in a founder's first roster.
     may_be_old: bool,
+    /// See [`Pulse::old_run`].
+    old_run: Option<(u32, Progress)>,
     inquiry: Option<Inquiry>,
     /// The last inquiry's accusers, and until when they can't start another. Its own questions draw their word again.
     outvoted: (Vec<Id>, Time),
@@ -138,6 +141,7 @@ impl Rollback {
         let has_restarted = unseated(env).next().is_some();
         let mut rollback = Rollback {
             fellows,
+            old_run: env.disk.meta(Meta::OldRun),
             former: FormerFellows::load(env.disk),
             offers: Offers::load(env),
             sole,
@@ -186,7 +190,7 @@ impl Rollback {
         self.offers.tidy(env);
         self.ask_the_rest(env);
         self.unheard.retain(|id| unseated(env).any(|holding| holding.roster.seat_of(*id).is_some()));
-        env.old_runs.retain(|id, _| self.fellows.contains_key(id));
+        env.old_runs.tidy(env.disk, |id| self.fellows.contains_key(id));
         // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
         let may_yet_hear = self.offers.may_seat_an_earlier_run(env) && kept("an-offered-run-is-remembered")
             || has_sealed_an_earlier_run(env);
@@ -237,6 +241,7 @@ impl Rollback {
             epoch_max: None,
             has_lost_seats: false,
             gap: None,
+            old_run: self.old_run,
             millis: Some((env.cx.pace.real_now() - self.started).subsec_millis() as u16),
             set_clock: self.set_clock.news(env.cx),
         }
@@ -319,12 +324,7 @@ impl Rollback {
                 _ => {}
             }
         } else {
-            let life = pulse.mine.progress.life;
-            if fellow.is_on_old_disk(from.boot, &pulse) {
-                env.old_runs.insert(from.id(), (from.boot, life));
-            } else if env.old_runs.get(&from.id()).is_some_and(|old| old.0 == from.boot && old.1 != life) {
-                env.old_runs.remove(&from.id());
-            }
+            env.old_runs.weigh(env.disk, from, fellow, &pulse);
             self.has_news |= fellow.note(from.boot, &pulse, now);
             if is_answered {
                 fellow.told = Some((now, env.disk.history.progress()));
@@ -389,6 +389,7 @@ impl Rollback {
         if is_of_the_past && was_seated && kept("late-word-unseats-an-old-disk") {
             // Other old disks may have seated it. A run that a seat names can't be blank there, so another must follow.
             self.tell_fellows(env);
+            env.disk.set_meta(Meta::OldRun, &(run_of(me.boot), env.disk.history.progress_at_open()));
             env.disk.unmask(&me, env.cx.rng.u32(..));
             env.disk.slots.update(Span::ALL, |holding| holding.disown(&me));
             self.end_run(env.disk.full_barrier());
@@ -459,7 +460,8 @@ impl Rollback {
         {
             env.cx.events.push_back(stop);
         }
-        deferred
+        let is_cleared = self.inquiry.is_none() && self.ends_after.is_none();
+        deferred.or_else(|| if is_cleared { self.pursue_partings(env) } else { None })
     }
 
     fn pursue_inquiry(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
