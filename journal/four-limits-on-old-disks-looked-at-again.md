@@ -27,7 +27,7 @@ Each rule was put into the core, run in the simulator, and taken out again.
 | A one-copy folder | No node may be silent. | `one_dead_node_of_a_stored_ring_stops_no_other_range` failed. The backup still answered in 6 of 6 seeds of the story below. |
 | The same | The node at the end of any gap counts as silent, remembered or not. | The backup still answered in 6 of 6. |
 
-**Undoing is now shown** (`stated_limit_a_quorum_of_old_disks_*`). Four old disks of five hand their range on behind a cut, and three are then destroyed. The fifth member gives way, and sets nothing aside.
+**Undoing is now shown** (`stated_limit_a_quorum_of_old_disks_*`). Four old disks of five hand their range on behind a cut, and three are then destroyed. The fifth member gave way, and set nothing aside ([it now does](the-last-good-member-dropped-its-copy.md)).
 It meets a later roster, and one fellow with an old disk. So it would if only that disk had been old, and then the range must serve. Rosters that carried their ancestors' last stamps could let it notice afterwards.
 They could not lift the limit: the put was undone when the old quorum first answered, and the fifth member may never return.
 

@@ -109,8 +109,8 @@ fn old_disks_stop_when_word_comes_late_and_the_good_copies_are_kept() -> Checked
     ring.finish()
 }
 
-/// Four old disks hand a key's range on, while machine 0 and its fifth member are cut off. Only that one has the key.
-fn old_disks_hand_a_range_on(seed: u64) -> Checked<(Ring, String)> {
+/// Four restarted members hand a key's range on, while machine 0 and the fifth are cut off. Three are then gone.
+fn range_handed_on(seed: u64, are_disks_old: bool) -> Checked<(Ring, String)> {
     let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..6)?;
     let key = ring.keys_of(1).next().unwrap();
     let backups = Vec::from_iter((1..5).map(|m| (m, ring.world.machines[m].disk.copy())));
@@ -121,7 +121,9 @@ fn old_disks_hand_a_range_on(seed: u64) -> Checked<(Ring, String)> {
     ring.allow_loss();
     ring.world.cuts = vec![Cut::Apart(vec![0, 5])];
     (1..5).for_each(|m| ring.world.crash(m));
-    backups.into_iter().for_each(|(m, backup)| ring.start_on_backup(m, backup));
+    for (m, backup) in backups {
+        if are_disks_old { ring.start_on_backup(m, backup) } else { ring.world.start(m) }
+    }
     let heirs = [6, 7, 8, 9].map(|host| ring.join_at(Id(ring.world.machines[1].id().0 + host as u128), host));
     heirs.into_iter().for_each(|m| ring.world.offer_seed(m, 1));
     ring.run_for(60 * SECOND)?;
@@ -129,9 +131,19 @@ fn old_disks_hand_a_range_on(seed: u64) -> Checked<(Ring, String)> {
     Ok((ring, key))
 }
 
+#[test]
+fn a_member_sets_nothing_aside_when_fellows_that_only_restarted_have_handed_its_range_on() -> Checked {
+    let (mut ring, key) = range_handed_on(1, false)?;
+    ring.world.cuts.clear();
+    ring.run_for(60 * SECOND)?;
+    assert!(matches!(ring.get(0, &key)?, Ok(Response::Value(Some(_)))));
+    assert!(ring.range_at(5, &key).is_none() && !ring.world.machines[5].status().unwrap().has_set_aside);
+    Ok(())
+}
+
 /// Whether the put is served or set aside once the cut has healed.
 fn is_the_put_kept(seed: u64, meanwhile: fn(&mut Ring) -> Checked) -> Checked<bool> {
-    let (mut ring, key) = old_disks_hand_a_range_on(seed)?;
+    let (mut ring, key) = range_handed_on(seed, true)?;
     let id = Id::of_key(key.as_bytes());
     let version = |ring: &Ring, table, id| {
         let row = ring.world.machines[5].disk.synced(Row { table, id });
@@ -208,7 +220,7 @@ fn known_issue_a_put_is_not_set_aside_if_all_the_old_disks_are_gone() {
 #[test]
 #[should_panic(expected = "a put is undone")]
 fn stated_limit_a_quorum_of_old_disks_that_has_handed_its_range_on_undoes_a_put() {
-    let (mut ring, key) = old_disks_hand_a_range_on(1).unwrap();
+    let (mut ring, key) = range_handed_on(1, true).unwrap();
     ring.world.cuts.clear();
     ring.run_for(60 * SECOND).unwrap();
     assert!(ring.get(0, &key).unwrap() != Ok(Response::Value(None)), "a put is undone");

@@ -5,16 +5,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::replica::env::Env;
-use crate::replica::rollback::old_runs;
 use crate::replica::names::Names;
+use crate::replica::rollback::old_runs;
 use crate::replica::{aside, dropped, recovery};
 use crate::rules::descent::{Verdict, salt_of};
 use crate::rules::pedigrees::Account;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
-    Absences, Ballot, Contact, Id, Pedigree, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick,
-    TickBounds, Version, Vote, kept,
+    Absences, Ballot, Contact, Id, Pedigree, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Tick, TickBounds,
+    Version, Vote, kept,
 };
 use crate::wire::{
     Accept, Class, Content, Contents, Leg, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,

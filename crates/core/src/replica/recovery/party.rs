@@ -219,7 +219,9 @@ fn a_span_under_many_overlapping_digests_is_listed_after_few_divisions() {
         let Some(span) = unread.pop() else { return };
         match read(disk, span).unwrap() {
             (_, None, _) => unread.extend(span.divide(2)),
-            (_, _, listed) => assert_eq!(listed.len(), buckets.iter().flat_map(|it| it.overlap(span)).count()),
+            (_, _, listed) => {
+                assert_eq!(listed.len(), buckets.iter().flat_map(|it| it.overlap(span)).count())
+            }
         }
     }
     panic!("the division does not end");

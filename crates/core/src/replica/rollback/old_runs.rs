@@ -46,7 +46,8 @@ fn may_be_old_disks_work(env: &Env, old: &Holding, new: &Roster) -> bool {
 pub(crate) fn casts_doubt(env: &Env, old: &Holding, new: &Roster) -> bool {
     let OldRuns { seen, doubted, .. } = &*env.old_runs;
     let is_on_old_disk = |seat: &Peer| seen.get(&seat.id()).is_some_and(|old| old.0 == seat.boot);
-    let seats_old_disk = new.seats.iter().any(|seat| is_on_old_disk(seat) && !old.roster.seats.contains(seat));
+    let seats_old_disk =
+        new.seats.iter().any(|seat| is_on_old_disk(seat) && !old.roster.seats.contains(seat));
     seats_old_disk && !old.is_sealed_into(new.nonce) && !old.hollow
         || doubted.iter().any(|(_, nonce)| *nonce == old.roster.nonce) && may_be_old_disks_work(env, old, new)
 }
@@ -64,7 +65,8 @@ pub(crate) fn awaits_fellows(env: &mut Env, span: Span, old: &Holding, new: &Ros
         partings.len() - 1
     });
     let Parting { unheard, successors, .. } = &mut partings[place];
-    if !unheard.is_empty() && successors.len() < SUCCESSORS_MAX && !successors.contains(&(span, new.clone())) {
+    if !unheard.is_empty() && successors.len() < SUCCESSORS_MAX && !successors.contains(&(span, new.clone()))
+    {
         successors.push((span, new.clone()));
     }
     !unheard.is_empty()
@@ -97,7 +99,8 @@ impl OldRuns {
     }
 
     fn doubt(&mut self, disk: &mut Disk, from: &Sender, old_run: u32) {
-        let is_earlier = |it: &Peer| it.id() == from.id() && it.boot != from.boot && run_of(it.boot) != old_run;
+        let is_earlier =
+            |it: &Peer| it.id() == from.id() && it.boot != from.boot && run_of(it.boot) != old_run;
         let len = self.doubted.len();
         for (_, Holding { roster, .. }) in disk.slots.held(Span::ALL) {
             if roster.seats.iter().any(is_earlier) && !self.doubted.contains(&(from.id(), roster.nonce)) {
