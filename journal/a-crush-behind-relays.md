@@ -10,7 +10,7 @@ Seeds 1,000 to 9,000 ran at `cdd74738`, with debug assertions. No history was wr
 | 3450, 3543, 4643 | `cannot_tell` just after a recovery | [The judge was wrong](a-judge-that-forgot-recoveries.md) |
 | 8066 | `cannot_tell` in a storm of joins and leaves | By its trace, [notes that left with their members](notes-left-with-their-members.md) |
 | 7385, 8068, 8512 | A range was not in its best place | [Mended in part](the-upload-cap-counted-too-much.md) |
-| 3947, 5508 | A write began after its deadline | Not traced here |
+| 3947, 5508 | A write began after its deadline | The judge was wrong. An heir began each put within 2 s, and a copy of its first attempt reached the former owner late. [That is mended](one-rule-for-late-writes.md#two-seeds-that-were-the-judges-fault). |
 | 4384 | Wrong neighbours, with hidden nodes | Not traced |
 
 **How it shows.** Three open nodes relay for up to 13 hidden ones, each with a quarter of a line that may be 0.5 Mbit/s. That is about 100 datagrams a second.

@@ -45,7 +45,7 @@ A member that restarts beside a silent one begins no write for a second.
 
 ## What is left
 
-- A side of a cut that gains time under one name, and is then paused whole: `known_issue_a_side_of_a_cut_that_has_gained_time_can_miss_its_pause`.
+- A side of a cut that gains time under one name, and is then paused whole: [mended later](a-side-of-a-cut-gained-time.md).
 - A break was dated by the stale clock. That was [mended later](a-break-dated-by-the-broken-clock.md).
 - Nodes of 0.4.0 name no time and are believed, so a mixed ring has only part of the rule.
 - A whole quorum is paused with the entry nodes. An independent load with such pauses still had 22 of 9,681 increments begin late, behind one that was saved as the group woke.

@@ -615,24 +615,58 @@ fn an_entry_node_that_has_missed_a_break_hears_of_it_with_its_first_refusal() ->
     Ok(())
 }
 
-/// Both sides keep one timeline, and the pause uses up the lead that one has gained.
-#[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_side_of_a_cut_that_has_gained_time_can_miss_its_pause() {
-    let story = |seed| -> Checked {
-        let ((mut ring, key), side) = (ring(seed, 0..6)?, [ENTRY, ENTRY + 1]);
+/// Both sides keep one timeline, and the pause uses up the lead that one has gained. The put waits at its first machine.
+fn gain_time_behind_a_cut(settings: Settings, nodes: usize, side: &[usize], calm_for: u64) -> Checked {
+    for seed in 0..if calm_for == 0 { 8 } else { 2 } {
+        let (mut ring, key) = ring_with(seed, 0..nodes, settings.clone())?;
+        if side.contains(&nodes) {
+            add_gateway(&mut ring);
+            ring.run_for(10 * SECOND)?;
+            assert!(ring.put(nodes, &key)?.is_ok());
+        }
         ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        ring.run_for(calm_for)?;
         side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
         ring.run_for(200 * SECOND)?;
         side.iter().for_each(|&m| ring.world.freeze(m));
-        ring.begin_write(ENTRY, &key, true);
+        ring.begin_write(side[0], &key, true);
         ring.run_for(15 * SECOND)?;
         ring.world.cuts.clear();
         side.iter().for_each(|&m| ring.world.resume(m));
-        ring.world.offer_seed(ENTRY, OWNER);
-        ring.run_for(20 * SECOND)
-    };
-    (0..8).try_for_each(story).unwrap();
+        ring.world.offer_seed(side[0], if side.contains(&OWNER) { OWNER + 1 } else { OWNER });
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.put(side[0], &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_side_of_a_cut_that_has_gained_time_begins_no_write_late() -> Checked {
+    gain_time_behind_a_cut(Settings::default(), 6, &[ENTRY, ENTRY + 1], 0)
+}
+
+#[test]
+fn an_owner_that_has_gained_time_behind_a_cut_begins_no_write_late() -> Checked {
+    gain_time_behind_a_cut(Settings::default(), 6, &[OWNER, ENTRY], 0)?;
+    gain_time_behind_a_cut(Settings::default(), 6, &[ENTRY, OWNER], 0)
+}
+
+#[test]
+fn a_gateway_that_has_gained_time_behind_a_cut_begins_no_write_late() -> Checked {
+    gain_time_behind_a_cut(Settings::default(), 6, &[6], 0)?;
+    gain_time_behind_a_cut(Settings::default(), 6, &[6, ENTRY], 0)
+}
+
+#[test]
+fn a_side_that_has_gained_time_and_forgotten_the_other_begins_no_write_late() -> Checked {
+    gain_time_behind_a_cut(Settings::default(), 6, &[ENTRY, ENTRY + 1], 3600 * SECOND)
+}
+
+#[test]
+fn a_side_that_has_gained_time_and_kept_its_table_begins_no_write_late() -> Checked {
+    let mut settings = Settings::default();
+    settings.tuning.large_ring_min = 4;
+    gain_time_behind_a_cut(settings, 12, &[ENTRY, ENTRY + 1], 0)
 }
 
 #[test]

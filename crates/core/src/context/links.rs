@@ -15,6 +15,7 @@ const VOUCHING_INTERVAL: Duration = ms(250);
 /// Relayed copies that were already on their way must not start a new detour.
 const VOUCHING_LIFE: Duration = secs(1);
 const VOUCHINGS_LEN: usize = 128;
+const SILENCE_MIN: Duration = secs(20);
 const UNRESPONSIVE_LIFE: Duration = secs(10);
 const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
@@ -95,6 +96,8 @@ struct Link {
     boot: Boot,
     /// When that run was first heard after another.
     run_changed: Option<Time>,
+    /// The end of its last silence.
+    heard_since: Option<Time>,
     heard_directly: Option<Time>,
     /// When it last left a request unanswered, if it has not been heard since.
     unanswered: Option<Time>,
@@ -160,6 +163,9 @@ impl Links {
         if link.heard.is_some() && link.boot != from.boot {
             link.run_changed = Some(now);
         }
+        if link.heard.is_none_or(|at| now - at > SILENCE_MIN) {
+            link.heard_since = Some(now);
+        }
         (link.heard, link.boot, link.unanswered) = (Some(now), from.boot, None);
         link
     }
@@ -172,6 +178,13 @@ impl Links {
     /// When that run of a node was last heard, unless another has been since.
     pub fn heard_at(&self, id: Id, boot: Boot) -> Option<Time> {
         Some(self.get(id)).filter(|link| link.boot == boot)?.heard
+    }
+
+    /// Whether a node was heard before that time, and has ended no long silence since.
+    pub fn was_heard_around(&self, id: Id, then: Time) -> bool {
+        let link = self.get(id);
+        link.heard_since.is_some_and(|since| since < then)
+            && link.heard.is_some_and(|at| then - at <= SILENCE_MIN)
     }
 
     /// Whether two runs of a node have just been heard. Either may be the earlier, by a late packet.

@@ -17,6 +17,7 @@ const PROBATION: Duration = secs(5);
 const WAY_TIME_MAX: Duration = secs(600);
 /// Few writes are older, so a break need not say for longer which keys it is for.
 const BREAK_LIFE_MICROS: i64 = 60_000_000;
+const NEWS_LIFE_MICROS: i64 = 3_000_000;
 const RANK_SPREAD: u64 = 100_000;
 /// No machine is saved and put back within this.
 const WAY_TIME_UNREMARKED: Duration = ms(1800);
@@ -205,6 +206,11 @@ impl RingClock {
                 *time = latest;
             }
         }
+    }
+
+    /// One round of gossip may miss a node, whose next write would then be refused.
+    pub fn has_news(&self, now: RealTime) -> bool {
+        self.learned_at.values().any(|at| self.at(now).lead_over(*at) < NEWS_LIFE_MICROS)
     }
 
     /// Takes in a peer's timeline.
@@ -401,6 +407,11 @@ impl RingClock {
 
     pub fn left(&self, due: Due, now: RealTime) -> Duration {
         if self.is_void(due) { Duration::ZERO } else { due.by - (now + self.missed) }
+    }
+
+    /// A fence does not say when its reading was given, so that is taken to be no more than `deadline` before it ends.
+    pub fn age(&self, due: Due, deadline: Duration, now: RealTime) -> Duration {
+        now + self.missed + due.time_allowed.min(deadline) - due.by
     }
 
     pub fn is_void(&self, due: Due) -> bool {

@@ -363,7 +363,8 @@ impl Timekeeper {
     fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
         let (now, is_urgent) = (cx.pace.real_now(), self.is_urgent(cx));
         let age = self.age(now);
-        let is_sure = cx.ring_clock.is_open() && cx.ring_clock.sure_error(now).is_some();
+        let is_telling = cx.ring_clock.has_news(now);
+        let is_sure = cx.ring_clock.is_open() && cx.ring_clock.sure_error(now).is_some() && !is_telling;
         let is_joinable = |peer: &&Peer| {
             is_sure
                 && !is_urgent
@@ -376,7 +377,7 @@ impl Timekeeper {
         let neighbour = ring.successor().filter(is_joinable).cloned();
         let interval = match is_sure {
             _ if is_urgent => URGENT_INTERVAL,
-            _ if cx.ring_clock.wants_check || !cx.ring_clock.is_open() => WANTED_INTERVAL,
+            _ if is_telling || cx.ring_clock.wants_check || !cx.ring_clock.is_open() => WANTED_INTERVAL,
             true if neighbour.is_some() => JOINED_INTERVAL,
             true => CHECK_INTERVAL,
             false => UNSURE_INTERVAL,
@@ -410,6 +411,10 @@ impl Timekeeper {
         match neighbour {
             Some(peer) => self.ask(cx, peer),
             None => self.ask_at_random(cx, ring),
+        }
+        if let Some(successor) = ring.successor().filter(|_| is_telling) {
+            // Chance seldom picks a node that follows another closely.
+            self.ask(cx, successor.clone());
         }
         if self.is_asking_fellows_to_set(cx) || cx.ring_clock.holds_writes() || self.has_news {
             self.reach = Reach::Fellows;

@@ -48,6 +48,9 @@ pub(super) struct Table {
     /// Shards are held if they are fewer than this many from home.
     reach: usize,
     shared: Option<SharedRing>,
+    /// When it last grew from one node or none.
+    first_met_at: Time,
+    has_been_filled: bool,
     pub absent: Absent,
     /// How many absent nodes have been listed again, since this was last taken.
     pub returns: usize,
@@ -64,6 +67,8 @@ impl Table {
             home: shard_of(me),
             reach: if capacity == 0 { 0 } else { REACH_ALL },
             shared,
+            first_met_at: Time::default(),
+            has_been_filled: false,
             absent: Absent::new(),
             returns: 0,
         }
@@ -131,10 +136,24 @@ impl Table {
 
     pub fn set_whole(&mut self, shard: u8, is_whole: bool) {
         self.is_whole[usize::from(shard)] = is_whole && self.distance(shard) < self.reach;
+        self.has_been_filled = self.has_been_filled || self.is_filled();
     }
 
-    pub fn clear(&mut self) {
-        *self = Table::new(Id(u128::from(self.home) << 120), self.capacity, self.shared.take());
+    pub fn clear(&mut self, now: Time) {
+        let empty = Table::new(Id(u128::from(self.home) << 120), self.capacity, self.shared.take());
+        *self = Table { absent: self.absent.all_forgotten(now), ..empty };
+    }
+
+    /// Since when a node may have been behind a cut, at that time.
+    pub fn apart_since(&self, id: Id, then: Time) -> Option<Time> {
+        // That a table which is filling lacks a node says nothing, unless this node had met nobody.
+        let was_alone = self.len <= 1 || then <= self.first_met_at;
+        let is_missing = self.distance(shard_of(id)) < self.reach
+            && (self.has_been_filled || was_alone || self.absent.get(id).is_some());
+        match self.get(id) {
+            Some(_) => self.absent.was_apart_since(id, then),
+            None => self.absent.apart_since(id).filter(|_| is_missing),
+        }
     }
 
     pub fn shard(&self, shard: u8) -> &[Peer] {
@@ -171,6 +190,10 @@ impl Table {
     pub fn insert(&mut self, peer: &Peer, now: Time) {
         let is_listed = self.get(peer.id()).is_some_and(|listed| listed == peer && !peer.restores(listed));
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
+            if self.get(peer.id()).is_none() {
+                self.absent.note_listed(peer.id(), now);
+                self.first_met_at = if self.len <= 1 { now } else { self.first_met_at };
+            }
             self.replace(peer.id(), Some(peer), now);
             self.returns += usize::from(self.absent.remove(peer.id()));
             self.set_capacity(self.capacity);

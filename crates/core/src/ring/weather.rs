@@ -1,5 +1,6 @@
 //! The state of the ring as a whole, as this node sees it. Every part that acts differently in trouble asks here.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::types::{Id, Time, Tuning, ms, secs};
@@ -38,11 +39,18 @@ pub(crate) struct Weather {
     reunion_until: Time,
     /// On the smaller side of a cut in a large ring. The table is then kept as it was, for the day that it heals.
     pub(super) is_cut_off: bool,
+    /// When it last was.
+    cut_off: Range<Time>,
 }
 
 impl Weather {
     /// Says whether a storm has just ended. Its many dead or new nodes may have left holes in the trees.
     pub(super) fn tick(&mut self, listed: usize, returns: usize, now: Time, tuning: &Tuning) -> bool {
+        match (self.is_cut_off, self.cut_off.end == Time::NEVER) {
+            (true, false) => self.cut_off = self.now..Time::NEVER,
+            (false, true) => self.cut_off.end = now,
+            _ => {}
+        }
         self.now = now;
         if now - self.period_began > PERIOD {
             (self.peaks, self.period_began) = ([0, self.peaks[0]], now);
@@ -99,6 +107,11 @@ impl Weather {
     /// Whether most of a large ring is out of this node's reach.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off
+    }
+
+    /// For how long that had been so at `then`, if it was.
+    pub fn cut_off_for(&self, then: Time) -> Option<Duration> {
+        self.cut_off.contains(&then).then(|| then - self.cut_off.start)
     }
 
     /// So many nodes are gone, as with a region or a provider, that they are likely to come back together.

@@ -8,6 +8,8 @@
 //!
 //! Times come here as arguments. `node/timekeeper.rs` gathers them.
 
+use std::time::Duration;
+
 use crate::types::{Id, kept, majority};
 use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
@@ -103,6 +105,14 @@ impl Timeline {
             other.breaks.iter().for_each(|it| self.add(*it));
         }
     }
+}
+
+/// Takes how long an entry node had been apart from each member of a range, at a write's outset. Its time can be no
+/// further ahead of theirs than it had run without most of them.
+pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
+    let mut apart = Vec::from_iter(members);
+    apart.sort_unstable();
+    apart.get(majority(apart.len()) - 1).copied().unwrap_or_default()
 }
 
 /// Takes whether each member of a range vouches. Any majority has one that saved the range's latest write.

@@ -4,19 +4,31 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
-use crate::types::{Boot, Mode, Record, Time, Written, kept};
-use crate::wire::{Class, Outcome, Submit};
+use crate::types::{Boot, Mode, Record, Time, Written, codec, kept};
+use crate::wire::{Class, Command, Outcome, Submit};
 
 /// One sender's recent writes. Those below `open_from` are over, and are dropped unanswered.
 #[derive(Default)]
 struct Window {
     open_from: u64,
-    /// The answer, and when it was last sent. `None` while the write is under way.
-    seen: BTreeMap<u64, Option<(Outcome, Time)>>,
+    seen: BTreeMap<u64, Seen>,
     is_idle: bool,
+}
+
+struct Seen {
+    /// A sender that was put back may by chance give its serial to another write.
+    fingerprint: u64,
+    /// With when it was last sent. `None` while the write is under way.
+    answer: Option<(Outcome, Time)>,
+}
+
+fn fingerprint(command: &Command) -> u64 {
+    let Command::Write(write) = command else { return 0 };
+    xxh3_64(&codec::encode(&(command.id(), &write.change, &write.conditions)))
 }
 
 #[derive(Default)]
@@ -53,8 +65,8 @@ pub(super) fn carried_len(outcome: &Outcome) -> usize {
 impl Sessions {
     /// The bytes of the old values that are kept for one sender's repeats.
     pub fn kept_len(&self, sender: Boot) -> usize {
-        let seen = self.newer.get(&sender).into_iter().flat_map(|window| window.seen.values().flatten());
-        seen.map(|(outcome, _)| carried_len(outcome)).sum()
+        let seen = self.newer.get(&sender).into_iter().flat_map(|window| window.seen.values());
+        seen.flat_map(|it| &it.answer).map(|(outcome, _)| carried_len(outcome)).sum()
     }
 
     pub fn arrive(&mut self, env: &mut Env, sender: Boot, submit: &Submit) -> Arrival {
@@ -74,8 +86,10 @@ impl Sessions {
         if submit.serial < window.open_from && kept("requests-below-the-window-are-dropped") {
             return Arrival::Again(None);
         }
+        let fingerprint = fingerprint(&submit.command);
         match window.seen.get_mut(&submit.serial) {
-            Some(answer) if kept("repeated-requests-are-dropped") => {
+            Some(other) if other.fingerprint != fingerprint => Arrival::Again(None),
+            Some(Seen { answer, .. }) if kept("repeated-requests-are-dropped") => {
                 // The last may still be in the queue. Answering every copy would keep it so long that all are sent again.
                 let now = env.cx.now;
                 let answer =
@@ -86,7 +100,7 @@ impl Sessions {
                 }))
             }
             _ => {
-                window.seen.insert(submit.serial, None);
+                window.seen.insert(submit.serial, Seen { fingerprint, answer: None });
                 Arrival::First
             }
         }
@@ -99,7 +113,7 @@ impl Sessions {
 
     pub fn finish(&mut self, sender: Boot, serial: u64, outcome: &Outcome, now: Time) {
         let window = self.newer.get_mut(&sender).or_else(|| self.older.get_mut(&sender));
-        if let Some(answer) = window.and_then(|window| window.seen.get_mut(&serial)) {
+        if let Some(Seen { answer, .. }) = window.and_then(|window| window.seen.get_mut(&serial)) {
             *answer = Some((outcome.clone(), now));
         }
     }
@@ -121,4 +135,20 @@ impl Sessions {
             self.incarnation_min = std::mem::replace(&mut self.incarnation_closed, env.cx.me.incarnation);
         }
     }
+}
+
+#[test]
+fn a_write_gets_no_answer_of_another_that_had_its_serial() {
+    use crate::types::{Change, Write};
+
+    let (mut bench, mut sessions) = (crate::replica::env::Bench::new(), Sessions::default());
+    let owner = (bench.cx.me.boot, bench.cx.me.incarnation);
+    let answers = ["forgotten", "new", "forgotten"].map(|value| {
+        let command = Command::Write(Write::new("k".into(), Change::Put(value.into()), Vec::new()));
+        let submit = Submit { serial: 1, open_from: 1, owner, command, resend: None, expiry: None };
+        let arrival = sessions.arrive(&mut bench.env(), Boot(7), &submit);
+        sessions.finish(Boot(7), 1, &Outcome::NoRoom, bench.cx.now);
+        arrival
+    });
+    assert!(matches!(answers, [Arrival::First, Arrival::Again(None), Arrival::Again(Some(Outcome::NoRoom))]));
 }

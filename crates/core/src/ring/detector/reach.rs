@@ -95,7 +95,7 @@ impl Reach {
         let wait = WAIT_MAX.min(WAIT_PER_NODE * view.table.len() as u32);
         if cx.now - poll.began > wait {
             if self.conclude(view, cx.now + wait.max(SURE_TIME)) && view.chord.successors.is_empty() {
-                view.table.clear();
+                view.table.clear(cx.now);
             }
             return;
         }

@@ -180,7 +180,7 @@ impl Detector {
         self.answers.clear();
         view.chord.floor = None;
         if !view.weather.is_cut_off {
-            view.table.clear();
+            view.table.clear(cx.now);
         }
     }
 }

@@ -170,6 +170,15 @@ impl View {
         self.table.absent.within(span).map(|absence| (&absence.peer, absence.since))
     }
 
+    pub fn is_listed(&self, id: Id) -> bool {
+        self.table.get(id).is_some()
+    }
+
+    /// For how long a cut may have kept a node from this one, at that time.
+    pub fn time_apart(&self, id: Id, then: Time) -> std::time::Duration {
+        then - self.table.apart_since(id, then).filter(|_| id != self.me.id()).unwrap_or(then)
+    }
+
     pub fn is_absent(&self, id: Id) -> bool {
         self.table.absent.get(id).is_some()
     }

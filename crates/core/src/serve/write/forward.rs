@@ -11,6 +11,7 @@ use super::attempt::Attempt;
 use super::resends::Resends;
 use super::scans;
 use super::target::Target;
+use super::timing::Timing;
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
 use crate::context::parcels::Parcel;
@@ -43,7 +44,6 @@ const HOLD_PARTS: u32 = 4;
 const HOLD_STEP: Duration = ms(50);
 /// An heir holds a write for 2 s, and its refusal must be back by the deadline.
 const STANDBY_TIME_MIN: Duration = ms(2800);
-const TAGGED_ATTEMPT_TIME: Duration = ms(15_000);
 
 #[derive(Debug)]
 pub(super) enum State {
@@ -83,7 +83,7 @@ pub(super) struct Forward {
     id: Id,
     pub command: Command,
     parcel: Option<Parcel>,
-    begin_by: Due,
+    timing: Timing,
     pub deadline: RealTime,
     /// From then on it is refused instead of being held.
     hold_until: RealTime,
@@ -99,8 +99,6 @@ pub(super) struct Forward {
     deferrals: u32,
     /// How often one has found fault with its deadline or its birth.
     expiries: u32,
-    /// It is void, and a later owner knows nothing of its earlier attempts.
-    has_asked_in_vain: bool,
     has_met_holder: bool,
     /// The owner that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
@@ -122,10 +120,7 @@ impl Forward {
             Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
             _ => None,
         };
-        let begin_by = match command {
-            Command::Write(_) => begin_by.for_write(id, now, 2 * env.cx.uplink.wait_for(command.len())),
-            _ => begin_by,
-        };
+        let timing = Timing::new(env, id, &command, begin_by);
         Forward {
             tag,
             serials: SmallVec::new(),
@@ -133,7 +128,7 @@ impl Forward {
             id,
             command,
             parcel,
-            begin_by,
+            timing,
             deadline,
             hold_until: now + (deadline - now) / HOLD_PARTS,
             state: State::Held,
@@ -144,7 +139,6 @@ impl Forward {
             began: env.cx.now,
             deferrals: 0,
             expiries: 0,
-            has_asked_in_vain: false,
             has_met_holder: false,
             resends: Resends::default(),
             undated: None,
@@ -199,13 +193,8 @@ impl Forward {
         env.cx.now + wait.max(overdue / 3).max(least)
     }
 
-    fn is_too_late(&self, env: &Env) -> bool {
-        env.cx.ring_clock.left(self.begin_by, env.cx.pace.real_now()).is_zero()
-    }
-
-    /// A void write can't be begun, but has time to find out whether it was.
     fn only_asks(&self, env: &Env) -> bool {
-        env.cx.ring_clock.is_void(self.begin_by) && self.resends.is_stranded() && !self.has_asked_in_vain
+        self.resends.is_stranded() && self.timing.may_only_ask(env)
     }
 
     fn is_write(&self) -> bool {
@@ -301,7 +290,7 @@ impl Forward {
             self.undated = None;
             return self.send(env, owner, Some(Expiry::ONLY_ASKING));
         }
-        match self.expiry_for(env, &owner) {
+        match self.timing.expiry_for(env, &owner, self.began) {
             Some(expiry) => {
                 self.undated = None;
                 self.send(env, owner, Some(expiry))
@@ -311,20 +300,6 @@ impl Forward {
                 Step::Waiting
             }
         }
-    }
-
-    /// The part of its time that a tagged write's next attempt is not given. An owner reckons a tag's age from the time
-    /// that is left, of which clocks' rates leave over a quarter in doubt.
-    fn withheld(&self, env: &Env) -> Duration {
-        let is_tagged = matches!(&self.command, Command::Write(write) if write.tag.is_some());
-        let left = env.cx.ring_clock.left(self.begin_by, env.cx.pace.real_now());
-        // A slow line needs longer, and the tag is then old in any case.
-        let given = TAGGED_ATTEMPT_TIME.max(2 * (env.cx.now - self.began));
-        ms(if is_tagged { left.saturating_sub(given).as_millis() as u64 } else { 0 })
-    }
-
-    fn expiry_for(&self, env: &mut Env, owner: &Target) -> Option<Expiry> {
-        owner.expiry(env, self.id, self.begin_by.sooner_by(self.withheld(env)))
     }
 
     pub fn awaits_clock_of(&self, run: &Sender) -> bool {
@@ -367,7 +342,7 @@ impl Forward {
             }
             // Its reading can come while the members are asked.
             if let Some(owner) = likely.filter(|_| self.is_write()) {
-                owner.expiry(env, self.id, self.begin_by);
+                self.timing.ask_for_reading(env, &owner);
             }
         }
         self.tries += 1;
@@ -426,7 +401,10 @@ impl Forward {
         self.serials.push(serial);
         let after = if kept("attempts-share-an-id") { serial - self.tag } else { 0 };
         let resend = birth.map(|birth| Resend { after, birth, silent });
-        Some(Attempt { withheld: self.withheld(env), ..Attempt::new(env, serial, owner, expiry, resend) })
+        Some(Attempt {
+            withheld: self.timing.withheld(env, self.began),
+            ..Attempt::new(env, serial, owner, expiry, resend)
+        })
     }
 
     /// Gives the write to a silent owner's likely heir, which applies it as soon as it has taken over.
@@ -437,14 +415,14 @@ impl Forward {
         let is_worth_it = self.is_write()
             && self.submit_len() <= SHORT_LEN_MAX
             && self.deadline - env.cx.pace.real_now() >= STANDBY_TIME_MIN
-            && !self.is_too_late(env);
+            && !self.timing.is_too_late(env);
         // A failed condition is told only once the heir has refused, which one that is gone never would.
         let is_conditional = matches!(&self.command, Command::Write(write) if !write.conditions.is_empty());
         if is_worth_it
             && let Some(heir) = silent.heir(env, self.id).filter(|heir| heir.leaves_trails(env, self.id))
             && (!is_conditional || self.search.answered().any(|it| it.id() == heir.id()))
             && self.resends.others.iter().all(|attempt| !attempt.owner.is_same_run(&heir))
-            && let expiry @ Some(_) = self.expiry_for(env, &heir)
+            && let expiry @ Some(_) = self.timing.expiry_for(env, &heir, self.began)
             && let Some(attempt) = self.next_attempt(env, heir, expiry, Some(silent.boot))
         {
             env.cx.send(&attempt.owner.contact, self.compose(&attempt));
@@ -454,7 +432,7 @@ impl Forward {
 
     /// Begins an attempt, unless it is too late to.
     fn send(&mut self, env: &mut Env, owner: Target, expiry: Option<Expiry>) -> Step {
-        if self.is_too_late(env) && !self.only_asks(env) {
+        if self.timing.is_too_late(env) && !self.only_asks(env) {
             // If the owner was soon found, its time went before it came here.
             let was_prompt = env.cx.now - self.began < RETRY_MAX || self.expiries > 2;
             return self
@@ -648,9 +626,8 @@ impl Forward {
             }
             Outcome::Expired { .. } => {
                 let owner = attempt.owner.clone();
-                self.has_asked_in_vain |= attempt.expiry == Some(Expiry::ONLY_ASKING);
+                self.timing.note_expired(env, attempt.expiry.as_ref());
                 self.enter(seeking);
-                env.cx.ring_clock.wants_check = true;
                 self.date_again(env, owner)
             }
         }
@@ -659,7 +636,7 @@ impl Forward {
     /// If new dates are no help, some clock has to be put right first, or to move on.
     fn date_again(&mut self, env: &mut Env, owner: Target) -> Step {
         self.expiries += 1;
-        if self.expiries == 1 || self.is_too_late(env) {
+        if self.expiries == 1 || self.timing.is_too_late(env) {
             return self.date_for(env, owner);
         }
         self.wake_at = env.cx.now + backoff(HOLD_STEP, self.expiries - 2).min(RETRY_MAX);

@@ -7,6 +7,7 @@ mod scans;
 mod target;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
 
