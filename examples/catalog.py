@@ -29,6 +29,8 @@ PATIENCE_SECONDS = 20
 FENCE_SECONDS = 5
 # A node that honours keys says so in its reply to any request that has one.
 ASK_ABOUT_KEYS = {"Idempotency-Key": "?"}
+# A fence that names no node, so that each refuses the write and tells its clock.
+VOID = "0.0"
 
 
 class UnavailableError(Exception):
@@ -74,7 +76,7 @@ class Clocks:
         """A node that it doesn't name refuses the write, and tells its clock. Either clock may be slewed."""
         until = time.monotonic() + FENCE_SECONDS
         ends = {run: millis + (until - at) * 1000 * 11 / 13 for run, (millis, at) in self.recent().items()}
-        return ",".join(f"{run}.{int(end)}" for run, end in ends.items()) or "0.0"
+        return ",".join(f"{run}.{int(end)}" for run, end in ends.items()) or VOID
 
 
 def attempts() -> Iterator[None]:
@@ -117,7 +119,7 @@ class Archive:
         # A proxy may tidy the path into another key's.
         guards["Ringkeep-Key-Id"] = hashlib.sha256(unquote_to_bytes(path.partition("/")[2])).hexdigest()[:32]
         if method != "GET" and "Idempotency-Key" in guards:
-            guards["Ringkeep-Until"] = self.clocks.fence()
+            guards.setdefault("Ringkeep-Until", self.clocks.fence())
         guarded = [method, *sorted(f"{name.lower()}:{value}" for name, value in guards.items()), ""]
         checksum = zlib.crc32("\n".join(guarded).encode() + (body or b""))
         request_id = uuid.uuid4().hex
@@ -159,14 +161,25 @@ class Archive:
         """Of a set that fits in one page."""
         return list(json.loads(self.read(path_of(key, "sets")).body)["members"])
 
+    def probe(self, key: str) -> Reply | None:
+        """Reads the key itself, as any other may be in a range that is down."""
+        try:
+            return self.send("GET", path_of(key), None, **ASK_ABOUT_KEYS)
+        except WrongKindError:
+            return self.send("GET", path_of(key, "sets"), None, **ASK_ABOUT_KEYS)
+
     def write_once(self, method: str, key: str, body: bytes, **guards: str) -> Reply | None:
         """Sends it again, if it has an idempotency key, until some node answers."""
         patience, tries = Patience(), attempts()
-        reply = self.send(method, path_of(key), body, **guards)
+        is_void = "Idempotency-Key" in guards and not self.clocks.recent()
+        reply = self.send(method, path_of(key), body, **guards, **{"Ringkeep-Until": VOID} if is_void else {})
+        # That try can't take effect, so this one is no repeat.
+        if reply is None and is_void and self.clocks.recent():
+            reply = self.send(method, path_of(key), body, **guards)
         while reply is None and "Idempotency-Key" in guards:
             next(tries)
             # The next node may run 0.3.0, which would take the write for a new one.
-            if probe := self.send("GET", path_of(key + "/none"), None, **ASK_ABOUT_KEYS):
+            if probe := self.probe(key):
                 if not (probe.takes_keys and patience.lasts()):
                     break
                 reply = self.send(method, path_of(key), body, **guards)

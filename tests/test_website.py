@@ -68,6 +68,30 @@ def test_the_example_does_not_repeat_an_unanswered_edit_through_a_node_that_take
     assert [call.args[0] for call in archive.send.call_args_list].count("PUT") == 1
 
 
+@pytest.mark.parametrize("change", [{"increment": 1}, {"add": ["a"]}])
+def test_the_example_repeats_a_write_while_no_other_key_answers(
+    catalog: ModuleType, node: Node, key: str, change: dict[str, object]
+) -> None:
+    archive = catalog.Archive([node.url])
+    send, losses = archive.send, iter([None])
+
+    def lose_the_first_answer(method: str, path: str, body: bytes | None, **guards: str) -> object:
+        reply = send(method, path, body, **guards) if path.endswith(catalog.path_of(key, "")) else None
+        return reply and next(losses, reply)
+
+    archive.send = lose_the_first_answer
+    assert archive.patch(key, change) == node.http("PATCH", f"/v1/keys/{key}-twin", change).json
+
+
+def test_the_example_sends_a_write_that_lacked_only_the_clock_again_at_once(
+    catalog: ModuleType, node: Node, key: str
+) -> None:
+    archive = catalog.Archive([node.url])
+    archive.send = Mock(wraps=archive.send)
+    assert archive.patch(key, {"increment": 1}) == {"value": 1}
+    assert [call.args[0] for call in archive.send.call_args_list] == ["PATCH", "PATCH"]
+
+
 def test_the_example_takes_no_404_of_a_wrong_path_for_an_answer(catalog: ModuleType, node: Node) -> None:
     archive = catalog.Archive([f"{node.url}/elsewhere"])
     assert (archive.send("GET", "keys/key"), archive.send("PUT", "keys/key", b"value")) == (None, None)
