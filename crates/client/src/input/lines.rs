@@ -15,10 +15,20 @@ pub struct Line {
     /// With a flaw, it only serves to find the end of the line's row.
     pub text: String,
     pub flaw: Option<Flaw>,
-    /// Whether it ends in CR or CRLF.
-    pub has_return: bool,
-    /// Whether it ends in CR alone, though earlier lines have had LF.
-    pub has_stray_return: bool,
+    pub end: Option<LineEnd>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LineEnd {
+    Lf,
+    Cr,
+    CrLf,
+}
+
+impl Line {
+    pub fn has_return(&self) -> bool {
+        matches!(self.end, Some(LineEnd::Cr | LineEnd::CrLf))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -52,22 +62,13 @@ pub struct Lines {
     /// The last is read first.
     put_back: Vec<std::iter::Peekable<Replay>>,
     count: u64,
-    after_carriage_return: bool,
-    has_line_feeds: bool,
     /// Whether the input has ended with no line end.
     is_unended: bool,
 }
 
 impl Lines {
     pub fn new(reader: impl BufRead + Send + 'static) -> Lines {
-        Lines {
-            reader: Box::new(reader),
-            put_back: Vec::new(),
-            count: 0,
-            after_carriage_return: false,
-            has_line_feeds: false,
-            is_unended: false,
-        }
+        Lines { reader: Box::new(reader), put_back: Vec::new(), count: 0, is_unended: false }
     }
 
     /// How many lines have been read in full.
@@ -115,36 +116,38 @@ impl Lines {
             }
         }
         let (mut bytes, mut quotes_unkept) = (Vec::new(), 0);
-        loop {
+        let last_byte = loop {
             let buffer = self.reader.fill_buf()?;
             if buffer.is_empty() {
                 if bytes.is_empty() {
                     return Ok(None);
                 }
                 self.is_unended = true;
-                break;
+                break None;
             }
-            let start = usize::from(std::mem::take(&mut self.after_carriage_return) && buffer[0] == b'\n');
-            self.has_line_feeds |= start > 0;
-            let end = memchr::memchr2(b'\n', b'\r', &buffer[start..]).map(|at| start + at);
-            let part = &buffer[start..end.unwrap_or(buffer.len())];
+            let end = memchr::memchr2(b'\n', b'\r', buffer);
+            let part = &buffer[..end.unwrap_or(buffer.len())];
             if bytes.len() <= LINE_LEN_MAX {
                 bytes.extend_from_slice(part);
             } else {
                 quotes_unkept += count_quotes(part);
             }
-            self.after_carriage_return = end.is_some_and(|end| buffer[end] == b'\r');
-            let used = end.map_or(buffer.len(), |end| end + 1);
+            let (used, last_byte) = end.map_or((buffer.len(), None), |end| (end + 1, Some(buffer[end])));
             self.reader.consume(used);
-            if end.is_some() {
-                break;
+            if last_byte.is_some() {
+                break last_byte;
             }
-        }
+        };
+        let end = match last_byte {
+            None => None,
+            Some(b'\n') => Some(LineEnd::Lf),
+            Some(_) if self.reader.fill_buf()?.starts_with(b"\n") => {
+                self.reader.consume(1);
+                Some(LineEnd::CrLf)
+            }
+            Some(_) => Some(LineEnd::Cr),
+        };
         self.count += 1;
-        self.has_line_feeds |= !self.after_carriage_return;
-        let has_stray_return = self.after_carriage_return
-            && self.has_line_feeds
-            && self.reader.fill_buf()?.first().is_some_and(|next| *next != b'\n');
         let (text, flaw) = match bytes.len() {
             ..=LINE_LEN_MAX => match String::from_utf8(bytes) {
                 Ok(text) => (text, None),
@@ -153,13 +156,7 @@ impl Lines {
             // An odd number of quotes opens a cell, or closes one.
             _ => ("\"".repeat((count_quotes(&bytes) + quotes_unkept) % 2), Some(Flaw::TooLong)),
         };
-        Ok(Some(Line {
-            number: self.count,
-            text,
-            flaw,
-            has_return: self.after_carriage_return,
-            has_stray_return,
-        }))
+        Ok(Some(Line { number: self.count, text, flaw, end }))
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use serde::Serializer;
 
 use super::cells::{DELIMITERS, Dialect, Fault, Row};
-use super::lines::{Line, Lines};
+use super::lines::{LINE_LEN_MAX, Line, LineEnd, Lines};
 use super::{InputOptions, Pair, Parsed};
 
 const TITLE_LINES_MAX: usize = 20;
@@ -29,6 +29,10 @@ pub struct Table {
     searched: u64,
     /// How many rows there have been, until a key has a letter.
     numbered_rows: Option<usize>,
+    /// How the row before ended. Line breaks inside quotes say nothing of that.
+    row_end: Option<LineEnd>,
+    /// The last line of the latest row that stray line breaks have cut up.
+    cut_until: u64,
 }
 
 impl Table {
@@ -151,6 +155,8 @@ impl Table {
                 spare: 0,
                 searched: 0,
                 numbered_rows: Some(0),
+                row_end: None,
+                cut_until: 0,
             })
         });
         let Some(table) = readings.next() else { return Ok(None) };
@@ -227,6 +233,8 @@ impl Table {
             spare: 0,
             searched: 0,
             numbered_rows: Some(0),
+            row_end: None,
+            cut_until: 0,
         })
     }
 
@@ -239,6 +247,7 @@ impl Table {
         }
         let row = self.dialect.split(&line.text, lines)?;
         let may_be_rows = self.may_be_rows(line, &row);
+        let is_cut = self.is_cut(line, &row, lines)?;
         let Row { cells, fault, mut last_line, has_loose_start, may_be_cut_off, .. } = row;
         if has_loose_start && may_be_cut_off {
             while let Some(line) = lines.next_filled()? {
@@ -264,8 +273,8 @@ impl Table {
                     line.number
                 )));
             }
-            None if last_line.is_none() && self.is_cut_by_return(line, lines)? => {
-                Parsed::Bad("its last cell has a carriage return; quote that cell, or remove it".into())
+            None if is_cut => {
+                Parsed::Bad("it is part of a row with a stray line break in a cell; quote that cell, or remove the break".into())
             }
             None if last_line.is_none() && self.may_be_title(line, lines)? => {
                 Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
@@ -296,7 +305,7 @@ impl Table {
             cell.contains('\n')
                 && cell.split([delimiter, '\n']).any(|text| text.len() > 1 && text.contains('"'))
         };
-        if last.has_return && !first.has_return || row.cells.iter().any(has_doubled_quotes) {
+        if last.has_return() && !first.has_return() || row.cells.iter().any(has_doubled_quotes) {
             return false;
         }
         // As one row, its empty columns at the end are there once.
@@ -316,17 +325,49 @@ impl Table {
             && split().is_ok_and(|row| row.fault.is_none() && filled_len(&row.cells) <= 1)
     }
 
-    /// If a whole row follows, a file with other line ends may have been joined on.
-    fn is_cut_by_return(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {
-        if !line.has_stray_return {
-            return Ok(false);
+    /// Whether `row` is only a piece of one, with a line break in a cell that has no quotes.
+    fn is_cut(&mut self, first: &Line, row: &Row, lines: &mut Lines) -> io::Result<bool> {
+        if first.number <= self.cut_until {
+            return Ok(true);
         }
-        let rest = lines.next()?;
-        let is_cut = rest.as_ref().is_some_and(|rest| {
-            !is_blank(&rest.text) && rest.text.split(self.dialect.delimiter).count() < self.width
-        });
-        lines.put_back(Vec::from_iter(rest));
-        Ok(is_cut)
+        let end = row.later_lines.last().unwrap_or(first).end;
+        if self.row_end.is_some()
+            && end != self.row_end
+            && row.fault.is_none()
+            && !is_blank(&first.text)
+            && let Some(last) = self.last_piece(row, lines)?
+        {
+            self.cut_until = last;
+            return Ok(true);
+        }
+        if row.fault.is_none() {
+            self.row_end = end;
+        }
+        Ok(false)
+    }
+
+    /// Looks ahead to the next usual line end. If two whole rows come first, a file with other ends was joined on.
+    fn last_piece(&self, first: &Row, lines: &mut Lines) -> io::Result<Option<u64>> {
+        let (mut pieces, mut whole) = (1, usize::from(first.cells.len() >= self.width));
+        let (mut seen, mut len, mut last) = (Vec::new(), 0, None);
+        while last.is_none()
+            && whole < 2
+            && len <= LINE_LEN_MAX
+            && let Some(line) = lines.next()?
+        {
+            let piece = self.dialect.split(&line.text, &mut Lines::new(io::empty()))?;
+            // Its other cells may be in later lines.
+            let is_open = piece.may_be_cut_off;
+            if !is_blank(&line.text) {
+                pieces += 1;
+                whole += usize::from(is_open || piece.cells.len() >= self.width);
+            }
+            last = (is_open || line.end.is_none() || line.end == self.row_end).then_some(line.number);
+            len += line.text.len() + size_of::<Line>();
+            seen.push(line);
+        }
+        lines.put_back(seen);
+        Ok(last.filter(|_| pieces > 1 && whole < 2))
     }
 
     fn may_be_title(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {

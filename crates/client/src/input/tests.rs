@@ -422,6 +422,45 @@ fn a_stray_carriage_return_stores_no_half_value() {
 }
 
 #[test]
+fn every_piece_of_a_row_with_stray_line_breaks_is_left_out() {
+    for (file, bad) in [
+        ("key,value\r\n1,The Mill\non the Floss\r\n2,Emma\r\n", ["2 bad", "3 bad"]),
+        ("key,value\n1,The Mill\r\non the Floss\n2,Emma\n", ["2 bad", "3 bad"]),
+        ("key,value\n1,The Mill\r\ron the Floss\n2,Emma\n", ["2 bad", "4 bad"]),
+        ("value,key\nThe Mill\ron the Floss,1\nEmma,2\n", ["2 bad", "3 bad"]),
+        ("key,value\n\"x\ny\",The Mill\ron the Floss\n2,Emma\n", ["2 bad", "4 bad"]),
+    ] {
+        assert_eq!(read("a.csv", file), [bad[0], bad[1], "2=Emma"], "{file:?}");
+    }
+}
+
+#[test]
+fn no_sound_row_is_called_cut_whatever_ends_its_lines() {
+    let lines = ["value,key", "\"a", "b\",1", "c,2", "\"d", "e\",3", "f,4"];
+    for choice in 0..3_usize.pow(7) {
+        let end = |at| ["\n", "\r", "\r\n"][choice / 3_usize.pow(at) % 3];
+        let file: String = lines.into_iter().zip(0..).flat_map(|(line, at)| [line, end(at)]).collect();
+        assert_eq!(read("a.csv", &*file), ["1=a\nb", "2=c", "3=d\ne", "4=f"], "{file:?}");
+    }
+    assert_eq!(read("a.csv", "key,value\n1,a\r2\r3,c\r4\r"), ["1=a", "3 bad", "3=c", "5 bad"]);
+}
+
+#[test]
+#[should_panic(expected = "half a value is stored")]
+fn known_issue_a_stray_line_break_like_the_rows_own_cuts_a_value() {
+    let rows = read("a.csv", "key,value\n1,The Mill\non the Floss\n");
+    assert_eq!(rows, ["2 bad", "3 bad"], "half a value is stored");
+}
+
+#[test]
+#[should_panic(expected = "half a value is stored")]
+fn known_issue_a_stray_line_break_in_the_first_line_cuts_a_value() {
+    let options = InputOptions { no_header: true, delimiter: Some(','), ..InputOptions::default() };
+    let rows = try_read("a.csv", "1,The Mill\ron the Floss\n2,Emma\n", &options).unwrap();
+    assert_eq!(rows, ["1 bad", "2 bad", "2=Emma"], "half a value is stored");
+}
+
+#[test]
 fn the_lines_of_a_cell_that_is_cut_off_are_not_rows() {
     for end in ["", "\n", "\n2,\"\"Exile\"\"\n3,Ret"] {
         assert_eq!(
