@@ -9,7 +9,7 @@
 **Cause.** The blank one had accepted the founder's first offer, and stopped before it heard of its seat. `Offers::note` skips that offer, on the ground that a node which holds anything
 has heard what followed. But the ring had split by then. The next run was seated in some ranges, forgot its earlier boots, and only then heard of the others, which name the first run.
 
-**Not tried.** Noting that offer would make every node that was offered the whole ring, and not seated in all of it, keep its boots for ten minutes after a restart.
+**[Tried](ranges-that-still-stop.md#attempts), and undone.** Noting that offer would make every node that was offered the whole ring, and not seated in all of it, keep its boots for up to ten minutes after a restart.
 Forgetting them is what stops two old disks from reviving an ended roster, so that would trade safety for availability.
 
 **Test.** `known_issue_a_first_member_forgets_the_run_that_was_seated`, in crates/sim/tests/known_issues.rs.

@@ -1,6 +1,6 @@
 # Limits of the quorum rules, and why they stay
 
-These were argued from the rules. None of the changes was built.
+These were argued from the rules. Two of the changes were [tried later](ranges-that-still-stop.md#attempts).
 
 ## A member that was only cut off has no vote
 

@@ -1,7 +1,7 @@
 # Ranges that still stop though a quorum is there
 
 **Open.** Independent tests found these on real processes, and the simulator found the last. None loses a write. Each has a story in `crates/sim/tests/known_issues.rs`.
-The changes were argued from the rules, and not built.
+The first two tables were argued from the rules. The last section says what was then built.
 
 | bug | what was weighed |
 | --- | --- |
@@ -27,3 +27,19 @@ Steady churn all but never does that. With 5% of nodes lost an hour, and a minut
 
 A member that forgets its seated run is one more seat that is out, until it is swept. For a newcomer, the earlier boots could be kept for just the offered span, while that range is still in the epoch that made the offer.
 That was not built: the model checker has no forgetting of boots, and that forgetting is what keeps two old disks from reviving a roster.
+
+## Attempts
+
+A new owner's listings are [mended](listings-during-a-copy.md) after all. For the rest, each change below was built as a trial, and undone.
+
+| bug | change | result |
+| --- | --- | --- |
+| A second cut, and an emptied disk beside an excused seat | An excused member that still has its disk votes. | Both stories pass. The model's `excused-and-old-disk` finds a stale get in 676 states: the owner and the excused member take a put, and the owner's old disk then makes a quorum with the third. For a second cut, only a refusal is safe while the other two may restart alone. |
+| An emptied disk beside an excused seat | One fresh member is a quorum of three if a seat is excused and all have answered. | The story passes, and so do `excused-and-old-disk` and `excused-old-and-blank`, in 5.2 million states. But the model has no folder that runs twice, and [that loses a write](limits-that-stay.md) under this rule. A write would also be confirmed with one disk that counts. |
+| No seat is excused during a copy, and a found seal waits for one | In the model, a hollow member votes for a seal without the records, and is hollow in the next roster. | A stale get in 1,132 states, with no fault. By its trace, a get under a seal (rule 14) takes a sealed member's records for the first state. Every release assumes so, there and in rule 7. This does not show that no fix exists: it needs a new state on the disk, behind a required version. |
+| A quorum has no first state | Every seal is tentative, and is installed only once a majority of the next roster has it. | The story's newcomer is then never seated. But the two disks that it goes on to destroy are two of the old roster's three, and may alone have a confirmed write. Only a refusal is safe in either roster. |
+| A one-way cut just before a seal | The same. | The story still fails. Members that hear a seal and are not heard can't know that it was withdrawn. |
+| A newcomer forgets its seated run | A node keeps its earlier boots for ten minutes after an unanswered offer, though a quorum has shown no seal. | The story passes, and `a_backup_from_the_middle_of_a_copy_revives_no_roster` gets a history that is not linearizable. Keeping them for the offered span alone was not built. |
+| A first member forgets its seated run | The founder's offer is noted like any other. | The story passes, and no story of old or lost disks fails by it. But that offer covers the ring, so any one range without a quorum makes the node keep its boots for ten minutes, which the row above shows to be unsafe. |
+
+No change was tried for a wrong backup that discredits the right one, or for the cut-off node that refuses a recovered range.
