@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::Tuning;
+use ringkeep_core::{Features, Tuning};
 use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -151,4 +151,36 @@ fn a_restarted_member_is_seated_again_beside_a_slow_disk() -> Checked {
         write_for(ring, seconds)?;
         puts_at_once(ring, key)
     })
+}
+
+/// Of three members one is dead, one runs 0.3.0, and one syncs slowly. There are 20 writes and 20 gets a second.
+fn puts_that_fail_beside_an_old_member(old: usize, slow: usize, sync_time: u64) -> Checked<usize> {
+    let mut ring = Ring::formed(1, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
+    ring.world.crash(old);
+    ring.world.machines[old].lacks = Features::PEDIGREES;
+    ring.world.start(old);
+    ring.settle()?;
+    ring.world.crash(2);
+    ring.run_for(10 * SECOND)?;
+    ring.world.machines[slow].sync_extra = sync_time;
+    let mut tags = Vec::new();
+    for (n, key) in Vec::from_iter(ring.keys_of(0).take(70)).iter().cycle().take(500).enumerate() {
+        tags.push(ring.begin_write(n % 2, key, n % 4 != 0));
+        ring.watch(tags[n]);
+        ring.begin_get(1, key);
+        ring.run_for(50 * MS)?;
+    }
+    ring.run_for(15 * SECOND)?;
+    Ok(tags.into_iter().filter(|tag| ring.take_watched(*tag).expect("no answer").is_err()).count())
+}
+
+#[test]
+#[should_panic(expected = "a quorum that needs a slow disk refuses writes")]
+fn known_issue_a_quorum_that_needs_a_slow_disk_refuses_writes_beside_an_old_member() {
+    let failed = |sync_time| {
+        [(1, 0), (1, 1), (0, 1), (2, 1)]
+            .map(|(old, slow)| puts_that_fail_beside_an_old_member(old, slow, sync_time).unwrap())
+    };
+    assert_eq!(failed(0), [0; 4], "the control");
+    assert_eq!(failed(1_500 * MS), [0; 4], "a quorum that needs a slow disk refuses writes");
 }
