@@ -8,7 +8,7 @@
 
 **Fix.** A squeezed merge begins, and takes each step, only while the garbage is eight times a page for every table that is left to write.
 The first fix asked for only as much as those pages. The case passed once, though it still left 651 files, and that was wrongly taken for a merge that paid. An independent test then failed it twice in three runs. A trace showed most of the garbage at the end of the order, so the merge lost room at every step and stopped halfway.
-The first rule also held for a store that could not open. An independent test found stores that stayed shut by it, though their first steps would have freed plenty. Those now merge regardless.
+The first rule also held for a store that could not open. An independent test found stores that stayed shut by it, though their first steps would have freed plenty. Those now merge regardless, but only until they can open: a third test found one that went on for 8 MiB more, and spent all that it had gained. `a_store_stops_merging_once_it_can_open` has that.
 
 **Test.** `no_merge_in_place_takes_more_room_than_it_frees`. At first it failed with the fix too. A fifth of the tests' keys share a prefix, and so one block, whose whole length is counted as garbage when one of its rows is replaced. Real keys are hashes.
 

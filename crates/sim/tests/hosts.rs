@@ -156,3 +156,31 @@ fn known_issue_an_office_refuses_writes_while_only_some_know_their_routers_new_a
         assert_eq!(ring.put(1, &format!("k{key}")).unwrap().err(), None);
     }
 }
+
+/// The guests are asked after the one that moved has gone.
+fn lose_a_guest_that_moved_away(are_all_off_meanwhile: bool) -> Checked {
+    let mut ring = five_behind_one_router()?;
+    move_to(&mut ring, 4, [204, 0, 0, 1], PORT_FIRST);
+    ring.run_for(15 * SECOND)?;
+    ring.world.crash(4);
+    for m in (0..4).filter(|_| are_all_off_meanwhile) {
+        ring.world.crash(m);
+        ring.world.start(m);
+    }
+    ring.run_for(60 * SECOND)?;
+    for key in 0..KEYS {
+        assert!(ring.put(0, &format!("k{key}"))?.is_err(), "one machine took a write");
+    }
+    Ok(())
+}
+
+#[test]
+fn guests_stay_one_host_when_one_that_moved_away_is_lost() -> Checked {
+    lose_a_guest_that_moved_away(false)
+}
+
+#[test]
+#[should_panic(expected = "one machine took a write")]
+fn known_issue_guests_that_restart_forget_the_one_that_moved_away() {
+    lose_a_guest_that_moved_away(true).unwrap();
+}

@@ -87,7 +87,7 @@ fn open_with(
             journal.file.discard(unused)?;
         }
         let mut keeper = Keeper::new(folder, facts, view, Tail::new(newest, last_batch), limits);
-        keeper.make_room(need + limits.table_len_min)?;
+        keeper.make_room(need + need / 4)?;
         (folder, facts, view) = (keeper.folder, keeper.facts, View::clone(&keeper.reader.view()));
     }
     if folder.free_bytes()? < FREE_BYTES_MIN {

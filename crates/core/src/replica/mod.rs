@@ -17,6 +17,7 @@ mod line;
 mod logbooks;
 mod member;
 mod names;
+mod outsiders;
 mod owner;
 mod ranges;
 mod reads;
@@ -31,6 +32,7 @@ use self::disk::Disk;
 use self::election::Election;
 use self::env::Holdings;
 use self::leave::{CannotLeave, Departure, Offers};
+use self::outsiders::Outsiders;
 use self::owner::Owner;
 use self::reads::Reads;
 use self::recovery::Recovery;
@@ -39,7 +41,6 @@ use self::strays::Strays;
 use self::transfer::Transfer;
 use self::trimming::Trimming;
 use crate::context::Context;
-use crate::placement;
 use crate::ring::Overlay;
 use crate::types::{
     Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Stock, Time, ms,
@@ -49,6 +50,7 @@ use crate::wire::{Message, Report, Route, ToElection, ToEntry, ToMember, ToOwner
 pub(crate) struct Replica {
     holdings: Holdings,
     rollback: Rollback,
+    outsiders: Outsiders,
     cold: Cold,
     reads: Reads,
     strays: Strays,
@@ -67,6 +69,7 @@ impl Replica {
         holdings.env(cx, ring).outrank_own_seats(Span::ALL);
         let transfer = Transfer::new(&mut holdings.env(cx, ring));
         Replica {
+            outsiders: Outsiders::default(),
             rollback: Rollback::new(&mut holdings.env(cx, ring)),
             holdings,
             cold: Cold::default(),
@@ -189,16 +192,7 @@ impl Replica {
             return;
         }
         self.rollback.follow_rosters(env);
-        if env.cx.me.lan_ip().is_some()
-            && !env.cx.me.has_met_outsider()
-            && env
-                .disk
-                .slots
-                .held(Span::ALL)
-                .any(|(_, it)| placement::has_met_outsider(&env.cx.me, &it.roster))
-        {
-            env.ring.publish_outsider(env.cx);
-        }
+        self.outsiders.watch(env);
         env.line.advance(env.cx, env.ring);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);

@@ -115,7 +115,7 @@ fn no_merge_in_place_takes_more_room_than_it_frees() {
     assert!(disk.state().bytes() <= size);
 }
 
-fn open_with_little_room(dead_rows: std::ops::Range<usize>) {
+fn open_with_little_room(dead_rows: std::ops::Range<usize>) -> Store {
     let (disk, store) = with_dead_rows(20_000, dead_rows);
     drop(store);
     let journals: usize = (disk.list().unwrap().iter().filter(|name| name.ends_with(".jnl")))
@@ -123,7 +123,7 @@ fn open_with_little_room(dead_rows: std::ops::Range<usize>) {
         .sum();
     let size = disk.state().bytes() - journals + 50_000;
     disk.state().size = Some(size);
-    assert!(open_whole(&disk).is_ok(), "it stays shut");
+    open_whole(&disk).expect("it stays shut")
 }
 
 #[test]
@@ -135,4 +135,9 @@ fn a_store_that_cannot_open_otherwise_merges_whatever_that_may_cost() {
 #[should_panic(expected = "it stays shut")]
 fn known_issue_a_merge_in_place_cannot_reach_dead_rows_behind_many_live_ones() {
     open_with_little_room(17_500..20_000);
+}
+
+#[test]
+fn a_store_stops_merging_once_it_can_open() {
+    assert!(open_with_little_room(0..2500).reader.usage().runs > 1, "it merged to the end");
 }
