@@ -220,7 +220,7 @@ pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
     let clock = Clock { time: RingTime(DEADLINE), timeline: Timeline::default(), is_proven: true };
     Lateness.explore(
         World { clocks: [(); MEMBERS].map(|()| Some(clock.clone())), ..World::default() },
-        2,
+        4,
         prepare,
     )
 }

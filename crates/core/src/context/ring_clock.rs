@@ -17,7 +17,6 @@ const PROBATION: Duration = secs(5);
 const WAY_TIME_MAX: Duration = secs(600);
 /// Few writes are older, so a break need not say for longer which keys it is for.
 const BREAK_LIFE_MICROS: i64 = 60_000_000;
-const NEWS_LIFE_MICROS: i64 = 3_000_000;
 const RANK_SPREAD: u64 = 100_000;
 /// No machine is saved and put back within this.
 const WAY_TIME_UNREMARKED: Duration = ms(1800);
@@ -208,9 +207,8 @@ impl RingClock {
         }
     }
 
-    /// One round of gossip may miss a node, whose next write would then be refused.
-    pub fn has_news(&self, now: RealTime) -> bool {
-        self.learned_at.values().any(|at| self.at(now).lead_over(*at) < NEWS_LIFE_MICROS)
+    pub fn has_news_within(&self, time: Duration, now: RealTime) -> bool {
+        self.learned_at.values().any(|at| self.at(now).lead_over(*at) < time.as_micros() as i64)
     }
 
     /// Takes in a peer's timeline.

@@ -31,6 +31,9 @@ const RANDOM_INTERVAL: Duration = secs(30);
 /// While the node is not sure of its clock.
 const UNSURE_INTERVAL: Duration = secs(1);
 const WANTED_INTERVAL: Duration = ms(250);
+/// A node's writes are refused until it hears of a break. So news is passed on soon, and again, as a round may miss one.
+const NEWS_INTERVAL: Duration = ms(50);
+const NEWS_LIFE: Duration = secs(3);
 /// While writes wait for a poll.
 const URGENT_INTERVAL: Duration = ms(10);
 /// How long a silent peer holds a poll up.
@@ -363,7 +366,7 @@ impl Timekeeper {
     fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
         let (now, is_urgent) = (cx.pace.real_now(), self.is_urgent(cx));
         let age = self.age(now);
-        let is_telling = cx.ring_clock.has_news(now);
+        let is_telling = cx.ring_clock.has_news_within(NEWS_LIFE, now);
         let is_sure = cx.ring_clock.is_open() && cx.ring_clock.sure_error(now).is_some() && !is_telling;
         let is_joinable = |peer: &&Peer| {
             is_sure
@@ -377,6 +380,7 @@ impl Timekeeper {
         let neighbour = ring.successor().filter(is_joinable).cloned();
         let interval = match is_sure {
             _ if is_urgent => URGENT_INTERVAL,
+            _ if is_telling && cx.ring_clock.has_news_within(age.min(NEWS_LIFE), now) => NEWS_INTERVAL,
             _ if is_telling || cx.ring_clock.wants_check || !cx.ring_clock.is_open() => WANTED_INTERVAL,
             true if neighbour.is_some() => JOINED_INTERVAL,
             true => CHECK_INTERVAL,
