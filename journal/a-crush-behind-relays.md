@@ -31,7 +31,10 @@ So in some the usual load may be more than the relays can carry. The simulator's
 
 **To try next.** Nodes hear that a relay is busy, but only change relays for it. Admission and retries could slow down too. By reading, a relay's own gauge also leaves out what it forwards.
 
-**Test.** Since 5c2d6d20, seed 145 shows it: in a ring of hidden nodes, an owner still puts writes off over 20 s after a crush began. `known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush` expects that, and the first 300 seeds excuse just that failure. Whether that commit's stricter count of the uplink plays a part was not traced. The next change of the protocol redrew that seed. The excuse is gone, and the test now crushes rings of hidden nodes until one shows it.
+**Test.** Since 5c2d6d20, seed 145 shows it: in a ring of hidden nodes, an owner still puts writes off over 20 s after a crush began. The first 300 seeds excuse just that failure. Whether that commit's stricter count of the uplink plays a part was not traced. The seed passed for a while, and its excuse was dropped. A later change brought the failure back, and the excuse with it. `known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush` crushes rings of hidden nodes until one shows it.
+In seed 145, the owner that puts writes off is one of three relays. It still sends about 150 packets a second of its own, and nine ranges are still moving.
+
+Seeds 200,000 to 203,000 ran at e920cad5, and four failed. 201168 and 202464 were overloaded after a crush, with hidden nodes. The others were [news of a break](a-break-dated-by-the-broken-clock.md) and [the simulator's own fault](the-simulator-took-a-stale-try-for-new.md).
 
 ## Also open: a run ends for nothing
 
