@@ -13,7 +13,7 @@
 Now only input that begins with the ring is judged, and `set-aside` prints its first record last. `no_whole_export_is_taken_for_a_cut_one` has such a span.
 
 **What can't be mended.** A copy with no manifest that loses under about 20 lines, or keeps only a few, is byte for byte a likely export of a smaller ring.
-No mark in the file can help, not even white space. The manual promises that parts, joined, are the whole export, so a whole export's beginning is a sound one too.
+It was argued that no mark can help, as parts, joined, must be the whole export. A reader [refuted that](what-tests-of-the-fixes-left-open.md) for new exports.
 It also promises that a restored ring gives an earlier release's backup again, byte for byte.
 
 **Tests.** `crates/cli/tests/client/misreading.rs`, from `an_export_with_no_manifest_that_is_cut_between_lines_is_named` on. Its `known_issue_*` shows what is left.

@@ -1,6 +1,6 @@
 # `revert` can't restore a state that the archive missed
 
-**Found by** reading. The first case has no fix.
+**Found by** reading. A second reader found [a partial fix](what-tests-of-the-fixes-left-open.md) that the argument below does not rule out.
 
 An honest put that a vandal replaces before the next poll is not restored. The ring keeps one value for each key, and the archive never got that one, so it is nowhere.
 Keeping every value until each follower has it would let an absent follower fill the disks, and break the promise that a deleted value stops taking space.

@@ -1,16 +1,32 @@
 # What tests of the fixes left open
 
-Independent tests of f2e8ec41 found these on real processes. None is mended.
+The README lists the open bugs. This is what independent tests, and second readings, left besides.
 
-- **An audit is skipped after a revert.** This loses writes, as 0.4.0 does. In a roster with a member of 0.3.0, stall the other upgraded member for 2 s, and save the owner's memory then. Create keys, and put the owner back. Second creations get 201. `auditors` in `claim/vetting.rs` leaves out a follower that is silent, and that silence comes back with the memory. Untried: ask it anyway, and wait briefly.
-- **A full range refuses deletes of absent keys.** This is new in 616b2aaa, which stays because the old bug stopped the ring for good. A bulk delete of 200,000 keys, most of them absent, took 259 s where 0.4.0 took 29. Untried: answer with no grave, or purge sooner.
-- **`recover` outwaits a node that has left,** for 105 s. This is new in a10cc4a1.
-- **Labelled clones merge with their unlabelled original.** This follows from the rule for hosts, and the changelog has the step.
-- Seen once: `import --no-header` refuses a sound file whose first value is empty, and `revert` takes 28 s beside six silent nodes.
+## Fixes that are left to try
 
-`internet-retries-narrow` failed five runs of five at f2e8ec41, four of five at d4d1bfbb, and one of five with 0.4.0. The machine was overloaded each time, and least for 0.4.0. No answer was wrong. It is not traced. The suspects are the longer dates, the postmarks, and [held writes](held-writes-flooded-the-uplink.md), which were mended afterwards.
+- **An undo file undoes an idle write of the same writer.** That write needs a trace, in `rules/apply`.
+- **A cut export.** Lines of white space at the ring's start and end would mark a whole one, and all three releases import such a file. So "no mark can help" is refuted for new exports.
+- **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
+- **A quorum that is paused whole** could void its writes in hand when all its wall clocks leap.
+- **Old disks that are all gone, and guests that restart:** see [the one](the-last-good-member-dropped-its-copy.md) and [the other](a-guest-that-moved-away-was-no-outsider.md).
 
-On that overloaded machine, `handoff-kill-sender`, `upgrade`, `relays.sh` and `test_removals_from_long_sets_leave_room_to_merge` each failed requests once. `upgrade` did so before any node was upgraded. The others were not traced.
+A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
 
-No independent test has yet tried the changes after f2e8ec41: the ports' guards, postmarks, the synced witness, merging in place, the second rule for LAN addresses, and the bar on writes from 0.3.0.
-These changed tests await a second reader: the store's tests of a torn witness (e4a125e8), the simulator's counts and screens of postmarks (14b723e3), `scenarios/upgrade.rs` (252947a9), the twin in `addresses.sh` (d4d1bfbb), the excuse of seed 145, [the flood](a-flood-that-did-not-show-its-bug.md) and [the paused clock](a-paused-clock-began-behind.md).
+## Not traced
+
+- After its router's address changes, an office announces the old one again for up to 48 s (5 of 5; 0.4.0 does too). A relay's remembered origin may count as a witness in `session/open.rs`.
+- `internet-retries-narrow` failed four runs of five at d4d1bfbb, and one of five with 0.4.0, on an overloaded machine.
+- `internet-join-storm` and `internet-leave-together` failed requests once, at e2ab5e2a, beside several builds. With cores to spare they passed, in two runs and one.
+- Recorded loads at 24df1281 had no wrong answer. Across an internet and through upgrades, 18 to 631 requests a run failed beside a quorum, on four shared cores.
+- A labelled node that joins an unlabelled office is never seated, and `check` says "1 host" while puts succeed. An outsider that stops an office's writes was once refused `leave`.
+- With one node of 0.4.0 among five, `revert` exits 4 after a power cut. Behind a router that rewrites sources, `check` once counted 3 nodes of 5.
+- `status` says that a recovery set records aside when old disks were the cause.
+
+## Tests that second readers found less strict
+
+- `a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn` (d5195595) no longer meets a stall that 2 of 60 reshuffles had.
+- `members_that_return_hear_of_a_recovery_*` (e61a7b20) waits 15 s before it writes. Its old form is an expected failure.
+- Two tests in `retirements.rs` (3cb772a4) would pass if an order never read the log. Only a unit test holds that now.
+- `test_an_edit_that_finds_its_work_done_*` (88233674) expects a vandal's member to be named and left, where it was removed.
+
+No independent test has tried `replica/outsiders.rs`, the opening's shorter merge, or the quicker news of a break.
