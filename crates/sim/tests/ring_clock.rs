@@ -754,3 +754,16 @@ fn lanes_begin_no_write_late_either() -> Checked {
     members_of_0_3_0_that_restart_in_turn_refuse_no_later_write()?;
     a_thawed_owner_that_wins_its_range_back_from_members_of_0_3_0_undoes_no_write()
 }
+
+#[test]
+#[should_panic(expected = "a late write undid a newer one")]
+fn known_issue_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
+    let (mut ring, key) = ring(0, 0..6).unwrap();
+    (0..6).for_each(|m| ring.world.freeze(m));
+    ring.begin_write(ENTRY, &key, true);
+    ring.run_for(15 * SECOND).unwrap();
+    (0..6).for_each(|m| ring.world.resume(m));
+    let Ok(ringkeep_core::Response::Written(newer)) = ring.put(OWNER, &key).unwrap() else { return };
+    ring.run_for(SECOND).unwrap();
+    assert_eq!(ring.version(OWNER, &key).unwrap(), newer.version, "a late write undid a newer one");
+}
