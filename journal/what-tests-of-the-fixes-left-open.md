@@ -7,7 +7,8 @@ The README lists the open bugs. This is what independent tests, and second readi
 - **An undo file undoes an idle write of the same writer.** That write needs a trace, in `rules/apply`.
 - **A cut export.** Lines of white space at the ring's start and end would mark a whole one, and all three releases import such a file. So "no mark can help" is refuted for new exports.
 - **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
-- **A quorum that is paused whole** could void its writes in hand when all its wall clocks leap.
+- **A quorum that is paused whole** could void its writes in hand when all its wall clocks leap, in `distrust_clock`. On real processes, three members that were paused for 13 s woke with true wall clocks, and expired puts undid 7 to 18 of 20 (three runs of four; 0.4.0 too). With no leap, a reader could not refute that no fix exists.
+- **Stray line breaks.** `is_cut` takes a cell's trailing break for the rows' end, and `last_piece` takes an open quote for a whole row. Both are new in eff6fcaf.
 - **Old disks that are all gone, and guests that restart:** see [the one](the-last-good-member-dropped-its-copy.md) and [the other](a-guest-that-moved-away-was-no-outsider.md).
 
 A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
@@ -26,7 +27,9 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 
 - `a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn` (d5195595) no longer meets a stall that 2 of 60 reshuffles had.
 - `members_that_return_hear_of_a_recovery_*` (e61a7b20) waits 15 s before it writes. Its old form is an expected failure.
+- The story of puts beside a full disk (f461bb9d) waits 4 s before its first, and that of listings no longer asks for the whole ring. The old forms should be restored.
 - Two tests in `retirements.rs` (3cb772a4) would pass if an order never read the log. Only a unit test holds that now.
 - `test_an_edit_that_finds_its_work_done_*` (88233674) expects a vandal's member to be named and left, where it was removed.
 
+Nobody has checked [the three scenarios that became known issues](two-rules-refuse-writes-as-a-cut-heals.md).
 No independent test has tried `replica/outsiders.rs`, the opening's shorter merge, or the quicker news of a break.

@@ -9,4 +9,13 @@
 | `fixed`: p99 | 19, 39, 32 | 22, 48, 62 |
 | `fixed`: µs of processor time a request | 47, 43, 44 | 46, 44, 43 |
 
+It ran again on a88b19e0, on a quiet host.
+
+| | 0.4.0 | 0.4.1 |
+| --- | --- | --- |
+| `r3`: thousands of requests a second | 200, 238, 218 | 218, 200, 200 |
+| `fixed`: median wait in ms | 9.6, 10.2, 10.4 | 7.8, 11.1, 13.9 |
+| `fixed`: p99 | 20, 23, 22 | 23, 24, 30 |
+| `fixed`: µs of processor time a request | 47, 47, 47 | 46, 45, 47 |
+
 The second sync of each batch has not been timed on a real disk, where it should cost most. Nor have waits across an internet.

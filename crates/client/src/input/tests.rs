@@ -454,6 +454,13 @@ fn known_issue_a_stray_line_break_like_the_rows_own_cuts_a_value() {
 
 #[test]
 #[should_panic(expected = "half a value is stored")]
+fn known_issue_a_stray_line_break_after_a_cell_that_ends_in_one_cuts_a_value() {
+    let rows = read("a.csv", "key,value\n1,Emma\r\r\nK,The Mill\ron the Floss\n");
+    assert!(rows.iter().all(|row| row != "K=The Mill"), "half a value is stored");
+}
+
+#[test]
+#[should_panic(expected = "half a value is stored")]
 fn known_issue_a_stray_line_break_in_the_first_line_cuts_a_value() {
     let options = InputOptions { no_header: true, delimiter: Some(','), ..InputOptions::default() };
     let rows = try_read("a.csv", "1,The Mill\ron the Floss\n2,Emma\n", &options).unwrap();
