@@ -18,6 +18,7 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 - After its router's address changes, an office announces the old one again for up to 48 s (5 of 5; 0.4.0 does too). A relay's remembered origin may count as a witness in `session/open.rs`.
 - `internet-retries-narrow` failed four runs of five at d4d1bfbb, and one of five with 0.4.0, on an overloaded machine.
 - `internet-join-storm` and `internet-leave-together` failed requests once, at e2ab5e2a, beside several builds. With cores to spare they passed, in two runs and one.
+- `internet-cut-one-way` failed two requests in two runs of five on an overloaded machine, and none in five with cores to spare.
 - Recorded loads at 24df1281 had no wrong answer. Across an internet and through upgrades, 18 to 631 requests a run failed beside a quorum, on four shared cores.
 - A labelled node that joins an unlabelled office is never seated, and `check` says "1 host" while puts succeed. An outsider that stops an office's writes was once refused `leave`.
 - With one node of 0.4.0 among five, `revert` exits 4 after a power cut. Behind a router that rewrites sources, `check` once counted 3 nodes of 5.
@@ -28,6 +29,7 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 - `a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn` (d5195595) no longer meets a stall that 2 of 60 reshuffles had.
 - `members_that_return_hear_of_a_recovery_*` (e61a7b20) waits 15 s before it writes. Its old form is an expected failure.
 - The story of puts beside a full disk (f461bb9d) waits 4 s before its first, and that of listings no longer asks for the whole ring. The old forms should be restored.
+- Without `no-write-is-taken-before-the-clock-is-set`, its story now passes, as a newer rule refuses that write too. Which one was not traced. Only a unit test holds the clause.
 - Two tests in `retirements.rs` (3cb772a4) would pass if an order never read the log. Only a unit test holds that now.
 - `test_an_edit_that_finds_its_work_done_*` (88233674) expects a vandal's member to be named and left, where it was removed.
 

@@ -482,3 +482,11 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
     };
     assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);
 }
+
+#[test]
+fn a_clock_dates_no_write_until_it_is_opened() {
+    let (mut clock, now) = (RingClock::default(), RealTime::default());
+    assert!(!clock.can_date(now));
+    clock.open(now + secs(1));
+    assert_eq!([now, now + secs(1)].map(|at| clock.can_date(at)), [false, true]);
+}
