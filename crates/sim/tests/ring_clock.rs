@@ -755,6 +755,33 @@ fn lanes_begin_no_write_late_either() -> Checked {
     a_thawed_owner_that_wins_its_range_back_from_members_of_0_3_0_undoes_no_write()
 }
 
+/// On odd seeds the put waits at a gateway, whose own wall clock shows nothing. On some it has been sent once already.
+#[test]
+fn a_ring_that_wakes_with_leapt_wall_clocks_begins_no_write_from_before() -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let gateway = add_gateway(&mut ring);
+        let entry = [ENTRY, gateway, OWNER, gateway][seed as usize % 4];
+        ring.run_for(10 * SECOND)?;
+        if seed % 3 == 0 && entry != OWNER {
+            ring.world.screen([OWNER], is!(Owner(Submit(_))));
+            ring.begin_write(entry, &key, true);
+            ring.run_for(MS)?;
+        }
+        (0..=gateway).for_each(|m| ring.world.freeze(m));
+        ring.begin_write(entry, &key, true);
+        ring.run_for(15 * SECOND)?;
+        ring.world.lift_snares();
+        (0..6).for_each(|m| ring.world.leap_wall_clock(m, 15 * SECOND));
+        (0..=gateway).for_each(|m| ring.world.resume(m));
+        ring.run_for(15 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, None, "seed {seed}");
+        assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// No clock shows this pause.
 #[test]
 #[should_panic(expected = "a late write undid a newer one")]
 fn known_issue_a_write_that_is_paused_with_its_whole_quorum_begins_late() {

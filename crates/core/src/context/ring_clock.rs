@@ -70,7 +70,7 @@ pub struct KeptTime {
     timeline: Timeline,
     learned_at: BTreeMap<Rank, RingTime>,
     seconded: Option<RingTime>,
-    taken_up_at: Option<RingTime>,
+    voided_at: Option<RingTime>,
     is_proven: bool,
 }
 
@@ -85,8 +85,8 @@ pub(crate) struct RingClock {
     learned_at: BTreeMap<Rank, RingTime>,
     /// The highest that it has heard of, in any run.
     pub top_rank: Rank,
-    /// When it came to its timeline from another. The writes that it had by then are void.
-    taken_up_at: Option<RingTime>,
+    /// When it came to its timeline from another, or may have woken from a pause. The writes that it had by then are void.
+    voided_at: Option<RingTime>,
     /// Whether all that this node has saved lies in its past, or before a break.
     is_proven: bool,
     /// How long the ports take to read what has waited.
@@ -147,11 +147,15 @@ impl RingClock {
     /// Sets it, to a time that has yet to be proven.
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));
-        self.taken_up_at = self.is_open().then(|| self.at(now + self.drain_time));
+        self.void_own_writes(now);
         self.doubt = Some(Doubt {
             since: now,
             renewed_at: self.doubt.map_or(RealTime::default(), |it| it.renewed_at),
         });
+    }
+
+    pub fn void_own_writes(&mut self, now: RealTime) {
+        self.voided_at = self.is_open().then(|| self.at(now + self.drain_time));
     }
 
     /// Forgets all that it knows by its timeline, so as to take up another.
@@ -200,7 +204,7 @@ impl RingClock {
     /// News by a clock that was far ahead would void all writes until the ring got there.
     fn bring_news_forward(&mut self, now: RealTime) {
         let latest = self.drained_at(now);
-        for time in self.learned_at.values_mut().chain(&mut self.taken_up_at) {
+        for time in self.learned_at.values_mut().chain(&mut self.voided_at) {
             if time.lead_over(latest) > 0 {
                 *time = latest;
             }
@@ -244,7 +248,7 @@ impl RingClock {
 
     /// None of this node's own writes is void if its time began from then on.
     pub fn covered_from(&self) -> Option<RingTime> {
-        self.learned_at.values().copied().chain(self.taken_up_at).reduce(RingTime::or_later)
+        self.learned_at.values().copied().chain(self.voided_at).reduce(RingTime::or_later)
     }
 
     /// Lets it date writes from then on. Whatever is to show a pause for the first of them must be in place by now.
@@ -332,9 +336,9 @@ impl RingClock {
     }
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
-        let RingClock { seconded, taken_up_at, is_proven, .. } = *self;
+        let RingClock { seconded, voided_at, is_proven, .. } = *self;
         let (timeline, learned_at) = (self.timeline.clone(), self.learned_at.clone());
-        KeptTime { time: self.at(now), timeline, learned_at, seconded, taken_up_at, is_proven }
+        KeptTime { time: self.at(now), timeline, learned_at, seconded, voided_at, is_proven }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
@@ -344,7 +348,7 @@ impl RingClock {
             timeline: self.timeline,
             learned_at: self.learned_at,
             seconded: self.seconded,
-            taken_up_at: self.taken_up_at,
+            voided_at: self.voided_at,
             is_proven: self.is_proven,
             ..
         } = kept;
@@ -413,7 +417,7 @@ impl RingClock {
     }
 
     pub fn is_void(&self, due: Due) -> bool {
-        let is_older = self.taken_up_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
+        let is_older = self.voided_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
         due.key.is_some_and(|key| is_older || !self.timeline.covers(key, &self.outset(due)))
     }
 

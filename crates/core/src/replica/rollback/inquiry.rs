@@ -43,6 +43,8 @@ pub(super) struct Leap {
     pub lead_max_ms: i64,
     /// For each answer that showed so, whether its sender distrusted its own clock too.
     pub vouchers: Vec<bool>,
+    /// Whether one of those had no sign of a pause itself.
+    pub was_only_set: bool,
 }
 
 pub(super) fn note_once(nodes: &mut Vec<Id>, node: Id) {
@@ -158,6 +160,16 @@ impl Inquiry {
             questions.into_iter().for_each(|(to, question)| env.cx.send(&to, question));
         }
         is_asking
+    }
+
+    /// Machines that were paused together agree on a time that has stood still. Only their wall clocks show that.
+    pub fn break_time_if_all_leapt(&self, env: &mut Env) {
+        if self.leap.as_ref().is_some_and(|it| !it.was_only_set) && kept("a-shared-leap-breaks-the-time") {
+            let spans = Vec::from_iter(env.disk.slots.held(Span::ALL).map(|it| it.0));
+            let (wall_clock, now) = (env.cx.mark(), env.cx.pace.real_now());
+            env.cx.ring_clock.break_time(&spans, wall_clock, env.cx.me.boot, now);
+            env.cx.ring_clock.void_own_writes(now);
+        }
     }
 
     /// A node that distrusts its clock exchanges only pulses. Once that is cleared, it has still to ask the ring, unless

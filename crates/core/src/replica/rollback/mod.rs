@@ -88,7 +88,7 @@ impl super::Replica {
         let lead_max_ms = (leap / 2).clamp(secs(1), secs(LAG_MAX_S.into())).as_millis() as i64;
         let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, 0));
         inquiry.begin_again(cx.now, cx.mark().0 as u32);
-        inquiry.leap = Some(Leap { lead_max_ms, vouchers: Vec::new() });
+        inquiry.leap = Some(Leap { lead_max_ms, vouchers: Vec::new(), was_only_set: false });
     }
 
     /// The process has not run for so long that an operator may have recovered its ranges.
@@ -319,7 +319,8 @@ impl Rollback {
             match fellow.lead_ms(from.boot, pulse.mine, now) {
                 Some(lead) if lead >= leap.lead_max_ms => return self.end_run(Barrier::default()),
                 Some(lead) if is_answer && -lead < leap.lead_max_ms => {
-                    leap.vouchers.push(pulse.distrusts_clock)
+                    leap.vouchers.push(pulse.distrusts_clock);
+                    leap.was_only_set |= !pulse.distrusts_clock && !pulse.has_slept;
                 }
                 _ => {}
             }
@@ -482,6 +483,7 @@ impl Rollback {
             return None;
         }
         let mut inquiry = self.inquiry.take()?;
+        inquiry.break_time_if_all_leapt(env);
         if !inquiry.clears(has_heard_all) {
             self.end_run(Barrier::default());
             return None;
