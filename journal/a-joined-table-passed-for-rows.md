@@ -6,10 +6,12 @@
 
 **Cause.** Past line 21, the key's name in its own column made no header, since `id,Indonesian` is a sound row.
 
-**Fix, in part.** A row of words that has the key's name is a header if it follows 20 or more keys, none of which has a letter. The command stops there.
+**Fix.** With `--key-field`, a row whose key is its column's name is a header, at any line. The command stops there.
+A first rule held only below keys with no letter, and missed the header below `b30`.
 
-**Cost.** A table whose first key with a letter is the very name of its column, in a row of words alone, needs the column renamed, as it did in the first 21 lines.
+**Cost.** A table with such a key needs the column renamed, as it did in the first 21 lines.
 
-**Still open.** Below keys with letters, such as `b30`, the header is still a row. Taking every key with a digit for a number would refuse a sorted list of user names.
+**No fix.** A header that moves the key's name to another column, shares no other, and has a digit in the key's old place or a cell with no letter, is a likely row: `isbn13,id` is a book in Indonesian.
+Refusing it would refuse every catalog that has a column `id` and that language.
 
-**Tests.** `the_keys_name_below_numbers_begins_another_table`, `known_issue_a_joined_table_below_keys_with_letters_is_read_as_rows`.
+**Test.** `the_keys_name_in_its_own_column_begins_another_table`.

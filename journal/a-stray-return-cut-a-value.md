@@ -6,10 +6,16 @@
 
 **Cause.** Any CR ends a line.
 
-**Fix.** If a row ends otherwise than the one before, the lines up to the next usual end are judged together. If at most one of several is a whole row, all are bad. Files with different line ends can still be joined.
+**Fix.** A row beside a line with too few cells is named and left out. The pieces of a row share its delimiters, so at most one has them all, and its neighbour has none. Line ends play no part.
 
-**First attempt.** It knew only one CR in the last cell of a one-line row. An independent test of it found four more forms: LF in a CRLF file, two CRs, a CR in the first cell, and a CR after a quoted cell of several lines. It also [refused sound rows](sound-rows-were-called-cut.md).
+**Failed attempts.** Two went by line ends that differed from the rows' own. The first knew only one CR in a last cell, and [refused sound rows](sound-rows-were-called-cut.md).
+The second missed breaks that were like the rows' own, in the first line, after a cell that ended in one, or before a quote. An independent test broke each in four ways.
 
-**Open.** A break like the rows' own has the same bytes as a sound row above a short one. A break in a headerless file's first line has no earlier end to differ from. Both have a test, `known_issue_a_stray_line_break_*`.
+**Cost.** A short line, such as a footer, costs up to two sound rows, until it is mended or removed. A piped row waits for the next line.
+Rows beside a line with too many cells are stored: no line break makes such a line.
 
-**Tests.** `every_piece_of_a_row_with_stray_line_breaks_is_left_out`, `a_stray_carriage_return_stores_no_half_value`.
+**No fix.** If the cell also holds unquoted delimiters, no piece may be short. `1,The Mill` above `on the Floss, 1860` is byte for byte two valid rows, which must be stored.
+Differing line ends can't decide: they are promised to make no difference, and joined or edited files have them. A table of one column is the same.
+
+**Tests.** `no_piece_of_a_row_is_stored_wherever_line_breaks_cut_it` tries every pair of places, with five kinds of break and three of line end. `a_short_line_costs_the_rows_beside_it_and_no_others` holds the cost,
+and `known_issue_a_stray_line_break_beside_a_stray_delimiter_makes_two_rows` shows the limit.

@@ -6,6 +6,6 @@
 
 **Cause.** An LF inside quotes passed for the file's line end, and the first line of a longer row for a short row.
 
-**Fix.** Only the ends of rows count, and a line that leaves a quote open is not short.
+**Fix.** Line ends no longer count, and a row's cells are counted over all its lines.
 
 **Test.** `no_sound_row_is_called_cut_whatever_ends_its_lines` tries all 2,187 ways to end seven lines.

@@ -210,21 +210,25 @@ fn long_table(key_prefix: &str) -> String {
 }
 
 #[test]
-fn the_keys_name_below_numbers_begins_another_table() {
+fn the_keys_name_in_its_own_column_begins_another_table() {
     let ((_node, shell), line) = (StandIn::start(), "import --dry-run --key-field id");
-    let ran = shell.run_with_input(line, long_table("") + "id,author\n1,Soseki\n");
-    assert!(!ran.exits(2).says("line 32 is a header").text().contains("Soseki"));
-    let ran = shell.run_with_input(line, long_table("") + "hu,Hungarian\n31,Emma\nid,Indonesian\n");
-    assert!(ran.exits(0).text().contains("Indonesian"));
+    for (key_prefix, header) in
+        [("", "id,author"), ("b", "id,author"), ("b", "ID,2026"), ("b", "id,author,born")]
+    {
+        let ran = shell.run_with_input(line, format!("{}{header}\na1,Soseki\n", long_table(key_prefix)));
+        assert!(!ran.exits(2).says("line 32 is a header").text().contains("Soseki"));
+    }
+    shell.run_with_input(line, long_table("b") + "b31,id\n").exits(0);
+    let renamed = long_table("b").replace("id,", "code,") + "id,Indonesian\n";
+    assert!(
+        shell
+            .run_with_input("import --dry-run --key-field code", renamed)
+            .exits(0)
+            .text()
+            .contains("Indonesian")
+    );
     let pairs = long_table("").replace("id,title", "key,value") + "key,lock\n";
     shell.run_with_input("import --dry-run", pairs).exits(0);
-}
-
-#[test]
-#[should_panic(expected = "Imported 32 records")]
-fn known_issue_a_joined_table_below_keys_with_letters_is_read_as_rows() {
-    let (_node, shell) = StandIn::start();
-    shell.run_with_input("import --key-field id", long_table("b") + "id,author\na1,Soseki\n").exits(2);
 }
 
 #[test]

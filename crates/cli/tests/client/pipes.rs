@@ -59,8 +59,8 @@ fn an_interrupt_that_ends_a_pipe_stores_no_half_line() {
         let mut command = ring.shell.command(["import"]);
         command.stdin(reader);
         let mut import = Process::spawn(command).unwrap();
-        // The first rows are held back until the table's layout is known.
-        let rows: String = (0..2000).map(|row| format!("{round}/{row},whole\n")).collect();
+        // The first rows are held back until the table's layout is known, and the last until the next line is.
+        let rows: String = (0..=2000).map(|row| format!("{round}/{row},whole\n")).collect();
         write!(writer, "key,value\n{rows}last,hal").unwrap();
         let is_stored = || ring.shell.run(&format!("get {round}/1999")).text() == "whole";
         wait_until("the whole lines are stored", is_stored);

@@ -15,19 +15,16 @@ pub struct Line {
     /// With a flaw, it only serves to find the end of the line's row.
     pub text: String,
     pub flaw: Option<Flaw>,
-    pub end: Option<LineEnd>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LineEnd {
-    Lf,
-    Cr,
-    CrLf,
+    /// Whether it ends in CR or CRLF.
+    pub has_return: bool,
 }
 
 impl Line {
-    pub fn has_return(&self) -> bool {
-        matches!(self.end, Some(LineEnd::Cr | LineEnd::CrLf))
+    /// Files joined with `cat` have one at each seam. Returns whether there was any.
+    pub fn strip_byte_order_marks(&mut self) -> bool {
+        let len = self.text.len() - self.text.trim_start_matches('\u{feff}').len();
+        self.text.drain(..len);
+        len > 0
     }
 }
 
@@ -62,13 +59,20 @@ pub struct Lines {
     /// The last is read first.
     put_back: Vec<std::iter::Peekable<Replay>>,
     count: u64,
+    after_carriage_return: bool,
     /// Whether the input has ended with no line end.
     is_unended: bool,
 }
 
 impl Lines {
     pub fn new(reader: impl BufRead + Send + 'static) -> Lines {
-        Lines { reader: Box::new(reader), put_back: Vec::new(), count: 0, is_unended: false }
+        Lines {
+            reader: Box::new(reader),
+            put_back: Vec::new(),
+            count: 0,
+            after_carriage_return: false,
+            is_unended: false,
+        }
     }
 
     /// How many lines have been read in full.
@@ -102,7 +106,10 @@ impl Lines {
     pub fn next_filled(&mut self) -> io::Result<Option<Line>> {
         loop {
             match self.next()? {
-                Some(Line { text, flaw: None, .. }) if text.trim().is_empty() => {}
+                Some(Line { text, flaw: None, .. }) if text.trim().is_empty() => {
+                    // The line before it had its end.
+                    self.is_unended &= !self.took_unended();
+                }
                 line => return Ok(line),
             }
         }
@@ -116,37 +123,30 @@ impl Lines {
             }
         }
         let (mut bytes, mut quotes_unkept) = (Vec::new(), 0);
-        let last_byte = loop {
+        loop {
             let buffer = self.reader.fill_buf()?;
             if buffer.is_empty() {
                 if bytes.is_empty() {
                     return Ok(None);
                 }
                 self.is_unended = true;
-                break None;
+                break;
             }
-            let end = memchr::memchr2(b'\n', b'\r', buffer);
-            let part = &buffer[..end.unwrap_or(buffer.len())];
+            let start = usize::from(std::mem::take(&mut self.after_carriage_return) && buffer[0] == b'\n');
+            let end = memchr::memchr2(b'\n', b'\r', &buffer[start..]).map(|at| start + at);
+            let part = &buffer[start..end.unwrap_or(buffer.len())];
             if bytes.len() <= LINE_LEN_MAX {
                 bytes.extend_from_slice(part);
             } else {
                 quotes_unkept += count_quotes(part);
             }
-            let (used, last_byte) = end.map_or((buffer.len(), None), |end| (end + 1, Some(buffer[end])));
+            self.after_carriage_return = end.is_some_and(|end| buffer[end] == b'\r');
+            let used = end.map_or(buffer.len(), |end| end + 1);
             self.reader.consume(used);
-            if last_byte.is_some() {
-                break last_byte;
+            if end.is_some() {
+                break;
             }
-        };
-        let end = match last_byte {
-            None => None,
-            Some(b'\n') => Some(LineEnd::Lf),
-            Some(_) if self.reader.fill_buf()?.starts_with(b"\n") => {
-                self.reader.consume(1);
-                Some(LineEnd::CrLf)
-            }
-            Some(_) => Some(LineEnd::Cr),
-        };
+        }
         self.count += 1;
         let (text, flaw) = match bytes.len() {
             ..=LINE_LEN_MAX => match String::from_utf8(bytes) {
@@ -156,7 +156,7 @@ impl Lines {
             // An odd number of quotes opens a cell, or closes one.
             _ => ("\"".repeat((count_quotes(&bytes) + quotes_unkept) % 2), Some(Flaw::TooLong)),
         };
-        Ok(Some(Line { number: self.count, text, flaw, end }))
+        Ok(Some(Line { number: self.count, text, flaw, has_return: self.after_carriage_return }))
     }
 }
 

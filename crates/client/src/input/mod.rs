@@ -155,14 +155,12 @@ impl Reader {
 
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
         let Some(mut line) = self.lines.next_filled()? else { return Ok(None) };
-        // Files joined with `cat` have a byte-order mark at each seam.
-        let marks_len = line.text.len() - line.text.trim_start_matches('\u{feff}').len();
-        line.text.drain(..marks_len);
+        let had_marks = line.strip_byte_order_marks();
         let (number, text, options) = (line.number, line.text.as_str(), &self.options);
         let parsed = match (line.flaw, &mut self.layout, options.key_field.as_deref()) {
             (_, Layout::Table(table), _) => Ok(table.parse(&line, &mut self.lines)?),
             (Some(flaw), ..) => Err(flaw.to_string()),
-            (_, Layout::Keys, _) if marks_len > 0 => {
+            (_, Layout::Keys, _) if had_marks => {
                 Err("it starts with a byte-order mark, which may or may not be part of the key; name the key in JSON".into())
             }
             (_, Layout::Keys, _) => Ok(Parsed::Deletion(text.into())),

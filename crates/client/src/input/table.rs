@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use serde::Serializer;
 
 use super::cells::{DELIMITERS, Dialect, Fault, Row};
-use super::lines::{LINE_LEN_MAX, Line, LineEnd, Lines};
+use super::lines::{Flaw, Line, Lines};
 use super::{InputOptions, Pair, Parsed};
 
 const TITLE_LINES_MAX: usize = 20;
@@ -27,12 +27,10 @@ pub struct Table {
     first_line: u64,
     /// No quote before this line can close a cell that was left open.
     searched: u64,
-    /// How many rows there have been, until a key has a letter.
-    numbered_rows: Option<usize>,
-    /// How the row before ended. Line breaks inside quotes say nothing of that.
-    row_end: Option<LineEnd>,
-    /// The last line of the latest row that stray line breaks have cut up.
-    cut_until: u64,
+    /// The line of the row before, if that has too few cells.
+    short_above: Option<u64>,
+    /// The next row. Of its lines, only the first is still to be read.
+    ahead: Option<Row>,
 }
 
 impl Table {
@@ -154,9 +152,8 @@ impl Table {
                 first_line: line,
                 spare: 0,
                 searched: 0,
-                numbered_rows: Some(0),
-                row_end: None,
-                cut_until: 0,
+                short_above: None,
+                ahead: None,
             })
         });
         let Some(table) = readings.next() else { return Ok(None) };
@@ -232,9 +229,8 @@ impl Table {
             first_line: first.number,
             spare: 0,
             searched: 0,
-            numbered_rows: Some(0),
-            row_end: None,
-            cut_until: 0,
+            short_above: None,
+            ahead: None,
         })
     }
 
@@ -245,17 +241,13 @@ impl Table {
                 None => Parsed::Skipped(format!("it is above the header: {}", excerpt(&line.text))),
             });
         }
-        let row = self.dialect.split(&line.text, lines)?;
+        let row = self.ahead.take().map_or_else(|| self.take_row(line, lines), Ok)?;
         let may_be_rows = self.may_be_rows(line, &row);
-        let is_cut = self.is_cut(line, &row, lines)?;
-        let Row { cells, fault, mut last_line, has_loose_start, may_be_cut_off, .. } = row;
-        if has_loose_start && may_be_cut_off {
-            while let Some(line) = lines.next_filled()? {
-                last_line = Some(line.number);
-            }
-        } else if has_loose_start && last_line.unwrap_or(line.number) >= self.searched {
-            last_line = self.dialect.take_rest(self.width, lines, &mut self.searched)?.or(last_line);
-        }
+        let may_be_title = row.last_line.is_none() && self.may_be_title(line, lines)?;
+        // A line break in a cell with no quotes leaves a short piece beside any that passes for a row.
+        let short_neighbour = self.short_below(lines)?.or(self.short_above);
+        self.short_above = self.is_short(line, &row).then_some(line.number);
+        let Row { cells, fault, last_line, .. } = row;
         let parsed = match line.flaw.map(Fault::Flaw).or(fault) {
             Some(fault) => Parsed::Bad(fault.to_string()),
             // Few programs quote TSV, and few keys have line breaks.
@@ -273,10 +265,11 @@ impl Table {
                     line.number
                 )));
             }
-            None if is_cut => {
-                Parsed::Bad("it is part of a row with a stray line break in a cell; quote that cell, or remove the break".into())
-            }
-            None if last_line.is_none() && self.may_be_title(line, lines)? => {
+            None if let Some(short) = short_neighbour.filter(|_| cells.len() >= self.width) => Parsed::Bad(format!(
+                "it may be one row with line {short}, which has too few cells; mend or remove that line, or quote the \
+                 cell that has the line break"
+            )),
+            None if may_be_title => {
                 Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
             }
             None if self.names.is_empty() && line.number == self.first_line && self.is_padded_cell(line) => {
@@ -305,7 +298,7 @@ impl Table {
             cell.contains('\n')
                 && cell.split([delimiter, '\n']).any(|text| text.len() > 1 && text.contains('"'))
         };
-        if last.has_return() && !first.has_return() || row.cells.iter().any(has_doubled_quotes) {
+        if last.has_return && !first.has_return || row.cells.iter().any(has_doubled_quotes) {
             return false;
         }
         // As one row, its empty columns at the end are there once.
@@ -325,49 +318,39 @@ impl Table {
             && split().is_ok_and(|row| row.fault.is_none() && filled_len(&row.cells) <= 1)
     }
 
-    /// Whether `row` is only a piece of one, with a line break in a cell that has no quotes.
-    fn is_cut(&mut self, first: &Line, row: &Row, lines: &mut Lines) -> io::Result<bool> {
-        if first.number <= self.cut_until {
-            return Ok(true);
+    /// With all the lines that a stray quote of its may take in.
+    fn take_row(&mut self, first: &Line, lines: &mut Lines) -> io::Result<Row> {
+        let mut row = self.dialect.split(&first.text, lines)?;
+        if row.has_loose_start && row.may_be_cut_off {
+            while let Some(line) = lines.next_filled()? {
+                row.last_line = Some(line.number);
+            }
+        } else if row.has_loose_start && row.last_line.unwrap_or(first.number) >= self.searched {
+            row.last_line = self.dialect.take_rest(self.width, lines, &mut self.searched)?.or(row.last_line);
         }
-        let end = row.later_lines.last().unwrap_or(first).end;
-        if self.row_end.is_some()
-            && end != self.row_end
-            && row.fault.is_none()
-            && !is_blank(&first.text)
-            && let Some(last) = self.last_piece(row, lines)?
-        {
-            self.cut_until = last;
-            return Ok(true);
-        }
-        if row.fault.is_none() {
-            self.row_end = end;
-        }
-        Ok(false)
+        Ok(row)
     }
 
-    /// Looks ahead to the next usual line end. If two whole rows come first, a file with other ends was joined on.
-    fn last_piece(&self, first: &Row, lines: &mut Lines) -> io::Result<Option<u64>> {
-        let (mut pieces, mut whole) = (1, usize::from(first.cells.len() >= self.width));
-        let (mut seen, mut len, mut last) = (Vec::new(), 0, None);
-        while last.is_none()
-            && whole < 2
-            && len <= LINE_LEN_MAX
-            && let Some(line) = lines.next()?
-        {
-            let piece = self.dialect.split(&line.text, &mut Lines::new(io::empty()))?;
-            // Its other cells may be in later lines.
-            let is_open = piece.may_be_cut_off;
-            if !is_blank(&line.text) {
-                pieces += 1;
-                whole += usize::from(is_open || piece.cells.len() >= self.width);
+    /// The line of the next row, if that has too few cells.
+    fn short_below(&mut self, lines: &mut Lines) -> io::Result<Option<u64>> {
+        let line = loop {
+            let Some(mut line) = lines.next_filled()? else { return Ok(None) };
+            if !(line.strip_byte_order_marks() && is_blank(&line.text)) {
+                break line;
             }
-            last = (is_open || line.end.is_none() || line.end == self.row_end).then_some(line.number);
-            len += line.text.len() + size_of::<Line>();
-            seen.push(line);
-        }
-        lines.put_back(seen);
-        Ok(last.filter(|_| pieces > 1 && whole < 2))
+        };
+        let row = self.take_row(&line, lines)?;
+        let short = self.is_short(&line, &row).then_some(line.number);
+        self.ahead = Some(row);
+        lines.put_back(vec![line]);
+        Ok(short)
+    }
+
+    /// The cells of a row that is too long are not counted.
+    fn is_short(&self, first: &Line, row: &Row) -> bool {
+        let is_too_long =
+            matches!(first.flaw.map(Fault::Flaw).or(row.fault), Some(Fault::Flaw(Flaw::TooLong)));
+        row.cells.len() < self.width && !is_too_long
     }
 
     fn may_be_title(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {
@@ -391,7 +374,7 @@ impl Table {
             && header_names(cells) == self.names
     }
 
-    /// The key's name alone makes no header, as a cell may be the language `id`. Below keys that are all numbers, it does.
+    /// The key's name in another column may be a row's cell, such as the language `id`.
     fn is_other_header(&self, cells: &[String]) -> bool {
         let place = |name: &String| {
             cells.iter().position(|cell| name.eq_ignore_ascii_case(cell.trim().trim_matches('"')))
@@ -401,11 +384,7 @@ impl Table {
             self.names.iter().filter(|name| !name.is_empty()).filter_map(place).any(|at| at != key);
         let has_only_words = cells[..filled_len(cells)].iter().all(|cell| cell.contains(char::is_alphabetic))
             && !cells.get(self.key).is_some_and(|cell| cell.contains(char::is_numeric));
-        let follows_numbers = self.numbered_rows.is_some_and(|rows| rows >= TITLE_LINES_MAX);
-        shares_more
-            || (key != self.key || follows_numbers)
-                && has_only_words
-                && (self.value.is_none() || self.is_index)
+        shares_more || (key == self.key || has_only_words) && (self.value.is_none() || self.is_index)
     }
 
     fn record(&mut self, mut cells: Vec<String>) -> Result<Pair, String> {
@@ -415,10 +394,6 @@ impl Table {
             return Err(format!("it has {} cells, where the table has {width}{hint}", cells.len()));
         }
         cells.truncate(width);
-        self.numbered_rows = self
-            .numbered_rows
-            .filter(|_| !cells[self.key].contains(char::is_alphabetic))
-            .map(|rows| rows + 1);
         let value = match self.value {
             Some(value) if self.is_index => cells[value].clone().into_bytes(),
             Some(value) => {

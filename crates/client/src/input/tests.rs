@@ -415,8 +415,8 @@ fn whatever_a_spreadsheet_saves_is_read_back() {
 #[test]
 fn a_stray_carriage_return_stores_no_half_value() {
     for end in ["\n", "\r\n"] {
-        let file = "key\tvalue\n1\tThe Mill\ron the Floss\n2\tEmma\n".replace('\n', end);
-        assert_eq!(read("a.tsv", file), ["2 bad", "3 bad", "2=Emma"]);
+        let file = "key\tvalue\n1\tThe Mill\ron the Floss\n9\tKim\n2\tEmma\n".replace('\n', end);
+        assert_eq!(read("a.tsv", file), ["2 bad", "3 bad", "4 bad", "2=Emma"]);
     }
     assert_eq!(read("a.csv", "key,value\n1,a\r2,b\r\r\n3,c\r"), ["1=a", "2=b", "3=c"]);
 }
@@ -424,13 +424,13 @@ fn a_stray_carriage_return_stores_no_half_value() {
 #[test]
 fn every_piece_of_a_row_with_stray_line_breaks_is_left_out() {
     for (file, bad) in [
-        ("key,value\r\n1,The Mill\non the Floss\r\n2,Emma\r\n", ["2 bad", "3 bad"]),
-        ("key,value\n1,The Mill\r\non the Floss\n2,Emma\n", ["2 bad", "3 bad"]),
-        ("key,value\n1,The Mill\r\ron the Floss\n2,Emma\n", ["2 bad", "4 bad"]),
-        ("value,key\nThe Mill\ron the Floss,1\nEmma,2\n", ["2 bad", "3 bad"]),
-        ("key,value\n\"x\ny\",The Mill\ron the Floss\n2,Emma\n", ["2 bad", "4 bad"]),
+        ("key,value\r\n1,The Mill\non the Floss\r\n", ["2 bad", "3 bad", "4 bad"]),
+        ("key,value\n1,The Mill\r\non the Floss\n", ["2 bad", "3 bad", "4 bad"]),
+        ("key,value\n1,The Mill\r\ron the Floss\n", ["2 bad", "4 bad", "5 bad"]),
+        ("value,key\nThe Mill\ron the Floss,1\n", ["2 bad", "3 bad", "2=2"]),
+        ("key,value\n\"x\ny\",The Mill\ron the Floss\n", ["2 bad", "4 bad", "5 bad"]),
     ] {
-        assert_eq!(read("a.csv", file), [bad[0], bad[1], "2=Emma"], "{file:?}");
+        assert_eq!(read("a.csv", format!("{file}2,2\n3,3\n")), [bad[0], bad[1], bad[2], "3=3"], "{file:?}");
     }
 }
 
@@ -442,29 +442,45 @@ fn no_sound_row_is_called_cut_whatever_ends_its_lines() {
         let file: String = lines.into_iter().zip(0..).flat_map(|(line, at)| [line, end(at)]).collect();
         assert_eq!(read("a.csv", &*file), ["1=a\nb", "2=c", "3=d\ne", "4=f"], "{file:?}");
     }
-    assert_eq!(read("a.csv", "key,value\n1,a\r2\r3,c\r4\r"), ["1=a", "3 bad", "3=c", "5 bad"]);
+}
+
+#[test]
+fn no_piece_of_a_row_is_stored_wherever_line_breaks_cut_it() {
+    let (row, breaks) = ("The Mill,K9,on \"the Floss", ["\n", "\r", "\r\n", "\n \n", "\r\r"]);
+    let whole = r#"K9={"a":"The Mill","id":"K9","b":"on \"the Floss"}"#;
+    let places = (0..=row.len()).flat_map(|second| (0..=second).map(move |first| (first, second)));
+    for (first, second) in places {
+        for (stray, end) in breaks.iter().flat_map(|stray| breaks[..3].iter().map(move |end| (stray, end))) {
+            let cut = [&row[..first], &row[first..second], &row[second..]].join(stray);
+            let file = ["a,id,b", "x,1,x", "x,2,x\r\r", &cut, "x,3,\"x\"", "x,4,x"].join(end);
+            let seen = try_read("a.csv", &*file, &keyed("id")).unwrap();
+            let is_right = |it: &String| it == whole || it.ends_with(" bad") || it.ends_with(r#""x"}"#);
+            assert!(seen.iter().all(is_right), "{file:?} gave {seen:?}");
+            assert!(
+                seen[0].starts_with("1=") && seen[seen.len() - 1].starts_with("4="),
+                "{file:?} gave {seen:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_short_line_costs_the_rows_beside_it_and_no_others() {
+    assert_eq!(
+        read("a.csv", "key,value\n1,a\n2,b\n\nc\n3,d\n4,e"),
+        ["1=a", "3 bad", "5 bad", "6 bad", "4=e"]
+    );
+    assert_eq!(read("a.csv", "Title\nkey,value\n1,a\n\u{feff}\n2,b\n "), ["1 skipped", "1=a", "2=b"]);
+    let options = InputOptions { no_header: true, ..InputOptions::default() };
+    let rows = try_read("a.csv", "1,The Mill\ron the Floss\n2,Emma\n3,Kokoro", &options).unwrap();
+    assert_eq!(rows, ["1 bad", "2 bad", "3 bad", "3=Kokoro"]);
 }
 
 #[test]
 #[should_panic(expected = "half a value is stored")]
-fn known_issue_a_stray_line_break_like_the_rows_own_cuts_a_value() {
-    let rows = read("a.csv", "key,value\n1,The Mill\non the Floss\n");
+fn known_issue_a_stray_line_break_beside_a_stray_delimiter_makes_two_rows() {
+    let rows = read("a.csv", "key,value\n1,The Mill\non the Floss, 1860\n");
     assert_eq!(rows, ["2 bad", "3 bad"], "half a value is stored");
-}
-
-#[test]
-#[should_panic(expected = "half a value is stored")]
-fn known_issue_a_stray_line_break_after_a_cell_that_ends_in_one_cuts_a_value() {
-    let rows = read("a.csv", "key,value\n1,Emma\r\r\nK,The Mill\ron the Floss\n");
-    assert!(rows.iter().all(|row| row != "K=The Mill"), "half a value is stored");
-}
-
-#[test]
-#[should_panic(expected = "half a value is stored")]
-fn known_issue_a_stray_line_break_in_the_first_line_cuts_a_value() {
-    let options = InputOptions { no_header: true, delimiter: Some(','), ..InputOptions::default() };
-    let rows = try_read("a.csv", "1,The Mill\ron the Floss\n2,Emma\n", &options).unwrap();
-    assert_eq!(rows, ["1 bad", "2 bad", "2=Emma"], "half a value is stored");
 }
 
 #[test]
