@@ -13,4 +13,13 @@ A time limit was rejected: any that is short enough would stop an office for goo
 
 **Cost.** An office that loses a machine in the seconds in which its addresses differ needs `--host` labels before it takes writes again.
 
-**Open.** The note is only in memory, so guests that all restart before they notice the loss forget it: `known_issue_guests_that_restart_forget_the_one_that_moved_away`. Storing the note is untried.
+## Guests that restarted forgot it
+
+The note was at first only in memory. Guests that all restarted before they noticed the loss took writes alone, as the simulator showed.
+
+**Fix.** The note is row 44 of `Meta`, which earlier releases ignore. After a restart, an owner refuses writes that rest on LAN addresses until it has heard each noted housemate. One that is unheard for ten minutes counts as lost.
+To count it as lost at once was rejected: a power cut may give a router a new address, and a second would then stop the office for good.
+
+**Tests.** `guests_that_restart_remember_the_one_that_moved_away` and `an_office_takes_writes_after_a_power_cut_that_came_while_its_addresses_differed`.
+
+**What has no fix.** A guest that moves while it is off or cut off, or within a sync of the others' power cut, leaves no trace on their disks. They then hold and hear just what an office with one dead machine does, and that must serve.

@@ -20,8 +20,28 @@ The second test was seen to fail only with all doubts taken out. Plain restarts 
 **Cost.** Such a member takes its new seat or retires one round trip later, or 1 s later if a fellow is silent. If just one disk was old and was found late, the member can't tell, and sets aside records that are only stale.
 A pulse has a new optional field, and the store two new rows of `Meta`. Earlier releases ignore them.
 
-**What stays open.**
+## When all the old disks had gone
+
+No pulse then came, and nothing was set aside.
+
+**Fix** (`types/restarts.rs`). An owner whose seal needs two or more restarted members puts into the next roster how many batches each one's disk had when its run began. Later rosters hand the last four such seals on, through splits and merges.
+The member that missed them compares that with how far it saw the runs come that its own roster seats. If it missed all four and no fellow answers, an earlier one may be forgotten, so it sets its records aside too.
+
+| not chosen | why |
+| --- | --- |
+| The ancestors' last stamps | A member can't tell a lost write from one that was never chosen, and no promise says a span's highest stamp. |
+| To set aside whenever no fellow answers | Any node that returned from a long absence would need an operator. |
+| To ask the heirs what they heard | They may have gone too. |
+
+**Tests.** `a_put_is_set_aside_though_*` (three), and `a_member_sets_nothing_aside_when_fellows_that_only_restarted_are_long_gone`. The four tests above now also run with the list crowded out, or it would hide their rules.
+
+**Cost.** Field 9 of a roster, which is optional. Each restart of most of a range's members at once adds about 36 bytes, and 15 for each member, up to four times (calculated). Rolling restarts add nothing.
+
+## What is left
+
+All of it is inside the stated limit on a quorum of old disks.
 
 - The range goes on serving without the put, until an operator imports it (`stated_limit_a_quorum_of_old_disks_*`). To stop it would also stop a range that had just one old disk.
-- If every old disk is gone, or silent for that second, nothing is set aside (`known_issue_a_put_is_not_set_aside_if_all_the_old_disks_are_gone`). By reading, the same holds if each has synced past what the member remembers, and restarted again.
-  Rosters would have to carry the stamps at which their ancestors ended, through splits, merges and earlier releases, and a member would have to know which of its cells were chosen. That was not tried.
+- Releases up to 0.4.0 draw rosters up without the list, so beside them only pulses give old disks away.
+- A member goes by the progress that it has heard of and saved, which may be a few seconds behind. Backups that are later than that pass for true disks.
+- After four more such restarts, one fellow that answers and is not itself seen to be old ends the doubt. Merges share the four places, so there it may take fewer.

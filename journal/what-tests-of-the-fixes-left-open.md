@@ -9,7 +9,6 @@ The README lists the open bugs. This is what independent tests, and second readi
 - **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
 - **A quorum that is paused whole** could void its writes in hand when all its wall clocks leap, in `distrust_clock`. On real processes, three members that were paused for 13 s woke with true wall clocks, and expired puts undid 7 to 18 of 20 (three runs of four; 0.4.0 too). With no leap, a reader could not refute that no fix exists.
 - **Stray line breaks.** `is_cut` takes a cell's trailing break for the rows' end, and `last_piece` takes an open quote for a whole row. Both are new in eff6fcaf.
-- **Old disks that are all gone, and guests that restart:** see [the one](the-last-good-member-dropped-its-copy.md) and [the other](a-guest-that-moved-away-was-no-outsider.md).
 
 A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
 
@@ -22,7 +21,6 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 - Recorded loads at 24df1281 had no wrong answer. Across an internet and through upgrades, 18 to 631 requests a run failed beside a quorum, on four shared cores.
 - A labelled node that joins an unlabelled office is never seated, and `check` says "1 host" while puts succeed. An outsider that stops an office's writes was once refused `leave`.
 - With one node of 0.4.0 among five, `revert` exits 4 after a power cut. Behind a router that rewrites sources, `check` once counted 3 nodes of 5.
-- `status` says that a recovery set records aside when old disks were the cause.
 
 ## Tests that second readers found less strict
 

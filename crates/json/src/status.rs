@@ -386,7 +386,7 @@ fn describe_stalls(status: &core::Status) -> Option<String> {
 pub const NOT_READY: &str =
     "This node takes no requests yet. If that lasts, see that it can reach its peers.";
 
-pub const HAS_SET_ASIDE: &str = "the node's data folder has records that a recovery set aside, which may be their last copy; \
+pub const HAS_SET_ASIDE: &str = "the node's data folder has records that were set aside, which may be their last copy; \
     with the node stopped, save them with `ringkeep set-aside`, and delete them with its --discard";
 
 impl Status {
@@ -471,7 +471,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
             "This node has lately answered much later than its fellows, so they do part of its work. See what fills or throttles its line.",
         ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
-        (status.has_set_aside, "A recovery set some of this node's records aside. Tell the ring's operator."),
+        (status.has_set_aside, "Some of this node's records were set aside, after a recovery or because other members ran on old disks. Tell the ring's operator."),
         (status.awaits_room(), AWAITS_ROOM),
     ]
     .into_iter()

@@ -167,9 +167,11 @@ fn lose_a_guest_that_moved_away(are_all_off_meanwhile: bool) -> Checked {
         ring.world.crash(m);
         ring.world.start(m);
     }
-    ring.run_for(60 * SECOND)?;
-    for key in 0..KEYS {
-        assert!(ring.put(0, &format!("k{key}"))?.is_err(), "one machine took a write");
+    for wait in [0, 60, 600] {
+        ring.run_for(wait * SECOND)?;
+        for key in 0..KEYS {
+            assert!(ring.put(0, &format!("k{key}"))?.is_err(), "one machine took a write");
+        }
     }
     Ok(())
 }
@@ -180,7 +182,26 @@ fn guests_stay_one_host_when_one_that_moved_away_is_lost() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "one machine took a write")]
-fn known_issue_guests_that_restart_forget_the_one_that_moved_away() {
-    lose_a_guest_that_moved_away(true).unwrap();
+fn guests_that_restart_remember_the_one_that_moved_away() -> Checked {
+    lose_a_guest_that_moved_away(true)
+}
+
+#[test]
+fn an_office_takes_writes_after_a_power_cut_that_came_while_its_addresses_differed() -> Checked {
+    let mut ring = five_behind_one_router()?;
+    move_to(&mut ring, 4, [203, 0, 0, 2], PORT_FIRST + 4);
+    ring.run_for(15 * SECOND)?;
+    (0..5).for_each(|m| ring.world.crash(m));
+    (0..4).for_each(|m| ring.world.start(m));
+    ring.run_for(90 * SECOND)?;
+    ring.world.start(4);
+    for (m, port) in (0..4).zip(PORT_FIRST..) {
+        ring.run_for(10 * SECOND)?;
+        move_to(&mut ring, m, [203, 0, 0, 2], port);
+    }
+    ring.run_for(60 * SECOND)?;
+    for key in 0..KEYS {
+        assert_eq!(ring.put(0, &format!("k{key}"))?.err(), None);
+    }
+    Ok(())
 }

@@ -142,7 +142,7 @@ fn a_member_sets_nothing_aside_when_fellows_that_only_restarted_have_handed_its_
 }
 
 /// Whether the put is served or set aside once the cut has healed.
-fn is_the_put_kept(seed: u64, meanwhile: fn(&mut Ring) -> Checked) -> Checked<bool> {
+fn is_the_put_kept(seed: u64, meanwhile: impl Fn(&mut Ring) -> Checked) -> Checked<bool> {
     let (mut ring, key) = range_handed_on(seed, true)?;
     let id = Id::of_key(key.as_bytes());
     let version = |ring: &Ring, table, id| {
@@ -158,18 +158,34 @@ fn is_the_put_kept(seed: u64, meanwhile: fn(&mut Ring) -> Checked) -> Checked<bo
         || matches!(ring.get(0, &key)?, Ok(Response::Value(Some(_)))))
 }
 
-fn assert_the_put_is_kept(meanwhile: fn(&mut Ring) -> Checked) {
-    (1..=8).for_each(|seed| assert!(is_the_put_kept(seed, meanwhile).unwrap(), "a put is lost: seed {seed}"));
+fn assert_the_put_is_kept(meanwhile: impl Fn(&mut Ring) -> Checked) {
+    (1..=8)
+        .for_each(|seed| assert!(is_the_put_kept(seed, &meanwhile).unwrap(), "a put is lost: seed {seed}"));
+}
+
+/// The heirs restart together until their roster has forgotten the old disks.
+fn crowd_out_the_old_disks(ring: &mut Ring) -> Checked {
+    (0..4).try_for_each(|_| {
+        (6..10).for_each(|m| ring.world.crash(m));
+        (6..10).for_each(|m| ring.world.start(m));
+        ring.run_for(20 * SECOND)
+    })
+}
+
+/// Also where only the old disk that is left can give itself away.
+fn assert_pulses_keep_the_put(meanwhile: fn(&mut Ring) -> Checked) {
+    assert_the_put_is_kept(meanwhile);
+    assert_the_put_is_kept(|ring| crowd_out_the_old_disks(ring).and_then(|()| meanwhile(ring)));
 }
 
 #[test]
 fn the_last_good_member_keeps_what_old_disks_handed_on_without() {
-    assert_the_put_is_kept(|_| Ok(()));
+    assert_pulses_keep_the_put(|_| Ok(()));
 }
 
 #[test]
 fn the_last_good_member_hears_of_an_old_disk_that_another_found_out() {
-    assert_the_put_is_kept(|ring| {
+    assert_pulses_keep_the_put(|ring| {
         ring.world.cuts = vec![Cut::Apart(vec![5])];
         ring.run_for(60 * SECOND)
     });
@@ -177,7 +193,7 @@ fn the_last_good_member_hears_of_an_old_disk_that_another_found_out() {
 
 #[test]
 fn the_last_good_member_hears_its_fellows_before_it_retires() {
-    assert_the_put_is_kept(|ring| {
+    assert_pulses_keep_the_put(|ring| {
         ring.world.cuts.clear();
         let key = ring.keys_of(1).next().unwrap();
         let id = Id::of_key(key.as_bytes());
@@ -198,7 +214,7 @@ fn the_last_good_member_hears_its_fellows_before_it_retires() {
 
 #[test]
 fn the_last_good_member_remembers_an_old_disk_through_a_restart() {
-    assert_the_put_is_kept(|ring| {
+    assert_pulses_keep_the_put(|ring| {
         ring.world.cuts = vec![Cut::Apart(vec![1, 5])];
         ring.run_for(60 * SECOND)?;
         ring.world.destroy(1);
@@ -209,12 +225,57 @@ fn the_last_good_member_remembers_an_old_disk_through_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a put is lost")]
-fn known_issue_a_put_is_not_set_aside_if_all_the_old_disks_are_gone() {
+fn a_put_is_set_aside_though_the_old_disks_are_gone_and_forgotten() {
+    assert_the_put_is_kept(|ring| {
+        ring.world.destroy(1);
+        crowd_out_the_old_disks(ring)
+    });
+}
+
+#[test]
+fn a_put_is_set_aside_though_all_the_old_disks_are_gone() {
     assert_the_put_is_kept(|ring| {
         ring.world.destroy(1);
         Ok(())
     });
+}
+
+/// The last of the four goes. Every node then restarts, twice, and the heirs give way to heirs of their own.
+fn pass_a_generation(ring: &mut Ring) -> Checked {
+    ring.world.destroy(1);
+    for _ in 0..2 {
+        ring.run_for(40 * SECOND)?;
+        (5..10).for_each(|m| ring.world.crash(m));
+        (5..10).for_each(|m| ring.world.start(m));
+    }
+    for heir in 6..10 {
+        let next = ring.join_at(Id(ring.world.machines[heir].id().0 + 4), heir + 4);
+        ring.world.offer_seed(next, heir);
+        ring.run_for(40 * SECOND)?;
+        ring.world.destroy(heir);
+    }
+    ring.run_for(40 * SECOND)?;
+    ring.world.cuts.clear();
+    ring.world.offer_seed(5, 13);
+    Ok(())
+}
+
+#[test]
+fn a_put_is_set_aside_though_the_heirs_of_the_old_disks_are_gone_too() {
+    assert_the_put_is_kept(pass_a_generation);
+}
+
+#[test]
+fn a_member_sets_nothing_aside_when_fellows_that_only_restarted_are_long_gone() -> Checked {
+    for seed in 1..=8 {
+        let (mut ring, key) = range_handed_on(seed, false)?;
+        pass_a_generation(&mut ring)?;
+        ring.run_for(60 * SECOND)?;
+        let [own, live] = [5, 13].map(|m| ring.range_at(m, &key).unwrap().epoch);
+        assert_eq!(own, live, "seed {seed}");
+        assert!(!ring.world.machines[5].status().unwrap().has_set_aside, "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]

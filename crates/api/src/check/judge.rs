@@ -155,7 +155,7 @@ impl Judge<'_> {
         }
         let trouble = [
             (status.disk_stalled, "has a stalled disk"),
-            (status.awaits_room(), "needs disk space, to set aside records that a recovery passed over"),
+            (status.awaits_room(), "needs disk space, to set aside records that their range may lack"),
             (status.leaving, "is still leaving"),
             (self.walk.revoked.contains(&me.id()), "was revoked, and has not left"),
             (

@@ -66,7 +66,7 @@ impl Census {
             let invitation = self.invitation_of(peer.id.0).map(Subject::Invitation);
             if subject == Subject::Node(peer.id.0) || Some(subject) == invitation {
                 say!(
-                    "Node {} has records that a recovery passed over, which may be their last copy. They stay in its \
+                    "Node {} has records that were set aside, which may be their last copy. They stay in its \
                      data folder: have its keeper save them with `ringkeep set-aside`.",
                     describe_peer(peer)
                 );

@@ -533,8 +533,8 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
 }
 
 /// Whether a roster that was drawn up without this node may not descend from the one that it holds.
-fn is_suspect(env: &Env, old: &Holding, new: &Roster) -> bool {
-    (old.may_have_forked(new, &env.cx.me) || old_runs::casts_doubt(env, old, new))
+fn is_suspect(env: &Env, span: Span, old: &Holding, new: &Roster) -> bool {
+    (old.may_have_forked(new, &env.cx.me) || old_runs::casts_doubt(env, span, old, new))
         && kept("a-doubted-roster-drops-no-record")
 }
 
@@ -547,7 +547,7 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state
         old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.has_same_recoveries(new, span));
     if took_part && old_runs::awaits_fellows(env, span, old, new) {
         return None;
-    } else if took_part && !is_suspect(env, old, new) {
+    } else if took_part && !is_suspect(env, span, old, new) {
         return Some(span);
     }
     aside::take(env, Unproven::All, span, is_first_state)

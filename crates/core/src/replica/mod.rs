@@ -32,7 +32,6 @@ use self::disk::Disk;
 use self::election::Election;
 use self::env::Holdings;
 use self::leave::{CannotLeave, Departure, Offers};
-use self::outsiders::Outsiders;
 use self::owner::Owner;
 use self::reads::Reads;
 use self::recovery::Recovery;
@@ -50,7 +49,6 @@ use crate::wire::{Message, Report, Route, ToElection, ToEntry, ToMember, ToOwner
 pub(crate) struct Replica {
     holdings: Holdings,
     rollback: Rollback,
-    outsiders: Outsiders,
     cold: Cold,
     reads: Reads,
     strays: Strays,
@@ -69,7 +67,6 @@ impl Replica {
         holdings.env(cx, ring).outrank_own_seats(Span::ALL);
         let transfer = Transfer::new(&mut holdings.env(cx, ring));
         Replica {
-            outsiders: Outsiders::default(),
             rollback: Rollback::new(&mut holdings.env(cx, ring)),
             holdings,
             cold: Cold::default(),
@@ -192,7 +189,7 @@ impl Replica {
             return;
         }
         self.rollback.follow_rosters(env);
-        self.outsiders.watch(env);
+        env.outsiders.watch(env.cx, env.ring, env.disk);
         env.line.advance(env.cx, env.ring);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);

@@ -37,7 +37,7 @@ pub enum Notice {
     DiskRecovered,
     #[error("recovered {}..={} from its surviving members, on an operator's word", .0.first, .0.last)]
     Recovered(Span),
-    #[error("set aside this node's records of {}..={}, which their range may lack since a recovery", .0.first, .0.last)]
+    #[error("set aside this node's records of {}..={}, which their range may lack since a recovery or a start on old disks", .0.first, .0.last)]
     SetAside(Span),
     #[error(
         "the leave waits for the range that holds ID {0}, which may need this node and has no quorum in \

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeInclusiveMap;
 
 use crate::types::codec::{self, Shared};
-use crate::types::{Boot, Features, Id, Peer, PeerInfo, Span, TickBounds, kept};
+use crate::types::{Boot, Features, Id, Peer, PeerInfo, Restarts, Span, TickBounds, kept};
 
 /// The nodes that hold a span during one epoch.
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
@@ -39,6 +39,8 @@ pub struct RosterInfo {
     pub ticks: Option<TickBounds>,
     #[cbor(n(8), default, skip_if = "Spared::is_empty")]
     pub spared: Spared,
+    #[cbor(n(9), default, skip_if = "Restarts::is_empty")]
+    pub restarts: Restarts,
 }
 
 /// The spans that have a roster's `recovered_at` only through a merge, each with its own latest recovery.
@@ -83,6 +85,7 @@ impl RosterInfo {
             recovered_at: 0,
             ticks: None,
             spared: Spared::default(),
+            restarts: Restarts::default(),
         }
     }
 
@@ -149,7 +152,8 @@ impl RosterInfo {
         let recovered_at = parents[0].1.recovered_at.max(parents[1].1.recovered_at);
         let all = RangeInclusiveMap::from_iter(parents.iter().flat_map(|(span, it)| it.recoveries(*span)));
         let spared = all.iter().filter(|(_, at)| **at < recovered_at).map(|(part, at)| (part.into(), *at));
-        RosterInfo { recovered_at, spared: Spared(spared.take(SPARED_MAX).collect()), ..self }
+        let restarts = Restarts::merged(parents.map(|(span, it)| (span, &it.restarts)));
+        RosterInfo { recovered_at, restarts, spared: Spared(spared.take(SPARED_MAX).collect()), ..self }
     }
 
     /// Whether no recovery of that span lies between the two.

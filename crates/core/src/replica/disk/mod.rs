@@ -117,6 +117,8 @@ pub(crate) enum Meta {
     DoubtedRosters = 42,
     /// The last run that was seated before it was found on an old disk.
     OldRun = 43,
+    /// The housemates that were last heard at another public address.
+    HousematesElsewhere = 44,
     /// The highest rank of any break of the ring's time that this node has heard of.
     TopRank = 55,
 }

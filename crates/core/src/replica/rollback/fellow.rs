@@ -21,7 +21,11 @@ pub(super) struct Farthest {
 }
 
 impl Farthest {
-    fn shows_old(&self, run: u32, at_open: Progress) -> bool {
+    pub fn is_of(&self, boot: Boot) -> bool {
+        self.run == run_of(boot)
+    }
+
+    pub fn shows_old(&self, run: u32, at_open: Progress) -> bool {
         self.run != run && self.progress.is_beyond(at_open)
     }
 }

@@ -9,8 +9,9 @@ use super::sweeps::state::Sweeps;
 use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::replica::rollback::old_runs;
 use crate::rules::succession;
-use crate::types::{Id, Peer, Roster, RosterInfo, excused, kept, majority};
+use crate::types::{Id, Opening, Peer, Roster, RosterInfo, excused, kept, majority};
 use crate::wire::ToMember;
 
 impl Claim {
@@ -46,10 +47,20 @@ impl Claim {
             lead: seats.iter().position(|seat| env.cx.is_me(seat)).expect("an owner keeps its seat") as u8,
             seats,
             spared: self.roster.spared.clone(),
+            restarts: self.roster.restarts.followed_by(self.span, self.restarted_quorum(env)),
             ..*self.roster
         };
         let is_tentative = self.may_regret(env, &next);
         self.pass_ticks_to(env, next.tentative_if(is_tentative))
+    }
+
+    /// The members that have restarted, if a seal may need more of them than the one old disk that rule 1 pays for.
+    fn restarted_quorum(&self, env: &Env) -> Option<Vec<Opening>> {
+        let is_fresh = |it: &&Follower| self.roster.vote_of(&it.peer).is_some_and(|vote| vote.fresh);
+        let (fresh, restarted): (Vec<_>, Vec<_>) = self.followers.iter().partition(is_fresh);
+        let are_needed = fresh.iter().filter(|it| it.is_ready(env)).count() < majority(self.followers.len());
+        let openings = restarted.iter().filter_map(|it| old_runs::opening_of(env, &it.peer));
+        (are_needed && restarted.len() > 1).then(|| openings.collect())
     }
 
     pub fn seal_into(&mut self, env: &Env, next: Roster) {

@@ -81,7 +81,8 @@ impl Claim {
     fn has_yet_to_leave_its_site(&self, env: &Env) -> bool {
         self.voters().any(|member| member.lan_ip().is_some())
             && !spans_sites(self.voters())
-            && spans_sites(self.voters().chain(&env.ring.successors()))
+            && (spans_sites(self.voters().chain(&env.ring.successors()))
+                || env.outsiders.awaits_a_housemate())
             && !are_surely_apart(&Vec::from_iter(self.voters()))
     }
 
