@@ -11,7 +11,6 @@ Every release answers the question. This one sends its credential with its first
 
 **Cost.** About 220 bytes and a signature check, for each pair that writes. A member of an earlier release waits one more round trip for its first write to each owner.
 
-**What stays.** A changed program can pose as the go-between of another node. Distrusting read-only go-betweens would stop honest writes round a broken path, in a ring of volunteers.
-A MAC from end to end would be missing from every earlier release, and would take no power away: such a program can choose its ID, come to hold any range, and lie about that.
+**What it left.** A changed program could [pose as a go-between](a-read-only-go-between-made-up-writes.md).
 
-**Tests.** `a_write_waits_for_its_senders_credential_and_a_get_does_not` and `known_issue_a_read_only_member_that_lies_*`, in crates/net/src/transport/tests.rs.
+**Test.** `a_write_waits_for_its_senders_credential_and_a_get_does_not`, in crates/net/src/transport/tests.rs.

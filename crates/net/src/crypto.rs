@@ -42,6 +42,7 @@ pub enum Purpose {
     Name = 12,
     Envelope = 13,
     Opinion = 14,
+    Endorsement = 15,
 }
 
 impl Purpose {

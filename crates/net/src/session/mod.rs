@@ -8,6 +8,7 @@
 
 mod ciphers;
 mod datagram;
+mod endorsement;
 mod envelope;
 mod holding;
 mod open;

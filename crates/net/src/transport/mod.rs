@@ -325,11 +325,13 @@ impl Transport {
 
     /// Never waits. What can't be sent is dropped and counted.
     pub fn send(&self, mut transmit: Transmit) {
-        self.name_invitations(&mut transmit.packet);
+        self.add_credentials(&mut transmit.packet);
         self.shared.send(&mut self.shared.state.lock(), &transmit);
     }
 
-    fn name_invitations(&self, packet: &mut Packet) {
+    /// Fills in what the protocol knows nothing of.
+    fn add_credentials(&self, packet: &mut Packet) {
+        self.shared.endorse_writes(packet);
         for writer in packet.writers_mut() {
             writer.invitation =
                 self.shared.state.lock().sessions.invitation_of(&writer.entry.key).map(u64::from);

@@ -11,6 +11,7 @@ use super::Transport;
 use super::datagrams::Frame;
 use super::sockets::GATEWAY_RECEIVE_BUFFER_LEN;
 use super::udp::Batch;
+use super::writers::{Unchecked, has_write};
 use crate::emulation::Emulator;
 use crate::session::{DATAGRAM_LEN_MAX, ROOM_MAX, name_of, sender_of};
 use crate::wire::{canonical, frame};
@@ -57,7 +58,7 @@ impl Transport {
         let is_loopback_local = shared.is_on_this_machine((std::net::Ipv4Addr::LOCALHOST, 0).into());
         let local_room = ROOM_MAX + shared.sockets.loopback_datagram_len_max - DATAGRAM_LEN_MAX;
         let encode = |transmit: &mut Transmit| {
-            self.name_invitations(&mut transmit.packet);
+            self.add_credentials(&mut transmit.packet);
             let is_local = is_loopback_local && transmit.to.addr.ip().is_loopback();
             (!transmit.bulk).then(|| transmit.packet.encode(if is_local { local_room } else { ROOM_MAX }))
         };
@@ -136,6 +137,12 @@ impl Reader {
             }
         }
         let decode = |(from, bytes): (Sender, Vec<u8>)| match Frame::decode(frame::PACKET, &bytes)? {
+            // A gateway owns nothing, but may be asked to pass a write on.
+            Frame::Packet(packet) if has_write(&packet) => {
+                let write = Unchecked { from, packet, len: bytes.len() };
+                shared.check_writer(&mut shared.state.lock(), write, shared.now());
+                None
+            }
             Frame::Packet(packet) => Some((from, packet)),
             Frame::Control(_) => None,
         };

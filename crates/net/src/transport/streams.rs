@@ -163,7 +163,10 @@ impl Shared {
             state.meter.counts.bytes_received += 4 + len as u64;
             state.meter.meet(from.contact.addr, None, self.now());
             match Frame::decode(kind, payload) {
-                Some(Frame::Packet(packet)) => state.inbox.push_holding(Incoming::Packet(from, packet), held),
+                Some(Frame::Packet(mut packet)) => {
+                    state.drop_forged_writes(&from, &mut packet, self.now());
+                    state.inbox.push_holding(Incoming::Packet(from, packet), held)
+                }
                 Some(Frame::Control(Control::Probe(nonce))) => {
                     state.probes.note(nonce, |it| it.reached.tcp = true)
                 }

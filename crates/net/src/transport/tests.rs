@@ -143,16 +143,34 @@ async fn a_members_first_write_to_a_peer_brings_its_credential_unasked() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "passed for another's")]
-async fn known_issue_a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
+async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
     let mut scene = Scene::new(Authority::invite_read_only);
-    let from = Sender::new(Scene::new(Authority::invite).caller.me, Boot(1));
+    let other = Sender::new(Scene::new(Authority::invite).caller.me, Boot(1));
+    let bare = codec::encode(&Message::from(ToOwner::Submit(submit())));
+    let mut endorsed = bare.clone();
+    scene.caller.endorse(&scene.node.contact().key, &mut endorsed);
+    for from in [other, Sender::new(scene.caller.me, Boot(1))] {
+        for message in [bare.clone(), endorsed.clone()] {
+            let datagram = scene.seal(Message::Relayed { from, message });
+            let packets = [scene.send(&datagram), scene.show_credential()].concat();
+            assert!(packets.iter().all(|(_, it)| it.messages.is_empty()), "its write passed for another's");
+        }
+    }
+    assert_eq!(scene.node.traffic().rejected, 4);
+}
+
+#[tokio::test]
+async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_credential() {
+    let mut scene = Scene::new(Authority::invite_read_only);
     let message = codec::encode(&Message::from(ToOwner::Submit(submit())));
-    let datagram = scene.seal(Message::Relayed { from, message });
-    assert!(
-        scene.send(&datagram).is_empty() && scene.show_credential().is_empty(),
-        "its write passed for another's"
-    );
+    let write = Message::Relay { to: Scene::new(Authority::invite).caller.me, message };
+    let (datagram, mut reader) = (scene.seal(write.clone()), scene.node.reader());
+    scene.socket.send_to(&datagram, scene.node.local_addr()).unwrap();
+    while scene.node.traffic().datagrams_received == 0 {
+        assert_eq!(reader.read().0, []);
+    }
+    let from = Sender { is_read_only: true, ..Sender::new(scene.caller.me, Boot(1)) };
+    assert_eq!(scene.show_credential(), [(from, packet(write))]);
 }
 
 /// Whether a relay passes a caller's datagram on to its tenant, before and after the caller is shut out.

@@ -14,19 +14,26 @@ const LIFE: Tick = 3 * TICKS_A_SECOND;
 const HELD_MAX: usize = 512;
 const HELD_BYTES_MAX: usize = 2 * PACKET_LEN_MAX;
 
-pub fn has_write(packet: &Packet) -> bool {
-    let is_write = |submit: &Submit| matches!(submit.command, Command::Write(_));
-    let asks_for_write = |message: &Message| match message {
-        Message::Owner(ToOwner::Submit(submit)) => is_write(submit),
+fn is_write(message: &Message) -> bool {
+    let writes = |submit: &Submit| matches!(submit.command, Command::Write(_));
+    match message {
+        Message::Owner(ToOwner::Submit(submit)) => writes(submit),
         Message::Parcel(ToParcels::Cover { letter, .. }) => {
-            matches!(&**letter, Letter::Submit(submit) if is_write(submit))
+            matches!(&**letter, Letter::Submit(submit) if writes(submit))
         }
         _ => false,
-    };
+    }
+}
+
+fn is_encoded_write(message: &[u8]) -> bool {
+    minicbor::decode(message).is_ok_and(|it| is_write(&it))
+}
+
+pub fn has_write(packet: &Packet) -> bool {
     packet.messages.iter().any(|message| match message {
-        // The owner will take the go-between's word for the sender.
-        Message::Relay { message, .. } => minicbor::decode(message).is_ok_and(|it| asks_for_write(&it)),
-        message => asks_for_write(message),
+        // An owner takes a go-between's word for the sender, if the go-between may write itself.
+        Message::Relay { message, .. } | Message::Relayed { message, .. } => is_encoded_write(message),
+        message => is_write(message),
     })
 }
 
@@ -61,13 +68,26 @@ impl State {
             let key = &held.from.contact.key;
             match (name_of(key) == name).then(|| self.sessions.is_read_only(key)).flatten() {
                 _ if since + LIFE < now => self.meter.counts.dropped += 1,
-                Some(is_read_only) => self.deliver(Sender { is_read_only, ..held.from }, held.packet),
+                Some(is_read_only) => self.deliver(Sender { is_read_only, ..held.from }, held.packet, now),
                 None => self.held_writes.0.push_back((since, held)),
             }
         }
     }
 
-    fn deliver(&mut self, from: Sender, packet: Packet) {
+    /// A read-only node may pass on only such writes as it can't have made up.
+    pub fn drop_forged_writes(&mut self, from: &Sender, packet: &mut Packet, now: Tick) {
+        let count = packet.messages.len();
+        packet.messages.retain(|message| match message {
+            Message::Relayed { from: origin, message } if from.is_read_only && is_encoded_write(message) => {
+                self.sessions.is_from_writer(origin, message, now)
+            }
+            _ => true,
+        });
+        self.meter.counts.rejected += u64::from(packet.messages.len() < count);
+    }
+
+    fn deliver(&mut self, from: Sender, mut packet: Packet, now: Tick) {
+        self.drop_forged_writes(&from, &mut packet, now);
         match self.inbox.is_full() {
             true => self.meter.counts.dropped += 1,
             false => self.inbox.push(Incoming::Packet(from, packet)),
@@ -76,11 +96,22 @@ impl State {
 }
 
 impl Shared {
+    /// The sender can't tell whether its go-between is read-only.
+    pub fn endorse_writes(&self, packet: &mut Packet) {
+        for message in &mut packet.messages {
+            if let Message::Relay { to, message } = message
+                && is_encoded_write(message)
+            {
+                self.state.lock().sessions.endorse(&to.key, message);
+            }
+        }
+    }
+
     pub fn check_writer(self: &Arc<Self>, state: &mut State, it: Unchecked, now: Tick) {
         let peer = it.from.contact;
         match state.sessions.is_read_only(&peer.key) {
-            Some(is_read_only) => state.deliver(Sender { is_read_only, ..it.from }, it.packet),
-            None if !has_write(&it.packet) => state.deliver(it.from, it.packet),
+            Some(is_read_only) => state.deliver(Sender { is_read_only, ..it.from }, it.packet, now),
+            None if !has_write(&it.packet) => state.deliver(it.from, it.packet, now),
             None => {
                 state.meter.counts.dropped += u64::from(!state.held_writes.hold(it, now));
                 state.sessions.require_credential(&peer.key, now);

@@ -2,6 +2,7 @@
 
 mod delivery;
 mod emulation;
+mod go_betweens;
 mod key_files;
 mod membership;
 mod ring;

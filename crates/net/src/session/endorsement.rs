@@ -1,0 +1,41 @@
+//! What proves to its receiver who sent a message that a go-between has passed on.
+//!
+//! It is the sender's credential, and a MAC that only those two can make. It follows the encoded message, where
+//! earlier releases pass it on and don't read it.
+
+use ringkeep_core::{Boot, NodeKey, Sender};
+
+use super::{Sessions, Tick};
+use crate::crypto::{MAC_LEN, MacKey, Purpose, Secret};
+use crate::keys::Credential;
+
+fn mac_key(pair: Secret, (from, boot): (&NodeKey, Boot), to: &NodeKey) -> MacKey {
+    MacKey::new(&pair.derive(Purpose::Endorsement, from, to, &boot.0.to_be_bytes()))
+}
+
+impl Sessions {
+    pub fn endorse(&self, to: &NodeKey, message: &mut Vec<u8>) {
+        if let Some(pair) = self.secret_shared_with(to) {
+            self.membership.credential().write(message);
+            message.extend(mac_key(pair, (&self.me.key, self.boot), to).mac(Purpose::Endorsement, &[message]));
+        }
+    }
+
+    /// Whether that run of that node endorsed the message for this one, and its invitation lets it write.
+    pub fn is_from_writer(&mut self, from: &Sender, message: &[u8], now: Tick) -> bool {
+        let endorser = self.endorser(from, message).and_then(|credential| self.admit(&credential, now));
+        endorser.is_some_and(|peer| !peer.is_read_only)
+    }
+
+    fn endorser(&self, from: &Sender, message: &[u8]) -> Option<Credential> {
+        let (covered, mac) = message.split_last_chunk::<MAC_LEN>()?;
+        let credential = Credential::read(&mut &covered.last_chunk::<{ Credential::LEN }>()?[..])?;
+        let key = Some(credential.node()).filter(|key| *key == from.contact.key)?;
+        let key = mac_key(self.secret_shared_with(&key)?, (&key, from.boot), &self.me.key);
+        key.matches(Purpose::Endorsement, &[covered], mac).then_some(credential)
+    }
+
+    fn secret_shared_with(&self, key: &NodeKey) -> Option<Secret> {
+        self.known(key).map(|peer| peer.secret).or_else(|| self.membership.pair_secret(key))
+    }
+}
