@@ -6,9 +6,3 @@
 - **Fix:** It waits up to 8 s more while one is owed old values.
 - **Test:** `a_stop_waits_for_a_slow_client_to_take_its_old_values`, in `crates/api/tests/old_values.rs`.
 - **Left:** a slower client still loses them, and `host` and `dev` kill a node 8 s after asking it to stop.
-
-## Still open
-
-Writers that read none of those replies keep the pool's memory for 30 s, and others' long gets are refused meanwhile. Closing them is what lost values before.
-A lower cap on old values would not free the pool, as such a connection keeps its plain replies too.
-The test is `known_issue_writers_that_read_no_old_values_have_others_long_gets_refused`.

@@ -183,6 +183,8 @@ struct TcpInfo {
     /// How many have brought data.
     segments: u32,
     last_segment_age: Duration,
+    /// Whether some of what was written has yet to be sent or acknowledged, and still can be.
+    is_sending: bool,
 }
 
 #[expect(unsafe_code, reason = "no wrapper has these fields")]
@@ -192,7 +194,9 @@ fn tcp_info(stream: &TcpStream) -> TcpInfo {
     let (pointer, mut len) = (info.as_mut_ptr().cast(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the kernel writes at most `len` bytes there.
     unsafe { libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut len) };
+    const CLOSED: u8 = 7;
     TcpInfo {
+        is_sending: info[0].to_ne_bytes()[0] != CLOSED && (info[6], info[36]) != (0, 0),
         offered_window: info[58].into(),
         segments: info[38],
         last_segment_age: Duration::from_millis(info[13].into()),
@@ -322,6 +326,11 @@ impl Dated {
         let socket = self.lock();
         rustix::event::poll(&mut [PollFd::new(&socket.stream, PollFlags::RDHUP)], Some(&Timespec::default()))
             == Ok(1)
+    }
+
+    /// Whether the kernel holds bytes that have not reached the client.
+    pub fn is_sending(&self) -> bool {
+        tcp_info(&self.lock().stream).is_sending
     }
 
     /// When bytes last went either way.

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::{self, AbortHandle, JoinSet};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
@@ -37,6 +37,7 @@ const IDLE_MIN: Duration = Duration::from_secs(1);
 const HOARDING_MIN: Duration = Duration::from_millis(500);
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(2);
+const DELIVERY_POLL: Duration = Duration::from_millis(50);
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
 /// For replies with the only copies of old values. The service's unit allows a stop 15 s in all.
 const OLD_VALUES_WAIT: Duration = Duration::from_secs(8);
@@ -117,6 +118,17 @@ struct Connection {
     task: AbortHandle,
 }
 
+impl Connection {
+    /// The kernel would drop those that it holds, if the client sent anything after the closing.
+    fn is_owed_old_values(&self) -> bool {
+        let debt = *self.pool.debt();
+        debt.has_old_values
+            || debt.has_had_old_values
+                && self.socket.moved_at().elapsed() < PATIENCE
+                && self.socket.is_sending()
+    }
+}
+
 type Open = HashMap<task::Id, Connection>;
 
 impl Listener {
@@ -192,7 +204,7 @@ impl Listener {
         announce_stop.send_replace(());
         let _ = timeout(FLUSH_WAIT, async { while tasks.join_next().await.is_some() {} }).await;
         let old_values_sent = async {
-            while pools.iter().any(|(task, pool)| !task.is_finished() && pool.debt().has_old_values) {
+            while pools.iter().any(|(task, pool)| !task.is_finished() && pool.debt().has_had_old_values) {
                 sleep(SEARCH_INTERVAL).await;
             }
         };
@@ -203,7 +215,7 @@ impl Listener {
 /// A search looks at every connection, so one that finds none is not repeated before `search_at`.
 fn close_idlest(open: &mut Open, search_at: &mut Instant) -> Option<()> {
     let now = Some(Instant::now()).filter(|now| now >= search_at)?;
-    let closable = open.iter().filter(|(_, connection)| !connection.pool.debt().has_old_values);
+    let closable = open.iter().filter(|(_, connection)| !connection.is_owed_old_values());
     let idle = closable.map(|(id, connection)| match connection.activity.get() {
         Use::Idle(since) => (Use::Idle(since.max(connection.socket.moved_at())), *id),
         state => (state, *id),
@@ -253,11 +265,31 @@ async fn prepare(stream: Dated, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn 
 }
 
 impl Client {
-    /// Closing with input unread would reset the connection, and could wipe out the last reply.
-    pub async fn close(mut self) {
-        let _ = self.stream.shutdown().await;
-        if self.stopping.has_changed().is_ok_and(|stopping| !stopping) {
-            let _ = timeout(LINGER, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await;
+    /// Input that is unread at the closing, or comes after it, would reset the connection and wipe out the last replies.
+    pub async fn close(self) {
+        let Client { mut stream, arrival, pool, stopping, .. } = self;
+        let _ = stream.shutdown().await;
+        let delivered = || {
+            timeout_at(arrival.moved_at() + PATIENCE, async {
+                while arrival.is_sending() {
+                    sleep(DELIVERY_POLL).await;
+                }
+            })
+        };
+        let lingered = async {
+            let _ = delivered().await;
+            if pool.debt().has_had_old_values || stopping.has_changed().is_ok_and(|stopping| !stopping) {
+                sleep(LINGER).await;
+            }
+        };
+        let mut sink = tokio::io::sink();
+        tokio::select! {
+            () = lingered => return,
+            _ = tokio::io::copy(&mut stream, &mut sink) => {}
+        }
+        // A container's network ends with its process.
+        if pool.debt().has_had_old_values {
+            let _ = delivered().await;
         }
     }
 }

@@ -18,12 +18,18 @@ const SPARE_BYTES: usize = 72 << 20;
 /// The rest is for bytes that pass from one lease to another.
 const LINE_BYTES: usize = 88 << 20;
 const POOL_BYTES: usize = 96 << 20;
+/// Borrowers that are owed old values are never closed to free memory, so together they are spared only this much.
+const PINNED_BYTES: usize = 40 << 20;
+/// Past this, the rest of it is for those that hold little.
+const PINNED_FREELY_BYTES: usize = 24 << 20;
 /// What a lease holds without drawing on the pool, so that small requests go on when it is empty.
 pub(crate) const ALLOWANCE: usize = 16 << 10;
 
 #[derive(Default)]
 struct Total {
     lent: AtomicUsize,
+    /// The part of it that is lent to borrowers with old values.
+    pinned: AtomicUsize,
     strained: Notify,
     /// Tokio's mutex is fair, so this is first come, first served.
     line: tokio::sync::Mutex<()>,
@@ -38,6 +44,7 @@ pub(crate) struct Debt {
     pub is_waiting: bool,
     /// Whether some of it may be the only copy of a value that a write has destroyed.
     pub has_old_values: bool,
+    pub has_had_old_values: bool,
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +76,31 @@ impl Pool {
         self.lent() < POOL_BYTES / 2
     }
 
+    pub fn is_roomy_for_old_values(&self) -> bool {
+        self.is_roomy() && self.total.pinned.load(Relaxed) < PINNED_FREELY_BYTES
+    }
+
+    fn may_pin(&self, bytes: usize) -> bool {
+        bytes == 0 || self.total.pinned.load(Relaxed) + bytes <= PINNED_BYTES
+    }
+
+    /// Fails if the borrower holds too much to be spared from closing.
+    pub fn expect_old_values(&self) -> bool {
+        let mut debt = self.debt();
+        if !debt.has_old_values && self.may_pin(debt.bytes) {
+            self.total.pinned.fetch_add(debt.bytes, Relaxed);
+            (debt.has_old_values, debt.has_had_old_values) = (true, true);
+        }
+        debt.has_old_values
+    }
+
+    pub fn note_old_values_sent(&self) {
+        let mut debt = self.debt();
+        if std::mem::take(&mut debt.has_old_values) {
+            self.total.pinned.fetch_sub(debt.bytes, Relaxed);
+        }
+    }
+
     /// How much must come back to end the strain.
     pub fn excess(&self) -> usize {
         self.lent().saturating_sub(STRAINED_BYTES)
@@ -90,7 +122,9 @@ pub(crate) struct Lease {
 impl Lease {
     /// Makes the lease cover `bytes` in all. If the pool can't spare that, nothing changes.
     pub fn resize(&mut self, bytes: usize) -> bool {
-        self.resize_within(bytes, SPARE_BYTES)
+        let growth = Lease::needed_for(bytes).saturating_sub(self.borrowed);
+        (self.pool.may_pin(growth) || !self.pool.debt().has_old_values)
+            && self.resize_within(bytes, SPARE_BYTES)
     }
 
     /// Like [`Lease::resize`], for bytes that another lease has covered until now.
@@ -122,8 +156,12 @@ impl Lease {
         tokio::time::timeout(give_up_at.left(), granted).await.is_ok()
     }
 
+    fn needed_for(bytes: usize) -> usize {
+        bytes.saturating_sub(ALLOWANCE).next_multiple_of(ALLOWANCE)
+    }
+
     fn resize_within(&mut self, bytes: usize, lent_max: usize) -> bool {
-        let needed = bytes.saturating_sub(ALLOWANCE).next_multiple_of(ALLOWANCE);
+        let needed = Lease::needed_for(bytes);
         if needed == self.borrowed {
             return true;
         }
@@ -135,6 +173,9 @@ impl Lease {
         }
         let mut debt = self.pool.debt();
         debt.bytes = debt.bytes - self.borrowed + needed;
+        if debt.has_old_values {
+            total.pinned.fetch_add(needed.wrapping_sub(self.borrowed), Relaxed);
+        }
         debt.since = (debt.bytes > 0).then(|| debt.since.unwrap_or_else(Instant::now));
         self.borrowed = needed;
         if self.pool.excess() > 0 {

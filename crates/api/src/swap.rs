@@ -71,7 +71,8 @@ impl Swap {
             return None;
         };
         // Such a connection is never closed to free memory, so it must leave room for others.
-        let (may_hold, mut lease) = (pool.is_roomy() || pool.debt().bytes <= DEBT_MAX, pool.lease());
+        let (may_hold, mut lease) =
+            (pool.is_roomy_for_old_values() || pool.debt().bytes <= DEBT_MAX, pool.lease());
         if !may_hold || !lease.resize(old.value.len()) {
             return Some(Err(Failure::Overloaded));
         }

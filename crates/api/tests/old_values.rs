@@ -152,14 +152,63 @@ async fn a_stop_waits_for_a_slow_client_to_take_its_old_values() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "unread old values keep the memory")]
-async fn known_issue_writers_that_read_no_old_values_have_others_long_gets_refused() {
-    let (ports, mut takers) = (start(&[]), Vec::new());
-    for name in 0..40 {
-        takers.push(take_unread(&ports, name, 30).await);
+async fn a_connection_that_still_sends_is_not_reset_while_old_values_are_on_their_way() {
+    const KEYS: usize = 30;
+    for is_stopped in [true, false] {
+        let (ports, socket) = (start(&[]), tokio::net::TcpSocket::new_v4().unwrap());
+        (0..KEYS).for_each(|n| _ = ports.archive.lock().unwrap().put(format!("k{n}"), "x".repeat(1000)));
+        // The replies then wait in the node's kernel, as on a slow line.
+        socket.set_recv_buffer_size(2048).unwrap();
+        let mut taker = socket.connect(ports.resp).await.unwrap();
+        let deletes: String = (0..KEYS).map(|n| format!("GETDEL k{n}\r\n")).collect();
+        taker.write_all(deletes.as_bytes()).await.unwrap();
+        while ports.archive.lock().unwrap().calls < 60 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        match is_stopped {
+            true => ports.stop.notify_one(),
+            false => taker.write_all(b"QUIT\r\n").await.unwrap(),
+        }
+        for _ in 0..6 {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let _ = taker.write_all(b"GET other\r\n").await;
+        }
+        let mut replies = Vec::new();
+        let _ = taker.read_to_end(&mut replies).await;
+        assert_eq!(String::from_utf8_lossy(&replies).matches("x\r\n").count(), KEYS, "{is_stopped}");
     }
+}
+
+async fn assert_long_gets_are_served(ports: &common::Ports) {
     tokio::time::sleep(Duration::from_secs(2)).await;
     ports.archive.lock().unwrap().put("long", vec![b'x'; 1 << 20]);
     let reply = exchange(ports.resp, format!("MGET{}\r\n", " long".repeat(30))).await;
     assert!(reply.starts_with("*30"), "unread old values keep the memory");
+}
+
+#[tokio::test]
+async fn writers_that_read_no_old_values_leave_room_for_others_long_gets() {
+    let (ports, mut takers) = (start(&[]), Vec::new());
+    for name in 0..40 {
+        takers.push(take_unread(&ports, name, 30).await);
+    }
+    assert_long_gets_are_served(&ports).await;
+}
+
+#[tokio::test]
+async fn a_short_old_value_shields_no_hoard_of_plain_replies() {
+    let ports = start(&[]);
+    ports.archive.lock().unwrap().put("long", vec![b'x'; 1 << 20]);
+    let mut hog = TcpStream::connect(ports.resp).await.unwrap();
+    hog.write_all(format!("GETDEL short\r\nMGET{}\r\n", " long".repeat(70)).as_bytes()).await.unwrap();
+    assert_long_gets_are_served(&ports).await;
+}
+
+#[tokio::test]
+async fn a_writer_that_reads_no_old_values_leaves_room_for_others_old_values() {
+    let ports = start(&[]);
+    let _hog = take_unread(&ports, 0, 100).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    ports.archive.lock().unwrap().put("long", vec![b'x'; 1 << 20]);
+    assert!(exchange(ports.resp, "GETDEL long\r\n").await.starts_with("$1048576"));
 }

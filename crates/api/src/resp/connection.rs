@@ -126,7 +126,7 @@ impl Connection {
                 self.client.activity.set_busy(!self.pipeline.is_empty());
             }
             if self.pipeline.is_empty() && flushed {
-                self.client.pool.debt().has_old_values = false;
+                self.client.pool.note_old_values_sent();
                 if self.closing {
                     return Poll::Ready(Ok(()));
                 }
@@ -270,8 +270,11 @@ impl Connection {
 
     fn push(&mut self, plan: Plan, arrived: Moment) {
         self.closing |= matches!(plan, Plan::Quit(_));
-        if let Plan::Keys(Shape::Previous, _) = plan {
-            self.client.pool.debt().has_old_values = true;
+        if let Plan::Keys(Shape::Previous, actions) = &plan
+            && !self.client.pool.expect_old_values()
+        {
+            self.service.metrics.count_refused(actions[0].operation(), 1);
+            return self.push(Plan::Reply(Failure::Overloaded.into()), arrived);
         }
         (self.turn, self.waited) = (Turn::Unused, Duration::ZERO);
         if self.session.permit.right > Right::None {

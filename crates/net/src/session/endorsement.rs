@@ -17,7 +17,8 @@ impl Sessions {
     pub fn endorse(&self, to: &NodeKey, message: &mut Vec<u8>) {
         if let Some(pair) = self.secret_shared_with(to) {
             self.membership.credential().write(message);
-            message.extend(mac_key(pair, (&self.me.key, self.boot), to).mac(Purpose::Endorsement, &[message]));
+            message
+                .extend(mac_key(pair, (&self.me.key, self.boot), to).mac(Purpose::Endorsement, &[message]));
         }
     }
 
