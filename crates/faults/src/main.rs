@@ -134,6 +134,7 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Sc
             base_port: args.base_port,
             short: args.short,
             is_on_internet: scenario.is_on_internet,
+            has_website: scenario.has_website,
         }))
     };
     let runs = chosen.iter().flat_map(|&it| sites_of(it).into_iter().map(move |site| (it, site)));

@@ -68,7 +68,7 @@ pub(crate) async fn probe(addr: SocketAddr, token: Option<&str>) -> bool {
         .is_ok_and(|reply| reply.status() == StatusCode::OK)
 }
 
-pub(crate) fn runtime() -> tokio::runtime::Runtime {
+pub fn runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts")
 }
 

@@ -18,8 +18,8 @@ fn run(trial: &mut Trial, moves: u64, mut round: impl FnMut(&mut Trial) -> Resul
         trial.ring.wait_ready(HEALING)?;
         trial.survey()?;
     }
-    let members = trial.members();
-    let has_left = |node: &usize| !members.contains(node) && trial.ring.nodes[*node].process.is_some();
+    let staying = [trial.members(), trial.ring.private_gateway.into_iter().collect()].concat();
+    let has_left = |node: &usize| !staying.contains(node) && trial.ring.nodes[*node].process.is_some();
     let leavers: Vec<usize> = (0..trial.ring.nodes.len()).filter(has_left).collect();
     leavers.into_iter().try_for_each(|node| trial.await_clean_exit(node))
 }

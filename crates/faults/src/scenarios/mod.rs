@@ -6,6 +6,7 @@ mod churn;
 mod cuts;
 mod disks;
 mod feed;
+mod gateway;
 mod handoff;
 mod identity;
 mod input;
@@ -36,6 +37,8 @@ pub struct Scenario {
     pub replicas: u8,
     /// Its nodes have the regions, loss and uplinks of `wan.json`.
     pub is_on_internet: bool,
+    /// A busy gateway adds requests of every kind, over TLS.
+    pub has_website: bool,
     pub in_short: bool,
     /// It takes about an hour, and runs only if its whole name is given.
     pub is_long: bool,
@@ -56,6 +59,7 @@ const fn full(
         story,
         replicas,
         is_on_internet: false,
+        has_website: false,
         in_short: false,
         is_long: false,
         has_known_issue: false,
@@ -72,6 +76,10 @@ const fn internet(name: &'static str, script: fn(&mut Trial) -> Result<()>) -> S
 impl Scenario {
     const fn short(self) -> Scenario {
         Scenario { in_short: true, ..self }
+    }
+
+    const fn website(self) -> Scenario {
+        Scenario { has_website: true, ..self }
     }
 
     const fn known_issue(self) -> Scenario {
@@ -196,6 +204,12 @@ pub const ALL: &[Scenario] = &[
     full("feed-clocks", 5, |it| feed::during(it, time::clocks, Upset::SomeMembers), "the same for clocks").needs(Need::Faketime),
     full("feed-recover", 3, |it| feed::during(it, recovery::recover, Upset::Recovery), "the same for recover").known_issue(),
     internet("internet-feed-rough", |it| feed::during(it, marathon::rough, Upset::SomeMembers)),
+    full("website-rough", 7, marathon::rough, "marathon-rough, beside a busy gateway with TLS, HTTP/2, counters, sets and commands").website().short(),
+    full("website-gentle", 7, marathon::gentle, "the same for marathon-gentle").website(),
+    full("website-retries", 3, retries::through_faults, "the same for retries").website(),
+    full("website-torn-pages", 3, power::torn_pages, "the same for disk-torn-pages").website().short().needs(Need::Volume),
+    full("website-stops", 7, gateway::stops, "that gateway is paused, cut off and killed").website().short(),
+    internet("internet-website-rough", marathon::rough).website(),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
     full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").short(),

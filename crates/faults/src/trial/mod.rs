@@ -4,6 +4,7 @@ mod faults;
 mod observe;
 mod traffic;
 mod verdict;
+mod website;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write as _};
@@ -32,6 +33,7 @@ pub struct Site {
     pub base_port: u16,
     pub short: bool,
     pub is_on_internet: bool,
+    pub has_website: bool,
 }
 
 /// Nodes are named by their numbers in [`Ring::nodes`].
@@ -43,6 +45,8 @@ pub struct Trial {
     pub barred_binary: Option<PathBuf>,
     pub short: bool,
     is_on_internet: bool,
+    has_website: bool,
+    website: Option<website::Website>,
     pub history: History,
     loads: Vec<Load>,
     timeline: Timeline,
@@ -76,6 +80,8 @@ impl Trial {
             barred_binary: None,
             short: site.short,
             is_on_internet: site.is_on_internet,
+            has_website: site.has_website,
+            website: None,
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
             loads: Vec::new(),
             timeline: Timeline { services: vec![(started, Service::Flawless)], ..Timeline::default() },
@@ -98,9 +104,12 @@ impl Trial {
         self.ring.wait_ready(HEALING)?;
         self.await_healed()?;
         self.preload()?;
+        if self.has_website {
+            self.open_website()?;
+        }
         self.start_traffic();
         self.run_for(2);
-        Ok(())
+        self.await_lanes()
     }
 
     pub fn members(&self) -> Vec<usize> {

@@ -14,7 +14,7 @@ use crate::survey::{id_of_key, is_within};
 use crate::wire::Pending;
 
 /// Few enough that requests race for them.
-const HOT_KEYS: Key = 48;
+pub(super) const HOT_KEYS: Key = 48;
 /// The requests that a script has in flight.
 const WINDOW: usize = 256;
 /// With more, the owner of a third of the ring would have to send more than its uplink carries, and may refuse some.
@@ -52,6 +52,7 @@ impl Trial {
         self.note("start traffic");
         self.add_traffic(Protocol::Resp, (0..self.history.dataset.keys).collect(), 200.0);
         self.add_traffic(Protocol::Http, (0..HOT_KEYS).collect(), 100.0);
+        self.start_website_traffic();
     }
 
     pub fn add_traffic(&mut self, protocol: Protocol, keys: Vec<Key>, rate: f64) {
@@ -76,6 +77,7 @@ impl Trial {
     }
 
     pub fn stop_traffic(&mut self) {
+        self.website.iter().for_each(|website| website.stop_traffic());
         for load in std::mem::take(&mut self.loads) {
             self.history.extend(load.stop());
         }

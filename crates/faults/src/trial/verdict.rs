@@ -54,6 +54,8 @@ impl Trial {
         let healing = self.await_healed().and_then(|()| self.await_in_step());
         self.note_failure(healing, &mut report);
         self.stop_traffic();
+        let website = self.close_website();
+        self.note_failure(website, &mut report);
         let reading = self.ring.any_member().and_then(|_| self.read_back());
         self.note_failure(reading, &mut report);
         let crash = self.ring.ensure_no_crash();
@@ -97,7 +99,8 @@ impl Trial {
             let _ = writeln!(report, "promise 9, no node turns clients away: broken by {:?}", self.shirkers);
         }
         let mut broken = BTreeMap::<_, Vec<&Record>>::new();
-        for record in &self.history.records {
+        let edits = self.website.iter().flat_map(|website| website.edits());
+        for record in self.history.records.iter().chain(edits) {
             if let Some(promise) = self.timeline.broken_by(record, &self.history.records) {
                 broken.entry(promise).or_default().push(record);
             }

@@ -4,14 +4,18 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
 use hyper::http::request::Builder;
 use hyper::http::uri::{Authority, Scheme};
 use hyper::{Request, Response, Uri, header};
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::OnceCell;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::history::Failure;
 
@@ -26,12 +30,33 @@ struct Connection {
     is_broken: Cell<bool>,
 }
 
-#[derive(Default)]
-pub struct Pool(RefCell<HashMap<SocketAddr, Vec<Rc<Connection>>>>);
+#[derive(Clone, Debug)]
+pub struct Tls(Arc<ClientConfig>);
+
+impl Tls {
+    pub fn trusting(certificate_der: &[u8]) -> anyhow::Result<Tls> {
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate_der.into())?;
+        let builder = ClientConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()?;
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        config.alpn_protocols.push(b"h2".into());
+        Ok(Tls(config.into()))
+    }
+}
+
+pub struct Pool {
+    open: RefCell<HashMap<SocketAddr, Vec<Rc<Connection>>>>,
+    tls: Option<Tls>,
+}
 
 impl Pool {
+    pub fn new(tls: Option<Tls>) -> Pool {
+        Pool { open: RefCell::default(), tls }
+    }
+
     fn take(&self, addr: SocketAddr) -> Rc<Connection> {
-        let mut pool = self.0.borrow_mut();
+        let mut pool = self.open.borrow_mut();
         let open = pool.entry(addr).or_default();
         open.retain(|connection| !connection.is_broken.get());
         open.iter().find(|it| Rc::strong_count(it) <= STREAMS_MAX).cloned().unwrap_or_else(|| {
@@ -55,7 +80,7 @@ impl Pool {
         let mut target = std::mem::take(request.uri_mut()).into_parts();
         (target.scheme, target.authority) = (Some(Scheme::HTTP), Some(connection.authority.clone()));
         *request.uri_mut() = Uri::from_parts(target).map_err(|_| Failure::Unexpected)?;
-        let sender = connection.sender.get_or_try_init(|| Box::pin(open(addr))).await;
+        let sender = connection.sender.get_or_try_init(|| Box::pin(open(addr, self.tls.clone()))).await;
         let sender = sender.map_err(|_| Failure::Unreachable)?.clone().ready().await;
         let sender =
             sender.inspect_err(|_| connection.is_broken.set(true)).map_err(|_| Failure::Unreachable)?;
@@ -84,9 +109,16 @@ async fn send(
     Ok(Response::from_parts(head, body.into()))
 }
 
+async fn open(addr: SocketAddr, tls: Option<Tls>) -> anyhow::Result<SendRequest<Bytes>> {
+    let stream = crate::http::connect(addr).await?;
+    let Some(Tls(config)) = tls else { return greet(stream.into_split()).await };
+    greet(tokio::io::split(TlsConnector::from(config).connect(addr.ip().into(), stream).await?)).await
+}
+
 /// The library flushes each body. Through a pipe, all that is sent together takes one system call.
-async fn open(addr: SocketAddr) -> anyhow::Result<SendRequest<Bytes>> {
-    let (reader, mut writer) = crate::http::connect(addr).await?.into_split();
+async fn greet(
+    (reader, mut writer): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
+) -> anyhow::Result<SendRequest<Bytes>> {
     let (outlet, inlet) = tokio::io::duplex(PIPE_BYTES);
     let mut outlet = BufReader::with_capacity(PIPE_BYTES, outlet);
     tokio::spawn(async move { tokio::io::copy_buf(&mut outlet, &mut writer).await });

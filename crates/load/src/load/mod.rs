@@ -2,7 +2,7 @@
 
 mod etcd;
 mod http;
-mod http2;
+pub mod http2;
 mod plan;
 mod prober;
 mod resp;
@@ -64,6 +64,8 @@ pub struct LoadOptions {
     /// By default the load runs until it is stopped.
     pub duration: Option<Duration>,
     pub token: Option<String>,
+    /// Only for HTTP/2, and targets that are not probed.
+    pub tls: Option<http2::Tls>,
     /// When to give up on a silent node. It is above the nodes' own deadline.
     pub timeout: Duration,
     /// Redis connections from each thread to each node, for gets and for writes. Requests share one
@@ -89,6 +91,7 @@ impl LoadOptions {
             start: None,
             duration: None,
             token: None,
+            tls: None,
             timeout: Duration::from_secs(15),
             connections: 16,
             window: 512,

@@ -56,10 +56,10 @@ impl Worker {
         };
         let worker = Rc::new(Worker {
             in_flight_max: sockets_max.min(IN_FLIGHT_BYTES_MAX / options.dataset.value_len_max),
+            http2: http2::Pool::new(options.tls.clone()),
             options,
             etcd: etcd::Pool::default(),
             http: http::Pool::default(),
-            http2: http2::Pool::default(),
             resp: resp::Pool::default(),
             progress: Notify::new(),
             ready: RefCell::new((targets.changes(), targets.ready())),

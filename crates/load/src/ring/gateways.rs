@@ -8,27 +8,14 @@ use crate::http;
 const UPLINK_KBIT_S: u32 = 1_000_000;
 
 impl Ring {
-    /// Starts one in the first region, and waits until it is ready. The members take no load from then on.
+    /// Starts one, and waits until it is ready. The members take no load from then on.
     pub fn open_gateway(&mut self, cpus: Option<String>) -> Result<()> {
-        ensure!(self.links.is_none(), "--gateways needs an emulated network, or none");
-        let node = self.create(&format!("gateway{}", self.gateways.len()))?;
-        // An address decides its region.
-        while self.options.emulation.as_ref().is_some_and(|it| it.region_of(self.nodes[node].spec.peer) != 0)
-        {
-            (self.nodes[node].spec.endpoint, self.nodes[node].spec.peer) = self.take_ports()?;
-        }
+        let node = self.create_gateway()?;
         for member in self.members() {
             self.targets.remove(self.nodes[member].spec.endpoint);
         }
         let spec = &mut self.nodes[node].spec;
-        spec.args.push("--gateway".into());
         spec.cpus = cpus.or(spec.cpus.take());
-        if let Some(emulation) = &mut self.options.emulation {
-            emulation
-                .bad_lines
-                .insert(spec.peer.port(), BadLine { kbit_s: UPLINK_KBIT_S, ..BadLine::default() });
-        }
-        self.write_emulation()?;
         self.gateways.push(node);
         self.restart(node)?;
         self.wait_until(JOIN_LIMIT, |ring| {
@@ -36,5 +23,24 @@ impl Ring {
             ensure!(http::is_ready(spec.endpoint.http), "a gateway is not ready:\n{}", spec.log_tail());
             Ok(())
         })
+    }
+
+    /// One in the first region, on a wide line, and not yet started.
+    pub fn create_gateway(&mut self) -> Result<usize> {
+        ensure!(self.links.is_none(), "--gateways needs an emulated network, or none");
+        let node = self.create(&format!("gateway{}", self.gateways.len()))?;
+        // An address decides its region.
+        while self.options.emulation.as_ref().is_some_and(|it| it.region_of(self.nodes[node].spec.peer) != 0)
+        {
+            (self.nodes[node].spec.endpoint, self.nodes[node].spec.peer) = self.take_ports()?;
+        }
+        let spec = &mut self.nodes[node].spec;
+        spec.args.push("--gateway".into());
+        if let Some(emulation) = &mut self.options.emulation {
+            emulation
+                .bad_lines
+                .insert(spec.peer.port(), BadLine { kbit_s: UPLINK_KBIT_S, ..BadLine::default() });
+        }
+        self.write_emulation().map(|()| node)
     }
 }

@@ -104,6 +104,8 @@ pub struct Ring {
     pub links: Option<Links>,
     /// If there are any, load enters by these nodes alone.
     pub gateways: Vec<usize>,
+    /// A gateway that has clients of its own, and is none of [`Ring::targets`].
+    pub private_gateway: Option<usize>,
     /// Nodes elsewhere. If there are none, newcomers join through this ring's own.
     seeds: Vec<SocketAddr>,
     targets: Targets,
@@ -162,6 +164,7 @@ impl Ring {
             options,
             nodes: Vec::new(),
             gateways: Vec::new(),
+            private_gateway: None,
             invitation,
             seeds,
             targets,
@@ -228,7 +231,8 @@ impl Ring {
         if self.nodes[node].is_hidden {
             self.write_emulation()?;
         }
-        let takes_load = self.gateways.is_empty() || self.gateways.contains(&node);
+        let takes_load =
+            self.gateways.contains(&node) || self.gateways.is_empty() && self.private_gateway != Some(node);
         let node = &mut self.nodes[node];
         (node.process, node.dismissed) = (Some(node.spec.spawn()?), false);
         if takes_load {
@@ -318,7 +322,8 @@ impl Ring {
     /// The nodes that were started, and not killed or told to stop since. Not the gateways.
     pub fn members(&self) -> Vec<usize> {
         let is_running = |&n: &usize| self.nodes[n].process.is_some() && !self.nodes[n].dismissed;
-        self.all().filter(is_running).filter(|node| !self.gateways.contains(node)).collect()
+        let is_gateway = |node| self.gateways.contains(&node) || self.private_gateway == Some(node);
+        self.all().filter(is_running).filter(|&node| !is_gateway(node)).collect()
     }
 
     pub fn on_host(&self, host: &str) -> Vec<usize> {

@@ -1,0 +1,162 @@
+//! A gateway as an archive runs it: with TLS, a token, HTTP/2 and its lanes open.
+
+mod archivist;
+mod editors;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, ensure};
+use ringkeep_load::load::http2::Tls;
+use ringkeep_load::{Load, LoadOptions, Protocol, Record, Targets, Workload};
+
+use super::traffic::HOT_KEYS;
+use super::{HEALING, Trial};
+use crate::audit::RETRYING;
+
+const TOKEN: &str = "the-token-of-the-website";
+const CERTIFICATE: &str = "gateway.crt";
+/// Of every key that stays out of the history.
+const PREFIX: &str = "website-";
+
+/// All that a client needs to reach the gateway.
+#[derive(Clone)]
+struct Door {
+    addr: SocketAddr,
+    tls: Tls,
+    binary: PathBuf,
+    dir: PathBuf,
+}
+
+struct Visitors {
+    is_over: Arc<AtomicBool>,
+    editors: JoinHandle<Vec<editors::Visit>>,
+    archivist: JoinHandle<Result<usize>>,
+}
+
+pub struct Website {
+    gateway: usize,
+    door: Door,
+    visitors: Option<Visitors>,
+    visits: Vec<editors::Visit>,
+    /// How many exports the archivist compared, in each spell of traffic.
+    compared: Vec<Result<usize>>,
+}
+
+impl Website {
+    /// Does not wait, since a command goes on until the ring is back.
+    pub fn stop_traffic(&self) {
+        self.visitors.iter().for_each(|visitors| visitors.is_over.store(true, Relaxed));
+    }
+
+    fn await_visitors(&mut self) {
+        self.stop_traffic();
+        let Some(Visitors { editors, archivist, .. }) = self.visitors.take() else { return };
+        self.visits.extend(editors.join().expect("an editor does not panic"));
+        self.compared.push(archivist.join().expect("the archivist does not panic"));
+    }
+
+    /// The requests for counters and sets, to be held to promises 4 and 9.
+    pub fn edits(&self) -> impl Iterator<Item = &Record> {
+        self.visits.iter().map(|visit| &visit.record)
+    }
+}
+
+impl Trial {
+    pub(super) fn open_website(&mut self) -> Result<()> {
+        let gateway = self.ring.create_gateway()?;
+        self.ring.private_gateway = Some(gateway);
+        let addr = self.spec(gateway).endpoint.http;
+        let made = rcgen::generate_simple_self_signed([addr.ip().to_string()])?;
+        for (flag, name, text) in [
+            ("--tls-cert", CERTIFICATE, made.cert.pem()),
+            ("--tls-key", "gateway.key", made.signing_key.serialize_pem()),
+            ("--token-file", "gateway.token", TOKEN.into()),
+        ] {
+            let path = self.path(name);
+            std::fs::write(&path, text)?;
+            self.spec(gateway).args.extend([flag.into(), path.display().to_string()]);
+        }
+        let (binary, dir) = (self.binary.clone(), self.ring.options.dir.clone());
+        let door = Door { addr, tls: Tls::trusting(made.cert.der())?, binary, dir };
+        self.start(gateway)?;
+        self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
+        self.website =
+            Some(Website { gateway, door, visitors: None, visits: Vec::new(), compared: Vec::new() });
+        Ok(())
+    }
+
+    /// Plain and keyed requests race with the other clients' for the hot keys.
+    pub(super) fn start_website_traffic(&mut self) {
+        let Some(mut website) = self.website.take() else { return };
+        let targets = Targets::default();
+        targets.add_unprobed(self.spec(website.gateway).endpoint);
+        let ranking = Some((0..HOT_KEYS).collect());
+        let plain = LoadOptions {
+            protocol: Protocol::Http2,
+            token: Some(TOKEN.into()),
+            tls: Some(website.door.tls.clone()),
+            generator: self.loads.len() as u16,
+            ..self.load_options(Workload { ranking, new_share: 0.0, ..Workload::conditional() }, 50.0)
+        };
+        let keyed = LoadOptions { retries: true, generator: RETRYING, ..plain.clone() };
+        self.loads.extend([plain, keyed].map(|options| Load::start(&targets, options)));
+        website.await_visitors();
+        let is_over = Arc::new(AtomicBool::new(false));
+        let editors = visit(&website.door, &is_over, editors::work);
+        let archivist = visit(&website.door, &is_over, archivist::work);
+        website.visitors = Some(Visitors { is_over, editors, archivist });
+        self.website = Some(website);
+    }
+
+    /// Call when a fault of the gateway has stopped. It must then serve as before.
+    pub fn await_website(&mut self) -> Result<()> {
+        let Website { gateway, ref door, .. } = *self.website.as_ref().context("there is no website")?;
+        let door = door.clone();
+        self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
+        self.end_silence(gateway);
+        self.await_healed()?;
+        self.run_for(5);
+        self.await_lanes()
+    }
+
+    /// Without them, a run would show less than it claims.
+    pub(super) fn await_lanes(&mut self) -> Result<()> {
+        let Some(Website { gateway, ref door, .. }) = self.website else { return Ok(()) };
+        let door = door.clone();
+        self.within(HEALING, "the gateway's lanes are open, which takes four cores", |trial| {
+            editors::open_lanes(&door);
+            let pid = trial.ring.nodes[gateway].process.as_ref().context("it is not running")?.pid();
+            let mut threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+            let name =
+                |thread: std::fs::DirEntry| std::fs::read(thread.path().join("comm")).unwrap_or_default();
+            ensure!(threads.any(|thread| name(thread) == b"lane\n"), "it has no such thread");
+            Ok(())
+        })
+    }
+
+    /// Judges the counters, the sets and the commands, and removes their records.
+    pub(super) fn close_website(&mut self) -> Result<()> {
+        self.website.iter_mut().for_each(Website::await_visitors);
+        let Some(Website { door, visits, compared, .. }) = &mut self.website else { return Ok(()) };
+        let edits = editors::judge(door, visits);
+        edits.and(archivist::clear(door))?;
+        let (exports, visits) = (compared.drain(..).sum::<Result<usize>>()?, visits.len());
+        ensure!(exports > 0, "no export was compared");
+        self.note(format!("judged {visits} requests for counters and sets, and {exports} exports"));
+        self.await_in_step()
+    }
+}
+
+fn visit<T: Send + 'static>(
+    door: &Door,
+    is_over: &Arc<AtomicBool>,
+    work: fn(&Door, &AtomicBool) -> T,
+) -> JoinHandle<T> {
+    let (door, is_over) = (door.clone(), is_over.clone());
+    std::thread::spawn(move || work(&door, &is_over))
+}
