@@ -34,6 +34,7 @@ struct Door {
 
 struct Visitors {
     is_over: Arc<AtomicBool>,
+    loads: [Load; 2],
     editors: JoinHandle<Vec<editors::Visit>>,
     archivist: JoinHandle<Result<usize>>,
 }
@@ -48,14 +49,17 @@ pub struct Website {
 }
 
 impl Website {
-    /// Does not wait, since a command goes on until the ring is back.
+    /// Does not wait, since commands and keyed writes go on until the ring is back.
     pub fn stop_traffic(&self) {
-        self.visitors.iter().for_each(|visitors| visitors.is_over.store(true, Relaxed));
+        let Some(Visitors { is_over, loads, .. }) = &self.visitors else { return };
+        is_over.store(true, Relaxed);
+        loads.iter().for_each(Load::cease);
     }
 
-    fn await_visitors(&mut self) {
+    fn await_visitors(&mut self, history: &mut History) {
         self.stop_traffic();
-        let Some(Visitors { editors, archivist, .. }) = self.visitors.take() else { return };
+        let Some(Visitors { loads, editors, archivist, .. }) = self.visitors.take() else { return };
+        loads.into_iter().for_each(|load| history.extend(load.finish()));
         self.visits.extend(editors.join().expect("an editor does not panic"));
         self.compared.push(archivist.join().expect("the archivist does not panic"));
     }
@@ -104,12 +108,12 @@ impl Trial {
             ..self.load_options(Workload { ranking, new_share: 0.0, ..Workload::conditional() }, 50.0)
         };
         let keyed = LoadOptions { retries: true, generator: RETRYING, ..plain.clone() };
-        self.loads.extend([plain, keyed].map(|options| Load::start(&targets, options)));
-        website.await_visitors();
+        website.await_visitors(&mut self.history);
+        let loads = [plain, keyed].map(|options| Load::start(&targets, options));
         let is_over = Arc::new(AtomicBool::new(false));
         let editors = visit(&website.door, &is_over, editors::work);
         let archivist = visit(&website.door, &is_over, archivist::work);
-        website.visitors = Some(Visitors { is_over, editors, archivist });
+        website.visitors = Some(Visitors { is_over, loads, editors, archivist });
         self.website = Some(website);
     }
 
@@ -141,7 +145,7 @@ impl Trial {
 
     /// Judges the counters, the sets and the commands, and removes their records.
     pub(super) fn close_website(&mut self) -> Result<()> {
-        self.website.iter_mut().for_each(Website::await_visitors);
+        self.website.iter_mut().for_each(|website| website.await_visitors(&mut self.history));
         let Some(Website { door, visits, compared, .. }) = &mut self.website else { return Ok(()) };
         let edits = editors::judge(door, visits);
         edits.and(archivist::clear(door))?;
