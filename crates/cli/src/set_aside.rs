@@ -34,8 +34,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));
     let is_shown = io::stdout().is_terminal();
-    // It goes last. In the order of their IDs, the records could pass for an export that was cut short.
-    let mut first = Vec::new();
+    let mut order = FirstLast::default();
     let read = folder.read_set_aside(|record| {
         if ringkeep_core::is_reserved(&record.key) {
             return ControlFlow::Continue(());
@@ -46,13 +45,44 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             return ControlFlow::Continue(());
         }
         let (value, mut line) = (ringkeep_json::Value::of(&record), Vec::new());
-        Line::new(Blob(record.key), Some(value), None, None).write(&mut line);
-        match first.is_empty() {
-            true => first = line,
-            false => written = print_json_lines(&mut out, is_shown, &line),
-        }
+        Line::new(Blob(record.key.clone()), Some(value), None, None).write(&mut line);
+        written = print_json_lines(&mut out, is_shown, &order.pass(&record.key, line));
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    written.and_then(|()| print_json_lines(&mut out, is_shown, &first)).and_then(|()| out.flush())?;
+    written.and_then(|()| print_json_lines(&mut out, is_shown, &order.held)).and_then(|()| out.flush())?;
     Ok(read?)
+}
+
+/// In the order of their IDs, the records could pass for an export that was cut short. So the first goes last, unless
+/// its key comes again: a key's lines keep their order, since an import stores the last.
+#[derive(Default)]
+struct FirstLast {
+    key: Option<Vec<u8>>,
+    held: Vec<u8>,
+}
+
+impl FirstLast {
+    /// Returns the lines to print now.
+    fn pass(&mut self, key: &[u8], line: Vec<u8>) -> Vec<u8> {
+        match &self.key {
+            None => {
+                *self = FirstLast { key: Some(key.into()), held: line };
+                Vec::new()
+            }
+            Some(first) if first == key => [std::mem::take(&mut self.held), line].concat(),
+            Some(_) => line,
+        }
+    }
+}
+
+#[test]
+fn the_lines_leave_the_order_of_an_export_and_each_key_keeps_its_own() {
+    let print = |lines: &[&str]| {
+        let mut order = FirstLast::default();
+        let printed =
+            Vec::from_iter(lines.iter().flat_map(|&line| order.pass(&line.as_bytes()[..1], line.into())));
+        [printed, order.held].concat()
+    };
+    assert_eq!(print(&["a1", "b1", "c1"]), b"b1c1a1");
+    assert_eq!(print(&["a1", "b1", "a2", "b2", "a3"]), b"b1a1a2b2a3");
 }
