@@ -71,10 +71,14 @@ fn add_node(ring: &mut Ring, status: &Status) {
 
 fn list_lost(ring: &mut Ring, walk: &Walk) {
     let is_away = |id: &Id| !walk.seen.contains_key(id);
-    let mut lost: Vec<_> = walk.lost.values().filter(|lost| is_away(&lost.peer.id())).collect();
+    let has_left = |id: &Id| walk.left.get(id) >= Some(&walk.lost[id].peer.incarnation);
+    let mut lost: Vec<_> =
+        walk.lost.iter().filter(|(id, _)| is_away(id) && !has_left(id)).map(|it| it.1).collect();
     // A node that was itself cut off has lost everyone, so its count is believed only if its names are right.
     let counts = walk.lost_counts.iter().filter(|(named, _)| named.iter().all(is_away));
-    ring.lost_nodes = counts.map(|(_, &count)| count.into()).fold(lost.len() as u64, u64::max);
+    let counts =
+        counts.map(|(named, &count)| count as usize - named.iter().filter(|id| has_left(id)).count());
+    ring.lost_nodes = counts.fold(lost.len(), usize::max) as u64;
     lost.sort_by_key(|lost| lost.seconds_ago);
     let describe = |lost: &Lost| LostNode {
         node: (&lost.peer).into(),

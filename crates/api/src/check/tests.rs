@@ -38,6 +38,7 @@ pub(super) fn bare_status(me: Peer, replicas: u8) -> Status {
         known_peers: 0,
         lost: Vec::new(),
         lost_count: 0,
+        left: Vec::new(),
         knows_all_peers: true,
         stock: Default::default(),
         counters: Counters::default(),
@@ -190,6 +191,19 @@ async fn the_summary_lists_the_lost_nodes_that_are_not_back() {
     let summary = &walk_while(ring, |_, _| ()).await.ring;
     assert_eq!(summary.lost.iter().map(|it| it.node.id.0).collect::<Vec<_>>(), [gone.peer.id()]);
     assert_eq!(summary.lost_nodes, 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_anyone_saw_leave_is_not_lost_unless_it_came_back() {
+    let mut ring = settled_ring(30, 6, 3);
+    let [leaver, returner] = [(); 2].map(|()| ring.pop_last().unwrap().1.me);
+    let mut statuses = ring.values_mut();
+    statuses.next().unwrap().left = [&leaver, &returner].map(|it| (it.id(), it.incarnation)).into();
+    let returner = Peer::new(PeerInfo { incarnation: returner.incarnation + 1, ..(*returner).clone() });
+    let lost = |peer| Lost { peer, seconds_ago: 20, has_shut_down: false };
+    statuses.next().unwrap().lost = [leaver, returner.clone()].map(lost).into();
+    let summary = &walk_while(ring, |_, _| ()).await.ring;
+    assert_eq!((summary.lost_nodes, summary.lost[0].node.id.0), (1, returner.id()));
 }
 
 #[tokio::test(start_paused = true)]

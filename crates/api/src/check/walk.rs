@@ -53,6 +53,8 @@ pub(super) struct Walk {
     pub lost: BTreeMap<Id, Lost>,
     /// A status names only the latest few. For each set of those, the highest count that was given with it.
     pub lost_counts: HashMap<Vec<Id>, u32>,
+    /// The last incarnation in which anyone saw each node leave for good.
+    pub left: HashMap<Id, u64>,
     to_ask: VecDeque<Id>,
 }
 
@@ -71,6 +73,7 @@ impl Walk {
             invitations: HashMap::new(),
             lost: BTreeMap::new(),
             lost_counts: HashMap::new(),
+            left: HashMap::new(),
             to_ask: VecDeque::new(),
         };
         let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
@@ -123,7 +126,17 @@ impl Walk {
             *count = status.lost_count.max(*count);
         }
         for told in lost {
-            self.lost.entry(told.peer.id()).or_insert(told);
+            if self
+                .lost
+                .get(&told.peer.id())
+                .is_none_or(|known| known.peer.incarnation < told.peer.incarnation)
+            {
+                self.lost.insert(told.peer.id(), told);
+            }
+        }
+        for (id, incarnation) in std::mem::take(&mut status.left) {
+            let last = self.left.entry(id).or_default();
+            *last = incarnation.max(*last);
         }
         let heirs = status.ranges.iter().filter_map(|range| range.standing.superseded_by.as_ref());
         heirs.flat_map(|roster| &roster.seats).for_each(|heir| self.note(&mut heir.clone()));

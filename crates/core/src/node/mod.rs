@@ -448,6 +448,7 @@ impl Node {
             has_set_aside: self.replica.disk().has_set_aside,
             lost,
             lost_count,
+            left: self.ring.left(),
             stock: self.replica.take_stock(&mut self.cx, &mut self.ring),
             knows_all_peers: self.ring.lists_whole_ring(),
             known_peers: self.ring.known_peer_count() as u32,

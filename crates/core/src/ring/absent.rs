@@ -18,6 +18,12 @@ pub(super) struct Absence {
     pub has_departed: bool,
 }
 
+impl Absence {
+    pub fn has_left(&self) -> bool {
+        self.has_departed && self.peer.intake == crate::Intake::Closed
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Absent {
     /// Each in ID order.

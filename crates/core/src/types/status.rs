@@ -51,6 +51,9 @@ pub struct Status {
     pub lost_count: u32,
     #[n(20)]
     pub stock: Stock,
+    /// The nearest nodes that left for good in that hour, and their incarnations. One that missed that has them as lost.
+    #[cbor(n(21), default)]
+    pub left: Vec<(Id, u64)>,
 }
 
 impl Status {

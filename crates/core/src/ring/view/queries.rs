@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use super::{SAMPLE_LEN, View};
 use crate::context::Context;
+use crate::ring::absent::Absence;
 use crate::ring::members::Evidence;
 use crate::ring::table::Directory;
 use crate::ring::weather::Weather;
-use crate::types::{Contact, Id, Intake, Lost, Neighbourhood, Peer, Span, Time, ms};
+use crate::types::{Contact, Id, Lost, Neighbourhood, Peer, Span, Time, ms};
 
 /// So that a status stays short.
 const LOST_SHOWN: usize = 32;
@@ -200,14 +201,25 @@ impl View {
         &self.weather
     }
 
-    /// The latest nodes that have gone and are not back, and how many there are. Those that left for good aren't lost.
-    pub fn lost(&self, now: Time) -> (Vec<Lost>, u32) {
+    fn absences(&self) -> impl Iterator<Item = &Absence> {
         let unlisted = self.unlisted_absent.iter().flat_map(|absent| absent.within(Span::ALL));
         let unlisted =
             unlisted.filter(|it| !self.is_successor(it.peer.id()) && !self.is_absent(it.peer.id()));
-        let absent = self.table.absent.within(Span::ALL).chain(unlisted);
-        let mut lost: Vec<_> =
-            absent.filter(|it| !(it.has_departed && it.peer.intake == Intake::Closed)).collect();
+        self.table.absent.within(Span::ALL).chain(unlisted)
+    }
+
+    /// The nearest nodes that have left for good, so that all nodes together name every one.
+    pub fn left(&self) -> Vec<(Id, u64)> {
+        let left = self.absences().filter(|it| it.has_left()).map(|it| (it.peer.id(), it.peer.incarnation));
+        let mut left = Vec::from_iter(left);
+        left.sort_by_key(|&(id, _)| self.me.id().distance_to(id));
+        left.truncate(LOST_SHOWN);
+        left
+    }
+
+    /// The latest nodes that have gone and are not back, and how many there are. Those that left for good aren't lost.
+    pub fn lost(&self, now: Time) -> (Vec<Lost>, u32) {
+        let mut lost: Vec<_> = self.absences().filter(|it| !it.has_left()).collect();
         let count = lost.len() as u32;
         lost.sort_by_key(|absence| now - absence.since);
         let shown = lost.into_iter().take(LOST_SHOWN).map(|absence| Lost {
