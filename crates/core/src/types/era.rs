@@ -10,7 +10,7 @@ use crate::types::{Boot, Tick, codec, secs};
 const TICKS_LEAD_MAX: Duration = secs(3600);
 
 /// An era lasts while some member of a range keeps running, and so would notice the others' old disks. It is named by a
-/// tick from its start, or zero for the first. Spans that are joined have all the names between theirs.
+/// tick from its start, or zero for the first. A range has one name, and a cursor's step all between its spans'.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Era {
@@ -39,8 +39,8 @@ impl Era {
         Era { last, spread: last.0 - self.first().min(other.first()).0 }
     }
 
-    pub fn overlaps(self, other: Era) -> bool {
-        self.first() <= other.last && other.first() <= self.last
+    pub fn covers(self, of_range: Era) -> bool {
+        (self.first()..=self.last).contains(&of_range.last)
     }
 
     /// Whether it is below every era that any range begins after it has reached that tick.

@@ -76,7 +76,7 @@ impl TickBounds {
 
     /// What holds of two spans together.
     pub fn across(self, other: TickBounds) -> TickBounds {
-        TickBounds { era: self.era.across(other.era), ..self.each(other, Tick::max, Tick::min) }
+        self.each(other, Tick::max, Tick::min)
     }
 
     pub fn lowest(self, other: TickBounds) -> TickBounds {

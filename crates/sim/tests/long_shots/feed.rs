@@ -185,6 +185,31 @@ fn a_ring_is_sent_whole_each_time_that_it_is_restored_and_not_for_later_faults()
 }
 
 #[test]
+fn a_restored_ring_is_sent_whole_though_its_ranges_have_merged() -> Checked {
+    on_some_seeds(9, settings(), |ring| {
+        ring.fill(20)?;
+        let backups = Vec::from_iter((0..9).map(|m| ring.world.machines[m].disk.copy()));
+        let restore = |ring: &mut Ring| {
+            (0..9).for_each(|m| ring.world.replace_disk(m, backups[m].clone()));
+            ring.run_for(2 * SECOND)?;
+            (0..9).for_each(|m| ring.world.start(m));
+            ring.run_for(30 * SECOND)
+        };
+        ring.allow_loss();
+        restore(ring)?;
+        assert!(ring.delete(1, "k0")?.is_ok());
+        let cursor = follow(ring, 0, None)?.cursor;
+        restore(ring)?;
+        for m in [1, 2, 4, 5, 7] {
+            ring.world.leave(m);
+            ring.run_for(30 * SECOND)?;
+        }
+        assert_eq!(catch_up(ring, 0, cursor)?.0, 20);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_cursor_that_is_older_than_the_graves_is_sent_their_span_whole() -> Checked {
     let trails = TrailTuning { grave_life: Duration::from_secs(20), ..TrailTuning::default() };
     on_some_seeds(3, Settings { trails, ..settings() }, |ring| {

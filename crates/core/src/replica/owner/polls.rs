@@ -127,7 +127,7 @@ fn changes_above(since: Since, ticks: &Ticks, recovered_at: u64) -> Option<Tick>
             // Ticks go back only with a whole ring that is restored, or in a recovery.
             let is_same_history = followed == recovered_at
                 && tick <= ticks.now()
-                && era.is_none_or(|era| era.overlaps(ticks.offered().era));
+                && era.is_none_or(|era| era.covers(ticks.offered().era));
             let has_its_graves = tick >= ticks.offered().horizon;
             let is_told = (is_same_history || !kept("a-recovery-is-read-again"))
                 && (has_its_graves || !kept("a-cursor-under-the-horizon-reads-again"));
