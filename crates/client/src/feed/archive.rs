@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use ringkeep_json::Blob;
+use ringkeep_core::{FeedStart, Since};
+use ringkeep_json::{Blob, parse_cursor};
 use serde::{Deserialize, Serialize};
 
 use super::Line;
@@ -40,6 +41,18 @@ pub struct Place {
     end: Spot,
     /// The lines before that spot are no newer than that time. Release 0.4.0 dated no `reread`.
     dated: Option<(Spot, SystemTime)>,
+    /// It was sent every key that changed after this. Its lines can't say, as some repeat old changes.
+    pub follows_from: Option<SystemTime>,
+}
+
+/// A change's tick is no lower than its time. A cursor may be rounded down, so the clock counts too.
+fn time_past(cursor: &str) -> Option<SystemTime> {
+    let Ok(FeedStart::At(cursor)) = parse_cursor(Some(cursor)) else { return None };
+    let ticks = cursor.steps.iter().filter_map(|(_, since)| match since {
+        Since::Tick { tick, .. } => Some(SystemTime::UNIX_EPOCH + Duration::from_micros(tick.0)),
+        _ => None,
+    });
+    Some(ticks.fold(SystemTime::now(), SystemTime::max))
 }
 
 fn segment_path(folder: &Path, segment: u32) -> PathBuf {
@@ -125,13 +138,21 @@ impl Writer {
                 // Before any line, or a kill could leave lines with no cursor. Only a start with `--all` has lines.
                 let cursor = if lines.is_empty() { cursor } else { ringkeep_json::CURSOR_ALL }.to_owned();
                 let end = Spot { segment: 1, offset: 0 };
-                self.save(Place { format: FORMAT, prefix: prefix.clone(), cursor, end, dated: None })?;
+                self.save(Place {
+                    format: FORMAT,
+                    prefix: prefix.clone(),
+                    cursor,
+                    end,
+                    dated: None,
+                    follows_from: None,
+                })?;
                 self.lock.sync_all()?;
             }
             let place = self.place.clone().expect("it was just saved");
             let end = if lines.is_empty() { place.end } else { self.write_lines(place.end, lines)? };
             let dated = place.dated.or(Some((end, SystemTime::now())));
-            self.save(Place { cursor: cursor.into(), end, dated, ..place })
+            let follows_from = place.follows_from.or_else(|| time_past(cursor));
+            self.save(Place { cursor: cursor.into(), end, dated, follows_from, ..place })
         };
         save().with_context(|| format!("can't save changes to {}", self.folder.display()))
     }

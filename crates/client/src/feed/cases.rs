@@ -11,6 +11,8 @@ use super::Reread;
 use super::archive::Spot;
 use super::history::State;
 
+const NO_MEMBERS: u128 = 0;
+
 /// A set or a counter. Unlike a put, an edit of those keeps what others have done.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Editable {
@@ -52,8 +54,11 @@ pub(super) struct Case {
     pub was_ever_blamed: bool,
     pub editable: Option<Editable>,
     pub before: Before,
-    /// Of the last state that had none of the writer's work.
-    clean: Option<Editable>,
+    /// The members of the last state that had none of the writer's work, if their return would show that work undone.
+    /// A counter's old value would not, as increments may pass it.
+    clean: Option<u128>,
+    /// Whether it is a set, or was one when it was deleted.
+    may_be_set: bool,
     /// Others have edited it on top of the writer's work.
     pub is_mixed: bool,
     /// Others have edited it on top of states that the archive lacks, which may be the writer's.
@@ -79,12 +84,14 @@ impl Case {
         let (is_deleted, kept) = (state.version.is_none(), spot.map_or(Before::Unknown, Before::Value));
         self.before = if is_deleted { Before::Nothing } else { kept };
         (self.has_gap, self.may_have_been_gone) = (false, false);
-        // The removal of a set's last member shows as its deletion.
-        let may_be_edit = editable.is_some() || is_deleted && self.editable.is_some_and(|it| it.is_set);
+        // The removal of a set's last member shows as its deletion, and so does each removal after it.
+        let may_be_edit = editable.is_some() || is_deleted && self.may_be_set;
+        let members = editable.filter(|it| it.is_set).map(|it| it.hash).or(is_deleted.then_some(NO_MEMBERS));
+        let is_repaired = members.is_some() && members == self.clean;
         self.may_be_mixed = (self.may_be_mixed || may_follow_writer) && may_be_edit;
-        self.is_mixed = (self.is_mixed || self.is_blamed) && may_be_edit && editable != self.clean;
+        self.is_mixed = (self.is_mixed || self.is_blamed) && may_be_edit && !is_repaired;
         if !self.is_mixed {
-            self.clean = editable;
+            self.clean = members;
         }
     }
 
@@ -93,7 +100,7 @@ impl Case {
         let was_forgotten = state.revision == 1 && self.is_blamed && self.before != Before::Nothing;
         let was_gone = self.was_reread && !self.is_reread_blind && !self.is_blamed;
         if state.revision == 1 && (self.latest.is_none() || was_gone) {
-            (self.before, self.is_mixed) = (Before::Nothing, false);
+            (self.before, self.is_mixed, self.clean) = (Before::Nothing, false, Some(NO_MEMBERS));
         } else if was_forgotten
             || !self.latest.as_ref().is_some_and(|it| state.follows(it, self.was_reread, forgotten_until))
         {
@@ -102,6 +109,8 @@ impl Case {
             self.may_have_been_gone |=
                 state.version.is_none() || is_next_life && (was_gone || self.is_blamed);
         }
+        // It may have undone an edit that came after that state.
+        self.clean.take_if(|_| self.has_gap || self.is_mixed);
     }
 }
 
@@ -137,6 +146,10 @@ impl Cases {
                 true => case.note_blamed(&state, forgotten_until),
                 false => case.note_other(&state, editable, spot, blame == Blame::Other && !is_next),
             }
+            case.may_be_set = match state.version {
+                Some(_) => editable.is_some_and(|it| it.is_set),
+                None => case.may_be_set,
+            };
             (case.latest, case.is_blamed, case.editable) = (Some(state), is_blamed, editable);
         }
         (case.was_reread, case.is_reread_blind) = (false, false);
@@ -162,7 +175,7 @@ mod tests {
     const GONE: &str = "";
     const REREAD: (u64, &str, &str) = (0, "", "");
 
-    /// Each state is a revision, a writer and a value. They come a minute apart from noon on.
+    /// Each state is a revision, a writer and a value. A set is `[` and its letters. They come a minute apart from noon on.
     fn after(states: &[(u64, &str, &str)], forgotten_until: &str) -> Case {
         let (mut cases, time) = (Cases::default(), |text| humantime::parse_rfc3339(text).unwrap());
         for (minute, &(revision, writer, value)) in states.iter().enumerate() {
@@ -171,6 +184,9 @@ mod tests {
             });
             match value {
                 GONE => (json["deleted"], json["tick"]) = (true.into(), minute.into()),
+                _ if value.starts_with('[') => {
+                    json["value"]["set_members"] = value[1..].chars().map(String::from).collect()
+                }
                 _ => json["value"] = value.into(),
             }
             if revision > 0 {
@@ -237,10 +253,21 @@ mod tests {
     }
 
     #[test]
-    fn an_edit_keeps_the_writers_work_until_the_old_value_is_back() {
+    fn a_counter_keeps_the_writers_work_though_it_passes_its_old_value() {
         let is_mixed =
             |later: &[_]| remembering(&[&[(1, "editor", "1"), (2, "vandal", "9")], later].concat()).is_mixed;
         assert!(is_mixed(&[(3, "editor", "10")]) && is_mixed(&[(3, "editor", "9"), (4, "vandal", "99")]));
-        assert!(!is_mixed(&[(3, "editor", "1")]) && !is_mixed(&[(3, "editor", "text")]));
+        assert!(is_mixed(&[(3, "editor", "1")]) && !is_mixed(&[(3, "editor", "text")]));
+    }
+
+    #[test]
+    fn a_set_keeps_the_writers_work_until_its_known_members_are_back() {
+        let [good, bad, emptied] = [(1, "editor", "[ab"), (2, "vandal", "[b"), (3, "editor", GONE)];
+        assert!(!remembering(&[good, bad, (3, "editor", "[ab")]).is_mixed);
+        assert!(!remembering(&[(1, "vandal", "[x"), (2, "editor", GONE)]).is_mixed);
+        assert!(remembering(&[bad, emptied]).is_mixed);
+        assert!(remembering(&[good, bad, emptied, (5, "editor", GONE)]).is_mixed);
+        let undone = [(3, "editor", "[bc"), (4, "vandal", "[b"), (5, "editor", "[ab")];
+        assert!(remembering(&[&[good, bad], &undone[..]].concat()).is_mixed);
     }
 }

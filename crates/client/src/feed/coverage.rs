@@ -22,25 +22,19 @@ pub(super) struct Coverage {
 impl Coverage {
     pub fn of(archive: &Reader, since: SystemTime) -> anyhow::Result<Coverage> {
         let (whole, forgotten) = Default::default();
-        let mut coverage = Coverage { since, whole, forgotten, was_following: false };
+        let was_following = archive.place.follows_from.is_some_and(|time| time < since);
+        let mut coverage = Coverage { since, whole, forgotten, was_following };
         archive.find(std::iter::empty(), |spot, line| {
             if let Line::Reread(reread) = line {
                 coverage.note(&reread, archive.written_by(spot)?);
             }
             Ok(())
         })?;
-        if !coverage.reaches_back() {
-            // A span that is sent whole has records of any age.
-            let mut times = Vec::new();
-            archive.scan_oldest_file(|line| match line {
-                Line::Change(it) if !coverage.whole.contains(&Id::of_key(&it.key.0).0) => {
-                    times.extend(it.moment())
-                }
-                _ => {}
-            })?;
+        if !archive.has_its_first_file() {
             // Keys come in no order, so files that were deleted may have had changes as late as any in this one.
-            let began_by = if archive.has_its_first_file() { times.iter().min() } else { times.iter().max() };
-            coverage.was_following = began_by.is_some_and(|time| *time < since);
+            archive.scan_oldest_file(|line| {
+                coverage.was_following &= !matches!(line, Line::Change(it) if it.moment() >= Some(since));
+            })?;
         }
         Ok(coverage)
     }
@@ -68,4 +62,17 @@ impl Coverage {
             )
         })
     }
+}
+
+#[test]
+fn an_old_line_does_not_make_an_archive_old() {
+    use ringkeep_core::{Cursor, Since, Tick};
+    let (folder, before) = (tempfile::tempdir().unwrap(), SystemTime::now());
+    let steps = vec![(Id(0), Since::Tick { tick: Tick(1), recovered_at: 0, era: None })];
+    let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Default::default(), serial: 0, steps });
+    let line = br#"{"key":"k","version":"v","revision":4,"time":"2020-01-01T00:00:00Z","deleted":true}"#;
+    let mut writer = super::archive::Writer::open(folder.path()).unwrap();
+    writer.append(&[&line[..], b"\n"].concat(), &None, &cursor).unwrap();
+    let reaches = |since| Coverage::of(&Reader::open(folder.path()).unwrap(), since).unwrap().reaches_back();
+    assert!(!reaches(before) && reaches(SystemTime::now()));
 }

@@ -175,7 +175,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         if case.is_mixed {
             doubtful += 1;
             words::note(&format!(
-                "{key} is left as it is: another writer's edit has kept this one's work in it"
+                "{key} is left as it is: another writer's edit has kept this one's work in it, unless that was a repair"
             ));
             continue;
         }
