@@ -13,3 +13,4 @@
 **Cost.** After a power cut of a whole ring, the first merges each send half of their span again.
 
 **Test.** `a_restored_ring_is_sent_whole_though_its_ranges_have_merged`, which got 12 records of 20 before.
+`a_ring_is_sent_whole_each_time_*` forbade any reread after a death. It now allows one in the spans that merge, which is that cost.

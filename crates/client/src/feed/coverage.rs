@@ -69,7 +69,7 @@ fn an_old_line_does_not_make_an_archive_old() {
     use ringkeep_core::{Cursor, Since, Tick};
     let (folder, before) = (tempfile::tempdir().unwrap(), SystemTime::now());
     let steps = vec![(Id(0), Since::Tick { tick: Tick(1), recovered_at: 0, era: None })];
-    let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Default::default(), serial: 0, steps });
+    let cursor = ringkeep_json::cursor_text(&Cursor { lineage: ringkeep_core::Lineage(0), serial: 0, steps });
     let line = br#"{"key":"k","version":"v","revision":4,"time":"2020-01-01T00:00:00Z","deleted":true}"#;
     let mut writer = super::archive::Writer::open(folder.path()).unwrap();
     writer.append(&[&line[..], b"\n"].concat(), &None, &cursor).unwrap();

@@ -174,12 +174,17 @@ fn a_ring_is_sent_whole_each_time_that_it_is_restored_and_not_for_later_faults()
         }
         for m in 0..5 {
             ring.world.crash(m);
-            if m < 4 {
-                ring.world.start(m);
-            }
+            ring.world.start(m);
             ring.run_for(40 * SECOND)?;
         }
-        assert_eq!(catch_up(ring, 2, cursor)?.1, []);
+        let (_, reread, cursor) = catch_up(ring, 2, cursor)?;
+        assert_eq!(reread, []);
+        // Its range and the next one merge, under one of their eras.
+        let ids = Vec::from_iter(ring.world.machines.iter().map(|machine| machine.id()));
+        ring.world.crash(4);
+        ring.run_for(40 * SECOND)?;
+        let reread = catch_up(ring, 2, cursor)?.1;
+        assert!(reread.iter().all(|span| span.first > ids[3]), "{reread:?}");
         Ok(())
     })
 }
