@@ -12,7 +12,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use ringkeep_load::load::http2::Tls;
-use ringkeep_load::{Load, LoadOptions, Protocol, Record, Targets, Workload};
+use ringkeep_load::{History, Load, LoadOptions, Protocol, Record, Targets, Workload};
 
 use super::traffic::HOT_KEYS;
 use super::{HEALING, Trial};
