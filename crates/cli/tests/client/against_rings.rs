@@ -1,9 +1,13 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use crate::relays;
 use crate::ring::{Ring, free_address};
 use crate::shell::{Ran, Shell, records, sorted, wait_until};
 
@@ -180,4 +184,28 @@ fn a_read_only_node_stores_and_serves_but_takes_no_write() {
     assert_eq!(sorted(&shell.run(&format!("export {reader}")).exits(0).text()), sorted(&records("k", 500)));
     let status = shell.run(&format!("status --json {reader}")).exits(0).json();
     assert!(status["ranges"].as_array().unwrap().iter().any(|range| range["owning"] == true));
+}
+
+#[test]
+fn recover_that_loses_its_node_after_an_order_says_that_ranges_may_have_changed() {
+    let mut ring = Ring::start(3);
+    ring.settle();
+    ring.nodes.kill_all(&[1, 2]);
+    ring.add(&[]);
+    ring.add(&[]);
+    wait_until("a range had no quorum", || {
+        let check = ring.shell.run("check --json").exits(4).json();
+        check["nodes"] == 3 && check["no_quorum"][0].is_object()
+    });
+    let (node, has_ordered) =
+        (ring.nodes.nodes[0].spec.endpoint.http.to_string(), Arc::new(AtomicBool::new(false)));
+    let proxy = relays::balancer(move |request| {
+        match has_ordered.fetch_or(request.contains("/v1/recover"), Relaxed) && request.contains("/v1/check")
+        {
+            true => "HTTP/1.1 403 Forbidden\r\ncontent-length: 0\r\n\r\n".into(),
+            false => relays::ask(&node, request),
+        }
+    });
+    let ran = ring.shell.run(&format!("recover --data node0 --yes --node http://{proxy}"));
+    ran.exits(3).says("may have been recovered");
 }

@@ -124,6 +124,11 @@ impl Client {
         self.doubts.lock().longest
     }
 
+    /// For an order that may have changed them, though it is no write.
+    pub fn note_records_changed(&self) {
+        self.doubts.lock().has_changed_records = true;
+    }
+
     pub fn has_changed_records(&self) -> bool {
         self.doubts.lock().has_changed_records
     }

@@ -125,7 +125,12 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             let result = carry_out(&client, &authority, &mut tasks, doubtful, &outstanding).await;
             // An error ends no order that was given before it.
             outstanding.await_end().await;
-            result
+            result.context(match client.has_changed_records() {
+                true => {
+                    "some ranges may have been recovered, as `ringkeep check` will show, but then it failed"
+                }
+                false => "nothing was changed",
+            })
         };
         (check, doubts) = tokio::select! {
             result = work => result?,
@@ -186,10 +191,7 @@ fn can_be_seated(check: &Check, range: &LostRange) -> bool {
 }
 
 fn plan_of(range: &LostRange) -> anyhow::Result<RecoveryPlan> {
-    let plan = range
-        .plan
-        .as_ref()
-        .context("nothing was changed: that node hears no ring node; name another with --node")?;
+    let plan = range.plan.as_ref().context("that node hears no ring node; name another with --node")?;
     codec::decode(&plan.0).context("the node's plan can't be read")
 }
 
@@ -334,6 +336,9 @@ async fn give(
             let reply = client.send(&Request::post("/v1/recover", &body)).await;
             let is_answered = !reply.as_ref().is_err_and(|error| error.is_passing());
             outstanding.note(&order, is_answered);
+            if reply.is_ok() || !is_answered {
+                client.note_records_changed();
+            }
             let page: Doubts = match reply {
                 Err(error) if !error.is_passing() && !error.has_code("range_changed") => {
                     return Err(error).with_context(|| format!("can't recover {}", words::arc(first, last)));
