@@ -1,8 +1,6 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -200,7 +198,8 @@ fn recover_that_loses_its_node_after_an_order_says_that_ranges_may_have_changed(
     let (node, has_ordered) =
         (ring.nodes.nodes[0].spec.endpoint.http.to_string(), Arc::new(AtomicBool::new(false)));
     let proxy = relays::balancer(move |request| {
-        match has_ordered.fetch_or(request.contains("/v1/recover"), Relaxed) && request.contains("/v1/check")
+        match has_ordered.fetch_or(request.contains("/v1/recover"), Ordering::Relaxed)
+            && request.contains("/v1/check")
         {
             true => "HTTP/1.1 403 Forbidden\r\ncontent-length: 0\r\n\r\n".into(),
             false => relays::ask(&node, request),

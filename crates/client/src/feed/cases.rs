@@ -52,13 +52,12 @@ pub(super) struct Case {
     pub latest: Option<State>,
     pub is_blamed: bool,
     pub was_ever_blamed: bool,
+    /// Of its latest state that is no deletion.
     pub editable: Option<Editable>,
     pub before: Before,
     /// The members of the last state that had none of the writer's work, if their return would show that work undone.
     /// A counter's old value would not, as increments may pass it.
     clean: Option<u128>,
-    /// Whether it is a set, or was one when it was deleted.
-    may_be_set: bool,
     /// Others have edited it on top of the writer's work.
     pub is_mixed: bool,
     /// Others have edited it on top of states that the archive lacks, which may be the writer's.
@@ -85,7 +84,7 @@ impl Case {
         self.before = if is_deleted { Before::Nothing } else { kept };
         (self.has_gap, self.may_have_been_gone) = (false, false);
         // The removal of a set's last member shows as its deletion, and so does each removal after it.
-        let may_be_edit = editable.is_some() || is_deleted && self.may_be_set;
+        let may_be_edit = editable.is_some() || is_deleted && self.editable.is_some_and(|it| it.is_set);
         let members = editable.filter(|it| it.is_set).map(|it| it.hash).or(is_deleted.then_some(NO_MEMBERS));
         let is_repaired = members.is_some() && members == self.clean;
         self.may_be_mixed = (self.may_be_mixed || may_follow_writer) && may_be_edit;
@@ -146,10 +145,7 @@ impl Cases {
                 true => case.note_blamed(&state, forgotten_until),
                 false => case.note_other(&state, editable, spot, blame == Blame::Other && !is_next),
             }
-            case.may_be_set = match state.version {
-                Some(_) => editable.is_some_and(|it| it.is_set),
-                None => case.may_be_set,
-            };
+            let editable = if state.version.is_some() { editable } else { case.editable };
             (case.latest, case.is_blamed, case.editable) = (Some(state), is_blamed, editable);
         }
         (case.was_reread, case.is_reread_blind) = (false, false);
