@@ -1,8 +1,9 @@
 //! A member goes back to a snapshot with its memory and both clocks, beside laggards that it is a quorum with.
 //! Nothing is screened, and only the owner's side knows what it has forgotten.
 
-use ringkeep_core::Response;
-use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings};
+use ringkeep_core::wire::{Postmark, RingTime};
+use ringkeep_core::{Message, Response};
+use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings, is};
 
 const OWNER: usize = 0;
 const REVERTED: usize = 1;
@@ -164,6 +165,24 @@ fn an_owner_that_has_restarted_does_not_clear_it() -> Checked {
         ring.run_for(1_500 * MS)
     };
     (0..8).try_for_each(|seed| get_a_forgotten_put(|| story(seed, 3), restart))
+}
+
+#[test]
+fn a_delayed_pulse_and_a_restarted_fellow_whose_ring_clock_leads_end_no_run() -> Checked {
+    let (mut ring, _) = story(1, 3)?;
+    ring.world.snare([1], is!(Pulse(_)));
+    let pulses = ring.await_snared(1)?;
+    ring.run_for(SECOND)?;
+    ring.world.deliver(pulses);
+    ring.run_for(20 * SECOND)?;
+    ring.world.snare([1], is!(Postmark(_)));
+    let mut postmarks = ring.await_snared(1)?;
+    *postmarks[0].message_mut() = Message::Postmark(Postmark::new(Some(RingTime(3600 * SECOND)), None));
+    ring.world.crash(OWNER);
+    ring.world.start(OWNER);
+    ring.world.deliver(postmarks);
+    ring.run_for(2 * SECOND)?;
+    ring.finish()
 }
 
 #[test]

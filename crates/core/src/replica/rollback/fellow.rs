@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
+use super::steady_clock::SteadyClock;
 use crate::context::pace::RealTime;
 use crate::types::{Boot, Progress, kept};
 use crate::wire::{Pulse, Reading, Recollection};
@@ -35,7 +36,6 @@ impl Farthest {
 struct Clock {
     run: u32,
     seconds: u32,
-    millis: Option<u16>,
     heard_at: RealTime,
     /// Against this node's, in sixteenths. A clock that is only slow has lost nothing.
     rate: u32,
@@ -46,6 +46,7 @@ pub(super) struct Fellow {
     /// The life that it showed last comes last.
     pub lives: Vec<Farthest>,
     clock: Option<Clock>,
+    steady_clock: Option<SteadyClock>,
     /// When this node last sent it a pulse, and with what progress.
     pub told: Option<(RealTime, Progress)>,
     /// Whether it has said what it remembers of this node's disk, and that was no more than the disk has.
@@ -98,9 +99,9 @@ impl Fellow {
         Some(theirs - (now - clock.heard_at).as_millis() as i64)
     }
 
-    /// The same, to the millisecond if both pulses say them.
-    pub fn exact_lead_ms(&self, boot: Boot, pulse: &Pulse, now: RealTime) -> Option<i64> {
-        Some(self.lead_ms(boot, pulse.mine, now)? + i64::from(pulse.millis?) - i64::from(self.clock?.millis?))
+    pub fn steady_clock(&mut self, boot: Boot) -> &mut SteadyClock {
+        self.steady_clock.take_if(|clock| clock.boot != boot);
+        self.steady_clock.get_or_insert_with(|| SteadyClock::new(boot))
     }
 
     pub fn has_clock(&self) -> bool {
@@ -135,7 +136,7 @@ impl Fellow {
                 (reading.seconds.saturating_sub(last.seconds), (now - last.heard_at).as_secs());
             if ours < 2 { last.rate } else { (u64::from(theirs) * 15 / ours).min(15) as u32 }
         });
-        self.clock = Some(Clock { run, seconds: reading.seconds, millis: pulse.millis, heard_at: now, rate });
+        self.clock = Some(Clock { run, seconds: reading.seconds, heard_at: now, rate });
         known.is_none_or(|known| known.progress != reading.progress)
     }
 }

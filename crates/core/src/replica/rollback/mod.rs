@@ -17,6 +17,7 @@ pub(super) mod old_runs;
 mod postmarks;
 mod set_clock;
 mod sole;
+mod steady_clock;
 mod vouchers;
 
 use std::time::Duration;

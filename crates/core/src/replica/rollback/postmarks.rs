@@ -8,7 +8,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::fellow::Fellow;
 use super::inquiry::Inquiry;
 use super::{Rollback, nonce};
 use crate::context::Context;
@@ -24,7 +23,6 @@ use crate::wire::{Challenge, Lead, Message, Postmark, Pulse, RingTime, ToEntry, 
 const INQUIRY_GAP: Duration = secs(2);
 /// A peer whose clock stays ahead brings on one inquiry in this time.
 const LEADER_GAP: Duration = secs(60);
-const STEADY_LEAD_MAX_MS: i64 = 400;
 
 /// Keeps wrong clocks from holding a node in one inquiry after another. This comes back with the node's memory, so it
 /// excuses only the leads that were inquired into.
@@ -108,15 +106,28 @@ fn postmarks_of(
 impl Rollback {
     /// Ends a run that has lost time, if a fellow that could have counted its votes has restarted. Ring clocks may be
     /// apart just after a restart, so a fellow's steady clock must show the loss too.
-    pub(super) fn weigh_lost_time(&mut self, env: &Env, from: &Sender, pulse: &Pulse) {
-        let lead_of = |fellow: &Fellow| fellow.exact_lead_ms(from.boot, pulse, env.cx.pace.real_now());
-        if self.fellows.get(&from.id()).and_then(lead_of) > Some(STEADY_LEAD_MAX_MS) {
-            self.outrun_at = Some(env.cx.now);
-        }
+    pub(super) fn weigh_lost_time(&mut self, env: &mut Env, from: &Sender, pulse: &Pulse) {
+        self.watch_steady_clock(env, from, pulse);
         let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.has_lost_time) else { return };
         inquiry.has_forgetful_witness |= may_have_forgotten_votes(env.disk, &env.cx.me, from);
         if inquiry.has_forgetful_witness && self.outrun_at.is_some_and(|at| env.cx.now - at < LEADER_GAP) {
             self.end_run(Barrier::default());
+        }
+    }
+
+    fn watch_steady_clock(&mut self, env: &mut Env, from: &Sender, pulse: &Pulse) {
+        let Some((fellow, millis)) = self.fellows.get_mut(&from.id()).zip(pulse.millis) else { return };
+        // Its answer must not pass for one to an inquiry.
+        let nonce = !nonce(env.cx);
+        let (clock, now) = (fellow.steady_clock(from.boot), env.cx.pace.real_now());
+        let reading_ms = 1000 * i64::from(pulse.mine.seconds) + i64::from(millis);
+        if clock.note(reading_ms, pulse.nonce.filter(|_| !pulse.is_question), now) {
+            self.outrun_at = Some(env.cx.now);
+        }
+        if clock.asks(nonce, now) {
+            let own = self.pulse(env, from.id(), Some(pulse.mine.progress.life));
+            env.cx
+                .send(&from.contact, Message::Pulse(Pulse { is_question: true, nonce: Some(nonce), ..own }));
         }
     }
 
