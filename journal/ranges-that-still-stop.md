@@ -42,4 +42,5 @@ A new owner's listings are [mended](listings-during-a-copy.md) after all. For th
 | A newcomer forgets its seated run | A node keeps its earlier boots for ten minutes after an unanswered offer, though a quorum has shown no seal. | The story passes, and `a_backup_from_the_middle_of_a_copy_revives_no_roster` gets a history that is not linearizable. Keeping them for the offered span alone was not built. |
 | A first member forgets its seated run | The founder's offer is noted like any other. | The story passes, and no story of old or lost disks fails by it. But that offer covers the ring, so any one range without a quorum makes the node keep its boots for ten minutes, which the row above shows to be unsafe. |
 
-No change was tried for a wrong backup that discredits the right one, or for the cut-off node that refuses a recovered range.
+Other files have the attempts for [the cut-off node](a-cut-off-node-refuses-a-recovered-range.md), [the emptied leaver](leave-misses-roster-behind-cut.md) and [the disk with no reserve](a-full-disk-with-no-reserve.md).
+No change was tried for a wrong backup that discredits the right one beside a laggard, or for [a damaged node with no room](no-room-to-salvage.md).

@@ -8,10 +8,9 @@ from itertools import count
 from pathlib import Path
 
 import pytest
+
 from harness import RINGKEEP, ROOT, Node, dev_ring, free_ports, run, running, wait_for
-from known_issue import known_issue, the_bug
 from lab import is_listening
-from redis import RedisError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
 
@@ -41,7 +40,7 @@ def test_gets_and_deletes_go_on_with_no_inode_left(disk_of_few_inodes: Path) -> 
 
 @pytest.fixture
 def disk_that_holds_no_room(tmp_path: Path) -> Iterator[Path]:
-    """ext2 has no `fallocate`, as ZFS has none that sets blocks aside."""
+    """ext2 has no `fallocate`."""
     image, disk = tmp_path / "image", tmp_path / "disk"
     disk.mkdir()
     run("truncate", "-s", "300M", image)
@@ -52,9 +51,8 @@ def disk_that_holds_no_room(tmp_path: Path) -> Iterator[Path]:
     image.unlink()
 
 
-@known_issue
-def test_gets_and_deletes_go_on_when_a_disk_with_no_reserve_fills(disk_that_holds_no_room: Path) -> None:
-    """The bug shows in every other try."""
+def test_gets_and_deletes_go_on_when_a_disk_with_no_fallocate_fills(disk_that_holds_no_room: Path) -> None:
+    """Without a reserve, every other try fails."""
     for _ in range(14):
         delete_while_the_disk_fills(disk_that_holds_no_room)
         run("rm", "-r", *disk_that_holds_no_room.iterdir())
@@ -75,10 +73,8 @@ def delete_while_the_disk_fills(disk: Path) -> None:
             with suppress(OSError), (disk / "photos").open("ab", buffering=0) as photos:
                 while True:
                     photos.write(bytes(1 << 16))
-            with the_bug(RedisError):
-                assert client.delete(*keys) == len(keys)
-        with the_bug(RedisError):
-            assert client.get(batches[0][0]) == b"v"
+            assert client.delete(*keys) == len(keys)
+        assert client.get(batches[0][0]) == b"v"
 
 
 @pytest.mark.parametrize("tmp_kind", ["tmpfs", "ramfs"])

@@ -7,11 +7,12 @@
 //! A disk can run out of inodes too. So some spares are empty *blanks*, and a file that can't be made is one of them, renamed.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::files::{open_locked, with_descriptor};
 use crate::journal::PAGE;
@@ -19,6 +20,8 @@ use crate::journal::PAGE;
 const BALLAST: &str = "ballast";
 /// For a flush, the runs that gather before a merge, and a few restarts.
 const BLANKS: usize = 16;
+/// Where blocks are held only by writing them, the ballast grows by this much a call, so that none takes long.
+const WRITTEN_STEP_MAX: u64 = 32 << 20;
 
 /// The files are its only state, so any thread may use it. A missing folder holds nothing.
 #[derive(Clone, Default)]
@@ -64,8 +67,16 @@ impl Reserve {
             return self.release(held - len);
         }
         fs::create_dir_all(&self.0)?;
-        let file = fs::File::options().write(true).create(true).truncate(false).open(self.0.join(BALLAST))?;
-        Ok(rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, self.ballast() + len - held)?)
+        let mut file =
+            fs::File::options().write(true).create(true).truncate(false).open(self.0.join(BALLAST))?;
+        let end = self.ballast() + len - held;
+        match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, end) {
+            Err(Errno::OPNOTSUPP) => {
+                let missing = end.saturating_sub(file.seek(SeekFrom::End(0))?);
+                io::copy(&mut io::repeat(0).take(missing.min(WRITTEN_STEP_MAX)), &mut file).map(drop)
+            }
+            held => Ok(held?),
+        }
     }
 
     /// Makes up the blanks that were used, and lets go of any beyond those.
