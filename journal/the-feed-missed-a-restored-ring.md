@@ -17,6 +17,6 @@ above 1,024 ranges, a follower that changes nodes then reads spans again, and `d
 Release 0.4.0 skips the era, so its nodes and its cursors still miss a restore.
 
 **A test that raced.** `a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn` began to fail, as it did under 2 of 60 reshuffles both before and after.
-Its owner was found out and went blank before the dead member's successor had a seat, and one intact copy of three rightly stops. It now waits for that seat.
+Its owner was found out and went blank before the dead member's successor had a seat, and one intact copy of three rightly stops. For a time the story shielded the owner until then, which a second reader found less strict. It now lets the race run. It allows a stop only with a blank owner beside the dead seat, and the recovery must then keep the put. It holds under 200 reshuffles, of which seven failed its first form.
 
 **Tests.** `a_ring_is_sent_whole_each_time_that_it_is_restored_and_not_for_later_faults`, `eras_share_a_step_only_once_they_are_old`.

@@ -24,9 +24,7 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 
 ## Tests that second readers found less strict
 
-- `a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn` (d5195595) no longer meets a stall that 2 of 60 reshuffles had.
 - `members_that_return_hear_of_a_recovery_*` (e61a7b20) waits 15 s before it writes. Its old form is an expected failure.
-- The story of puts beside a full disk (f461bb9d) waits 4 s before its first, and that of listings no longer asks for the whole ring. The old forms should be restored.
 - Without `no-write-is-taken-before-the-clock-is-set`, its story now passes, as a newer rule refuses that write too. Which one was not traced. Only a unit test holds the clause.
 - Two tests in `retirements.rs` (3cb772a4) would pass if an order never read the log. Only a unit test holds that now.
 - `test_an_edit_that_finds_its_work_done_*` (88233674) expects a vandal's member to be named and left, where it was removed.

@@ -108,6 +108,28 @@ fn a_new_owner_lists_keys_long_before_the_copy_that_its_quorum_needs_has_ended()
     Ok(())
 }
 
+#[test]
+fn a_new_owner_lists_the_whole_ring_during_a_copy() -> Checked {
+    for seed in 1..=60 {
+        let mut ring =
+            Ring::formed(seed, Settings { replicas: 7, copy_rate: Some(100), ..Settings::default() }, 0..3)?;
+        ring.fill(3_000)?;
+        ring.run_for(10 * SECOND)?;
+        let key = ring.keys_of(0).next().unwrap();
+        ring.world.destroy(1);
+        let newcomer = ring.join_at(ring.world.machines[1].id().previous(), 3);
+        ring.wait(|ring| ring.range_at(newcomer, &key).is_some_and(|it| it.phase == RangePhase::Copying))?;
+        ring.run_for(4 * SECOND)?;
+        let listing = || Request::Scan { span: Span::ALL, limit: 1, keys_only: true, filter: <_>::default() };
+        assert!(ring.ask(0, listing())?.is_ok());
+        restart(&mut ring, 0);
+        ring.run_for(25 * SECOND)?;
+        ring.version(0, &key)?;
+        assert!(ring.ask(0, listing())?.is_ok(), "seed {seed}: a listing is refused");
+    }
+    Ok(())
+}
+
 /// A listing of every key takes as many round trips as that of a real range.
 fn small_buckets() -> Tuning {
     Tuning { bucket_records_max: 2, surveys_in_flight_max: 1, ..Tuning::default() }

@@ -223,7 +223,7 @@ fn a_node_that_has_declined_a_large_range_takes_a_small_one() -> Checked {
 
 #[test]
 fn puts_go_on_without_a_spent_member_that_keeps_its_seat_until_a_copy_ends() -> Checked {
-    for seed in 1..=8 {
+    for seed in 1..=60 {
         let mut ring = Ring::formed(seed, Settings { copy_rate: Some(100), ..Settings::default() }, 0..5)?;
         ring.fill(3_000)?;
         ring.run_for(10 * SECOND)?;
@@ -232,8 +232,10 @@ fn puts_go_on_without_a_spent_member_that_keeps_its_seat_until_a_copy_ends() -> 
         ring.wait(|ring| {
             (3..5).any(|m| ring.range_at(m, &keys[0]).is_some_and(|it| it.phase == RangePhase::Copying))
         })?;
+        let stored = ring.keys_of(0).next().unwrap();
+        assert!(ring.put(0, &stored)?.is_ok(), "seed {seed}: the first put waits for the copy");
         ring.run_for(4 * SECOND)?;
-        for key in &keys {
+        for key in [&stored].into_iter().chain(&keys) {
             assert!(ring.put(0, key)?.is_ok(), "seed {seed}: the put waits for the copy");
         }
         ring.run_for(15 * SECOND)?;

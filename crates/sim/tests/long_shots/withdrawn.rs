@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ringkeep_core::wire::{ToElection, ToMember};
-use ringkeep_core::{Id, Message};
+use ringkeep_core::{Id, Message, Version};
 use ringkeep_sim::{Checked, Clocks, MS, Ring, SECOND, Settings, Snared, is};
 
 const NEWCOMER: usize = 0;
@@ -41,8 +41,8 @@ fn bid_and_put(ring: &mut Ring, key: &str) -> Checked {
     Ok(())
 }
 
-#[test]
-fn a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn() -> Checked {
+/// Returns the version of the put that the owner has forgotten.
+fn reverted() -> Checked<(Ring, String, Option<Version>)> {
     let ((mut ring, key, answer), snapshot) = (sealed()?, sealed()?.0.world.into_snapshot(OWNER));
     bid_and_put(&mut ring, &key)?;
     let version = ring.version(MEMBER, &key)?;
@@ -51,12 +51,30 @@ fn a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn() -> Checked {
     ring.world.deliver(answer);
     ring.run_for(10 * SECOND)?;
     ring.world.lift_snares();
-    // Once it is found out, the owner is blank. Beside the dead member, that leaves no quorum but with the newcomer.
-    ring.world.screen([OWNER], is!(Pulse(_) | Time(_)));
+    Ok((ring, key, version))
+}
+
+#[test]
+fn a_reverted_owner_does_not_install_a_seal_that_it_had_withdrawn() -> Checked {
+    let (mut ring, key, version) = reverted()?;
+    // Nothing shields the owner, so it may be found out before the newcomer is seated.
+    let answer = ring.version(MEMBER, &key);
+    ring.wait(|ring| ring.range_at(NEWCOMER, &key).is_some() || has_one_intact_copy(ring, &key))?;
+    if has_one_intact_copy(&mut ring, &key) {
+        assert!(answer.ok().is_none_or(|answer| answer == version), "the put is undone");
+        ring.refuse_until_recovered()?;
+    } else {
+        assert!(answer? == version, "the put is undone");
+    }
     assert!(ring.version(MEMBER, &key)? == version, "the put is undone");
-    ring.wait(|ring| ring.range_at(NEWCOMER, &key).is_some())?;
-    ring.world.lift_snares();
     ring.finish()
+}
+
+/// The owner is blank, and the dead member still has its seat.
+fn has_one_intact_copy(ring: &mut Ring, key: &str) -> bool {
+    let dead = ring.world.machines[3].id();
+    ring.range_at(OWNER, key).is_some_and(|it| it.standing.is_blank)
+        && ring.range_at(MEMBER, key).is_some_and(|it| it.members.iter().any(|seat| seat.id() == dead))
 }
 
 #[test]
