@@ -87,6 +87,9 @@ impl Replica {
         if let Message::Pulse(pulse) = message {
             pulse.set_clock.into_iter().for_each(|clock| self.owner.note_clock(env, from.id(), clock));
             let released = self.rollback.handle_pulse(env, from, pulse);
+            if self.rollback.take_elders_answer(env, from, &pulse) {
+                self.owner.hear_elder(env, from.id());
+            }
             return released.into_iter().for_each(|message| self.hand_to_role(cx, ring, from, message));
         }
         if let Message::Owner(ToOwner::Reply { at, tag, reply }) = &message

@@ -79,6 +79,19 @@ fn list((mut ring, key, _): (Ring, String, Option<Version>)) -> Checked {
     Ok(())
 }
 
+/// That release answers a beat only once its sweeps are synced.
+#[test]
+fn a_put_waits_for_the_old_members_pulse_and_not_for_its_answer_to_the_beat() -> Checked {
+    let (mut ring, key) = mixed_ring()?;
+    ring.world.crash(UPGRADED);
+    ring.run_for(8 * SECOND)?;
+    ring.world
+        .screen([OWNER], is!(Owner(Reply { tag, reply: Alive { seen: None, .. }, .. }) if tag >> 63 == 1));
+    assert!(ring.put(OWNER, &key)?.is_ok());
+    ring.world.lift_snares();
+    ring.finish()
+}
+
 /// As [`put_back`], but the upgraded member was silent at the snapshot, and the old one sends no postmarks.
 fn put_back_to_a_silence() -> Checked<(Ring, String, Option<Version>)> {
     let before_snapshot = || {

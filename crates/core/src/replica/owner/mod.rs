@@ -84,6 +84,12 @@ impl Owner {
         }
     }
 
+    pub fn hear_elder(&mut self, env: &Env, elder: Id) {
+        for (first, claim) in &mut self.claims {
+            self.stirred.extend(claim.hear_elder(env, elder).then_some(*first));
+        }
+    }
+
     /// Sends a beat to each claim's other members. Returns them, each with an ID that its answer names.
     pub fn ask_for_audits(&self, env: &mut Env, tag: u64) -> Vec<(Id, Id)> {
         let mut asked = Vec::new();

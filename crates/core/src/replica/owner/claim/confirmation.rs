@@ -61,6 +61,10 @@ impl Confirmation {
         self.is_over(claim)
     }
 
+    pub(super) fn answer_by_pulse(&self, vote: Vote, as_of: Time) -> Answer {
+        Answer { tag: self.tag, vote, audit: Audit::Remembered, as_of }
+    }
+
     /// Those that have had their time count as silent, so that the next round does not wait for them.
     fn give_up_on_auditors(&mut self, env: &mut Env, claim: &mut Claim) {
         self.auditors &= claim.auditors(env);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::confirmation::{Answer, Confirmation};
 use super::{Claim, Follower};
 use crate::replica::env::Env;
-use crate::types::{Features, Time, kept, ms};
+use crate::types::{Features, Id, Time, kept, ms};
 
 /// Sweeps that wait for the line or the disk would otherwise bring on round after round.
 const IDLE_GAP: Duration = ms(50);
@@ -65,6 +65,17 @@ impl Claim {
         let is_over = round.as_mut().is_some_and(|round| round.hear(self, answer));
         self.vetting.round = round;
         is_over
+    }
+
+    /// The same for the pulse of a member of 0.3.0. That is all of its audit, and unlike its answer to the beat, it waits
+    /// for no sync. The ballot needs no confirming here, as the member checks it with the write.
+    pub fn hear_elder(&mut self, env: &Env, elder: Id) -> bool {
+        let answer = || {
+            let seat = &self.roster.seats[usize::from(self.roster.seat_of(elder)?)];
+            let as_of = env.logbooks.elders.cleared_as_of(elder, seat.boot)?;
+            Some(self.vetting.round.as_ref()?.answer_by_pulse(self.roster.vote_of(seat)?, as_of))
+        };
+        answer().is_some_and(|answer| self.hear_auditor(answer))
     }
 
     /// Each round lets one step's sweeps go. `send` returns whether there were any.
