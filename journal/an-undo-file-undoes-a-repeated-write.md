@@ -1,6 +1,6 @@
 # An undo file undoes a write that its writer repeats
 
-**Found by** reading, and shown on real nodes. Open.
+**Found by** reading, and shown on real nodes.
 
 **How it shows.** A key is deleted, or a member removed. `diff --undo` makes a file. The same write is made again, under the same name, or both under none. Importing the file brings the key or the member back.
 
@@ -14,6 +14,12 @@
 | Leave out lines that bring a key or a member back. | That is what an undo file is for. |
 | `diff --undo` repeats each write under its own name, so that the next one follows another writer's. | It would write with a reader's token, do nothing without names, and hide a vandal from `revert`. |
 
-**Left to try.** The owner can count every such write as a change, in `rules/apply`. Each repeated addition would then change a set's ETag and send it to followers, and each repeated delete would renew a grave.
+**Fix.** The trace was there already: every write leaves a note in its key's trail, and a dropped note raises the trail's floor.
+An undo line for a missing key or a set now has `if_unwritten_since`, which the orderer compares with those.
 
-**Test.** `test_an_undo_file_spares_a_write_that_its_writer_repeats`, expected to fail.
+**Not chosen.** Counting each such write as a change. A repeated addition would change a set's ETag, against the docs, and a vandal who deleted twice would leave a gap that stops `revert`.
+
+**Cost.** A write whose condition failed counts too, once its note is gone. So may an idle write just before the diff, where a large ring's cursor is rounded. A new undo file mends both.
+The command of 0.4.0 calls such a line bad. Its gateways refuse the field, so `import` sends the batch again without it, and its orderers skip it: those keep the bug.
+
+**Tests.** `test_an_undo_file_spares_a_write_that_its_writer_repeats`, `a_write_that_finds_its_work_done_counts_as_written_even_once_its_note_is_gone`.

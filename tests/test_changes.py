@@ -19,7 +19,6 @@ from typing import Any
 
 import pytest
 from harness import FAKETIME, MIB, RINGKEEP, ROOT, Node, Ring, dev_ring, run, running, wait_for
-from known_issue import known_issue, the_bug
 
 TOKENS = {name: f"a-long-token-for-{name}" for name in ("editor", "vandal", "admin", "reader")}
 
@@ -336,7 +335,6 @@ def test_a_reverts_plan_undoes_no_removal_that_found_its_work_done(
     assert (imported.returncode, json.loads(imported.stdout)["outdated"]) == (4, 2)
 
 
-@known_issue
 @pytest.mark.parametrize("is_named", [True, False])
 @pytest.mark.parametrize("edit", [None, {"remove": ["a"]}], ids=["delete", "removal"])
 def test_an_undo_file_spares_a_write_that_its_writer_repeats(
@@ -352,10 +350,11 @@ def test_an_undo_file_spares_a_write_that_its_writer_repeats(
     assert json.loads(undo)["key"] == key
     assert node.http(method, path, edit, headers).status in (200, 204)
     (tmp_path / "undo").write_text(undo)
-    assert as_admin(named.url, "import", str(tmp_path / "undo")).returncode in (0, 4)
-    left = members(named, key)
-    with the_bug():
-        assert "a" not in left
+    assert as_admin(named.url, "import", str(tmp_path / "undo")).returncode == 4
+    assert "a" not in members(named, key)
+    (tmp_path / "undo").write_text(as_admin(named.url, "diff", backup, "--undo").stdout)
+    assert as_admin(named.url, "import", str(tmp_path / "undo")).returncode == 0
+    assert members(named, key) == ["a", "b"]
 
 
 def test_a_revision_counts_each_command_of_a_pipeline(node: Node, key: str) -> None:

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use ringkeep_core::{Cursor, FeedRefusal, FeedStart, Span, Tick, codec};
+use ringkeep_core::{Cursor, FeedRefusal, FeedStart, Since, Span, Tick, codec};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -94,7 +94,7 @@ pub struct Change {
     pub value: Option<crate::sets::Content>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
-    /// A deletion's place in its range's order, for a put's `if_absent_since`.
+    /// The place of a deletion, or of a set's change, in its range's order. The former is for a put's `if_absent_since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tick: Option<u64>,
 }
@@ -108,7 +108,7 @@ impl Change {
             writer: trail.and_then(|trail| trail.writer.as_deref()).map(String::from),
             revision: trail.map_or(0, |trail| trail.earlier_changes).saturating_add(1),
             value: (has_value && !deleted).then(|| crate::Value::of(&record)),
-            tick: deleted.then(|| record.changed_at().0),
+            tick: (deleted || record.is_set()).then(|| record.changed_at().0),
             key: Blob(record.key),
             deleted,
         }
@@ -134,6 +134,27 @@ impl From<Span> for IdSpan {
 
 pub fn time_text(time: Tick) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0).min(TIME_MAX)).to_string()
+}
+
+/// One key's place in a cursor, for a write's `if_unwritten_since`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct FeedPlace(pub Since);
+
+impl From<FeedPlace> for String {
+    fn from(place: FeedPlace) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&place.0))
+    }
+}
+
+impl TryFrom<String> for FeedPlace {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<FeedPlace, Self::Error> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok();
+        let since = bytes.and_then(|bytes| codec::decode(&bytes));
+        since.map(FeedPlace).ok_or("that place is not one that `diff --undo` writes")
+    }
 }
 
 pub fn cursor_text(cursor: &Cursor) -> String {

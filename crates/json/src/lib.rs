@@ -37,8 +37,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use changes::{
-    CHANGES_LIMIT_MAX, CHANGES_WAIT_MAX, CURSOR_ALL, Change, Changes, ChangesQuery, ChangesRequest, IdSpan,
-    cursor_text, parse_cursor, time_text,
+    CHANGES_LIMIT_MAX, CHANGES_WAIT_MAX, CURSOR_ALL, Change, Changes, ChangesQuery, ChangesRequest,
+    FeedPlace, IdSpan, cursor_text, parse_cursor, time_text,
 };
 pub use check::{
     Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk, Survivor,

@@ -135,6 +135,11 @@ pub struct Put {
     /// fails once the ring has forgotten that deletion.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_absent_since: Option<u64>,
+    /// Only if the key has had no write since this place, which `ringkeep diff --undo` gives, not even one that changed
+    /// nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub if_unwritten_since: Option<crate::FeedPlace>,
     /// As the `Idempotency-Key` header of a single write.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(min_length = 1, max_length = 255)]
@@ -156,6 +161,10 @@ pub struct Delete {
     /// Delete only this version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_version: Option<String>,
+    /// As a put's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub if_unwritten_since: Option<crate::FeedPlace>,
     /// As the `Idempotency-Key` header of a single write.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(min_length = 1, max_length = 255)]

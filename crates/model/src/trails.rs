@@ -160,7 +160,7 @@ impl Clients {
             notes_from: Tick(0),
             notes_max: 1,
             births_until: Tick(u64::MAX),
-            recovered_at: 0,
+            timeline: Default::default(),
             tags_from,
             is_tag_fresh: tags_from >= Some(self.trails.trimmed_to.max(horizon)),
             past: self.trails.trimmed_to,

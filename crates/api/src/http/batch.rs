@@ -141,11 +141,13 @@ pub(super) async fn delete(
 ) -> Result<Reply, Refusal> {
     let BatchDelete { records } = parse_json(&service, &body).await?;
     let unseen = Vec::from_iter(records.iter().map(|it| tries.may_be_unseen(&it.idempotency_key)));
-    let actions = records.into_iter().map(|Delete { key, if_version, idempotency_key }| {
-        let conditions = if_version.map(version_is).into_iter().collect();
-        let write = write(valid_key(key.0)?, Change::Delete, conditions);
-        tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
-    });
+    let actions =
+        records.into_iter().map(|Delete { key, if_version, if_unwritten_since, idempotency_key }| {
+            let conditions = if_version.map(version_is).into_iter().collect();
+            let mut write = write(valid_key(key.0)?, Change::Delete, conditions);
+            write.unwritten_since = if_unwritten_since.map(|place| place.0.into());
+            tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
+        });
     run(&service, &permit, deadline, actions, &unseen, |answer| match expect::<Written>(answer)?.applied {
         true => Ok(Outcome { status: StatusCode::NO_CONTENT.as_u16(), ..Outcome::default() }),
         false => Err(Refusal::condition_failed()),
@@ -184,14 +186,15 @@ fn version_is(text: String) -> Condition {
 }
 
 fn put_action(put: Put, tries: Tries) -> Result<Action, Refusal> {
-    let Put { key, value, if_version, if_absent, if_absent_since, idempotency_key } = put;
+    let Put { key, value, if_version, if_absent, if_absent_since, if_unwritten_since, idempotency_key } = put;
     if value.bytes.len() > VALUE_LEN_MAX {
         return Err(Failure::ValueLength.into());
     }
     let absent_since = if_absent_since.map(|tick| Condition::AbsentSince(ringkeep_core::Tick(tick)));
     let conditions = [if_version.map(version_is), if_absent.then_some(Condition::Absent), absent_since];
     let conditions = conditions.into_iter().flatten().collect();
-    let write = write(valid_key(key.0)?, value.into_put(), conditions);
+    let mut write = write(valid_key(key.0)?, value.into_put(), conditions);
+    write.unwritten_since = if_unwritten_since.map(|place| place.0.into());
     tries.tag(write, idempotency_key.as_deref().map(str::as_bytes)).map(Action::Write)
 }
 

@@ -233,5 +233,5 @@ fn an_undo_file_is_dated_by_any_node_that_has_the_feed() {
     shell.run("export --out all").exits(0);
     old.world().records.clear();
     shell.node += &format!(",{}", other.node);
-    shell.run("diff all --undo").exits(0).says("\"if_absent_since\":1}");
+    shell.run("diff all --undo").exits(0).says("\"if_absent_since\":1,");
 }

@@ -56,6 +56,30 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     assert_eq!(place.records(1).len(), 99);
 }
 
+#[test]
+fn an_undo_file_from_before_a_recovery_revives_nothing_and_a_new_one_does() {
+    let place = Place::founded(3);
+    let (mut ring, at) = (place.ring(3), place.at(0));
+    let records = place.load(0, 20);
+    place.ok(&format!("export --out backup {at}"));
+    place.ok(&format!("delete --prefix key --yes {at}"));
+    let make_undo_file =
+        || std::fs::write(place.path("undo"), place.run(&format!("diff backup --undo {at}")).stdout);
+    make_undo_file().unwrap();
+    place.settle(0..3);
+    ring.truncate(1);
+    ring.extend([3, 4].map(|node| place.node(node)));
+    place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
+    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.settle([0, 3, 4]);
+
+    assert_eq!(place.run(&format!("import undo {at}")).status.code(), Some(4));
+    assert!(place.records(0).is_empty());
+    make_undo_file().unwrap();
+    place.ok(&format!("import undo {at}"));
+    assert_eq!(place.records(0), records);
+}
+
 /// A loaded ring whose ranges are recovered onto nodes 0, 3 and 4, while nodes 1 and 2 are away.
 struct Recovered {
     place: Place,

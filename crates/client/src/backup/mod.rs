@@ -16,7 +16,7 @@ pub use file::Pinned;
 pub use known::Known;
 pub use manifest::{COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Seam, Trust};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
-use ringkeep_json::{Blob, Value};
+use ringkeep_json::{Blob, FeedPlace, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub struct Line {
     /// Only in an undo file.
     #[serde(flatten, skip_deserializing)]
     pub seen: Option<Seen>,
+    /// Beside `seen`, which a write that finds its work done leaves true.
+    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
+    if_unwritten_since: Option<FeedPlace>,
     /// Makes release 0.3.0 refuse the line, which would otherwise store the set's JSON as text.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_set: bool,
@@ -54,7 +57,18 @@ impl Seen {
 
 impl Line {
     pub fn new(key: Blob, value: Option<Value>, change: Option<Change>, seen: Option<Seen>) -> Line {
-        Line { is_set: value.as_ref().is_some_and(|value| value.is_set), key, value, change, seen }
+        Line {
+            is_set: value.as_ref().is_some_and(|value| value.is_set),
+            key,
+            value,
+            change,
+            seen,
+            if_unwritten_since: None,
+        }
+    }
+
+    pub fn if_unwritten_since(self, place: Option<FeedPlace>) -> Line {
+        Line { if_unwritten_since: place, ..self }
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {

@@ -171,6 +171,8 @@ impl Source {
         seen: Seen,
     ) {
         chunk.counts.note(change);
+        // Any write to a plain value changes its version.
+        let may_hide_writes = new.as_ref().is_none_or(|value| value.is_set);
         let (value, change) = match (self.form, change) {
             (Form::Keys | Form::Records, Some(Change::Deleted)) => return,
             (Form::Keys | Form::Records, _) => (new, None),
@@ -189,7 +191,8 @@ impl Source {
             }
             None => {
                 let seen = (self.form == Form::Undoing).then_some(seen);
-                Line::new(Blob(key), value, change, seen).write(&mut chunk.bytes);
+                let place = self.moment.as_ref().filter(|_| may_hide_writes).map(|it| it.place(&key));
+                Line::new(Blob(key), value, change, seen).if_unwritten_since(place).write(&mut chunk.bytes);
             }
         }
     }

@@ -42,7 +42,7 @@ impl State {
         State {
             version: (!change.deleted).then(|| change.version.clone()),
             revision: change.revision,
-            tick: change.tick,
+            tick: change.tick.filter(|_| change.deleted),
             time: change.moment(),
         }
     }

@@ -1,11 +1,11 @@
-//! A place in every range's order of changes, by which a later put can tell whether a missing key was deleted since.
+//! A place in every range's order of changes, by which a later put can tell whether its key was written since.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use ringkeep_core::{Cursor, FeedStart, Id, Since};
-use ringkeep_json::{Blob, Changes, ChangesRequest, cursor_text, parse_cursor};
+use ringkeep_core::{Cursor, FeedStart, Id, Since, Tick};
+use ringkeep_json::{Blob, Changes, ChangesRequest, FeedPlace, cursor_text, parse_cursor};
 
 use super::source::Source;
 use crate::backup::Seen;
@@ -13,8 +13,8 @@ use crate::http::{Client, HttpError, Request};
 
 pub struct Moment {
     cursor: Cursor,
-    /// The ticks of the deletions that are above the cursor, and yet no later than this moment.
-    deletions: BTreeMap<Id, u64>,
+    /// The ticks of the deletions and sets' changes that are above the cursor, and yet no later than this moment.
+    ticks: BTreeMap<Id, u64>,
 }
 
 impl Moment {
@@ -36,10 +36,10 @@ impl Moment {
 
     pub fn of(cursor: &str) -> Option<Moment> {
         let Ok(FeedStart::At(cursor)) = parse_cursor(Some(cursor)) else { return None };
-        Some(Moment { cursor, deletions: BTreeMap::new() })
+        Some(Moment { cursor, ticks: BTreeMap::new() })
     }
 
-    /// Moves it past every deletion so far. In a large ring, a cursor is rounded down to before some of them.
+    /// Moves it past every change so far. In a large ring, a cursor is rounded down to before some of them.
     pub async fn catch_up(
         &mut self,
         client: &Client,
@@ -58,8 +58,7 @@ impl Moment {
                 ..ChangesRequest::default()
             };
             let reply = source.next(request, patience).await?;
-            self.deletions
-                .extend(reply.changes.iter().filter_map(|it| Some((Id::of_key(&it.key.0), it.tick?))));
+            self.ticks.extend(reply.changes.iter().filter_map(|it| Some((Id::of_key(&it.key.0), it.tick?))));
             if reply.caught_up {
                 return Ok(());
             }
@@ -69,10 +68,25 @@ impl Moment {
 
     /// The condition that the key has been missing ever since. There is none if its range was down.
     pub fn absence(&self, key: &[u8]) -> Option<Seen> {
+        let Since::Tick { tick, .. } = self.place(key).0 else { return None };
+        Some(Seen::AbsentSince(tick.0))
+    }
+
+    pub fn place(&self, key: &[u8]) -> FeedPlace {
         let (steps, id) = (&self.cursor.steps, Id::of_key(key));
-        match steps[steps.partition_point(|(first, _)| *first <= id) - 1].1 {
-            Since::Tick { tick, .. } => Some(Seen::AbsentSince(*self.deletions.get(&id).unwrap_or(&tick.0))),
-            _ => None,
+        let mut since = steps[steps.partition_point(|(first, _)| *first <= id) - 1].1;
+        if let (Since::Tick { tick, .. }, Some(&own)) = (&mut since, self.ticks.get(&id)) {
+            *tick = Tick(own).max(*tick);
         }
+        FeedPlace(since)
+    }
+
+    /// A place after all writes, which only a recovery of the key's range makes void. Ticks may go back in one.
+    pub fn until_a_recovery(&self, key: &[u8]) -> FeedPlace {
+        let mut place = self.place(key);
+        if let Since::Tick { tick, era, .. } = &mut place.0 {
+            (*tick, *era) = (Tick(u64::MAX), None);
+        }
+        place
     }
 }

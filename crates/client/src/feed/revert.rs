@@ -14,7 +14,7 @@ use super::archive::Reader;
 use super::cases::{Before, Blame, Cases, Editable};
 use super::coverage::Coverage;
 use super::source::Source;
-use super::{Line, describe_lag};
+use super::{Line, Moment, describe_lag};
 use crate::backup::{self, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -86,6 +86,7 @@ struct News {
     lines: Vec<(Line, Option<Editable>)>,
     forgotten_until: SystemTime,
     is_lagging: bool,
+    end: Option<Moment>,
 }
 
 /// A cursor that also brings the changes from a time on. Their ticks are no lower than their times.
@@ -140,7 +141,12 @@ async fn catch_up(
         }
         if reply.caught_up {
             reply.lagging.first().inspect(|_| words::note(&describe_lag(&reply.lagging)));
-            return Ok(News { lines, forgotten_until, is_lagging: !reply.lagging.is_empty() });
+            return Ok(News {
+                lines,
+                forgotten_until,
+                is_lagging: !reply.lagging.is_empty(),
+                end: Moment::of(&reply.cursor),
+            });
         }
         cursor = reply.cursor;
     }
@@ -241,7 +247,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             (Some(_), Some(version)) => (backup::Change::Changed, Seen::Version(version)),
         };
         let mut line = Vec::new();
-        backup::Line::new(case.key, value, Some(change), Some(seen)).write(&mut line);
+        let end = news.end.as_ref().filter(|_| change == backup::Change::Added);
+        let place = end.map(|end| end.until_a_recovery(&case.key.0));
+        backup::Line::new(case.key, value, Some(change), Some(seen))
+            .if_unwritten_since(place)
+            .write(&mut line);
         plan.write_all(&line)?;
         planned += 1;
     }

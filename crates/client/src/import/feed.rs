@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use ringkeep_json::Value;
+use ringkeep_json::{FeedPlace, Value};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -184,6 +184,7 @@ pub struct Feed {
     writes: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
     /// The latest line's condition.
     seen: Option<Seen>,
+    unwritten_since: Option<FeedPlace>,
     /// Whether it changes or deletes a record, by its own word.
     is_replacement: bool,
     /// Whether the latest line's value is a set.
@@ -217,6 +218,7 @@ impl Feed {
             line: 0,
             writes: VecDeque::new(),
             seen: None,
+            unwritten_since: None,
             is_replacement: false,
             is_set: false,
             returned,
@@ -282,6 +284,7 @@ impl Feed {
             if is_in_doubt {
                 let moment = self.moment.as_ref().filter(|_| value.is_some() && self.mode != Mode::Collect);
                 self.seen = moment.and_then(|moment| moment.absence(&key));
+                self.unwritten_since = moment.map(|moment| moment.until_a_recovery(&key));
             }
             let was_stored =
                 was_stored || is_in_doubt && self.seen.is_none() || self.seen == Some(Seen::UNDATED);
@@ -289,6 +292,7 @@ impl Feed {
             return Ok(Some(Entry {
                 key,
                 value,
+                unwritten_since: self.unwritten_since.take().filter(|_| self.seen.is_some()),
                 seen: self.seen.take(),
                 line,
                 mark,
@@ -384,7 +388,8 @@ impl Feed {
                 "it applies only while its record is missing".into(),
             ),
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
-            Parsed::Change { key, value, seen, is_addition } => {
+            Parsed::Change { key, value, seen, place, is_addition } => {
+                self.unwritten_since = place;
                 self.is_replacement = !is_addition;
                 // An undo file is meant to have lines dropped.
                 self.extent.take_if(|_| seen.is_some());

@@ -95,6 +95,17 @@ impl Sender {
         first_try: Option<Since>,
         sent: &mut Timing,
     ) -> Result<Vec<Answer>, HttpError> {
+        let mut outcomes = self.send(&self.request(entries, first_try, true), sent).await;
+        if outcomes.as_ref().is_err_and(is_for_unknown_places) {
+            outcomes = self.send(&self.request(entries, first_try, false), sent).await;
+        }
+        let mut answers = Answer::all(outcomes?);
+        self.read_refused(entries, &mut answers).await;
+        Ok(answers)
+    }
+
+    fn request(&self, entries: &[Entry], first_try: Option<Since>, has_places: bool) -> Request {
+        let place = |entry: &Entry| entry.unwritten_since.filter(|_| has_places && entry.seen.is_some());
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
         let if_version = |entry: &Entry| match &entry.seen {
             Some(Seen::Version(version)) => Some(version.clone()),
@@ -106,6 +117,7 @@ impl Sender {
                 key: Blob(entry.key.clone()),
                 value: entry.value.clone()?,
                 if_version: if_version(entry),
+                if_unwritten_since: place(entry),
                 if_absent: self.mode == Mode::IfAbsent && entry.seen.is_none(),
                 if_absent_since: if let Some(Seen::AbsentSince(tick)) = entry.seen {
                     Some(tick)
@@ -118,6 +130,7 @@ impl Sender {
         let delete = |entry: &Entry| Delete {
             key: Blob(entry.key.clone()),
             if_version: if_version(entry),
+            if_unwritten_since: place(entry),
             idempotency_key: name(entry),
         };
         let addition = |entry: &Entry| KeyPatch {
@@ -136,10 +149,7 @@ impl Sender {
                 &BatchDelete { records: entries.iter().map(delete).collect() },
             ),
         };
-        let request = Request { may_repeat: first_try.is_some(), first_try, ..request };
-        let mut answers = Answer::all(self.send(&request, sent).await?);
-        self.read_refused(entries, &mut answers).await;
-        Ok(answers)
+        Request { may_repeat: first_try.is_some(), first_try, ..request }
     }
 
     /// A line's own condition also fails where an earlier run has applied the line, or where the ring has forgotten
@@ -160,6 +170,11 @@ impl Sender {
         });
         refused.into_iter().zip(found).for_each(|((_, answer), found)| answer.outcome = found);
     }
+}
+
+/// Release 0.4.0 refuses the whole batch so. The lines' other conditions are all that it can check.
+fn is_for_unknown_places(error: &HttpError) -> bool {
+    error.status() == Some(400) && error.to_string().contains("unknown field `if_unwritten_since`")
 }
 
 fn get<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Request {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ringkeep_core::Members;
-use ringkeep_json::Value;
+use ringkeep_json::{FeedPlace, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Seen;
@@ -34,6 +34,8 @@ pub struct Entry {
     pub value: Option<Value>,
     /// The line's own condition.
     pub seen: Option<Seen>,
+    /// It counts only beside that.
+    pub unwritten_since: Option<FeedPlace>,
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
@@ -217,6 +219,7 @@ mod tests {
             key: key.into(),
             value: None,
             seen: None,
+            unwritten_since: None,
             line: number,
             mark,
             was_stored: false,

@@ -240,7 +240,9 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
             (_, Some(Seen::Version(_))) => Some(Change::Changed),
             (_, None) => None,
         };
-        Line::new(Blob(entry.key), entry.value, change, entry.seen).write(&mut line);
+        Line::new(Blob(entry.key), entry.value, change, entry.seen)
+            .if_unwritten_since(entry.unwritten_since)
+            .write(&mut line);
         words::print_json_lines(&mut stdout, is_shown, &line)?;
     }
     stdout.flush()?;
@@ -366,12 +368,15 @@ impl Import {
             self.tally.bad_lines.fetch_add(lines, Relaxed);
             self.progress.note(&why);
         }
-        for (Entry { key, line, .. }, is_unsure) in self.pump.outdated.drain(..) {
+        for (Entry { key, line, unwritten_since, .. }, is_unsure) in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
             self.progress.note(&match self.mode {
                 Mode::Revert if is_unsure => format!("{key} is left missing: {UNSURE}"),
                 _ if is_unsure => format!("line {line} is left out: {key} is missing, but {UNSURE}"),
                 Mode::Revert => format!("{key} is left as it is: it has just changed"),
+                _ if unwritten_since.is_some() => {
+                    format!("line {line} is left out: {key} has changed since the diff, or may have had a write that changed nothing")
+                }
                 _ => format!("line {line} is left out: {key} has changed since the diff"),
             });
             self.outdated += 1;

@@ -13,6 +13,7 @@ use crate::backup::{Change, Seen};
 
 /// The most that one line may turn into, since each of its keys gets a copy of the value.
 const COPIES_LEN_MAX: usize = 32 << 20;
+const ODD_CONDITION: &str = "its condition is not one that `diff --undo` writes";
 
 /// A line of `{"key": ..., "value": ...}`, as `export` writes it.
 pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
@@ -32,8 +33,10 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         (None, Some("true"), None) if change != Some(Change::Deleted) => Some(Seen::UNDATED),
         (None, None, Some(Ok(tick))) if change != Some(Change::Deleted) => Some(Seen::AbsentSince(tick)),
         (Some(version), None, None) if let Some(version) = string(version)? => Some(Seen::Version(version)),
-        _ => return Err("its condition is not one that `diff --undo` writes".into()),
+        _ => return Err(ODD_CONDITION.into()),
     };
+    let place =
+        raw("if_unwritten_since")?.map(serde_json::from_str).transpose().map_err(|_| ODD_CONDITION)?;
     // Listings carry each record's version, which the ring assigns afresh.
     let is_version = |text: String| text.parse().is_ok_and(|version: Version| version.to_string() == text);
     let has_version = fields.get("version")?.map(string).transpose()?.flatten().is_some_and(is_version);
@@ -44,7 +47,7 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         "is_set" => is_marked_set,
         "value" => change != Some(Change::Deleted),
         "version" => has_version && change != Some(Change::Deleted),
-        "if_version" | "if_absent" | "if_absent_since" => seen.is_some(),
+        "if_version" | "if_absent" | "if_absent_since" | "if_unwritten_since" => seen.is_some(),
         _ => false,
     };
     let needs_value = change != Some(Change::Deleted) && (!wants_keys || fields.get("value")?.is_some());
@@ -55,7 +58,7 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     }
     let parsed = match value {
         _ if change.is_some() => {
-            Parsed::Change { key, value, seen, is_addition: change == Some(Change::Added) }
+            Parsed::Change { key, value, seen, place, is_addition: change == Some(Change::Added) }
         }
         Some(value) => Parsed::Records(vec![Pair { key, value }]),
         None => Parsed::Deletion(key),

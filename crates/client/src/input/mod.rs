@@ -15,6 +15,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use encoding_rs::Encoding;
 use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX, is_reserved};
+use ringkeep_json::FeedPlace;
 
 use crate::backup::Seen;
 use crate::compression::{EXTENSIONS, WINDOW_MAX, unpacked};
@@ -89,6 +90,7 @@ pub enum Parsed {
         key: Vec<u8>,
         value: Option<Vec<u8>>,
         seen: Option<Seen>,
+        place: Option<FeedPlace>,
         is_addition: bool,
     },
     /// A record or a change whose value is a set.

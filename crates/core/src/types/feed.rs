@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Era, Id, Lineage, Record, Span, Tick};
+use crate::types::{Boot, Era, Id, Lineage, Record, Span, Tick};
 
 /// No cursor has more steps.
 pub const CURSOR_STEPS_MAX: usize = 1024;
@@ -19,6 +19,32 @@ pub enum Since {
     #[n(1)] Tick { #[n(0)] tick: Tick, #[n(1)] recovered_at: u64, #[n(2)] era: Option<Era> },
     /// What changes once its orderer has been asked. No cursor has this.
     #[n(2)] Now,
+}
+
+/// The history of a span in which its orderer's ticks count. Ticks may go back from one to the next.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timeline {
+    pub recovered_at: u64,
+    /// An only member's disk may have been put back while it was off.
+    pub sole_run: Option<Boot>,
+    pub era: Era,
+}
+
+impl Timeline {
+    /// What a cursor has as its `recovered_at`.
+    pub fn name(self) -> u64 {
+        self.sole_run.map_or(self.recovered_at, |run| run.0)
+    }
+
+    /// The tick of `since`, if it is of this history. One with no era outlasts any restart.
+    pub fn tick_of(self, since: Since) -> Option<Tick> {
+        let Since::Tick { tick, recovered_at, era } = since else { return None };
+        let is_same = match era {
+            Some(era) => recovered_at == self.name() && era.covers(self.era),
+            None => recovered_at == self.name() || self.sole_run.is_some(),
+        };
+        is_same.then_some(tick)
+    }
 }
 
 /// Where a follower stands. It means the same to every node of its ring.

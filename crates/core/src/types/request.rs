@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 
 use crate::types::{
     Changes, Contact, Doubts, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
-    RecoveryOrder, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
+    RecoveryOrder, Since, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -112,6 +112,10 @@ pub struct Write {
     /// How many earlier commands of that writer it stands for as well.
     #[cbor(n(7), default, skip_if = "crate::types::codec::is_zero")]
     pub merged: u32,
+    /// One more condition: the key has had no write since, not even one that found its work done.
+    /// Release 0.4.0 skips it.
+    #[n(8)]
+    pub unwritten_since: Option<Box<Since>>,
     /// Once this is withdrawn, the entry node sends the write no more. It stays in that node.
     #[cbor(skip)]
     pub warrant: Warrant,
@@ -128,6 +132,7 @@ impl Write {
             tag: None,
             writer: None,
             merged: 0,
+            unwritten_since: None,
             warrant: Warrant::default(),
         }
     }

@@ -427,7 +427,7 @@ mod tests {
             notes_from: zero,
             notes_max: 3,
             births_until: tick,
-            recovered_at: 0,
+            timeline: Default::default(),
             tags_from: Some(tick),
             past: zero,
             is_tag_fresh: false,

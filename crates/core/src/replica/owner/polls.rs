@@ -113,11 +113,6 @@ impl Polls {
     }
 }
 
-/// Ticks can be compared only within a history. An only member's disk may have been put back while it was off.
-fn history_of(env: &Env, claim: &Claim) -> u64 {
-    if claim.roster.seats.len() == 1 { env.cx.me.boot.0 } else { claim.roster.recovered_at }
-}
-
 /// The tick above which a span's changes are all that a follower lacks. `None` if it must be sent every record.
 fn changes_above(since: Since, ticks: &Ticks, recovered_at: u64) -> Option<Tick> {
     match since {
@@ -168,7 +163,7 @@ impl Job {
             return Some(Polled::NoTrails);
         }
         // The horizon may have passed the follower while the disk was waited for.
-        let above = changes_above(self.poll.since, &claim.ticker.ticks, history_of(env, claim));
+        let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.timeline(env).name());
         self.draft.take_if(|draft| {
             draft.ballot != claim.ballot || !claim.span.covers(draft.span) || draft.above > above
         });
@@ -209,7 +204,7 @@ impl Job {
             return Err(None);
         }
         claim.ticker.wind(env.cx.pace.real_now());
-        let (ticks, recovered_at) = (claim.ticker.ticks, history_of(env, claim));
+        let (ticks, recovered_at) = (claim.ticker.ticks, claim.timeline(env).name());
         if ticks.closed() < ticks.now() && !env.cx.is_due(self.arrived + CEILING_WAIT) {
             return Err(None);
         }

@@ -172,7 +172,8 @@ fn next_tip(
         Declined::Misborn(floor) => {
             let clock = claim.ticker.clock();
             let at = floor.max(clock.unwrap_or(turn.births_until));
-            Outcome::Misborn { due: Some(Birth { at, recovered_at: turn.recovered_at }), clock }.into()
+            Outcome::Misborn { due: Some(Birth { at, recovered_at: turn.timeline.recovered_at }), clock }
+                .into()
         }
     })
 }

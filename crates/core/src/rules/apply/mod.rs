@@ -10,7 +10,8 @@ mod tests;
 
 use self::edits::Next;
 use crate::types::{
-    Birth, Change, Edited, Misfit, Note, Record, TagRefusal, Tick, Trail, Version, Write, Written, kept,
+    Birth, Change, Edited, Misfit, Note, Record, TagRefusal, Tick, Timeline, Trail, Version, Write, Written,
+    kept,
 };
 
 /// What tells a write that was applied before from a new one.
@@ -63,8 +64,7 @@ pub struct Turn {
     pub notes_max: usize,
     /// A later birth would raise the floor over other nodes' writes.
     pub births_until: Tick,
-    /// The roster's.
-    pub recovered_at: u64,
+    pub timeline: Timeline,
     /// For a tagged write: a tick that was closed before its first try was sent, if one is known.
     pub tags_from: Option<Tick>,
     /// Whether that try is later than every past and horizon that the key has had, in any span.
@@ -87,12 +87,22 @@ pub type Applied = (Option<Record>, Written);
 
 /// For a roster that keeps no trails.
 pub fn apply_without_trail(write: &Write, id: Version, tip: Option<Record>) -> Applied {
-    next_state(write, id, tip, Tick(u64::MAX))
+    next_state(write, id, tip, Tick(u64::MAX), Timeline::default())
 }
 
-fn next_state(write: &Write, id: Version, tip: Option<Record>, horizon: Tick) -> Applied {
+/// At or above the tick of every write whose conditions held.
+fn written_by(tip: Option<&Record>, horizon: Tick) -> Tick {
+    let Some((tip, trail)) = tip.and_then(|tip| Some((tip, tip.trail.as_ref()?))) else {
+        return if tip.is_some() { Tick(0) } else { horizon };
+    };
+    let has_held = |note: &Note| note.applied || matches!(note.edited, Some(Edited::Members { .. }));
+    tip.notes().filter(has_held).map(|note| note.tick).fold(trail.floor(), Tick::max)
+}
+
+fn next_state(write: &Write, id: Version, tip: Option<Record>, horizon: Tick, timeline: Timeline) -> Applied {
     // A key with no noted change may have had a grave, up to the horizon.
     let changed_by = || tip.as_ref().map(Record::changed_at).filter(|at| *at > Tick(0)).unwrap_or(horizon);
+    let is_written_since = |since| timeline.tick_of(since) < Some(written_by(tip.as_ref(), horizon));
     let live = tip.clone().and_then(Record::for_readers);
     let previous = write.previous(live.as_ref()).cloned();
     let refuse = |misfit| (Next::Same, Some(Edited::Refused(misfit)));
@@ -100,6 +110,7 @@ fn next_state(write: &Write, id: Version, tip: Option<Record>, horizon: Tick) ->
         _ if write.misreads(live.as_ref()) => refuse(Misfit::IsSet),
         _ if !write.applies_to(live.as_ref()) => (Next::Same, None),
         _ if write.absent_since().is_some_and(|since| since < changed_by()) => (Next::Same, None),
+        _ if write.unwritten_since.as_deref().copied().is_some_and(is_written_since) => (Next::Same, None),
         Change::Put(value) => (Next::Value(Record::new(write.key.clone(), value.clone(), id)), None),
         Change::PutSet(members) => {
             edits::set(&write.key, id, members.0.clone()).map_or_else(refuse, |set| (Next::Value(set), None))
@@ -150,7 +161,7 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
     let tick = turn.tick.max(Tick(trail.last_tick().0.saturating_add(1)));
     let is_misborn = |birth: Birth| {
         birth.at < birth_floor && kept("no-write-from-below-the-floor")
-            || birth.is_parted_from(turn.recovered_at) && kept("no-write-crosses-a-recovery")
+            || birth.is_parted_from(turn.timeline.recovered_at) && kept("no-write-crosses-a-recovery")
             || birth.at >= tick && kept("a-write-ticks-after-its-birth")
             || birth.at > turn.births_until.max(trail.birth_floor())
     };
@@ -158,7 +169,7 @@ pub fn apply(write: &Write, origin: Origin, tip: Option<Record>, turn: Turn) -> 
         return Err(Declined::Misborn(birth_floor));
     }
 
-    let (next, written) = next_state(write, id, tip, turn.horizon);
+    let (next, written) = next_state(write, id, tip, turn.horizon, turn.timeline);
     let (Written { applied, version, .. }, existed) = (&written, written.existed == Some(true));
     // A write that finds its work done still wants it so, and undoing the last writer must not undo that.
     let follows_another = trail.tick > Tick(0) && write.writer != trail.writer;

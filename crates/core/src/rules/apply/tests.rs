@@ -1,6 +1,7 @@
 use super::*;
 use crate::types::{
-    Boot, Condition, RESTING_TRAIL_LEN_MAX, RecordKind, TAG_LIFE, Tag, WRITER_LEN_MAX, codec,
+    Boot, Condition, Edit, Era, Members, RESTING_TRAIL_LEN_MAX, RecordKind, Since, TAG_LIFE, Tag,
+    WRITER_LEN_MAX, codec,
 };
 
 const TODAY: u64 = 1_800_000_000_000_000;
@@ -27,7 +28,7 @@ fn origin(serial: u64) -> Origin {
 fn turn(step: u64) -> Turn {
     Turn {
         births_until: Tick(u64::MAX),
-        recovered_at: 0,
+        timeline: Timeline::default(),
         tick: Tick(TODAY + step),
         time: Tick(TODAY + step),
         horizon: Tick(TODAY),
@@ -105,6 +106,42 @@ fn an_absence_is_dated_by_its_deletion_or_else_by_the_horizon() {
     }
 }
 
+fn put_unless_written(tick: u64, recovered_at: u64, era: Option<Era>) -> Write {
+    Write { unwritten_since: Some(Since::Tick { tick: Tick(tick), recovered_at, era }.into()), ..put() }
+}
+
+#[test]
+fn a_write_that_finds_its_work_done_counts_as_written_even_once_its_note_is_gone() {
+    let (add, remove) = (Members::new(vec![&b"a"[..]]), Members::new(vec![]));
+    for repeated in [write(Change::Delete, &[]), write(Change::Edit(Edit::Members { add, remove }), &[])] {
+        let (tip, _) = history(&[repeated.clone(), repeated]);
+        for tip in [tip.clone(), tip.without_notes()] {
+            let applies = |since| {
+                let undo = put_unless_written(TODAY + since, 0, None);
+                apply(&undo, origin(3), Some(tip.clone()), turn(3)).unwrap().1.applied
+            };
+            assert_eq!([applies(1), applies(2)], [false, true]);
+        }
+    }
+}
+
+#[test]
+fn no_key_is_unwritten_since_a_tick_of_another_history() {
+    let applies = |era, timeline| {
+        let undo = put_unless_written(u64::MAX, 0, era);
+        apply(&undo, Origin::sent_once(id(1)), None, Turn { timeline, ..turn(1) }).unwrap().1.applied
+    };
+    let same = Timeline::default();
+    for (timeline, expected) in [
+        (same, [true, true]),
+        (Timeline { recovered_at: 9, ..same }, [false, false]),
+        (Timeline { sole_run: Some(Boot(9)), ..same }, [false, true]),
+        (Timeline { era: same.era.next(Tick(TODAY), Boot(9)), ..same }, [false, true]),
+    ] {
+        assert_eq!([Some(same.era), None].map(|era| applies(era, timeline)), expected, "{timeline:?}");
+    }
+}
+
 #[test]
 fn stale_notes_go_at_the_next_write() {
     let (tip, _) = history(&[put(), put(), put()]);
@@ -134,7 +171,13 @@ fn a_write_crosses_no_recovery_that_may_have_lost_its_note() {
     let (today, long_ago) = ((TODAY / 1_000_000 - 1_767_225_600) << 32, 5 << 32);
     let is_applied = |named, recovered_at| {
         let birth = Some(Birth { at: Tick(TODAY), recovered_at: named });
-        apply(&put(), Origin { birth, ..origin(1) }, None, Turn { recovered_at, ..turn(1) }).is_ok()
+        apply(
+            &put(),
+            Origin { birth, ..origin(1) },
+            None,
+            Turn { timeline: Timeline { recovered_at, ..Timeline::default() }, ..turn(1) },
+        )
+        .is_ok()
     };
     assert!(is_applied(today, today) && is_applied(0, long_ago));
     assert!(!is_applied(0, today) && !is_applied(long_ago, today) && !is_applied(today, long_ago));

@@ -9,7 +9,7 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
 use crate::types::{
-    Birth, Features, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Write,
+    Birth, Features, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Timeline, Write,
     least_elsewhere, secs,
 };
 use crate::wire::{Reply, SweepEcho};
@@ -53,6 +53,7 @@ impl Claim {
         (birth, expires_at): (Option<Birth>, RealTime),
         tip: Option<&Record>,
     ) -> Option<Turn> {
+        let timeline = self.timeline(env);
         let (ticker, tuning, now) = (
             self.roster.keeps_trails().then_some(&mut self.ticker)?,
             &env.cx.config.trails,
@@ -90,7 +91,7 @@ impl Claim {
             notes_from: (ticker.median_clock() - tuning.note_life).min(ticker.ticks.offered().past.recent),
             notes_max: tuning.notes_max,
             births_until,
-            recovered_at: self.roster.recovered_at,
+            timeline,
             // A merge may have brought a horizon that is above young graves.
             is_tag_fresh: write.tag.is_some_and(|tag| age(tag) <= Past::RECENT_AGE)
                 && closed >= Some(ticker.ticks.offered().horizon),
@@ -98,6 +99,14 @@ impl Claim {
             // A recovery may have lost an earlier try's note, and raised no floor.
             tags_from: closed.filter(|tick| *tick > Tick::default() || self.roster.recovered_at == 0),
         })
+    }
+
+    pub fn timeline(&self, env: &Env) -> Timeline {
+        Timeline {
+            recovered_at: self.roster.recovered_at,
+            sole_run: (self.roster.seats.len() == 1).then_some(env.cx.me.boot),
+            era: self.ticker.ticks.offered().era,
+        }
     }
 
     /// Call it before the reply is counted.
