@@ -157,43 +157,21 @@ fn piped_changes_are_refused_as_their_base_is_unknown() {
     run_piped(&shell, "import --ignore-base", changes).exits(0);
 }
 
-/// Exports `full`, then `monday`, which adds the key `new`, then `tuesday`, after a put of `key`. Empties the ring.
-fn chain_that_ends_with_a_put_of(key: &str) -> (StandIn, Shell) {
+#[test]
+fn changes_that_are_joined_to_an_export_pass_for_no_restore() {
     let (node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 400)).exits(0);
     shell.run("export --out full").exits(0);
     shell.run_with_input("import --no-header", "new,1\n").exits(0);
     shell.run("export --since full --out monday").exits(0);
-    shell.run_with_input("import --no-header", format!("{key},2\n")).exits(0);
+    shell.run_with_input("import --no-header", "other,2\n").exits(0);
     shell.run("export --since monday --out tuesday").exits(0);
     node.world().records.clear();
-    (node, shell)
-}
-
-#[test]
-fn changes_that_contradict_the_export_before_them_are_named() {
-    let (node, shell) = chain_that_ends_with_a_put_of("new");
     let [full, monday, tuesday] = ["full", "monday", "tuesday"].map(|name| shell.read(name));
-    run_piped(&shell, "import", format!("{full}{tuesday}")).exits(4).says("Line 401 changes \"new\"");
+    run_piped(&shell, "import", format!("{full}{tuesday}")).exits(4).says("missing or out of order");
     assert_eq!(node.world().records.len(), 401);
-    run_piped(&shell, "import", format!("{full}{tuesday}{monday}")).exits(4).says("out of order");
-    run_piped(&shell, "import --ignore-base", format!("{full}{tuesday}")).exits(0);
-    let last_part = String::from_iter(full.split_inclusive('\n').skip(200));
-    for sound in [
-        format!("{full}{monday}{tuesday}"),
-        format!("{last_part}{tuesday}"),
-        format!("{{\"key\":\"a\",\"value\":\"1\"}}\n{tuesday}"),
-        format!("{full}{{\"key\":\"new\",\"change\":\"deleted\"}}\n"),
-    ] {
-        run_piped(&shell, "import", sound).exits(0);
-    }
-}
-
-#[test]
-#[should_panic(expected = "Imported 401 records")]
-fn known_issue_joined_changes_may_lack_a_file_of_other_keys() {
-    let (_node, shell) = chain_that_ends_with_a_put_of("other");
-    run_piped(&shell, "import", shell.read("full") + &shell.read("tuesday")).exits(4);
+    run_piped(&shell, "import --ignore-base", format!("{full}{monday}{tuesday}")).exits(0);
+    shell.run("diff tuesday").exits(0);
 }
 
 #[test]

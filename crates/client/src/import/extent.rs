@@ -6,8 +6,6 @@ use ringkeep_core::Id;
 
 /// How seldom a whole export may be taken for a cut one.
 const FALSE_ALARMS: f64 = 1e-9;
-/// Fewer could not tell a part from the whole.
-const WHOLE_RECORDS_MIN: u64 = 40;
 
 #[derive(Default)]
 pub struct Extent {
@@ -30,11 +28,6 @@ impl Extent {
     pub fn missing_share(&self) -> Option<f64> {
         let [before, after] = self.missing_ends()?;
         after.filter(|_| before.is_none())
-    }
-
-    /// Whether the keys are too many to be in order by chance, and reach both ends of the ring.
-    pub fn is_whole_export(&self) -> bool {
-        self.records >= WHOLE_RECORDS_MIN && self.missing_ends() == Some([None, None])
     }
 
     fn missing_ends(&self) -> Option<[Option<f64>; 2]> {

@@ -18,7 +18,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::audit::Audit;
 use super::extent::Extent;
-use super::joined::{Joined, Verdict};
 use super::ledger::{Entry, Mark, Trouble};
 use super::resume::Done;
 use super::returned::Returned;
@@ -28,7 +27,6 @@ use crate::compression::{self, WINDOW_MAX, unpacked};
 use crate::feed::Moment;
 use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
-use crate::words;
 
 /// With the record limit of 1 MiB, this bounds what waits between the two threads.
 const QUEUED_RECORDS_MAX: usize = 64;
@@ -191,7 +189,6 @@ pub struct Feed {
     is_set: bool,
     returned: Option<Returned>,
     extent: Option<Extent>,
-    joined: Option<Joined>,
     key_prefix_len: usize,
     /// Until the first record has shown that this is no file of changes.
     lacks_base: bool,
@@ -223,7 +220,6 @@ impl Feed {
             is_set: false,
             returned,
             extent: may_end_early.then(Extent::default),
-            joined: lacks_base.then(Joined::new),
             key_prefix_len: job.input.key_prefix.as_ref().map_or(0, String::len),
             lacks_base,
             mark: Mark::default(),
@@ -258,7 +254,6 @@ impl Feed {
                 return Err(base::refusal(anyhow!(NO_BASE)));
             }
             self.extent = self.extent.take().and_then(|extent| extent.with(&key[self.key_prefix_len..]));
-            self.check_joined(&key, value.is_some());
             let value = value.filter(|_| self.mode != Mode::Delete);
             if !key.starts_with(&self.prefix) || self.mode == Mode::IfAbsent && value.is_none() {
                 self.tally.passed_over.fetch_add(1, Ordering::Relaxed);
@@ -301,27 +296,6 @@ impl Feed {
                 trouble: Trouble::default(),
             }));
         }
-    }
-
-    /// A deletion is not judged: it may have been added by hand, for a key that only the ring has.
-    fn check_joined(&mut self, key: &[u8], has_value: bool) {
-        let Some(joined) = &mut self.joined else { return };
-        let have_changes_begun = self.tally.bare_changes.load(Ordering::Relaxed) > 0;
-        let replaces_value = self.is_replacement && has_value && key.starts_with(&self.prefix);
-        match joined.judge(&key[self.key_prefix_len..], have_changes_begun, replaces_value) {
-            Verdict::Fits => return,
-            Verdict::Unknown => {}
-            Verdict::ChangesUnknownKey => {
-                self.tally.is_incomplete.store(true, Ordering::Relaxed);
-                self.progress.note(&format!(
-                    "Line {} changes {}, which no earlier line has, so a file of changes is missing or out of order. \
-                     All lines are stored, but may not restore the backup. Import each file by its name, or pass --ignore-base.",
-                    self.line,
-                    words::quoted(key)
-                ));
-            }
-        }
-        self.joined = None;
     }
 
     fn report_early_end(&mut self) {
@@ -393,7 +367,6 @@ impl Feed {
                 self.is_replacement = !is_addition;
                 // An undo file is meant to have lines dropped.
                 self.extent.take_if(|_| seen.is_some());
-                self.joined.take_if(|_| seen.is_some());
                 self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);
                 // Under `--if-absent`, all that matters is whether the record is missing now.
                 self.seen = seen.filter(|_| self.mode != Mode::IfAbsent);

@@ -7,7 +7,6 @@ mod brake;
 mod extent;
 mod feed;
 mod flight;
-mod joined;
 mod ledger;
 mod pump;
 mod repeats;
@@ -139,9 +138,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         && wants_base
     {
         words::note(&format!(
-            "{} had neither a manifest nor a condition, and applied whatever the ring held.",
+            "{} had neither a manifest nor a condition, and applied whatever the ring held. Nothing shows whether a file \
+             of changes was missing or out of order: import each by its name, or pass --ignore-base.",
             count(bare, "change")
         ));
+        return Ok(if exit == Exit::Done { Exit::Problems } else { exit });
     }
     Ok(exit)
 }
