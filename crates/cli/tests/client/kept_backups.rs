@@ -26,6 +26,19 @@ fn a_base_that_was_named_through_a_link_is_kept() {
 }
 
 #[test]
+fn a_part_that_a_crash_left_with_no_manifest_is_replaced_by_the_same_part_alone() {
+    let (_node, shell) = with_backup(100);
+    shell.run("export --part 1/2 --out p").exits(0);
+    // Before and after the new file takes the name.
+    for left in ["p.manifest.leaving", "p.manifest.partial"] {
+        fs::rename(shell.path("p.manifest"), shell.path(left)).unwrap();
+        shell.run("export --part 1/3 --out p").exits(2).says("only part 1/3");
+        shell.run("export --part 1/2 --out p").exits(0);
+        assert!(shell.path("p.manifest").exists() && !shell.path(left).exists());
+    }
+}
+
+#[test]
 fn exports_that_start_together_each_protect_their_base() {
     let (_node, shell) = with_backup(10);
     std::thread::scope(|scope| {

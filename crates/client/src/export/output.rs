@@ -18,6 +18,8 @@ use crate::{checkpoint, words};
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
 /// its first records are too old to pass for part of today's backup.
 const IDLE_ALLOWED: Duration = Duration::from_secs(3600);
+/// The rest of a longer wait for the next records, as under Ctrl-Z, is no work.
+const STEP_MAX: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Safeguards {
@@ -106,9 +108,9 @@ pub struct Output {
     job: String,
     safeguards: Safeguards,
     pub began: SystemTime,
-    /// By earlier runs.
+    /// By all runs, up to `stepped`.
     worked: Duration,
-    opened: Instant,
+    stepped: Instant,
     /// Linux reports a failed write to the disk once. A later sync succeeds, with those bytes only in memory.
     has_failed: bool,
 }
@@ -119,6 +121,20 @@ fn partial(name: &Path) -> PathBuf {
 
 fn progress(name: &Path) -> PathBuf {
     name.with_added_extension("progress")
+}
+
+fn leaving(name: &Path) -> PathBuf {
+    name.with_added_extension("leaving")
+}
+
+/// That of the file which has this name, even if a crash left it with none.
+fn present_manifest(name: &Path) -> Option<Manifest> {
+    let left_at = |path: PathBuf| {
+        let manifest: Manifest = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
+        manifest.check(&Pinned::open(name).ok()?).is_ok().then_some(manifest)
+    };
+    let places = [leaving, partial].map(|place| place(&Manifest::path(name)));
+    Manifest::load(name).ok().flatten().or_else(|| places.into_iter().find_map(left_at))
 }
 
 fn lock(file: &File, partial: &Path) -> anyhow::Result<()> {
@@ -192,9 +208,9 @@ impl Output {
         io::copy(&mut BufReader::with_capacity(1 << 20, &file), hash)?;
         let is_intact = expected.is_none_or(|expected| expected == hex(hash));
         ensure!(is_intact, "{} is damaged; pass --restart", path.display());
-        let opened = Instant::now();
+        let stepped = Instant::now();
         Ok((
-            Output { file, name: name.into(), job, safeguards, began, worked, opened, has_failed: false },
+            Output { file, name: name.into(), job, safeguards, began, worked, stepped, has_failed: false },
             position,
         ))
     }
@@ -224,7 +240,8 @@ impl Output {
             return Ok(());
         }
         self.sync()?;
-        let (began, worked) = (Some(self.began), self.worked + self.opened.elapsed());
+        self.worked += std::mem::replace(&mut self.stepped, Instant::now()).elapsed().min(STEP_MAX);
+        let (began, worked) = (Some(self.began), self.worked);
         checkpoint::save(
             &progress(&self.name),
             &Saved {
@@ -248,8 +265,9 @@ impl Output {
         // Changes may have been exported while this ran.
         let _lock = (!self.safeguards.allow_orphans).then(|| dependents::shut_out(&self.name)).transpose()?;
         self.safeguards.check_dependents(&self.name)?;
+        let old = present_manifest(&self.name);
         if !self.safeguards.allow_shrink
-            && let Some(shortfall) = shortfall(&self.name, manifest)?
+            && let Some(shortfall) = shortfall(&self.name, old.clone(), manifest)?
         {
             checkpoint::remove(&progress(&self.name))?;
             bail!(
@@ -262,10 +280,12 @@ impl Output {
         }
         // A crash in between leaves a whole file with no manifest, never with another file's.
         let manifest_name = Manifest::path(&self.name);
+        old.iter().try_for_each(|old| old.save(&leaving(&manifest_name)))?;
         manifest.save(&partial(&manifest_name))?;
         checkpoint::remove(&manifest_name)?;
         fs::rename(partial(&self.name), &self.name)?;
-        fs::rename(partial(&manifest_name), manifest_name)?;
+        fs::rename(partial(&manifest_name), &manifest_name)?;
+        checkpoint::remove(&leaving(&manifest_name))?;
         checkpoint::remove(&progress(&self.name))?;
         Ok(File::open(checkpoint::folder_of(&self.name))?.sync_all()?)
     }
@@ -286,6 +306,20 @@ fn no_progress_is_saved_past_a_failed_sync() {
     output.file = file;
     output.save(&position, &hash).unwrap();
     assert!(!progress(&name).exists());
+}
+
+#[test]
+fn an_export_that_was_suspended_for_hours_starts_over() {
+    let folder = tempfile::tempdir().unwrap();
+    let (name, hours) = (folder.path().join("all"), 2 * IDLE_ALLOWED);
+    let safeguards = Safeguards { restart: false, resume: false, allow_shrink: false, allow_orphans: false };
+    let open = || Output::open(&name, String::new(), safeguards, &mut Sha256::new()).unwrap();
+    let (mut output, _) = open();
+    output.write(b"old").unwrap();
+    (output.began, output.stepped) = (output.began - hours, output.stepped - hours);
+    output.save(&Position { bytes: 3, ..Position::default() }, &Sha256::new_with_prefix(b"old")).unwrap();
+    drop(output);
+    assert_eq!(open().1.bytes, 0);
 }
 
 #[test]

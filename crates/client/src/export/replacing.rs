@@ -37,12 +37,12 @@ impl Kind {
 }
 
 /// What the new export holds, if that is less than the file which has its name.
-pub fn shortfall(name: &Path, new: &Manifest) -> anyhow::Result<Option<String>> {
+pub fn shortfall(name: &Path, old: Option<Manifest>, new: &Manifest) -> anyhow::Result<Option<String>> {
     if !name.exists() {
         return Ok(None);
     }
     let file = Pinned::open(name)?;
-    let old = Manifest::load(name).ok().flatten().filter(|old| old.bytes == file.len());
+    let old = old.filter(|old| old.bytes == file.len());
     if old.as_ref().map_or(file.len(), |old| old.records.max(old.records_in_ring())) == 0 {
         return Ok(None);
     }

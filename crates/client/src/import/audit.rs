@@ -39,7 +39,7 @@ impl Audit {
         if let Ok(Err(error)) = self.repeats.as_mut().map(|repeats| repeats.add(line, key, value_hash)) {
             self.repeats = Err(error);
         }
-        if let Some(oddity) = oddity(&key[self.prefix_len..]) {
+        if let Some(oddity) = oddity(&key[self.prefix_len..]).filter(|_| self.mode != Mode::Revert) {
             self.note_oddity(line, key, oddity, progress);
         }
     }

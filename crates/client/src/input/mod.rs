@@ -269,7 +269,10 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
             Table::find(lines, likely, options)?.map_or(Layout::Keys, Layout::Table)
         }
         Format::Jsonl => {
-            ensure!(!is_array, "this is one JSON array, not JSON Lines; convert it with `jq -c '.[]'`");
+            ensure!(
+                !is_array,
+                "this is one JSON array, not JSON Lines; convert it with `jq -c '.[]'`. If it is a table, pass --format"
+            );
             Layout::Json
         }
         Format::Csv => Layout::Table(Table::survey(lines, ',', options)?),
