@@ -1,11 +1,32 @@
-# A quorum that needs a slow disk refuses writes
+# A quorum that needs a slow disk refused writes
 
-**Open.** It is a regression from 0.4.0, and costs refusals.
+It is a regression from 0.4.0, with three causes. Two are mended.
 
-- **Found by:** An independent test of the fixes to the core, on real processes.
-- **How it shows:** Of three members, one is dead and one takes 1 s a sync. At 20 writes a second, two thirds get 503 if the third runs 0.3.0, and about 7% if it doesn't. With 0.4.0, none does.
-- **Cause:** Not traced. By reading, rule 23 has a quorum answer a heartbeat before each write and sweep, and the slow member's answer waits for its syncs.
-  With no old node, the suspects are the witness's sync, and [the longer waits for slow disks](a-slow-disk-passed-for-silence.md).
-- **Fix:** None was tried. One must keep the syncs that a write waits for in turn within its deadline.
-- **Test:** `known_issue_a_quorum_that_needs_a_slow_disk_refuses_writes_beside_an_old_member`, in crates/sim/tests/slow_disks.rs. The simulator shows nothing at 1 s a sync.
-  At 1.5 s, 53 to 65 of 500 writes fail beside a live old member, and 19 if that is the dead one. It was not run on 0.4.0.
+**Found by** an independent test of the fixes to the core, on real processes.
+
+**How it showed.** Of three members, one was dead and one took 1 s a sync. At 20 writes a second, up to two thirds got 503 if one ran 0.3.0, and about 7% if none did.
+
+| cause | fix | test |
+| --- | --- | --- |
+| Under rule 23 each write waits for answers to a heartbeat. A member answered only once every sweep of every range was synced. | In a mixed roster the answer waits only for that span's rosters, promises and seals, as a get's report does. | `a_quorum_that_needs_a_slow_disk_takes_writes_beside_an_old_member` |
+| A slow member of 0.3.0 still waits so. | Its audit is its pulse, which waits for no sync. The question now has a nonce, and the seated run's answer counts for the round. The member still checks the ballot with the write. Listings and batches of gets wait for the heartbeat as before. | `a_put_waits_for_the_old_members_pulse_*` |
+| [The witness's sync](damage-passed-for-a-torn-write.md) makes each batch take twice as long. | None | `known_issue_a_seal_that_needs_a_slow_disk_*` |
+
+The same members audit a round as before, and no quorum, seat or seal changes, so the model does not either.
+
+**A failed attempt.** At first every owner got the quick answer. Beside a real node of 0.3.0, 33 to 151 of 500 gets then failed, where 0 to 3 had.
+By reading, such an owner took the slow member for ready, and began a seal whose answers it would not wait for. So only owners of this release get it.
+
+## What is open
+
+The seal that excuses the dead member takes about five of the slow disk's batches in turn, with the writes before and after it. At 2 s a batch that is a client's whole deadline, so the writes that meet it fail.
+In the simulator they are all within two seconds. Release 0.4.0 does the same at twice the sync time:
+
+| release | sync | median write | failed, of about 500 |
+| --- | --- | --- | --- |
+| 0.4.0 | 1 s | 1.7 s | 0, 0, 3 |
+| 0.4.0 | 2 s | 3.8 s | 18 |
+| this one | 0.5 s | 1.7 s | 0 |
+| this one | 1 s | 3.4 s | 7, and 30 to 41 in the first test |
+
+To do without the second sync brings a loss back. Writing each batch to two files, synced side by side, might need only one wait. That is a new format, and was not tried.

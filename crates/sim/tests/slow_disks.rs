@@ -175,12 +175,19 @@ fn puts_that_fail_beside_an_old_member(old: usize, slow: usize, sync_time: u64) 
 }
 
 #[test]
-#[should_panic(expected = "a quorum that needs a slow disk refuses writes")]
-fn known_issue_a_quorum_that_needs_a_slow_disk_refuses_writes_beside_an_old_member() {
+fn a_quorum_that_needs_a_slow_disk_takes_writes_beside_an_old_member() {
     let failed = |sync_time| {
         [(1, 0), (1, 1), (0, 1), (2, 1)]
             .map(|(old, slow)| puts_that_fail_beside_an_old_member(old, slow, sync_time).unwrap())
     };
     assert_eq!(failed(0), [0; 4], "the control");
     assert_eq!(failed(1_500 * MS), [0; 4], "a quorum that needs a slow disk refuses writes");
+}
+
+/// A simulated batch is one sync, and a real one is two.
+#[test]
+#[should_panic(expected = "writes that met the seal have failed")]
+fn known_issue_a_seal_that_needs_a_slow_disk_fails_the_writes_that_meet_it() {
+    let failed = puts_that_fail_beside_an_old_member(2, 1, 2_500 * MS).unwrap();
+    assert_eq!(failed, 0, "writes that met the seal have failed");
 }

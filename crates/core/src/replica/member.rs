@@ -4,10 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::replica::disk::Barrier;
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::rollback::old_runs;
-use crate::replica::{aside, dropped, recovery};
+use crate::replica::{aside, dropped, lags, recovery};
 use crate::rules::descent::{Verdict, salt_of};
 use crate::rules::pedigrees::Account;
 use crate::rules::succession::is_a_recovery_ahead;
@@ -115,6 +116,17 @@ pub(crate) fn admit(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
     let vote = check(env, from, span, ballot).filter(|_| !env.disk.drafts.stands_still(span))?;
     promise(env, span, ballot);
     Some(vote)
+}
+
+/// What the answer to a beat waits for. Under rule 23 each write waits for one, so that waits for no routine sweep.
+/// An owner of an earlier release would then take a slow member for ready, and begin a seal that it can't finish.
+pub(super) fn beat_barrier(env: &Env, Order { span, ballot, .. }: Order) -> Barrier {
+    let is_awaited = env.disk.slots.holding(span.first).is_some_and(|(_, held)| {
+        !held.roster.follows_descent()
+            && env.latest(held.roster.owner(ballot).0).release() >= lags::FIRST_PATIENT_RELEASE
+    });
+    let shown = if is_awaited { env.disk.promises_barrier(span) } else { env.disk.slots_barrier() };
+    shown.max(env.disk.run_barrier())
 }
 
 pub(crate) fn promise(env: &mut Env, span: Span, ballot: Ballot) {

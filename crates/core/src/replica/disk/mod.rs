@@ -153,6 +153,12 @@ fn cache_cost(stored: &Option<Stored>) -> usize {
     CACHE_ENTRY_COST + stored.as_ref().map_or(0, |stored| stored.record.len())
 }
 
+/// Whether nothing but routine sweeps has changed a holding since it was synced.
+fn is_only_swept(holding: &Holding, synced: &Holding) -> bool {
+    let Holding { floor, ticks, absent_since, .. } = *holding;
+    *holding == Holding { floor, ticks, absent_since, ..synced.clone() }
+}
+
 /// A delete is never refused for want of room.
 fn growth(old: Option<&Record>, new: Option<&Record>) -> u64 {
     new.filter(|new| !new.is_grave()).map_or(0, Record::len).saturating_sub(old.map_or(0, Record::len)) as u64
@@ -470,6 +476,18 @@ impl Disk {
         if self.slots.has_changed() { self.rows.open_barrier() } else { self.slots_barrier }
     }
 
+    /// What must be synced before a reply shows a span's rosters, promises and seals, but not its floors.
+    pub fn promises_barrier(&self, span: Span) -> Barrier {
+        let barrier = self.slots_barrier();
+        let is_shown =
+            |(part, holding)| self.slots.was_synced_as(part, |synced| is_only_swept(holding, synced));
+        if self.is_synced(barrier) || self.slots.held(span).all(is_shown) {
+            Barrier::default()
+        } else {
+            barrier
+        }
+    }
+
     /// What must be synced before a reply shows one key's state.
     pub fn key_barrier(&self, id: Id) -> Barrier {
         self.cell_barrier(id).max(self.slots_barrier())
@@ -490,16 +508,8 @@ impl Disk {
         let (holding, barrier) = (self.slots.holding(id).map(|(_, holding)| holding), self.key_barrier(id));
         if !self.is_synced(barrier)
             && self.is_synced(self.cell_barrier(id))
-            && let Some(synced) = self.slots.synced_holding(id)
-            && holding.is_some_and(|holding| {
-                *holding
-                    == Holding {
-                        floor: holding.floor,
-                        ticks: holding.ticks,
-                        absent_since: holding.absent_since,
-                        ..synced.clone()
-                    }
-            })
+            && let Some((_, synced)) = self.slots.synced_holding(id)
+            && holding.is_some_and(|holding| is_only_swept(holding, synced))
         {
             return (Some(synced), Barrier::default());
         }

@@ -48,11 +48,24 @@ impl Slots {
         }
     }
 
-    pub(super) fn synced_holding(&self, id: Id) -> Option<&Holding> {
+    /// With its last ID.
+    pub(super) fn synced_holding(&self, id: Id) -> Option<(Id, &Holding)> {
         match self.synced.range(..=id).next_back()? {
-            (_, (last, Slot::Held(holding))) if id <= *last => Some(holding),
+            (_, (last, Slot::Held(holding))) if id <= *last => Some((*last, holding)),
             _ => None,
         }
+    }
+
+    /// Whether the disk holds all of a span, and each part passes the test.
+    pub(super) fn was_synced_as(&self, span: Span, test: impl Fn(&Holding) -> bool) -> bool {
+        let mut at = span.first;
+        while let Some((last, _)) = self.synced_holding(at).filter(|(_, holding)| test(holding)) {
+            if last >= span.last {
+                return true;
+            }
+            at = last.next();
+        }
+        false
     }
 
     pub(super) fn note_synced(&mut self) {

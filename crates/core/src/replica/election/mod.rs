@@ -159,7 +159,7 @@ impl Election {
                 let audited = audited.filter(|_| knows.0 == me.boot);
                 let seen = env.logbooks.report(env.disk, order, audited);
                 env.send_synced(
-                    env.disk.slots_barrier().max(env.disk.run_barrier()),
+                    member::beat_barrier(env, order),
                     &from.contact,
                     order.answer(Reply::Alive { vote, peer, seen: Some(seen) }),
                 );
