@@ -14,6 +14,8 @@ It is a regression from 0.4.0, with three causes. Two are mended.
 
 The same members audit a round as before, and no quorum, seat or seal changes, so the model does not either.
 
+**Result,** of about 500 writes beside a real node of 0.3.0: 6 to 15 fail, where 57 to 174 did on the same day. If that node has the slow disk, none fails in four runs, where 111 and 222 did.
+
 **A failed attempt.** At first every owner got the quick answer. Beside a real node of 0.3.0, 33 to 151 of 500 gets then failed, where 0 to 3 had.
 By reading, such an owner took the slow member for ready, and began a seal whose answers it would not wait for. So only owners of this release get it.
 
@@ -27,6 +29,6 @@ In the simulator they are all within two seconds. Release 0.4.0 does the same at
 | 0.4.0 | 1 s | 1.7 s | 0, 0, 3 |
 | 0.4.0 | 2 s | 3.8 s | 18 |
 | this one | 0.5 s | 1.7 s | 0 |
-| this one | 1 s | 3.4 s | 7, and 30 to 41 in the first test |
+| this one | 1 s | 3.4 s | 7, 44, and 30 to 41 in the first test |
 
 To do without the second sync brings a loss back. Writing each batch to two files, synced side by side, might need only one wait. That is a new format, and was not tried.
