@@ -28,16 +28,25 @@ pub struct Story {
     /// With one, the key begins as a grave.
     purges: u8,
     later_puts: u8,
+    joins: u8,
     has_late_answers: bool,
 }
 
-const ABSENT: Story =
-    Story { name: "absent", sweeps: 3, seals: 0, purges: 0, later_puts: 0, has_late_answers: false };
+const ABSENT: Story = Story {
+    name: "absent",
+    sweeps: 3,
+    seals: 0,
+    purges: 0,
+    later_puts: 0,
+    joins: 0,
+    has_late_answers: false,
+};
 
 pub const STORIES: &[Story] = &[
     ABSENT,
     Story { name: "grave", sweeps: 2, purges: 1, ..ABSENT },
     Story { name: "new-put", sweeps: 2, later_puts: 1, ..ABSENT },
+    Story { name: "join", sweeps: 2, joins: 1, ..ABSENT },
     Story { name: "late-answers", has_late_answers: true, ..ABSENT },
     Story { name: "late-answers-to-a-seal", sweeps: 1, seals: 2, has_late_answers: true, ..ABSENT },
 ];
@@ -53,6 +62,10 @@ pub(crate) enum Event {
         member: usize,
     },
     AnswerLate,
+    /// With a claim on the next span, which has just been matched, and may have raised its horizon that far.
+    Join {
+        has_risen: bool,
+    },
     Snapshot,
     Revert,
     /// The owner's sequence numbers pass the forgotten ones.
@@ -153,6 +166,17 @@ impl World {
                     seal: Some(Roster::new(next)),
                     ticks: Some(self.owner.ticks.offered()),
                 })
+            }
+            Event::Join { has_risen } => {
+                self.left.joins = self.left.joins.checked_sub(1).filter(|_| !self.owner.has_sealed)?;
+                let (ticks, mut next) = (self.owner.ticks, self.owner.ticks);
+                next.advance_to(next.now() + Duration::from_micros(LEAP));
+                next.note_matched(next.now());
+                if has_risen {
+                    next.offer(TickBounds { horizon: next.now(), ..TickBounds::default() });
+                    next.note_synced(next.offered());
+                }
+                ticks.may_join(next).then(|| self.owner.ticks = ticks.joined(next))
             }
             Event::Deliver { sent, member } => self.deliver(sent, member),
             Event::AnswerLate => self.count(self.forgotten.and(self.late_answer)?),
@@ -263,6 +287,7 @@ impl Subject for Story {
     fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         use Event::{Purge, Put, Revert, RunOn, Seal, Snapshot, Sweep};
         events.extend([Put, Purge, Sweep, Seal, Snapshot, Revert, RunOn, Event::AnswerLate]);
+        events.extend([false, true].map(|has_risen| Event::Join { has_risen }));
         for member in 0..world.members.len() {
             events.extend((0..world.sent.len()).map(|sent| Event::Deliver { sent, member }));
         }
@@ -285,7 +310,7 @@ impl Subject for Story {
         let World { left, forgotten, owner, members, .. } = world;
         let mut bounds = members.iter().filter_map(|member| member.holding()?.ticks);
         let has_risen = bounds.any(|bounds| bounds.horizon > Tick(LEAP));
-        let is_spent = left.sweeps + left.seals + left.purges + left.later_puts == 0;
+        let is_spent = left.sweeps + left.seals + left.purges + left.later_puts + left.joins == 0;
         is_spent && forgotten.is_some() && (has_risen || owner.has_sealed)
     }
 }

@@ -158,6 +158,8 @@ fn a_forgotten_put_is_undone_without_any_one_clause() {
         ("absent", "a-member-that-is-ahead-is-no-match"),
         ("absent", "an-absence-brings-its-horizon"),
         ("grave", "an-absence-brings-its-horizon"),
+        ("join", "a-join-brings-no-unmatched-horizon"),
+        ("join", "a-join-keeps-the-earlier-match"),
         ("late-answers", "an-answer-names-its-sweep"),
         ("late-answers-to-a-seal", "an-answer-names-its-sweep"),
     ] {

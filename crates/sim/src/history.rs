@@ -2,10 +2,33 @@
 //!
 //! Seeds need more than `ringkeep_history` models: conditions on versions, previous values and pages of scans.
 
+use std::time::Duration;
+
 use porcupine_rs::{Model, Operation};
+use ringkeep_history::{Action, Dataset, History, Outcome, Record, Verdict, check};
 
 /// Every put writes a value of its own, named by the number of its request.
 pub(crate) type Value = u64;
+
+/// What a put writes where rare requests are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shape {
+    Short,
+    /// Too long for a swap that spares long values to return.
+    Long,
+    /// A short value, where a ring takes no sets.
+    Set,
+}
+
+impl Shape {
+    pub fn of(value: Value) -> Shape {
+        match value % 7 {
+            0 => Shape::Set,
+            1 => Shape::Long,
+            _ => Shape::Short,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Test {
@@ -13,6 +36,11 @@ pub(crate) enum Test {
     Present,
     Is(Value),
     IsNot(Value),
+    Has(Shape),
+    NoSet,
+    /// Fails only on a long value other than this.
+    ShortOr(Option<Value>),
+    Never,
 }
 
 impl Test {
@@ -26,6 +54,10 @@ impl Test {
             Test::Present => state.is_some(),
             Test::Is(value) => state == Some(value),
             Test::IsNot(value) => state != Some(value),
+            Test::Has(shape) => state.map(Shape::of) == Some(shape),
+            Test::NoSet => !Test::Has(Shape::Set).holds(state),
+            Test::ShortOr(read) => state == read || !Test::Has(Shape::Long).holds(state),
+            Test::Never => false,
         }
     }
 }
@@ -76,7 +108,7 @@ impl Model for Register {
             let seen = step.saw.iter().find_map(|test| match *test {
                 Test::Absent => Some(None),
                 Test::Is(value) => Some(Some(value)),
-                Test::Present | Test::IsNot(_) => None,
+                _ => None,
             });
             return (true, step.writes.filter(|_| step.applied == Some(true)).or(seen));
         };
@@ -115,6 +147,25 @@ pub(crate) fn is_linearizable(history: &[Entry]) -> bool {
     }
     operations.append(&mut doubtful);
     porcupine_rs::check_operations(&operations)
+}
+
+/// Puts that were all applied. A swap counts as a put whose condition was the value that it returned.
+pub(crate) fn judge_crowd(puts: &[Entry]) -> Verdict {
+    let record = |Entry { tag, called, answered, step }: &Entry| {
+        let swap = step.saw.iter().find_map(|test| match *test {
+            Test::Absent => Some(Action::PutIfAbsent(*tag)),
+            Test::Is(expected) => Some(Action::PutIfValue { expected, write: *tag }),
+            _ => None,
+        });
+        assert_eq!((step.writes, step.applied), (Some(Some(*tag)), Some(true)));
+        let (action, outcome) = (swap.unwrap_or(Action::Put(*tag)), Outcome::Applied);
+        let (sent, took) = (*called as u64, (answered - called) as u32);
+        Record { key: 0, action, outcome, sent, late: 0, took, entry: 0, generator: 0, entry_killed: false }
+    };
+    check(
+        &History { dataset: Dataset::new(0, 0), records: puts.iter().map(record).collect() },
+        Duration::ZERO,
+    )
 }
 
 fn first_seen(history: &[Entry], put: &Entry) -> Option<i64> {
@@ -188,6 +239,16 @@ mod tests {
         assert!(is_linearizable(&[create(1, true), create(2, false)]));
         assert!(!is_linearizable(&[create(1, true), create(2, true)]));
         assert!(!is_linearizable(&[create(1, false), create(2, false)]));
+    }
+
+    #[test]
+    fn two_swaps_in_a_crowd_cannot_return_one_value() {
+        let mut puts =
+            Vec::from_iter((1..100).map(|tag| Entry { tag, ..write(0, 5, Some(tag), Some(true)) }));
+        for (swap, passes) in [(10, true), (20, false)] {
+            puts[swap].step.saw.push(Test::Is(1));
+            assert_eq!(judge_crowd(&puts).passed(), passes);
+        }
     }
 
     #[test]

@@ -29,6 +29,7 @@ pub mod scale;
 mod script;
 mod stream;
 mod tuning;
+mod twist;
 pub mod upgraded;
 mod uplink;
 mod violation;
@@ -44,6 +45,7 @@ pub use plight::{Plight, Plights};
 pub use ring::Ring;
 pub use run::{Options, Outcome, Totals, run};
 pub use stream::{Stream, Waits};
+pub use twist::Twist;
 pub use violation::{Checked, Violation};
 pub use world::{Clocks, Settings, Snapshot, Snared, World};
 

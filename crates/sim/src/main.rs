@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
-use ringkeep_sim::{Checked, FaultKind, Options, SECOND, campaign};
+use ringkeep_sim::{Checked, FaultKind, Options, SECOND, Twist, campaign};
 
 /// A campaign of this many seeds, with every kind of fault, must reach every mode.
 const BROAD_SEEDS_MIN: u64 = 1_000;
@@ -80,12 +80,19 @@ struct Mix {
     /// The share of nodes whose port is closed, beyond three open hosts [default: each seed draws it]
     #[arg(long, value_name = "SHARE", value_parser = ringkeep_wan::parse_share)]
     hidden: Option<f64>,
+    /// Add to each seed what none draws by itself
+    #[arg(long)]
+    twist: Option<Twist>,
 }
 
 impl Mix {
     fn options(&self) -> Options {
-        let mut options =
-            Options { margin: self.margin * SECOND, hidden_share: self.hidden, ..Options::default() };
+        let mut options = Options {
+            margin: self.margin * SECOND,
+            hidden_share: self.hidden,
+            twist: self.twist,
+            ..Options::default()
+        };
         options.faults.retain(|kind| {
             !self.calm
                 && (self.faults.is_empty() || self.faults.contains(kind))
@@ -130,8 +137,9 @@ fn main() -> ExitCode {
             let (began, threads) = (Instant::now(), threads.unwrap_or_else(all_cores).get());
             let summary = campaign::campaign(seeds, &skip, threads, fail_fast, &mix.options());
             println!("{summary}; took {:.1?} on {threads} threads", began.elapsed());
-            let is_broad =
-                summary.seeds >= BROAD_SEEDS_MIN && mix.options().faults == Options::default().faults;
+            let is_broad = summary.seeds >= BROAD_SEEDS_MIN
+                && mix.twist.is_none()
+                && mix.options().faults == Options::default().faults;
             let unreached = if is_broad { summary.unreached() } else { Vec::new() };
             if !unreached.is_empty() {
                 println!("FAILED: no seed reached {unreached:?}");

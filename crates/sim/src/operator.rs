@@ -5,7 +5,7 @@ use std::time::Duration;
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::{Doubtful, Doubts, RecoveryOrder, RecoveryPlan, Request, Response, Risk, Span, Status};
 
-use crate::{Checked, Machine, Micros, Ring, SECOND};
+use crate::{Checked, Machine, Micros, Plight, Ring, SECOND};
 
 const PATIENCE: Micros = 45 * SECOND;
 /// The operator's clock at the start of a story, in 2027.
@@ -41,8 +41,8 @@ impl Ring {
         Ok(answers.into_iter().flatten().collect())
     }
 
-    /// The orders that the operator is asked to agree to, once the members can say what is at risk. They keep
-    /// any keys in doubt.
+    /// The orders that the operator is asked to agree to, once the members can say what is at risk. They say
+    /// what to do with keys in doubt.
     pub fn draft_orders(&mut self, entry: usize, spans: &[Span]) -> Checked<Vec<RecoveryOrder>> {
         let give_up = self.world.now + PATIENCE;
         loop {
@@ -51,8 +51,9 @@ impl Ring {
             if !census.with(Service::Lost).any(|it| it.is_newly_lost()) || self.world.now > give_up {
                 let order =
                     |(span, plan): (Span, RecoveryPlan)| plan.order(span, &plan, self.operators_clock());
-                let keep = |order| RecoveryOrder { doubtful: Some(Doubtful::Keep), ..order };
-                return Ok(plans(&census, spans).into_iter().filter_map(order).map(keep).collect());
+                let doubtful = Some(if self.sets_doubts_aside { Doubtful::SetAside } else { Doubtful::Keep });
+                let choose = |order| RecoveryOrder { doubtful, ..order };
+                return Ok(plans(&census, spans).into_iter().filter_map(order).map(choose).collect());
             }
             self.run_for(SECOND)?;
         }
@@ -133,6 +134,18 @@ impl Ring {
     pub(crate) fn recover_up_to(&mut self, entry: usize, spans: &[Span], risk: Risk) -> Checked<bool> {
         let orders = self.draft_orders(entry, spans)?;
         let (agreed, passed_over): (Vec<_>, Vec<_>) = orders.into_iter().partition(|it| it.plan.risk <= risk);
+        if self.sets_doubts_aside {
+            let asking =
+                Vec::from_iter(agreed.iter().map(|it| RecoveryOrder { doubtful: None, ..it.clone() }));
+            if self.carry_out(entry, &asking)? {
+                return Ok(passed_over.is_empty());
+            }
+            for order in &asking {
+                if self.doubts_about(entry, order)?.count > 0 {
+                    self.world.totals.plights.note(Plight::DoubtsSetAside);
+                }
+            }
+        }
         Ok(self.carry_out(entry, &agreed)? && passed_over.is_empty())
     }
 }

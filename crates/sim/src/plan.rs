@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use ringkeep_core::Tuning;
 
 use crate::clients::Workload;
-use crate::{Habits, Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick, tuning};
+use crate::{Habits, Latency, MS, Micros, Noise, SECOND, Settings, Twist, log_uniform, pick, tuning};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FaultKind {
@@ -129,6 +129,7 @@ pub struct Plan {
     /// The share of writes that have idempotency keys.
     pub keyed_percent: u8,
     pub has_edits: bool,
+    pub twist: Option<Twist>,
 }
 
 impl Plan {
@@ -183,6 +184,7 @@ impl Plan {
             followers: Vec::new(),
             keyed_percent: 0,
             has_edits: false,
+            twist: None,
             lingers: rng.u8(..8) == 0,
             is_ruinous: rng.u8(..4) == 0,
         };

@@ -26,9 +26,20 @@ pub enum Plight {
     TryAnsweredAgain,
     /// The ring could not tell whether there had been an earlier try.
     TryUntold,
+    /// A page left out a record that its asker had.
+    KnownLeftOut,
+    /// A put found its key absent since a tick.
+    Restored,
+    /// A swap replaced a long value, and did not return it.
+    LongSpared,
+    /// A write took a set for a plain value.
+    SetMisread,
+    /// A recovery asked about keys in doubt, and was told to set them aside.
+    DoubtsSetAside,
 }
 
 impl Plight {
+    /// But for those that take a [`Twist`](crate::Twist).
     pub const ALL: [Plight; 13] = [
         Plight::SeveralBlank,
         Plight::MostBlank,

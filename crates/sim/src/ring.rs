@@ -28,6 +28,8 @@ pub struct Ring {
     pub(crate) absences: Absences,
     /// The newest records that recoveries did not serve.
     pub(crate) passed_over: Vec<crate::last_copies::LastCopy>,
+    /// Otherwise the operator keeps the keys in doubt.
+    pub(crate) sets_doubts_aside: bool,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,
@@ -40,6 +42,7 @@ impl Ring {
             world: World::new(seed, settings),
             workload: None,
             passed_over: Vec::new(),
+            sets_doubts_aside: false,
             clients: Clients::default(),
             first_day: Rows::new(),
             hosts: 0,

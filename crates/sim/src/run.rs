@@ -8,7 +8,7 @@ use ringkeep_core::{Modes, Node};
 
 use crate::faults::{Faults, draw_place};
 use crate::report::{describe_internals, describe_nodes};
-use crate::{Checked, FaultKind, MS, Micros, Plan, Plights, Ring, SECOND, Violation, pick};
+use crate::{Checked, FaultKind, MS, Micros, Plan, Plights, Ring, SECOND, Twist, Violation, pick};
 
 const WATCHED_KEYS: usize = 16;
 
@@ -20,6 +20,7 @@ pub struct Options {
     pub margin: Micros,
     /// In place of the share of hidden nodes that a seed draws.
     pub hidden_share: Option<f64>,
+    pub twist: Option<Twist>,
     pub trace_from: Option<Micros>,
     /// Whether a failure comes with the state of every node.
     pub describes: bool,
@@ -33,6 +34,7 @@ impl Default for Options {
             faults: FaultKind::all().to_vec(),
             margin: 0,
             hidden_share: None,
+            twist: None,
             trace_from: None,
             describes: false,
             dumps: false,
@@ -110,6 +112,7 @@ pub fn run(seed: u64, options: &Options) -> Outcome {
     let mut story =
         Story { plan: Plan::draw(&mut rng, &options.faults), seed: rng.u64(..), margin: options.margin };
     options.hidden_share.into_iter().for_each(|share| story.plan.settings.hidden_share = share);
+    options.twist.into_iter().for_each(|twist| story.plan.twist(twist, &mut rng));
     let mut ring = story.new_ring();
     ring.world.trace_from = options.trace_from.unwrap_or(Micros::MAX);
     let finished = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -162,6 +165,11 @@ impl Story {
         if !plan.faults.contains(&FaultKind::Clock) {
             ring.give_writes_keys(plan.keyed_percent);
         }
+        if plan.twist.is_some() {
+            ring.send_rare_requests();
+        }
+        ring.sets_doubts_aside = plan.twist == Some(Twist::Doubts);
+        ring.world.adds_old_releases = plan.twist == Some(Twist::OldRelease);
         if plan.has_edits {
             ring.begin_edits();
         }
@@ -183,6 +191,9 @@ impl Story {
             ring.workload = Some(plan.workload.clone());
             ring.forbid_failures(plan.is_graceful());
             ring.run_for(SECOND)?;
+        }
+        if plan.twist == Some(Twist::FewCopies) {
+            ring.begin_to_grow()?;
         }
         let replay = |fault| {
             let mut ring = self.new_ring();

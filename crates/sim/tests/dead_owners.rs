@@ -1,7 +1,7 @@
 //! Requests that meet the death of their key's owner.
 
-use ringkeep_core::{Answer, Failure, Id, RangePhase, Response, Span, TrailTuning};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, Stream, is};
+use ringkeep_core::{Answer, Failure, Id, RangePhase, RangeStatus, Response, Span, TrailTuning};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, is};
 
 const OWNER: usize = 2;
 /// Holds none of the owner's keys, knows its clock, and trusts its table that the owner is alive.
@@ -31,31 +31,44 @@ fn a_write_is_finished_whenever_between_two_beats_an_idle_owner_dies() -> Checke
 
 #[test]
 fn puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next() -> Checked {
-    write_to_a_dead_owner(Settings::default())
+    assert_eq!(write_to_a_dead_owner(Settings::default())?, []);
+    Ok(())
+}
+
+#[test]
+fn without_trails_writes_that_go_to_a_dead_owner_keep_every_other_promise() -> Checked {
+    let failures = write_to_a_dead_owner(Settings { trails_from: None, ..Settings::default() })?;
+    assert!(failures.iter().all(|failure| *failure == Failure::OutcomeUnknown), "{failures:?}");
+    Ok(())
 }
 
 #[test]
 #[should_panic(expected = "OutcomeUnknown")]
 fn known_issue_without_trails_a_write_that_goes_to_a_dead_owner_ends_unknown() {
-    write_to_a_dead_owner(Settings { trails_from: None, ..Settings::default() }).unwrap();
+    assert_eq!(write_to_a_dead_owner(Settings { trails_from: None, ..Settings::default() }).unwrap(), []);
 }
 
-fn write_to_a_dead_owner(settings: Settings) -> Checked {
+fn write_to_a_dead_owner(settings: Settings) -> Checked<Vec<Failure>> {
+    let mut failures = Vec::new();
     for seed in 0..5 {
         let (mut ring, key) = ring(seed, settings.clone())?;
         let new_keys: Vec<String> = ring.keys_of(OWNER).skip(1).take(10).collect();
         ring.world.destroy(OWNER);
         ring.run_for(30 * MS)?;
-        ring.forbid_failures(true);
+        let mut writes = Vec::new();
         for (n, new_key) in new_keys.iter().enumerate() {
-            ring.begin_write(ENTRY, &key, n % 2 == 0);
-            ring.begin_write(ENTRY, new_key, true);
+            for write in [ring.begin_write(ENTRY, &key, n % 2 == 0), ring.begin_write(ENTRY, new_key, true)] {
+                ring.watch(write);
+                writes.push(write);
+            }
             ring.run_for(100 * MS)?;
         }
         ring.run_for(10 * SECOND)?;
+        ring.forbid_failures(true);
         ring.finish()?;
+        failures.extend(writes.into_iter().filter_map(|write| ring.take_watched(write).unwrap().err()));
     }
-    Ok(())
+    Ok(failures)
 }
 
 /// The entry node hears nothing until the put has been read and deleted, `later` more writes have followed, and the
@@ -139,36 +152,73 @@ fn a_write_through_a_clock_that_is_wrong_neither_ends_in_doubt_nor_leaves_others
 }
 
 /// Each owner but the first has ticks that are minutes ahead of the births.
+fn strike_a_busy_keys_owners(seed: u64, is_counter: bool) -> Checked {
+    const NODES: usize = 14;
+    let settings =
+        Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..NODES)?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    let id = if is_counter { Ring::counters_id() } else { Id::of_key(key.as_bytes()) };
+    let first = (0..NODES).min_by_key(|m| id.distance_to(ring.world.machines[*m].id())).unwrap();
+    let mut entries = [12, 13, 11].map(|places| (first + places) % NODES).to_vec();
+    let write_for = |ring: &mut Ring, entries: &[usize], time| {
+        (0..time / (5 * MS)).try_for_each(|_| {
+            let (entry, percent) = (entries[ring.world.rng.usize(..entries.len())], ring.world.rng.u8(..100));
+            match is_counter {
+                true => ring.begin_count(entry, percent >= 5),
+                false => ring.begin_write(entry, &key, true),
+            };
+            ring.run_for(5 * MS)
+        })
+    };
+    ring.forbid_failures(true);
+    write_for(&mut ring, &entries, 2 * SECOND)?;
+    for blow in 0..4 {
+        let orders_it = |range: &RangeStatus| {
+            range.owning && Span::of_arc(range.start, range.end).into_iter().any(|it| it.contains(id))
+        };
+        let orderer = |ring: &mut Ring| {
+            let owns = |m: &usize| {
+                ring.world.machines[*m].status().is_some_and(|it| it.ranges.iter().any(orders_it))
+            };
+            (0..NODES).map(|places| (first + places) % NODES).find(owns)
+        };
+        // A handover may be under way.
+        ring.wait(|ring| orderer(ring).is_some())?;
+        let owner = orderer(&mut ring).unwrap();
+        if entries.contains(&owner) {
+            // Its own clients' requests would die with it.
+            entries.retain(|entry| *entry != owner);
+            write_for(&mut ring, &entries, 3 * SECOND)?;
+        }
+        match blow {
+            0 => ring.world.pause(owner),
+            1 => ring.world.crash(owner),
+            2 => ring.world.leave(owner),
+            _ => ring.world.destroy(owner),
+        }
+        write_for(&mut ring, &entries, [1_500, 200, 0, 0][blow] * MS)?;
+        match blow {
+            0 => ring.world.resume(owner),
+            1 => ring.world.start(owner),
+            _ => {}
+        }
+        write_for(&mut ring, &entries, 4 * SECOND)?;
+    }
+    ring.run_for(10 * SECOND)?;
+    let last_count = ring.begin_count(entries[0], false);
+    ring.wait_for(&[last_count])?;
+    ring.check_busy_keys(&key)
+}
+
 #[test]
 fn no_write_to_a_busy_key_fails_as_its_owners_die_restart_stall_and_leave() -> Checked {
-    for seed in 0..3 {
-        let settings =
-            Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
-        let mut ring = Ring::formed(seed, settings, 0..14)?;
-        let keys = [ring.keys_of(OWNER).next().unwrap()];
-        let puts = Stream::of_puts(&[0, 1, 13], &keys, 5 * MS);
-        ring.forbid_failures(true);
-        ring.stream(&puts, 2 * SECOND)?;
-        for blow in 0..4 {
-            let owns = |m: &usize| ring.range_at(*m, &keys[0]).is_some_and(|range| range.owning);
-            let owner = (OWNER..13).find(owns).unwrap();
-            match blow {
-                0 => ring.world.pause(owner),
-                1 => ring.world.crash(owner),
-                2 => ring.world.leave(owner),
-                _ => ring.world.destroy(owner),
-            }
-            ring.stream(&puts, [1_500, 200, 0, 0][blow] * MS)?;
-            match blow {
-                0 => ring.world.resume(owner),
-                1 => ring.world.start(owner),
-                _ => {}
-            }
-            ring.stream(&puts, 4 * SECOND)?;
-        }
-        ring.run_for(5 * SECOND)?;
-    }
-    Ok(())
+    (0..3).try_for_each(|seed| strike_a_busy_keys_owners(seed, false))
+}
+
+#[test]
+fn a_busy_counter_counts_each_increment_once_as_its_owners_die_restart_stall_and_leave() -> Checked {
+    (0..3).try_for_each(|seed| strike_a_busy_keys_owners(seed, true))
 }
 
 #[test]

@@ -105,6 +105,7 @@ impl Ticks {
     /// Whether each span may take the other's horizon.
     pub fn may_join(self, other: Ticks) -> bool {
         self.joined(other).offered.horizon <= self.horizon_max().min(other.horizon_max())
+            || !kept("a-join-brings-no-unmatched-horizon")
     }
 
     /// For two spans that become one.
@@ -113,7 +114,10 @@ impl Ticks {
             now: self.now.max(other.now),
             offered: self.offered.across(other.offered),
             synced: self.synced.lowest(other.synced),
-            matched: self.matched.min(other.matched),
+            matched: match kept("a-join-keeps-the-earlier-match") {
+                true => self.matched.min(other.matched),
+                false => self.matched.max(other.matched),
+            },
         }
     }
 }

@@ -1,18 +1,18 @@
 //! Turns answers into history, and checks what can be judged from one answer alone.
 
 use ringkeep_core::{
-    Answer, Failure, Id, Page, Peer, Record, Request, Response, Roster, Row, Span, Table, Version, Write,
-    Written, majority,
+    Answer, Edited, Failure, Members, Misfit, Peer, Record, Request, Response, Roster, Row, Table, Version,
+    Write, Written, majority,
 };
 use rustc_hash::FxHashSet;
 
 use super::Clients;
-use crate::history::{Entry, Step, Test, Value};
+use crate::history::{Entry, Shape, Step, Test, Value};
 use crate::violation::demand;
 use crate::world::trace;
 use crate::{Checked, Machine, Plight, Violation, World};
 
-const MALFORMED: &str = "promise 1: an answer contradicts itself or its request";
+pub(super) const MALFORMED: &str = "promise 1: an answer contradicts itself or its request";
 
 impl Clients {
     pub fn take_answer(&mut self, world: &mut World, tag: u64, answer: &Answer) -> Checked {
@@ -38,15 +38,12 @@ impl Clients {
                 self.record(key, tag, step);
             }
             (Request::Write(write), Some(key), Ok(Response::Written(written))) => {
-                self.take_written(key, tag, write, written)?;
+                self.take_written(world, key, tag, write, written)?;
                 if written.applied {
                     self.check_saved(world, key, tag)?;
                 }
             }
-            (&Request::Scan { span, limit, keys_only, .. }, _, Ok(Response::Page(page))) => {
-                demand!(page.records.len() <= limit as usize, MALFORMED, "#{tag} exceeds its limit");
-                self.take_page(tag, span, keys_only, page)?;
-            }
+            (Request::Scan { .. }, _, Ok(Response::Page(page))) => self.take_page(world, tag, page)?,
             (Request::Measure { .. }, _, Ok(Response::Value(_) | Response::Long { .. }))
             // The story that asked judges these.
             | (Request::Get { .. }, None, Ok(Response::Value(_)))
@@ -85,14 +82,35 @@ impl Clients {
         Ok(())
     }
 
-    fn take_written(&mut self, key: usize, tag: u64, write: &Write, written: &Written) -> Checked {
+    fn take_written(
+        &mut self,
+        world: &mut World,
+        key: usize,
+        tag: u64,
+        write: &Write,
+        written: &Written,
+    ) -> Checked {
         let mut step = Step { applied: Some(written.applied), ..self.calls[tag as usize].step.clone() };
         step.saw.extend(written.existed.map(|existed| if existed { Test::Present } else { Test::Absent }));
+        let is_misread = written.edited == Some(Edited::Refused(Misfit::IsSet));
+        step.saw.extend(is_misread.then_some(Test::Has(Shape::Set)));
+        // Once a grave is gone, its key counts as changed up to the horizon.
+        step.conditions.extend((self.rare.is_restore(tag) && !written.applied).then_some(Test::Never));
         match &written.previous {
             Some(previous) => step.saw.push(Test::Is(self.identify(key, previous)?)),
+            None if is_misread => {}
+            None if write.spares_long && written.existed == Some(true) => {
+                step.saw.push(Test::Has(Shape::Long))
+            }
             None if write.wants_previous => step.saw.push(Test::Absent),
             None => {}
         }
+        let plights = [
+            (Plight::SetMisread, is_misread),
+            (Plight::Restored, written.applied && self.rare.is_restore(tag)),
+            (Plight::LongSpared, written.applied && step.saw.contains(&Test::Has(Shape::Long))),
+        ];
+        plights.into_iter().filter(|(_, holds)| *holds).for_each(|(it, _)| world.totals.plights.note(it));
         match (written.applied, step.writes.flatten(), written.version) {
             (true, Some(value), Some(version)) => self.name(key, value, version)?,
             (true, None, None) if written.existed.is_some() => {}
@@ -105,30 +123,6 @@ impl Clients {
             }
         }
         self.record(key, tag, step);
-        Ok(())
-    }
-
-    /// A page counts as a read of every key that it covers.
-    fn take_page(&mut self, tag: u64, span: Span, keys_only: bool, page: &Page) -> Checked {
-        let advances = page.next.is_none_or(|next| next != span.first && span.contains(next));
-        demand!(advances, MALFORMED, "#{tag}: a scan of {span:?} goes on at {:?}", page.next);
-        let covered = Span::new(span.first, page.next.map_or(span.last, Id::previous));
-        let mut keys: Vec<usize> =
-            (0..self.keys.len()).filter(|&k| covered.contains(self.keys[k].id)).collect();
-        keys.sort_by_key(|&key| self.keys[key].id);
-        let mut records = page.records.iter().peekable();
-        for key in keys {
-            let saw = match records.next_if(|record| record.key == self.keys[key].name) {
-                None => Test::Absent,
-                Some(record) if keys_only => {
-                    self.values.get(&record.version).map_or(Test::Present, |value| Test::Is(*value))
-                }
-                Some(record) => Test::Is(self.identify(key, record)?),
-            };
-            self.record(key, tag, Step { saw: vec![saw], ..Step::default() });
-        }
-        let stray = records.next();
-        demand!(stray.is_none(), MALFORMED, "#{tag}: {stray:?} is out of place in a page of {covered:?}");
         Ok(())
     }
 
@@ -151,11 +145,15 @@ impl Clients {
 
     /// Finds the put that wrote a record.
     pub(super) fn identify(&mut self, key: usize, record: &Record) -> Checked<Value> {
-        let number = str::from_utf8(&record.value).ok().and_then(|text| text.get(1..text.find(';')?));
+        let member = Members::each_in(&record.value).next().filter(|_| record.is_set());
+        let number = str::from_utf8(member.unwrap_or(&record.value))
+            .ok()
+            .and_then(|text| text.get(1..text.find(';')?));
         let was_written = |&value: &Value| {
             let put = self.calls.get(value as usize);
             put.is_some_and(|put| put.key == Some(key) && put.step.writes == Some(Some(value)))
                 && record.value == self.value(value)
+                && record.is_set() == self.rare.is_set(value)
                 && record.key == self.keys[key].name
         };
         let Some(value) = number.and_then(|number| number.parse().ok()).filter(was_written) else {
@@ -177,7 +175,7 @@ impl Clients {
         );
         self.keys[key].latest = Some((value, version));
         self.keys[key].doubtful.retain(|&tag| tag != value);
-        Ok(())
+        self.check_restore(key, value)
     }
 
     /// A put that nothing can have overwritten must by now be synced, on distinct hosts, by a majority of a roster that its

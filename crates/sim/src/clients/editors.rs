@@ -109,7 +109,8 @@ impl Clients {
             },
         };
         self.may_key_next_write(world);
-        let write = self.first_try(world, Write::new(reserved_key(key), Change::Edit(edit), Vec::new()));
+        let write = Write::new(reserved_key(key), Change::Edit(edit), Vec::new());
+        let write = self.first_try(world, Write { writer: self.name_writer(), ..write });
         self.ask(world, entry, Request::Write(write))
     }
 
@@ -144,6 +145,21 @@ impl Clients {
 }
 
 impl Ring {
+    pub fn counters_id() -> Id {
+        Id::of_key(&reserved_key(COUNTER))
+    }
+
+    /// Sends an increment of the counter, or else a get, and doesn't wait.
+    pub fn begin_count(&mut self, entry: usize, increments: bool) -> u64 {
+        self.clients.edit_or_read(&mut self.world, entry, COUNTER, !increments)
+    }
+
+    /// Judges the counter, and a key that has had only puts, however many were open at once.
+    pub fn check_busy_keys(&mut self, key: &str) -> Checked {
+        let key = self.clients.key(key.as_bytes());
+        self.clients.editors.check().and(self.clients.check_crowded_history(key))
+    }
+
     /// From now on, the workload edits a counter and a set too.
     pub fn begin_edits(&mut self) {
         self.clients.editors.are_at_work = true;

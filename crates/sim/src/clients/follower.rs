@@ -213,6 +213,7 @@ impl Clients {
             "promise 12: nobody deleted",
             "{record:?}"
         );
+        self.rare.note_shown(key, record.changed_at(), value.is_none(), self.order);
         let earlier = follower.copy.insert(key, (value, record.changed_at()));
         // A recovery may take a key back.
         if let Some((earlier, tick)) = earlier.filter(|_| !self.keys[key].forfeit) {

@@ -3,20 +3,30 @@
 mod answers;
 mod editors;
 mod follower;
+mod pages;
+mod rare;
 mod tries;
 mod workload;
 
 use std::fmt::Write as _;
 
 use bytes::Bytes;
-use ringkeep_core::{Change, Condition, Id, Request, Span, Version, Write};
+use ringkeep_core::{
+    Change, Condition, Id, Members, Request, Row, Span, Table, Version, Write, decode_set_aside,
+};
 use rustc_hash::FxHashMap;
 
 pub use self::follower::{Follower, Habits};
 pub use self::workload::Workload;
-use crate::history::{Entry, Step, Test, Value, is_linearizable, shortest_failure};
+use crate::history::{Entry, Shape, Step, Test, Value, is_linearizable, judge_crowd, shortest_failure};
+use crate::violation::demand;
 use crate::world::trace;
 use crate::{Checked, Micros, Violation, World, seconds};
+
+/// The longest value that a swap which spares long ones returns.
+const SHORT_LEN_MAX: usize = 3000;
+
+const NOT_LINEARIZABLE: &str = "promise 1: a key's history is not linearizable";
 
 struct Key {
     name: Bytes,
@@ -33,6 +43,8 @@ struct Key {
     last_write: u64,
     /// Whether a recovery was allowed to lose its writes.
     forfeit: bool,
+    /// A delete that no recovery may lose, if it is the last write.
+    spared: Option<u64>,
     /// Its history leaves out the requests that were called up to this, since a recovery began.
     judged_after: i64,
 }
@@ -66,6 +78,9 @@ pub(crate) struct Clients {
     values: FxHashMap<Version, Value>,
     order: i64,
     scans_open: usize,
+    /// The values whose fingerprints each scan has sent.
+    known_to_scans: FxHashMap<u64, Vec<Value>>,
+    rare: rare::Rare,
     tries: tries::Tries,
     editors: editors::Editors,
     followers: Vec<Follower>,
@@ -94,6 +109,7 @@ impl Clients {
                 doubtful: Vec::new(),
                 last_write: 0,
                 forfeit: false,
+                spared: None,
                 judged_after: 0,
             });
             self.keys.len() - 1
@@ -125,8 +141,14 @@ impl Clients {
     fn value(&self, value: Value) -> Bytes {
         let len = (value as usize).wrapping_mul(7919) % (self.value_len_max + 1);
         let mut bytes = format!("v{value};").into_bytes();
-        bytes.resize(len.max(self.value_len_min).max(bytes.len()), b'.');
-        bytes.into()
+        let len = match Shape::of(value) {
+            _ if !self.rare.are_sent => len.max(self.value_len_min),
+            Shape::Long => len.max(SHORT_LEN_MAX + 1),
+            _ if self.rare.is_set(value) => len,
+            _ => len.min(SHORT_LEN_MAX),
+        };
+        bytes.resize(len.max(bytes.len()), b'.');
+        if self.rare.is_set(value) { Members::new([&bytes[..]]).0 } else { bytes.into() }
     }
 
     pub fn get(&mut self, world: &mut World, entry: usize, key: usize) -> u64 {
@@ -140,11 +162,14 @@ impl Clients {
         let condition = |test: &Test| match *test {
             Test::Absent => Condition::Absent,
             Test::Present => Condition::Present,
-            Test::Is(value) if value % 3 == 0 => Condition::ValueIs(self.value(value)),
+            Test::Is(value) if value % 3 == 0 && !self.rare.is_set(value) => {
+                Condition::ValueIs(self.value(value))
+            }
             Test::Is(value) => Condition::VersionIn(vec![self.versions[&value]]),
             Test::IsNot(value) => Condition::VersionNotIn(vec![self.versions[&value]]),
+            _ => unreachable!("{test:?} is no condition by itself"),
         };
-        let write = Write {
+        let mut write = Write {
             wants_previous: world.rng.u8(..4) == 0,
             ..Write::new(
                 self.keys[key].name.clone(),
@@ -152,9 +177,14 @@ impl Clients {
                 tests.iter().map(condition).collect(),
             )
         };
-        let request = Request::Write(self.first_try(world, write));
-        let step = Step { writes: Some(value), conditions: tests.to_vec(), ..Step::default() };
-        self.call(world, entry, request, Some(key), step)
+        let mut step = Step { writes: Some(value), conditions: tests.to_vec(), ..Step::default() };
+        self.vary(world, key, &mut write, &mut step);
+        let write = self.first_try(world, write);
+        let compares = write.conditions.iter().any(|it| matches!(it, Condition::ValueIs(_)));
+        if self.rare.has_sets() && (write.wants_previous || compares) {
+            step.conditions.push(Test::NoSet);
+        }
+        self.call(world, entry, Request::Write(write), Some(key), step)
     }
 
     /// A request that names no single key.
@@ -202,10 +232,31 @@ impl Clients {
         tag
     }
 
+    /// No recovery may bring back a key whose last write is surely a delete, of which this member knows.
+    pub fn spare_deletions_on(&mut self, world: &World, m: usize) {
+        let disk = &world.machines[m].disk;
+        let mut held = disk.holdings();
+        held.retain(|(span, it)| !it.hollow && world.newest_roster(span.last) == Some(&it.roster));
+        for key in self.keys.iter_mut().filter(|key| held.iter().any(|(span, _)| span.contains(key.id))) {
+            let is_last_delete = |it: &Entry| {
+                it.tag == key.last_write && (it.step.writes, it.step.applied) == (Some(None), Some(true))
+            };
+            let row = disk.synced(Row { table: Table::Records, id: key.id });
+            if key.history.iter().any(is_last_delete)
+                && self.calls[key.last_write as usize].alone
+                && row.is_none_or(|row| !decode_set_aside(&row).is_ok_and(|(_, it)| !it.is_grave()))
+            {
+                key.spared = Some(key.last_write);
+            }
+        }
+    }
+
     /// A recovery may lose any write in the span, so nothing there is judged until [`Clients::judge_again`].
     pub fn forfeit(&mut self, span: Span) {
         self.editors.forfeit(span);
-        for key in self.keys.iter_mut().filter(|key| span.contains(key.id)) {
+        for key in
+            self.keys.iter_mut().filter(|key| span.contains(key.id) && key.spared != Some(key.last_write))
+        {
             (key.forfeit, key.judged_after) = (true, i64::MAX);
         }
     }
@@ -220,6 +271,13 @@ impl Clients {
             key.history.push(Entry { tag: 0, called: self.order, answered: self.order, step });
             key.judged_after = self.order;
         }
+    }
+
+    /// For a key with hundreds of puts open at once, which is too many for a search. None has a condition, or failed.
+    pub fn check_crowded_history(&self, key: usize) -> Checked {
+        let verdict = judge_crowd(&self.keys[key].history);
+        demand!(verdict.passed(), NOT_LINEARIZABLE, "{verdict}");
+        Ok(())
     }
 
     /// Call it when no request is open.
@@ -249,6 +307,6 @@ impl Clients {
             let (tag, via, saw) = (entry.tag, world.machines[call.entry].id(), &entry.step.saw);
             let _ = write!(detail, "\n  #{tag} {from:.4}..{to:.4} via {via:?} {what} saw {saw:?}");
         }
-        Err(Violation::new("promise 1: a key's history is not linearizable", detail))
+        Err(Violation::new(NOT_LINEARIZABLE, detail))
     }
 }

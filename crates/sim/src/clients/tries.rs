@@ -79,7 +79,8 @@ impl Clients {
         if self.must_succeed && !roster.is_some_and(|roster| roster.keeps_trails()) {
             return write;
         }
-        let (tag, write) = (self.calls.len() as u64, Write { wants_previous: false, ..write });
+        let wants_previous = write.wants_previous && self.rare.are_sent;
+        let (tag, write) = (self.calls.len() as u64, Write { wants_previous, ..write });
         let (first_at, says_first_try) = (world.now, self.tries.percent > 0 && world.rng.bool());
         let due = (world.rng.u8(..8) == 0).then_some(first_at);
         let tried = Tried { write, first_at, says_first_try, sent: 0, open: 0, due, told: None };

@@ -1,7 +1,5 @@
 //! Random requests, many of them racing on a few hot keys.
 
-use ringkeep_core::{Id, Request, Span};
-
 use super::Clients;
 use crate::history::Test;
 use crate::{Machine, Micros, World, pick};
@@ -62,17 +60,5 @@ impl Clients {
         let puts = world.rng.u8(..4) > 0;
         self.may_key_next_write(world);
         self.write(world, entry, key, puts, &tests);
-    }
-
-    fn random_scan(&mut self, world: &mut World, entry: usize) {
-        let rng = &mut world.rng;
-        let first = Id(if rng.u8(..8) == 0 { 0 } else { rng.u128(..) });
-        let last = if rng.bool() { Id::MAX } else { Id(rng.u128(first.0..)) };
-        let (limit, keys_only) = (pick(rng, &[1, 3, 100]), rng.u8(..4) == 0);
-        self.ask(
-            world,
-            entry,
-            Request::Scan { span: Span::new(first, last), limit, keys_only, filter: Default::default() },
-        );
     }
 }

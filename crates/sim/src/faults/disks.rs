@@ -1,6 +1,6 @@
 //! Disks that come back empty, damaged or old.
 
-use ringkeep_core::{Contact, Id};
+use ringkeep_core::{Contact, Id, Row, Table};
 
 use super::{Faults, LEAP_DISTRUSTED_MIN, Undo};
 use crate::{Clocks, Cut, Fate, FaultKind, MS, Micros, Rows, SECOND, log_uniform, pick};
@@ -73,6 +73,28 @@ impl Faults<'_> {
                 self.later(Undo::Stop(m));
             }
         }
+    }
+
+    /// Salvage misses half of its records, and perhaps its digests. No key that it saw deleted may come back.
+    pub(super) fn tear_disk(&mut self, m: usize) {
+        if !self.is_spoilable(m) {
+            return;
+        }
+        let world = &mut self.ring.world;
+        self.ring.clients.spare_deletions_on(world, m);
+        let (mut rows, has_digests) = (world.machines[m].disk.salvage(), world.rng.bool());
+        rows.retain(|row, _| match row.table {
+            Table::Records => world.rng.bool(),
+            table => has_digests || table != Table::SalvagedBuckets,
+        });
+        let found = rows.keys().filter(|row| row.table == Table::Records);
+        let found = Vec::from_iter(found.map(|row| row.id.0..=row.id.0));
+        let unharmed = |table| match table {
+            Table::Records => found.clone(),
+            _ => Vec::from_iter((has_digests || table != Table::Buckets).then_some(0..=u128::MAX)),
+        };
+        rows.extend([Row::of_unharmed(unharmed)]);
+        world.replace_disk(m, rows);
     }
 
     pub(super) fn cut_power(&mut self, m: usize) {

@@ -3,7 +3,7 @@
 use ringkeep_core::{Id, REPLICAS_DEFAULT};
 
 use super::{Faults, Undo};
-use crate::{Fate, Machine, Plan, Ring, pick};
+use crate::{Fate, Machine, Plan, Ring, Twist, pick};
 
 /// How far joins may grow a ring.
 const GROWTH_MAX: usize = 6;
@@ -39,7 +39,7 @@ impl Faults<'_> {
     pub(super) fn raise_replicas(&mut self) {
         let world = &mut self.ring.world;
         if world.settings.replicas < REPLICAS_DEFAULT && self.limits.is_formed(world) && world.rng.bool() {
-            world.settings.replicas += 2;
+            (world.settings.replicas, world.signed_replicas) = (world.settings.replicas + 2, None);
             self.ring.present().into_iter().for_each(|m| self.later(Undo::Unaware(m)));
         }
     }
@@ -68,6 +68,7 @@ impl Faults<'_> {
     pub(super) fn disaster(&mut self) {
         let first = self.ring.present()[0];
         let mut left = self.limits.admit_disaster(&mut self.ring.world);
+        let tears = left > 0 && self.plan.twist == Some(Twist::Doubts);
         for m in self.row_from(first) {
             if left > 0 && self.ring.world.machines[m].fate == Fate::Present {
                 left -= 1;
@@ -76,6 +77,10 @@ impl Faults<'_> {
                     .into_iter()
                     .for_each(|m| self.ring.world.destroy(m));
             }
+        }
+        if tears {
+            let survivor = self.row_from(first)[0];
+            self.tear_disk(survivor);
         }
     }
 }

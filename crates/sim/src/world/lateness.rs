@@ -1,11 +1,13 @@
 //! Machines whose clocks stand still, and the judge of promise 4 that goes by the true time.
 //!
-//! An attempt at a put that first reaches its owner after the deadline must never be proposed. Nor may a thawed owner
-//! be the first to propose a put under a ballot that it bid for after the deadline, even a put of its own.
+//! An attempt at a write that first reaches its owner after the deadline must never be proposed. Nor may a thawed owner
+//! be the first to propose a write under a ballot that it bid for after the deadline, even one of its own.
+//!
+//! A write is known by its writer, if it has one of its own. Of the others, only puts that travel whole are judged.
 
 use bytes::Bytes;
-use ringkeep_core::wire::{Command, Expiry, Reply, Submit, ToMember, ToOwner};
-use ringkeep_core::{Ballot, Boot, Change, Features, Message, Request, Row, Sender, Table, Version, Write};
+use ringkeep_core::wire::{Command, Expiry, Letter, Reply, Submit, ToMember, ToOwner, ToParcels};
+use ringkeep_core::{Ballot, Boot, Features, Message, Request, Row, Sender, Table, Version, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{World, trace};
@@ -19,7 +21,7 @@ const READING_LIFE: Micros = 6 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Lateness {
-    /// When each value reached its entry node, or that node's frozen machine. Other waits are for the ports to count.
+    /// When each write reached its entry node, or that node's frozen machine. Other waits are for the ports to count.
     sent_at: FxHashMap<Bytes, Micros>,
     /// How long after its deadline each attempt reached its owner.
     attempts: FxHashMap<Version, Micros>,
@@ -33,6 +35,10 @@ pub(super) struct Lateness {
     thawed_at: FxHashMap<usize, Micros>,
     /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
     pub has_wild_clock: bool,
+}
+
+fn name_of(write: &Write) -> Option<&[u8]> {
+    write.writer.as_deref().map(str::as_bytes).or(write.change.value().map(|value| &value[..]))
 }
 
 impl World {
@@ -63,12 +69,12 @@ impl World {
     }
 
     pub(super) fn note_sent(&mut self, request: &Request) {
-        if let (Request::Write(Write { change: Change::Put(value), tag, .. }), Some(_)) =
-            (request, &self.ledger)
+        if let (Request::Write(write), Some(_)) = (request, &self.ledger)
+            && let Some(name) = name_of(write)
         {
-            let sent_at = self.lateness.sent_at.entry(value.clone()).or_insert(self.now);
+            let sent_at = self.lateness.sent_at.entry(Bytes::copy_from_slice(name)).or_insert(self.now);
             // Each try of a tagged write has a deadline of its own, and the latest binds them all.
-            if tag.is_some() {
+            if write.tag.is_some() {
                 *sent_at = self.now;
             }
         }
@@ -88,6 +94,11 @@ impl World {
             Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) => {
                 date.take_if(|_| is_old(&self.machines[to]) || is_from_old());
             }
+            Message::Parcel(ToParcels::Cover { letter, .. }) => {
+                if let Letter::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. }) = &mut **letter {
+                    date.take_if(|_| is_old(&self.machines[to]) || is_from_old());
+                }
+            }
             Message::Owner(ToOwner::Reply { reply: Reply::Promised { time, .. }, .. }) => {
                 time.take_if(|_| is_from_old());
             }
@@ -101,14 +112,19 @@ impl World {
             Message::Relayed { from, message } => {
                 ringkeep_core::codec::decode(message).inspect(|it| self.note_received(m, from.boot, it));
             }
+            Message::Parcel(ToParcels::Cover { letter, .. }) => {
+                self.note_received(m, from, &(**letter).clone().into())
+            }
             Message::Owner(ToOwner::Submit(Submit {
                 serial,
                 owner,
                 resend,
-                command: Command::Write(Write { change: Change::Put(value), .. }),
+                command: Command::Write(write),
                 ..
             })) if self.machines[m].runs.last() == Some(&owner.0) => {
-                let Some(&sent_at) = self.lateness.sent_at.get(value) else { return };
+                let Some(&sent_at) = name_of(write).and_then(|it| self.lateness.sent_at.get(it)) else {
+                    return;
+                };
                 // To a frozen owner with its old ballot, this is a write that it began just before the freeze.
                 let was_frozen =
                     self.lateness.thawed_at.get(&m) > Some(&sent_at.saturating_sub(READING_LIFE));
@@ -134,6 +150,9 @@ impl World {
     }
 
     pub(super) fn check_proposal(&mut self, m: usize, message: &Message) {
+        if let Message::Parcel(ToParcels::Cover { letter, .. }) = message {
+            return self.check_proposal(m, &(**letter).clone().into());
+        }
         if let Message::Member(ToMember::Prepare { order, .. }) = message
             && self.ledger.is_some()
         {
@@ -141,9 +160,11 @@ impl World {
         }
         let Message::Member(ToMember::Accept(accept)) = message else { return };
         let Some(record) = accept.record.as_ref().filter(|_| !self.lateness.has_wild_clock) else { return };
-        let Some(&sent_at) = self.lateness.sent_at.get(&record.value) else { return };
+        let writer = record.trail.as_ref().and_then(|trail| trail.writer.as_deref());
+        let name = writer.map_or(&record.value[..], str::as_bytes);
+        let Some(&sent_at) = self.lateness.sent_at.get(name) else { return };
         let (deadline, lateness) = (self.deadline_of(sent_at), &mut self.lateness);
-        let is_first = lateness.proposed.insert(record.value.clone());
+        let is_first = lateness.proposed.insert(Bytes::copy_from_slice(name));
         lateness.versions.insert(record.version);
         let is_first_after_thaw = is_first && lateness.thawed_at.contains_key(&m);
         // An earlier proposal may have gone by a relay, or in pieces.
@@ -152,7 +173,7 @@ impl World {
                 .machines
                 .iter()
                 .filter_map(|it| it.disk.synced(Row { table: Table::Records, id: accept.id }));
-            rows.any(|row| row.windows(record.value.len().max(1)).any(|window| window == record.value))
+            rows.any(|row| row.windows(name.len().max(1)).any(|window| window == name))
         };
         let bid_at = lateness
             .first_bid_at

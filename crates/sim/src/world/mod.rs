@@ -35,6 +35,7 @@ pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::{WAN, address, region_of, serial_of};
 use crate::queue::Queue;
+use crate::twist::NEWER_THAN_0_3;
 use crate::uplink::Uplink;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
@@ -122,6 +123,8 @@ pub struct World {
     pub noise: Noise,
     pub cuts: Vec<Cut>,
     pub machines: Vec<Machine>,
+    /// Whether half of the new ones run as 0.3.0.
+    pub(crate) adds_old_releases: bool,
     /// Once it is known, every invitation carries it.
     pub lineage: Option<Lineage>,
     pub trace_from: Micros,
@@ -177,6 +180,7 @@ impl World {
             trace_from: Micros::MAX,
             trace_only: None,
             shared_ring: None,
+            adds_old_releases: false,
             tripwire: None,
             tripped: None,
             totals: Totals::default(),
@@ -233,7 +237,8 @@ impl World {
         self.addresses.insert(contact.addr, self.machines.len());
         let uplink = self.settings.uplink_mbit_s.map(Uplink::new);
         let nat = self.draw_nat();
-        self.machines.push(Machine { uplink, nat, ..Machine::new(contact, host) });
+        let lacks = if self.adds_old_releases && self.rng.bool() { NEWER_THAN_0_3 } else { Features(0) };
+        self.machines.push(Machine { uplink, nat, lacks, ..Machine::new(contact, host) });
         self.machines.len() - 1
     }
 
