@@ -300,6 +300,32 @@ fn graves_go_though_their_range_is_written_without_a_pause() -> Checked {
 }
 
 #[test]
+fn notes_that_are_dated_years_ahead_keep_no_deleted_value() -> Checked {
+    let mut ring = with_trails(0, 3, LIFE)?;
+    (0..2).for_each(|m| ring.world.set_wall_clock(m, 100_000_000 * SECOND));
+    ring.run_for(20 * SECOND)?;
+    let mut deleted = Vec::new();
+    for _ in 0..40 {
+        assert!(ring.put(0, "k")?.is_ok());
+        ring.run_for(SECOND)?;
+        deleted.push(stored(&ring, 0, "k").unwrap().value);
+        assert!(ring.delete(0, "k")?.is_ok());
+    }
+    assert!(ring.put(0, "k")?.is_ok());
+    (0..2).for_each(|m| ring.world.set_wall_clock(m, ring.world.now));
+    ring.run_for(900 * SECOND)?;
+    for m in 0..3 {
+        let live = stored(&ring, m, "k").unwrap();
+        let row =
+            ring.world.machines[m].disk.synced(Row { table: Table::Records, id: Id::of_key(b"k") }).unwrap();
+        assert!(live.trail.unwrap().last_tick().0 > 100_000_000 * SECOND);
+        assert!(row.len() <= live.value.len() + 600, "{} bytes", row.len());
+        assert!(deleted.iter().all(|value| !row.windows(value.len()).any(|part| part == value)));
+    }
+    Ok(())
+}
+
+#[test]
 fn graves_go_after_most_clocks_were_years_ahead() -> Checked {
     let mut ring = with_trails(0, 3, LIFE)?;
     (0..2).for_each(|m| ring.world.set_wall_clock(m, 100_000_000 * SECOND));

@@ -56,6 +56,8 @@ struct Job {
     needed_len: u64,
     is_reported_done: bool,
     expires_at: Time,
+    /// When it began, or a chunk last came for it.
+    advanced_at: Time,
 }
 
 /// What is next for a part that has yet to arrive.
@@ -141,7 +143,7 @@ impl Puller {
         let is_willing = is_seated
             || intake == Intake::Open
             || intake == Intake::Full && (is_under_way || env.disk.room.suits_a_full_node(summary, own));
-        if !is_willing || !roster.is_well_formed() || self.jobs.len() >= JOBS_MAX && !is_under_way {
+        if !is_willing || !roster.is_well_formed() || !(is_under_way || self.make_room(env.cx.now)) {
             return;
         }
         let needed_len = Room::needed(summary, own);
@@ -168,6 +170,7 @@ impl Puller {
             sources.iter().take(roster.seats.len()).filter_map(|seat| roster.seats.get(usize::from(*seat)));
         let contact_of = |seat| env.latest_contact(seat);
         let sources = seats.map(contact_of).map(|to| if to.id() == from.id() { from.contact } else { to });
+        let earlier = self.jobs.iter().filter(|old| old.span.overlap(span).is_some());
         let job = Job {
             span,
             whole: span,
@@ -183,6 +186,7 @@ impl Puller {
             needed_len,
             is_reported_done: false,
             expires_at: env.cx.now + JOB_LIFE,
+            advanced_at: earlier.map(|old| old.advanced_at).max().unwrap_or(env.cx.now),
         };
 
         let first_step =
@@ -212,6 +216,21 @@ impl Puller {
         let is_reported_done = self.report(env, &job);
         self.jobs.insert(place.unwrap_or(self.jobs.len()), Job { is_reported_done, ..job });
         self.jobs.sort_by_key(|job| job.priority);
+    }
+
+    /// Whether another job may begin. At the limit, one that is stuck gives way until its owner asks again.
+    fn make_room(&mut self, now: Time) -> bool {
+        if self.jobs.len() < JOBS_MAX {
+            return true;
+        }
+        let is_stuck = |job: &Job| {
+            now - job.advanced_at >= JOB_LIFE
+                && self.missing.overlaps(&job.span.range())
+                // Another job that asked for the same span would take it for done.
+                && self.jobs.iter().filter(|other| other.whole.overlap(job.span).is_some()).count() == 1
+        };
+        let stuck = self.jobs.iter().rposition(is_stuck).map(|place| self.jobs.remove(place));
+        stuck.map(|job| self.missing.remove(job.span.range())).is_some()
     }
 
     /// Tells the owner whether a job is done, and returns that.
@@ -270,6 +289,8 @@ impl Puller {
             }) {
                 self.missing.remove(span.range());
                 cache.note_stored(env, tag, span);
+                let advanced = self.jobs.iter_mut().filter(|job| job.span.overlap(span).is_some());
+                advanced.for_each(|job| job.advanced_at = env.cx.now);
             }
         }
     }
@@ -470,4 +491,30 @@ fn restep(missing: &mut RangeInclusiveMap<Id, Step>, span: Span, step: Step) {
     let parts: Vec<Span> =
         missing.overlapping(span.range()).filter_map(|(part, _)| span.overlap(part.into())).collect();
     parts.into_iter().for_each(|part| missing.insert(part.range(), step));
+}
+
+#[test]
+fn copies_whose_sources_are_silent_keep_no_other_from_beginning() {
+    use crate::replica::env::Bench;
+    use crate::types::{Ballot, Boot, Roster, RosterInfo, Summary, test_peer};
+    use crate::wire::Route;
+
+    let mut bench = Bench::new();
+    let (mut puller, mut cache) = (Puller::new(&bench.env()), Cache::load(&mut bench.env()));
+    let mut is_begun_at = |second| {
+        bench.cx.now = Time(0) + secs(second);
+        for (place, source) in (0..JOBS_MAX as u128).map(|place| (place, 3)).chain([(1000, 4)]) {
+            let roster = Roster::new(RosterInfo::first(vec![test_peer(source, "b")]));
+            let span = Span::new(Id(place << 64), Id(place << 64 | 0xffff));
+            let route = Route { span, roster, ballot: Ballot::first(1) };
+            let summary = Summary { digest: 1, count: 1, bytes: 100, ..Summary::default() };
+            let fill =
+                Fill { tag: 1, route, sources: vec![0], summary, priority: Priority(16), unproven: None };
+            puller.handle_fill(&mut bench.env(), &Sender::new(Bench::contact(2), Boot(1)), fill);
+        }
+        puller.pursue(&mut bench.env(), &mut cache);
+        assert_eq!(puller.jobs.len(), JOBS_MAX);
+        bench.cx.outbox.contains_key(&(Bench::contact(4), false))
+    };
+    assert_eq!((0..60).find(|second| is_begun_at(*second)), Some(JOB_LIFE.as_secs()));
 }
