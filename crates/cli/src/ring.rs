@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use clap::builder::TypedValueParser;
 use ringkeep_client::{Client, ConnectOptions};
 use ringkeep_core::{Lineage, REPLICAS_DEFAULT, REPLICAS_MAX, REPLICAS_MIN};
-use ringkeep_net::{Authority, Decree, Identity, Invitation, Notice, Terms};
+use ringkeep_net::{Authority, Decree, Identity, Invitation, Ledger, Notice, Terms};
 use ringkeep_node::Folder;
 
 use crate::process::say;
@@ -167,10 +167,22 @@ pub fn terms_of(authority: &Authority, data: &Path, expires: Option<SystemTime>)
     Ok(Terms { replicas, lineage: Folder::lineage(data)?, expires })
 }
 
+/// Fails unless the node obeys this key. It may be its ring's last, so its notices are read where it has any.
+async fn check_ring(signer: &Signer) -> anyhow::Result<()> {
+    let (notices, idle) = (signer.notices().await?, Decree::RaiseReplicas(signer.authority.replicas()));
+    if notices.is_empty() {
+        return Ok(signer.decree(idle).await?);
+    }
+    let mut ledger = Ledger::new(signer.authority.ring());
+    notices.into_iter().for_each(|notice| _ = ledger.insert(notice));
+    ensure!(!ledger.notices().is_empty(), "that node belongs to another ring");
+    ledger.insert(signer.authority.sign_decree(idle))?;
+    Ok(())
+}
+
 async fn learn_lineage(signer: &Signer, data: &Path) -> anyhow::Result<Lineage> {
     ensure!(signer.client.node_count() == 1, "name only one");
-    // This lowers nothing, and only a node of this key's ring takes it.
-    signer.decree(Decree::RaiseReplicas(signer.authority.replicas())).await?;
+    check_ring(signer).await?;
     let lineage = signer.client.status().await?.lineage;
     let lineage = lineage.context("the ring has none yet, so invite from the founder's folder")?;
     let lineage = Lineage(u64::from_str_radix(&lineage, 16)?);

@@ -69,6 +69,18 @@ fn a_read_only_node_refuses_a_swap_that_would_change_nothing() {
 }
 
 #[test]
+fn a_key_backup_of_the_first_day_learns_the_lineage_from_a_last_survivor() {
+    let place = Place::founded(3);
+    place.ok("authority backup --data node0 --out safe");
+    let mut ring = place.ring(3);
+    let lineage = place.status(2).unwrap().lineage;
+    ring.drain(..2);
+    place.ok(&format!("invite --data safe --out later {}", place.at(2)));
+    let carried = Invitation::load(&place.path("later")).unwrap().terms().lineage;
+    assert_eq!(Some(carried.unwrap().to_string()), lineage);
+}
+
+#[test]
 fn a_key_backup_of_the_first_day_invites_only_once_it_has_learned_the_lineage() {
     let place = Place::founded(3);
     place.ok("authority backup --data node0 --out safe");
