@@ -82,7 +82,10 @@ async fn retire(
             return Err(error.into());
         } else if now {
             signer.announce(&retirement, true).await?;
-            say!("Went on without the ring's revocations, so repeat any recent `revoke` with a current key.");
+            say!(
+                "Went on without the ring's stored orders, so repeat any recent `revoke`, `raise-replicas`, \
+                 `require-version` or `authority add` with a current key."
+            );
             return Ok(staying);
         } else {
             bail!("{error}. {WAY_ROUND}");

@@ -40,7 +40,8 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
 const NOTICE_CONFIRM_WAIT: Duration = Duration::from_secs(6);
-const NOTICE_SAVE_WAIT: Duration = Duration::from_secs(10);
+/// Within the usual deadline, so that the answer can name the disk.
+const NOTICE_SAVE_WAIT: Duration = Duration::from_secs(9);
 const EARLY_MAX: Duration = Duration::from_millis(5);
 /// The IPv4 and UDP headers of a datagram, which a provider counts too.
 const HEADERS_LEN: u64 = 28;
@@ -493,10 +494,10 @@ impl<'a> Driver<'a> {
                 let saved = self.around.transport.notices_saved(NOTICE_SAVE_WAIT);
                 let confirmed = self.confirm_notices();
                 tokio::spawn(async move {
-                    // With no reply, the outcome is unknown.
-                    if saved.await {
-                        drop(reply.send(confirmed.await.then_some(()).ok_or(OrderError::Unconfirmed)));
-                    }
+                    drop(reply.send(match saved.await {
+                        true => confirmed.await.then_some(()).ok_or(OrderError::Unconfirmed),
+                        false => Err(OrderError::Unsaved),
+                    }));
                 });
             }
         }

@@ -86,6 +86,10 @@ pub enum OrderError {
     )]
     Unconfirmed,
     #[error(
+        "the order is in force on this node and may spread from it, but its disk has not saved it, and may be full; send it through another node too"
+    )]
+    Unsaved,
+    #[error(
         "nothing was changed, as this node can't read the ring's stored orders, and may be cut off; try another node ({0})"
     )]
     OutOfTouch(Failure),

@@ -92,7 +92,9 @@ impl From<OrderError> for Refusal {
         match error {
             OrderError::Failed(failure) => failure.into(),
             OrderError::OutOfTouch(_) => Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
-            OrderError::Undecided => Refusal::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", error),
+            OrderError::Undecided | OrderError::Unsaved => {
+                Refusal::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", error)
+            }
             OrderError::RangeChanged => Refusal::new(StatusCode::CONFLICT, "range_changed", error),
             OrderError::Unconfirmed => Refusal::new(StatusCode::GATEWAY_TIMEOUT, "unconfirmed", error),
             OrderError::NotStored(_) => Refusal::new(StatusCode::GATEWAY_TIMEOUT, "not_stored", error),

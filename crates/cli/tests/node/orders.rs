@@ -154,3 +154,15 @@ fn a_retirement_waits_for_a_notice_that_is_slow_to_spread() {
     place.send(0, "POST /v1/announce", &json!(Order { order, now: false }).to_string());
     assert!(retiring.wait().success(), "{}", place.read("retire.log"));
 }
+
+#[test]
+fn an_order_that_the_node_cannot_save_blames_its_disk() {
+    let place = Place::founded(1);
+    let _ring = place.ring(1);
+    fs::remove_file(place.path("node0/node.key")).unwrap();
+    fs::create_dir(place.path("node0/node.key")).unwrap();
+    place.fails(
+        &format!("revoke invitation invite --data node0 {}", place.at(0)),
+        "its disk has not saved it",
+    );
+}
