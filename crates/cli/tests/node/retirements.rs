@@ -1,15 +1,18 @@
 //! Retiring a key undoes none of its revocations.
 
+use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 
 use ringkeep_core::reserved_key;
 use ringkeep_json::{Blob, Check};
-use ringkeep_net::{Authority, Decree, Identity, Notice};
+use ringkeep_net::{Authority, Decree, Identity, Invitation, Ledger, Notice};
 use serde_json::json;
 
 use crate::harness::{Place, Process};
 use crate::invitations::edit;
+
+const GATEWAY: u16 = 4;
 
 #[test]
 fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
@@ -85,6 +88,46 @@ pub fn unhear(place: &Place, ring: &mut Vec<Process>, is_unheard: fn(Decree) -> 
     *ring = place.ring(ring.len() as u16);
 }
 
+fn start_gateway(place: &Place) -> Process {
+    let gateway = place.spawn(&format!("{} --gateway", place.node_line(GATEWAY, GATEWAY)), "gateway");
+    place.until("the gateway is ready", || place.status(GATEWAY).is_some_and(|status| status.ready));
+    gateway
+}
+
+fn notices_of(place: &Place, node: u16) -> Vec<Notice> {
+    Identity::load(&place.path(&format!("node{node}/node.key"))).unwrap().notices().to_vec()
+}
+
+/// Restarts the ring with a gateway that can learn the `hidden` notices only by reading the log, which it does not keep.
+/// They must cancel out of the members' digest, so that gossip never brings them.
+fn hide_from_gateway(place: &Place, ring: &mut Vec<Process>, mut heard: Vec<Notice>, hidden: &[Notice]) {
+    ring.iter_mut().for_each(|node| assert!(node.terminate().success()));
+    heard.retain(|notice| !hidden.contains(notice));
+    for node in (0..ring.len() as u16).chain([GATEWAY]) {
+        let notices = json!([&heard[..], if node == GATEWAY { &[] } else { hidden }].concat());
+        edit(place, &format!("node{node}/node.key"), |key| key["ledger"]["notices"] = notices);
+    }
+    *ring = place.ring(ring.len() as u16);
+    ring.push(start_gateway(place));
+    place.ok(&format!("check --wait 60 {}", place.at(GATEWAY)));
+    assert!(notices_of(place, GATEWAY) == heard);
+}
+
+/// The latest four of the founder's notices whose digests cancel out.
+fn four_that_cancel(place: &Place, notices: &[Notice]) -> [Notice; 4] {
+    let ring = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap().ring();
+    let digests = Vec::from_iter(notices.iter().map(|notice| {
+        let mut ledger = Ledger::new(ring);
+        ledger.insert(notice.clone()).unwrap();
+        ledger.digest()
+    }));
+    let mut pairs = (0..notices.len()).rev().flat_map(|a| (a + 1..notices.len()).map(move |b| (a, b)));
+    let mut seen = HashMap::new();
+    let four =
+        pairs.find_map(|(a, b)| seen.insert(digests[a] ^ digests[b], (a, b)).map(|(c, d)| [a, b, c, d]));
+    four.unwrap().map(|index| notices[index].clone())
+}
+
 /// Adds a key, and returns a line that retires the founder's with it.
 pub fn add_second_key(place: &Place) -> String {
     place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
@@ -147,13 +190,17 @@ fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
     let place = Place::founded(3);
     plant_revocations(&place, 0, EARLIER);
     let mut ring = place.ring(4);
+    assert!(start_gateway(&place).terminate().success());
     let retire = add_second_key(&place);
     place.ok(&format!("revoke invitation invite --data node0 {}", place.at(3)));
     ring.pop();
     place.settle(0..3);
-    unhear(&place, &mut ring, Decree::is_revocation);
-    place.ok(&retire);
-    assert_eq!(count_decrees(&place, 0, Decree::is_revocation), EARLIER + 1);
+    place.until("it has spread", || count_decrees(&place, 0, Decree::is_revocation) == EARLIER + 1);
+    let mut revocations = notices_of(&place, 0);
+    revocations.retain(|notice| notice.decree().is_some_and(Decree::is_revocation));
+    hide_from_gateway(&place, &mut ring, notices_of(&place, 0), &four_that_cancel(&place, &revocations));
+    place.ok(&retire.replace(&place.at(0), &place.at(GATEWAY)));
+    assert_eq!(count_decrees(&place, GATEWAY, Decree::is_revocation), EARLIER + 1);
 }
 
 /// As a ring of 0.3.0 is once every node has been upgraded.
@@ -183,9 +230,17 @@ fn with_no_log_a_revocation_reaches_most_of_its_keepers_and_a_retirement_names_t
 fn a_revocation_fails_after_a_retirement_that_no_node_in_reach_has_heard() {
     let place = Place::founded(3);
     let mut ring = place.ring(3);
+    assert!(start_gateway(&place).terminate().success());
     place.ok(&add_second_key(&place));
-    unhear(&place, &mut ring, |it| matches!(it, Decree::RetireAuthority(_)));
-    place.fails(&format!("revoke invitation invite --data node0 {}", place.at(1)), "was retired");
+    // Every node has the revocation already, or spreading it would bring the retirement out.
+    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
+    let invitation = Invitation::load(&place.path("invite")).unwrap().id();
+    let revocation = authority.sign_decree(Decree::RevokeInvitation(invitation));
+    let mut heard = notices_of(&place, 0);
+    let retirement = std::mem::replace(heard.last_mut().unwrap(), revocation);
+    assert_eq!(retirement.decree(), Some(Decree::RetireAuthority(authority.id())));
+    hide_from_gateway(&place, &mut ring, heard, &[retirement.clone(), retirement]);
+    place.fails(&format!("revoke invitation invite --data node0 {}", place.at(GATEWAY)), "was retired");
 }
 
 #[test]
