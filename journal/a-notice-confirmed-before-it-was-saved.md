@@ -6,7 +6,11 @@
 
 **Fix.** The digest changes once the save has ended. The notice is still in force, and pushed on, at once.
 
-**What stays.** A save that fails ends the wait too, or one full disk would hold up every retirement. The node keeps trying.
+At first a failed save ended the wait too. Now it does so only where the log has the revocation, so that one full disk holds up no retirement.
+
+**Cost.** In a ring with no log, an order exits 2 while most of its keepers can't save it.
+
+**What stays.**
 A revocation whose command failed, and that only absent nodes have, is still undone with its key. On its return it can't be told from a thief's, which `a_retirement_undoes_what_a_thief_signed_elsewhere` requires to be void.
 
-**Test.** `a_member_confirms_no_notice_before_it_has_gone_to_its_disk`, in crates/net/tests/transport/membership.rs.
+**Tests.** `a_member_confirms_no_notice_before_*` and `in_a_ring_with_no_log_a_member_*`, in crates/net/tests/transport/membership.rs.

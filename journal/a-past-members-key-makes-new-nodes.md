@@ -1,19 +1,21 @@
-# Open: a past member's key makes new nodes with a revoked invitation
+# Open: a revoked invitation makes new nodes through a seed that is cut off
 
-**Found by** reading. The test needs no changed program: it runs the past member as a seed that can't reach the ring.
+**Found by** reading. The seed may be an honest one, or a past member's folder that is kept from the ring.
 
-**Cause.** A member is whoever has the ring's secret and a key that an invitation signed. Nothing records when, or that, it was admitted.
+**Cause.** A member is whoever has the ring's secret and a key that an invitation signed. Only its seed knows when it was admitted.
 
-**Why it stays.** A plain revocation promises that the invitation's members stay. Take a node that this same seed admitted before the revocation, and that has been switched off since.
-Its folder has just what the late one has: a random key, the invitation's signature and the secret. No rule can refuse one and keep the other, and folders of 0.3.0 and 0.4.0 must keep working.
+**Why no fix keeps every honest volunteer.** Take two histories. In both, seed S is cut off, S admits N, the invitation is revoked (or expires), and then N meets the ring.
+In the first N joined before the revocation, and must stay. In the second it joined after, with both clocks set back, and must not.
+No message crossed the cut, so every node's state is the same in both. So either S admits nobody while it is cut off, or one of the two is judged wrongly.
+And a ring's last survivor can't tell itself from S, though `recover` needs it to admit new hosts.
 
-| design, none of them built | why not |
+| built and run | how it failed |
 | --- | --- |
-| The revocation lists the nodes that stay | A walk misses gateways and nodes that are off. They would be shut out with no handover, as by [the retirement that fired late](a-failed-retirement-fired-later.md). |
-| The seed signs each admission | The past member is a seed, and picks the date. Voiding its signatures expels all that it rightly admitted. |
-| A new secret after each shut-out | It must be given to sleepers, so to the late node too. |
-| A roll of admissions in the ring | It would work, for new invitations in a ring with no earlier release. But a join would then need a write, which a ring that is being founded or recovered can't take. |
+| A roll: after a revocation, a node accepts only those members of the invitation that it had met before. | It shut out the test's honest sleeper. |
+| A seed that knows other members admits only if one of them answers. | A last survivor admitted nobody: `a_seed_whose_fellows_are_all_silent_still_admits`. A past member that remembered no peers still admitted. |
 
-None would stop a holder who made spare nodes before the revocation. `--shut-out-nodes` stops all of them, and `revoke node` no longer says that a plain revocation is enough.
+Not built: dating revocations, so that a late node leaves by itself. It binds no earlier release or edited key file, and lets a wrong clock expel a member.
+
+`revoke invitation` lists the invitation's nodes each time that it is run. `revoke node` stops one, and `--shut-out-nodes` all.
 
 **Test.** `known_issue_a_past_members_key_makes_no_node_with_a_revoked_invitation`, in crates/net/tests/transport/membership.rs. It also requires that the sleeper stays.

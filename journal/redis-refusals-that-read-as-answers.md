@@ -11,6 +11,9 @@
 | Put errors inside `MGET`'s array, since phpredis returns false for any error there | Clients that pass such items on as values would then be wrong, and phpredis doesn't name itself. |
 | Close the connection for a failed `MGET` or `SCAN` | Every client would lose the reason, and the outcomes of its pipelined writes. |
 
+A later trial put five forms of a refused `MGET` to the five clients, from a stand-in server. An error, a blob error, and an error before closing all gave false in phpredis.
+Errors inside the array made it throw, but redis-rb, which doesn't name itself either, returned them as values. Only closing with no reply made `scan` throw too, and ioredis then hung.
+
 So those two return false in phpredis, which is not an answer of `MGET`. Keyv and Rails's cache store catch errors of any code. The API page says so.
 
 **Cursors.** A `SCAN` cursor that is not of today's form was read as one of 0.2.0. It is now refused.

@@ -4,8 +4,14 @@
 
 **What holds.** Without `--now` the log orders the two: one command fails, and all nodes agree. `of_two_keys_that_retire_each_other_at_once_one_wins_on_every_node` shows it on real processes.
 
-**What stays.** With `--now`, each node follows the one that it heard first. A retired key can sign its counter-retirement on any later day, and the bytes are the same. So any rule that
-goes by the two notices alone, such as the older key or voiding both, lets some retired key strike back for ever. Letting the log decide needs the quorum whose loss `--now` is for. Neither was built.
+**What stays.** With `--now`, each node follows the one that it heard first.
+
+**Why it has no fix.** `--now` takes effect with no quorum, so two sides of a cut can each accept one of the retirements. To agree, one side must give up the key that it kept.
+But that side can't tell this history from one in which its key is the rightful one, and a thief signed the other a year later, on nodes that were kept from the ring. So nodes agree, or a retirement is final, and not both.
+That holds for any judge, the log too, since the thief may reach a quorum first. We keep it final.
+
+**Tried.** Letting the older key win made the nodes agree, and let a stolen key depose its replacement.
+
 Nor can a key that a thief added be told from the owner's. The command lists them.
 
-**Test.** `known_issue_nodes_agree_after_two_keys_have_retired_each_other_by_force`, in crates/net/tests/transport/membership.rs.
+**Tests.** `known_issue_nodes_agree_after_two_keys_*` and `a_retired_key_cannot_strike_back`, in crates/net/tests/transport/membership.rs.

@@ -12,6 +12,9 @@ pub const WIRE_VERSION: u8 = 1;
 /// The longest encoded message that is carried.
 pub const PACKET_LEN_MAX: usize = 4 << 20;
 
+/// The high half of the boot of a node that only looks for a place on the ring, and will throw its key away.
+pub const SCOUTS_MARK: u64 = 0x5c07_5c07;
+
 pub type AddrBytes = [u8; 18];
 pub type Salt = [u8; 16];
 

@@ -27,11 +27,13 @@ impl Life {
         let invitation =
             self.args.invite.as_deref().ok_or_else(|| Error::NotJoined(self.args.data.clone()))?;
         let invitation = Invitation::load(invitation)?;
-        let (mut link, is_port_closed) =
-            self.greet(&invitation, Candidate::new(), !self.args.gateway).await?;
-        if !self.args.gateway && self.args.id_choices > 1 {
+        let (path, scouts) = (self.folder.identity_path(), !self.args.gateway && self.args.id_choices > 1);
+        let draft = |key| Identity::draft(&path, &invitation, key);
+        let first = self.link_as(draft(Candidate::new()), scouts).await?;
+        let (mut link, is_port_closed) = self.greet(first, !self.args.gateway).await?;
+        if scouts {
             let chosen = self.choose_key(link).await;
-            link = self.greet(&invitation, chosen, false).await?.0;
+            link = self.greet(self.link_as(draft(chosen), false).await?, false).await?.0;
         }
         let stage = if self.args.gateway { Stage::Gateway } else { Stage::Member };
         let saved = self.folder.save(|state| (state.stage, state.is_port_closed) = (stage, is_port_closed));
@@ -58,14 +60,8 @@ impl Life {
     }
 
     /// Also says whether the port is closed.
-    async fn greet(
-        &self,
-        invitation: &Invitation,
-        key: Candidate,
-        tests_port: bool,
-    ) -> Result<(Link, bool), Error> {
-        let identity = Identity::draft(&self.folder.identity_path(), invitation, key);
-        let (mut link, mut backoff) = (self.link_as(identity).await?, Backoff::new());
+    async fn greet(&self, mut link: Link, tests_port: bool) -> Result<(Link, bool), Error> {
+        let mut backoff = Backoff::new();
         loop {
             let seed = seeds::first_contact(&link.transport, &self.args.join, &self.board).await?;
             let is_closed =

@@ -78,10 +78,10 @@ impl Life {
         if !identity.is_genuine() {
             return Err(Error::NotSigned(self.args.data.clone()));
         }
-        self.link_as(identity).await
+        self.link_as(identity, false).await
     }
 
-    pub async fn link_as(&self, identity: Identity) -> Result<Link, Error> {
+    pub async fn link_as(&self, identity: Identity, is_scout: bool) -> Result<Link, Error> {
         let listen = seeds::resolve(&self.args.listen, false, &self.board).await;
         let advertise = match &self.args.advertise {
             Some(addr) => {
@@ -95,7 +95,7 @@ impl Life {
         let machine = machine::fingerprint(identity.ring());
         let is_read_only = identity.is_read_only();
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
-        let config = TransportConfig {
+        let mut config = TransportConfig {
             is_gateway: self.args.gateway,
             advertise,
             remembered_ip: self.folder.state.public_ip,
@@ -104,6 +104,9 @@ impl Life {
             mapping: self.args.map_port.then(|| self.mapping.clone()),
             ..TransportConfig::new(identity, listen)
         };
+        if is_scout {
+            config.mark_as_scout();
+        }
         let transport = Transport::bind(config)
             .map_err(|cause| Error::Listen { addr: self.args.listen.clone(), cause })?;
         Ok(Link { transport, seed: None, lineage, machine, is_read_only, upload_cap })

@@ -19,6 +19,7 @@ pub struct Unwrapped<'a> {
     pub envelope: Envelope,
     pub datagram: &'a [u8],
     pub mac: Mac,
+    pub whole: &'a [u8],
 }
 
 pub fn is_wrapped(bytes: &[u8]) -> bool {
@@ -41,7 +42,7 @@ pub fn unwrap<'a>(key: &MacKey, bytes: &'a [u8]) -> Option<Unwrapped<'a>> {
     let mut decoder = Decoder::new(covered.strip_prefix(&[MARK])?);
     let envelope = decoder.decode().ok()?;
     let datagram = &decoder.input()[decoder.position()..];
-    sender_of(datagram).map(|_| Unwrapped { envelope, datagram, mac: *mac })
+    sender_of(datagram).map(|_| Unwrapped { envelope, datagram, mac: *mac, whole: bytes })
 }
 
 /// The start of the key that a datagram claims to be from.
@@ -49,7 +50,18 @@ pub fn sender_of(datagram: &[u8]) -> Option<u64> {
     Challenge::read(datagram).map(|it| it.from).or_else(|| Some(Header::read(datagram)?.sender))
 }
 
+/// The whole of that key, if the datagram has a credential.
+pub fn introduced_by(datagram: &[u8]) -> Option<NodeKey> {
+    Some(Header::read(datagram)?.credential?.0.node())
+}
+
 impl Sessions {
+    /// Whether the peer of that name has shown its credential, and is not shut out.
+    pub fn is_in_good_standing(&self, name: u64) -> bool {
+        let peer = self.peers.peek(name).filter(|(peer, _)| peer.invitation.is_some());
+        peer.is_some_and(|(peer, _)| !self.membership.is_shut_out(&peer.key, peer.invitation))
+    }
+
     /// Who sent a challenge, if this is one.
     pub fn challenger(&self, datagram: &[u8]) -> Option<NodeKey> {
         Some(self.peers.peek(Challenge::read(datagram)?.from)?.0.key)

@@ -90,7 +90,11 @@ impl Sessions {
     }
 
     fn challenge(&self, subject: u64, cookie: Option<Mac>) -> Option<Vec<u8>> {
-        let mut bytes = Challenge { from: name_of(&self.me.key), subject, cookie }.to_bytes();
+        self.challenge_as(name_of(&self.me.key), subject, cookie)
+    }
+
+    pub fn challenge_as(&self, from: u64, subject: u64, cookie: Option<Mac>) -> Option<Vec<u8>> {
+        let mut bytes = Challenge { from, subject, cookie }.to_bytes();
         bytes.extend(self.membership.ring_mac()?.mac(Purpose::Challenge, &[&bytes]));
         Some(bytes)
     }

@@ -11,7 +11,7 @@ use super::width::Width;
 use super::{Recent, ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
 use crate::crypto::{Cipher, Secret, random};
 use crate::keys::{Acquaintance, Credential, InvitationId};
-use crate::wire::{AddrBytes, addr_from};
+use crate::wire::{AddrBytes, SCOUTS_MARK, addr_from};
 
 pub const PEERS_MAX: usize = 28_000;
 /// At a few requests a second, a node in a ring of 20,000 meets each peer several times in this.
@@ -253,7 +253,8 @@ impl Sessions {
     }
 
     pub fn acquaintances(&self) -> Vec<Acquaintance> {
-        let peers = self.peers.used_since(0).filter(|peer| !peer.is_done_scouting);
+        let is_scout = |peer: &Peer| peer.is_done_scouting || peer.boot.0 >> 32 == SCOUTS_MARK;
+        let peers = self.peers.used_since(0).filter(|peer| !is_scout(peer));
         let met = peers.filter_map(|peer| Some((peer.key, peer.invitation?)));
         let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
         let describe = |(key, invitation): (NodeKey, _)| Acquaintance {

@@ -16,7 +16,7 @@ use super::writers::{Unchecked, has_write};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{
-    DATAGRAM_LEN_MAX, Draft, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, sender_of, unwrap,
+    DATAGRAM_LEN_MAX, Draft, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, name_of, sender_of, unwrap,
 };
 use crate::wire::{Control, Lane, canonical, frame};
 
@@ -307,7 +307,7 @@ impl Shared {
         let (me, own_digest) = (sessions.me.addr, sessions.membership.digest());
         let challenger = sessions.challenger(datagram);
 
-        let (mut deferred, mut differing) = (Vec::new(), None);
+        let (mut deferred, mut differing, mut caller) = (Vec::new(), None, None);
         let opened = sessions.open(source, datagram, now, &mut |output| match output {
             Output::Datagram { to, bytes } => {
                 // A proof goes the way that this node was sending, and all else the way that the datagram came.
@@ -322,6 +322,7 @@ impl Shared {
             }
             Output::Frame { mut from, shared_ip_port, kind, payload, digest } => {
                 meter.meet(hop, local_ip, now);
+                caller = passed.is_none().then(|| name_of(&from.contact.key));
                 votes.note_heard(me.ip(), source.ip(), now);
                 if let Some(port) = shared_ip_port {
                     from.contact = housemates.outside(SocketAddr::new(me.ip(), port), from.contact, now);
@@ -371,6 +372,9 @@ impl Shared {
         meter.counts.rejected += u64::from(opened.is_none() && passed.is_none());
         if let Some(caller) = sessions.unverified.take() {
             self.ask_for_notices(state, caller);
+        }
+        if let Some(name) = caller {
+            self.note_caller(state, hop, name, now);
         }
         if !state.held_writes.is_empty() {
             state.release_writes(sender_of(datagram).unwrap_or_default(), now);

@@ -5,6 +5,7 @@
 
 mod address;
 mod agreeing;
+mod callers;
 #[cfg(test)]
 mod crowded;
 mod datagrams;
@@ -107,6 +108,11 @@ impl TransportConfig {
             emulate: path_in(EMULATE_ENV),
             delay_line: path_in(DELAY_LINE_ENV),
         }
+    }
+
+    /// Keeps this run out of its peers' [acquaintances](Transport::acquaintances), however it ends.
+    pub fn mark_as_scout(&mut self) {
+        self.boot = Boot(crate::wire::SCOUTS_MARK << 32 | self.boot.0 >> 32);
     }
 }
 
@@ -499,7 +505,7 @@ impl Transport {
         }
     }
 
-    /// Tells those that it has called to list this key no more, as it is about to be thrown away.
+    /// Tells those that it has called to list this key no more. Releases before 0.4.1 don't know a scout by its boot.
     pub fn end_scouting(&self) {
         let state = &mut *self.shared.state.lock();
         // Twice, as nothing answers it.

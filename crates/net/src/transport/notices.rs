@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Contact, codec};
+use ringkeep_core::{Contact, Release, codec};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -46,10 +46,13 @@ impl Shared {
         let (mut versions, mut is_failing) = (self.versions.subscribe(), false);
         while let Ok(version) = versions.wait_for(|it| it.saved < it.learned).await.map(|it| it.learned) {
             let identity = self.state.lock().sessions.membership.identity().clone();
-            let digest = identity.ledger.digest();
+            let (digest, has_log) =
+                (identity.ledger.digest(), identity.release_min() >= Some(Release::TRAILS));
             let Ok(saved) = spawn_blocking(move || identity.save()).await else { return };
-            // Even after a failure, or one full disk would hold up every retirement.
-            self.state.lock().sessions.shown_digest = digest;
+            // Where the ring stores revocations, one full disk need not hold up every retirement.
+            if saved.is_ok() || has_log {
+                self.state.lock().sessions.shown_digest = digest;
+            }
             match &saved {
                 Ok(()) => self.versions.send_modify(|versions| versions.saved = version),
                 Err(error) => {

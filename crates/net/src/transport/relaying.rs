@@ -1,11 +1,13 @@
 //! Drives the core's [`Switchboard`]: wraps datagrams that go through relays, and passes on those of this node's tenants.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use ringkeep_core::relays::{Path, Paths, Switchboard};
 use ringkeep_core::wire::{Cargo, Envelope, Pass};
 use ringkeep_core::{Contact, Time};
 
+use super::callers::Callers;
 use super::masked::MaskedCallers;
 use super::traffic::Meter;
 use super::udp::{Route, Run};
@@ -22,6 +24,7 @@ const REPEAT_GAP: Tick = TICKS_A_SECOND / 2;
 #[derive(Default)]
 pub struct Relaying {
     pub switchboard: Switchboard,
+    pub callers: Callers,
     pub masked: MaskedCallers,
     /// The ring's, once it has been needed.
     key: Option<MacKey>,
@@ -86,25 +89,39 @@ impl Shared {
 
     /// `None` if the envelope is not this node's to pass on. One that the budget sheds is counted apart.
     pub fn forward(
-        &self,
+        self: &Arc<Self>,
         state: &mut State,
         source: SocketAddr,
         pass: Pass,
         it: &Unwrapped,
         now: Tick,
     ) -> Option<()> {
-        let (me, pass) = (state.sessions.me.addr, state.mask(pass, now)?);
         if state.sessions.is_from_outcast(it.datagram) || state.relaying.is_repeat(it.mac, now) {
             return None;
         }
-        let (board, len) = (&mut state.relaying.switchboard, it.datagram.len() + OVERHEAD);
+        match state.may_forward_for(source) {
+            true => self.pass_on(state, source, pass, it.datagram, now),
+            false => self.question_caller(state, source, (pass, it), now),
+        }
+    }
+
+    pub fn pass_on(
+        &self,
+        state: &mut State,
+        source: SocketAddr,
+        pass: Pass,
+        datagram: &[u8],
+        now: Tick,
+    ) -> Option<()> {
+        let (me, pass) = (state.sessions.me.addr, state.mask(pass, now)?);
+        let (board, len) = (&mut state.relaying.switchboard, datagram.len() + OVERHEAD);
         let shed = board.traffic.shed;
         let Some((next, mut envelope)) = board.forward(source, pass, len, self.time()) else {
             return (board.traffic.shed > shed).then_some(());
         };
-        state.unmask(&mut envelope, source, it.datagram, now);
+        state.unmask(&mut envelope, source, datagram, now);
         let from = state.meter.meet(next, None, now).or(state.source_for(next));
-        let wrapped = wrap(state.relaying.key()?, &envelope, it.datagram);
+        let wrapped = wrap(state.relaying.key()?, &envelope, datagram);
         self.emit(&mut state.meter, &mut state.run, me, Route { to: next, from }, &wrapped);
         Some(())
     }

@@ -173,14 +173,22 @@ async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_cre
     assert_eq!(scene.show_credential(), [(from, packet(write))]);
 }
 
+/// Makes the node a relay, in a ring that requires this release. Returns its tenant, and a pass to that.
+fn take_tenant(scene: &Scene) -> (Contact, UdpSocket, Pass) {
+    let home = socket();
+    let tenant = Contact { key: crate::keys::Candidate::new().key(), addr: home.local_addr().unwrap() };
+    scene.node.set_duties(Duties::of_relay(vec![tenant], 1 << 20));
+    let required = Decree::RequireRelease(ringkeep_core::Release::CURRENT);
+    scene.node.publish(scene.authority.sign_decree(required)).unwrap();
+    let to = name_of(&tenant.key);
+    (tenant, home, Pass { to, cargo: Cargo::Value, open_port: None, onward: None, origin: None })
+}
+
 /// Whether a relay passes a caller's datagram on to its tenant, before and after the caller is shut out.
 fn is_forwarded(disguise: fn(&mut [u8])) -> [bool; 2] {
-    let (mut scene, home) = (Scene::new(Authority::invite), socket());
-    let tenant = Contact { key: ringkeep_core::NodeKey([7; 32]), addr: home.local_addr().unwrap() };
-    scene.node.set_duties(Duties::of_relay(vec![tenant], 1 << 20));
+    let mut scene = Scene::new(Authority::invite);
+    let (_, _home, pass) = take_tenant(&scene);
     scene.show_credential();
-    let pass =
-        Pass { to: name_of(&tenant.key), cargo: Cargo::Value, open_port: None, onward: None, origin: None };
     [(); 2].map(|()| {
         let (mut datagram, before) =
             (scene.seal(Message::DirectPathWorks), scene.node.traffic().forwarded_bytes);
@@ -188,8 +196,25 @@ fn is_forwarded(disguise: fn(&mut [u8])) -> [bool; 2] {
         scene.send(&wrap(scene.caller.membership.ring_mac().unwrap(), &Envelope::Pass(pass), &datagram));
         let shut_out = Decree::ShutOut(Subject::Node(scene.caller.me.id()));
         scene.node.publish(scene.authority.sign_decree(shut_out)).unwrap();
+        scene.show_credential();
         scene.node.traffic().forwarded_bytes > before
     })
+}
+
+#[tokio::test]
+async fn after_a_shut_out_a_relay_keeps_a_strangers_datagram_until_it_has_met_the_caller() {
+    for is_first_relay in [false, true] {
+        let mut scene = Scene::new(Authority::invite);
+        let (tenant, home, pass) = take_tenant(&scene);
+        scene.node.publish(scene.authority.sign_decree(Decree::ShutOut(Subject::Node(Id(1))))).unwrap();
+        scene.caller.prepare(&tenant, DATAGRAM_LEN_MAX, LATER).unwrap();
+        let datagram = scene.caller.draft(&tenant, None, &[frame::PACKET], &[], LATER).unwrap().seal();
+        let pass = Pass { origin: is_first_relay.then_some(tenant.addr), ..pass };
+        scene.send(&wrap(scene.caller.membership.ring_mac().unwrap(), &Envelope::Pass(pass), &datagram));
+        assert!(scene.hear() && scene.node.traffic().forwarded_bytes == 0);
+        scene.show_credential();
+        assert!(home.recv(&mut [0; 2000]).unwrap() > datagram.len());
+    }
 }
 
 #[tokio::test]
@@ -198,8 +223,7 @@ async fn a_relay_forwards_nothing_in_the_name_of_a_node_that_is_shut_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "[true, true]")]
-async fn known_issue_a_node_that_is_shut_out_spends_no_relays_budget_under_a_false_name() {
+async fn a_node_that_is_shut_out_spends_no_relays_budget_under_a_false_name() {
     // A datagram's sender comes after its form and its counter.
     assert_eq!(is_forwarded(|datagram| datagram[5] ^= 1), [true, false]);
 }

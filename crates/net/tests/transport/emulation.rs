@@ -128,10 +128,14 @@ fn a_file_that_makes_no_sense_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the key is still listed")]
-async fn known_issue_a_key_that_was_thrown_away_on_a_dead_line_is_not_listed() {
+async fn a_key_that_was_thrown_away_on_a_dead_line_is_not_listed() {
     let open = Emulation { watch: true, ..Emulation::default() };
-    let (ring, scout, folder) = emulated_pair(&open).await;
+    let (ring, _, folder) = emulated_pair(&open).await;
+    let scout = ring.join_with(|config| {
+        config.emulate = Some(folder.path().join("net.json"));
+        config.mark_as_scout();
+    });
+    let scout = scout.await;
     scout.deliver(&ring.founder, &packet(1)).await;
     Emulation { cut_pair_percent: 100.0, ..open.clone() }.write(&folder.path().join("net.json")).unwrap();
     sleep(Duration::from_millis(500)).await;

@@ -1,9 +1,9 @@
 use std::time::{Duration, SystemTime};
 
-use ringkeep_core::{Boot, Contact, NodeKey, codec};
+use ringkeep_core::{Boot, Contact, NodeKey, Release, codec};
 use ringkeep_net::{
     Authority, Decree, Emulation, HelloError, Identity, Incoming, Invitation, InvitationId, Refusal, Subject,
-    Terms, Unauthorized, WIRE_VERSION,
+    Terms, Transport, TransportConfig, Unauthorized, WIRE_VERSION,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -121,6 +121,7 @@ async fn a_revoked_invitation_admits_nobody_new_and_its_members_stay() {
     let member = member.restart().await;
     assert_eq!(refusal(&member, &ring.founder).await, None);
     member.deliver(&ring.founder, &packet(10)).await;
+    assert!(member.notices_saved(crate::ring::PATIENCE).await);
     let (member, newcomer) = (member.restart().await, ring.newcomer(&ring.invitation, |_| {}));
     assert_eq!(refusal(&newcomer, &member).await, Some(Refusal::InvitationRevoked));
 }
@@ -407,6 +408,16 @@ async fn a_seed_whose_fellows_are_all_silent_still_admits() {
     assert_eq!(refusal(&ring.newcomer(&ring.invitation, |_| {}), &seed).await, None);
 }
 
+#[tokio::test]
+#[should_panic(expected = "OtherCount")]
+async fn known_issue_a_last_survivor_that_missed_a_raise_admits_with_a_later_invitation() {
+    let ring = Ring::found();
+    let survivor = ring.join().await;
+    decree(&ring.authority, &ring.founder, Decree::RaiseReplicas(5)).unwrap();
+    let newcomer = ring.newcomer(&ring.authority.invite(Terms { replicas: 5, ..FOR_EVER }), |_| {});
+    assert_eq!(refusal(&newcomer, &survivor).await, None);
+}
+
 /// The seed is a past member's folder, kept from the ring. To the founder, its newcomer looks just like the sleeper.
 #[tokio::test]
 #[should_panic(expected = "a node that was made after the revocation is taken for a member")]
@@ -440,6 +451,24 @@ async fn known_issue_nodes_agree_after_two_keys_have_retired_each_other_by_force
     assert!(member.notices() == ring.founder.notices(), "each follows the one that it heard first");
 }
 
+/// The thief's node has been kept from the ring, so to the founder this is just the case above.
+#[tokio::test]
+async fn a_retired_key_cannot_strike_back() {
+    for is_older_stolen in [true, false] {
+        let ring = Ring::found();
+        let (older, newer) = (&ring.authority, &ring.authority.another());
+        let (stolen, rightful) = if is_older_stolen { (older, newer) } else { (newer, older) };
+        decree(older, &ring.founder, Decree::AddAuthority(newer.id())).unwrap();
+        let thiefs = ring.join().await;
+        let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
+        retire(stolen, rightful, &ring.founder, &kept).unwrap();
+        retire(rightful, stolen, &thiefs, &kept).unwrap();
+        assert_eq!(refusal(&ring.founder, &thiefs).await, None);
+        assert_eq!(decree(rightful, &ring.founder, Decree::RaiseReplicas(5)), Ok(()));
+        assert_eq!(decree(stolen, &ring.founder, Decree::RaiseReplicas(7)), Err(Unauthorized::Retired));
+    }
+}
+
 #[tokio::test]
 async fn a_member_confirms_no_notice_before_it_has_gone_to_its_disk() {
     let ring = Ring::found();
@@ -457,6 +486,37 @@ async fn a_member_confirms_no_notice_before_it_has_gone_to_its_disk() {
     }
     assert!(!is_confirmed());
     assert!(member.notices_saved(crate::ring::PATIENCE).await && is_confirmed());
+}
+
+#[tokio::test]
+async fn in_a_ring_with_no_log_a_member_confirms_no_notice_that_it_failed_to_save() {
+    let ring = Ring::found();
+    let member = ring.join().await;
+    let path = member.path.clone();
+    let [founder, member] = [&ring.founder.path, &path].map(|path| {
+        let mut key = serde_json::to_value(Identity::load(path).unwrap()).unwrap();
+        key["ledger"]["notices"].as_array_mut().unwrap().pop();
+        // It has lost its path too, so no save succeeds.
+        let config = TransportConfig::new(serde_json::from_value(key).unwrap(), ([127, 0, 0, 1], 0).into());
+        Node { transport: Transport::bind(config).unwrap(), path: path.clone() }
+    });
+    let is_confirmed = async || {
+        member.deliver(&founder, &packet(10)).await;
+        founder.acquaintances().iter().all(|peer| peer.has_same_notices)
+    };
+    assert!(is_confirmed().await);
+    for (order, has_log) in [
+        (Decree::RevokeInvitation(ring.invitation.id()), false),
+        (Decree::RequireRelease(Release::TRAILS), true),
+    ] {
+        [&founder, &member].iter().for_each(|node| decree(&ring.authority, node, order).unwrap());
+        assert!(!member.notices_saved(Duration::from_secs(3)).await);
+        let began = std::time::Instant::now();
+        while is_confirmed().await != has_log {
+            assert!(has_log && began.elapsed() < crate::ring::PATIENCE, "with a log: {has_log}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
 }
 
 #[tokio::test]
