@@ -13,7 +13,14 @@
 Now only input that begins with the ring is judged, and `set-aside` prints its first record last. `no_whole_export_is_taken_for_a_cut_one` has such a span.
 
 **What can't be mended.** A copy with no manifest that loses under about 20 lines, or keeps only a few, is byte for byte a likely export of a smaller ring.
-It was argued that no mark can help, as parts, joined, must be the whole export. A reader [refuted that](what-tests-of-the-fixes-left-open.md) for new exports.
-It also promises that a restored ring gives an earlier release's backup again, byte for byte.
+Only a mark in the export could tell the two apart. Two kinds were tried, by a script, on a real export and the commands of 0.4.0:
+
+| mark | `import` | `diff` | a JSON parser on each line | `cmp` with the earlier backup |
+| --- | --- | --- | --- | --- |
+| A line of spaces at each end | passes | fails | fails | fails |
+| A space before the first record and after the last | passes | passes | passes | fails |
+
+Any mark fails the last, and the guide promises that a restored ring gives its backup again, byte for byte. A mark at a part's end also breaks the promise that parts, joined, are the whole.
+So no fix keeps those two promises. The second mark would work for new whole exports if the first were given up. That was not chosen: it gains only for a copy with no manifest that is cut exactly between lines, near either end.
 
 **Tests.** `crates/cli/tests/client/misreading.rs`, from `an_export_with_no_manifest_that_is_cut_between_lines_is_named` on. Its `known_issue_*` shows what is left.

@@ -19,4 +19,7 @@ It also said "0 in doubt" where an honest edit had followed the vandal's before 
 **Cost.** Such an edit changes the ETag. A vandal's work stays, named, under any such edit, though that be of other members. Busy counters are named, with exit 4,
 and `revert` holds the key of every set and counter that has changed since `--since`. An orderer of 0.4.0 still leaves no trace.
 
+An earlier test had `revert` remove a vandal's `spam` after an editor had added the old member `a` again. It can't be restored as it was:
+an editor who adds `spam` itself leaves the same state, and must not be undone. Only the edit's members tell the two apart, and no trail has them.
+
 **Tests.** `test_a_reverts_plan_undoes_no_removal_that_found_its_work_done`, `test_an_edit_that_finds_its_work_done_is_not_undone_and_hides_no_vandal`.

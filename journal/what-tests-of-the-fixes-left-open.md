@@ -4,11 +4,8 @@ The README lists the open bugs. This is what independent tests, and second readi
 
 ## Fixes that are left to try
 
-- **An undo file undoes an idle write of the same writer.** That write needs a trace, in `rules/apply`.
-- **A cut export.** Lines of white space at the ring's start and end would mark a whole one, and all three releases import such a file. So "no mark can help" is refuted for new exports.
 - **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
 - **A quorum that is paused whole** could void its writes in hand when all its wall clocks leap, in `distrust_clock`. On real processes, three members that were paused for 13 s woke with true wall clocks, and expired puts undid 7 to 18 of 20 (three runs of four; 0.4.0 too). With no leap, a reader could not refute that no fix exists.
-- **Stray line breaks.** `is_cut` takes a cell's trailing break for the rows' end, and `last_piece` takes an open quote for a whole row. Both are new in eff6fcaf.
 
 A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
 
