@@ -9,20 +9,20 @@ use ringkeep_core::{Id, Span};
 
 use crate::exploration::{Finding, Subject};
 
-const KEY: Id = Id::MIN;
-const MEMBERS: usize = 3;
-const DEADLINE: u64 = 10_000_000;
+pub(crate) const KEY: Id = Id::MIN;
+pub(crate) const MEMBERS: usize = 3;
+pub(crate) const DEADLINE: u64 = 10_000_000;
 const WAITS: u8 = 2;
 const RESTARTS: u8 = 3;
 
 /// One bit for each member.
-type Group = u8;
+pub(crate) type Group = u8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Clock {
-    time: RingTime,
-    timeline: Timeline,
-    is_proven: bool,
+pub(crate) struct Clock {
+    pub time: RingTime,
+    pub timeline: Timeline,
+    pub is_proven: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -62,11 +62,11 @@ enum Event {
     },
 }
 
-fn has(group: Group, member: usize) -> bool {
+pub(crate) fn has(group: Group, member: usize) -> bool {
     group >> member & 1 == 1
 }
 
-fn is_quorum(group: Group) -> bool {
+pub(crate) fn is_quorum(group: Group) -> bool {
     group.count_ones() as usize > MEMBERS / 2
 }
 

@@ -11,6 +11,7 @@ pub mod cache;
 pub mod challenges;
 mod clients;
 mod exploration;
+pub mod healing;
 pub mod horizon;
 pub mod lateness;
 pub mod logbook;

@@ -213,6 +213,14 @@ fn a_write_begins_late_without_any_one_clause() {
 }
 
 #[test]
+fn a_write_is_late_as_a_cut_heals_without_any_of_these_clauses() {
+    for clause in ["a-write-loses-the-time-of-a-cut", "a-setback-ends-a-term"] {
+        let finding = ringkeep_model::healing::explore(move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "{clause}");
+    }
+}
+
+#[test]
 fn a_reverted_member_proves_an_old_value_without_either_clause() {
     for clause in ["a-later-postmark-opens-an-inquiry", "a-vote-tells-its-progress"] {
         let fault = ringkeep_model::postmarks::explore(move || remove_clause(Some(clause))).fault;

@@ -28,6 +28,14 @@ fn no_horizon_or_late_answer_undoes_a_forgotten_put() {
 
 #[test]
 #[ignore = "takes minutes; CI runs it beside the rest"]
+fn no_write_begins_late_as_a_cut_heals() {
+    let finding = ringkeep_model::healing::explore(|| ());
+    println!("healing: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}
+
+#[test]
+#[ignore = "takes minutes; CI runs it beside the rest"]
 fn no_write_begins_once_a_quorum_has_seen_its_deadline_pass() {
     let finding = ringkeep_model::lateness::explore(|| ());
     println!("lateness: {} states", finding.states);

@@ -76,6 +76,7 @@ pub struct Driver<'a> {
     missed: Duration,
     /// When the ports were last told to set later fences apart from earlier ones.
     fences_parted_at: Moment,
+    last_return: Option<Time>,
     /// Peers have shown that the machine was frozen, which looks the same as being put back to a snapshot.
     was_frozen: bool,
     lost_time: Detector,
@@ -121,6 +122,7 @@ impl<'a> Driver<'a> {
             origin: Moment::now(),
             missed: Duration::ZERO,
             fences_parted_at: Moment::default(),
+            last_return: None,
             was_frozen: false,
             lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
@@ -236,7 +238,12 @@ impl<'a> Driver<'a> {
     fn follow_ring_clock(&mut self, now: Time) {
         self.count_missed_time();
         let now = self.origin + (now - Time(0));
-        if self.core.has_young_stopwatch() || self.core.has_lost_track_within(now - self.fences_parted_at) {
+        let has_peer_returned =
+            std::mem::replace(&mut self.last_return, self.core.last_return()) != self.last_return;
+        if has_peer_returned
+            || self.core.has_young_stopwatch()
+            || self.core.has_lost_track_within(now - self.fences_parted_at)
+        {
             self.around.inbox.board.witness_changes.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             self.fences_parted_at = now;
         }

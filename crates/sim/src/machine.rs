@@ -106,6 +106,10 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.node.is_ready())
     }
 
+    pub fn last_return(&self) -> Option<Time> {
+        self.process.as_ref()?.node.last_return()
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.leaving)
     }

@@ -41,6 +41,8 @@ pub(crate) struct Due {
     named_at: RealTime,
     /// How long it may take to leave this machine.
     sending_time: Duration,
+    /// Whether it is for its owner to say if a break voids it.
+    pub defers_to_owner: bool,
 }
 
 impl Due {
@@ -96,6 +98,8 @@ pub(crate) struct RingClock {
     /// The latest time that two hosts have agreed on. One wild clock can't have made it up.
     seconded: Option<RingTime>,
     pub missed: Duration,
+    /// How often this node has set it anew, put it back or broken it.
+    pub setbacks: u32,
     /// When peers last bore it out, and to within how much.
     confirmed: Option<(RealTime, Duration)>,
     probation_ends: RealTime,
@@ -147,6 +151,7 @@ impl RingClock {
     /// Sets it, to a time that has yet to be proven.
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));
+        self.setbacks += 1;
         self.void_own_writes(now);
         self.doubt = Some(Doubt {
             since: now,
@@ -178,6 +183,7 @@ impl RingClock {
         for adjacent in spans.chunk_by(|span, next| span.last.next() == next.first) {
             let span = Span { first: adjacent[0].first, last: adjacent[adjacent.len() - 1].last };
             self.timeline.add(Break { rank, span });
+            self.setbacks += 1;
         }
         self.note_new_breaks(now);
     }
@@ -213,6 +219,12 @@ impl RingClock {
 
     pub fn has_news_within(&self, time: Duration, now: RealTime) -> bool {
         self.learned_at.values().any(|at| self.at(now).lead_over(*at) < time.as_micros() as i64)
+    }
+
+    pub fn has_break_beyond(&self, theirs: &Timeline, span: Span) -> bool {
+        !self.is_foreign(Some(theirs.name))
+            && self.timeline().is_some_and(|own| !own.covers_all(span, &theirs.outset(|_| true)))
+            && kept("an-heir-tells-its-breaks-first")
     }
 
     /// Takes in a peer's timeline.
@@ -366,6 +378,7 @@ impl RingClock {
                 self.beware_of_dates(-by, now);
             }
         }
+        self.setbacks += u32::from(by < -(TOLERANCE.as_micros() as i64));
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
         self.bring_news_forward(now);
     }
@@ -418,7 +431,11 @@ impl RingClock {
 
     pub fn is_void(&self, due: Due) -> bool {
         let is_older = self.voided_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
-        due.key.is_some_and(|key| is_older || !self.timeline.covers(key, &self.outset(due)))
+        due.key.is_some() && (is_older || !due.defers_to_owner && self.is_broken(due))
+    }
+
+    pub fn is_broken(&self, due: Due) -> bool {
+        self.outset(due).is_broken == Some(true)
     }
 
     fn began(&self, due: Due) -> RingTime {
@@ -426,13 +443,18 @@ impl RingClock {
     }
 
     fn outset(&self, due: Due) -> Outset {
-        self.timeline
-            .outset(|rank| self.learned_at.get(rank).is_some_and(|at| at.lead_over(self.began(due)) <= 0))
+        let was_known =
+            |rank: &Rank| self.learned_at.get(rank).is_some_and(|at| at.lead_over(self.began(due)) <= 0);
+        let outset = self.timeline.outset(was_known);
+        let is_broken = due.key.is_some_and(|key| !self.timeline.covers(key, &outset));
+        Outset { is_broken: is_broken.then_some(true), ..outset }
     }
 
     /// Whether a write's entry node was on another timeline at its outset, or had yet to hear of a break.
     pub fn voids(&self, key: Id, date: &Date) -> bool {
-        self.is_set && date.outset.as_ref().is_some_and(|it| !self.timeline.covers(key, it))
+        let is_void =
+            |it: &Outset| it.is_broken == Some(true) || self.is_set && !self.timeline.covers(key, it);
+        date.outset.as_ref().is_some_and(is_void)
     }
 
     pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
@@ -453,11 +475,11 @@ impl RingClock {
 
     /// The time until a date by this clock, and the part of it that is certainly left.
     pub fn time_until(&mut self, key: Id, date: &Date, now: RealTime) -> (Duration, Duration) {
-        if let Some(outset) = date.outset.as_ref().filter(|_| self.voids(key, date)) {
+        if let Some(outset) = date.outset.as_ref().filter(|it| self.is_foreign(Some(it.timeline))) {
             self.learn(&Timeline::named(outset.timeline), now);
             return (Duration::ZERO, Duration::ZERO);
         }
-        if self.is_set && kept("a-date-tells-the-time") {
+        if self.is_set && !self.voids(key, date) && kept("a-date-tells-the-time") {
             self.hear(date.made_at(), now);
         }
         let left = Duration::from_micros(date.begin_by.lead_over(self.latest(now)).max(0) as u64);

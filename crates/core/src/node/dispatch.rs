@@ -161,7 +161,7 @@ impl Node {
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
             Message::Postmark(postmark) => self.replica.handle_postmark(&mut self.cx, from, postmark),
             _ if self.replica.must_not_count(&message) => {}
-            Message::Time(message) => self.timekeeper.handle(&mut self.cx, &self.ring, from, message),
+            Message::Time(message) => self.timekeeper.handle(&mut self.cx, &mut self.ring, from, message),
             Message::Relaying(it) => self.relays.handle(&mut self.cx, &mut self.ring, from, it, false),
             Message::Parcel(message) => {
                 for (sender, letter) in parcels::handle(&mut self.cx, from, message) {

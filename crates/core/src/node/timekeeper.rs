@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Node;
 use super::stopwatches::{Stopwatches, TABLE_TIME};
 use crate::context::Context;
 use crate::context::pace::RealTime;
@@ -19,7 +20,7 @@ use crate::context::ring_clock::TOLERANCE;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
 use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS};
-use crate::types::{Features, Id, Peer, Sender, Span, kept, ms, secs};
+use crate::types::{Features, Id, Peer, Sender, Span, Time, kept, ms, secs};
 use crate::wire::{RingTime, Standing, TimeCheck, Timeline, TimelineName, ToEntry};
 
 /// A check that joins a heartbeat costs no packet. This is every second one.
@@ -44,6 +45,7 @@ const SETTING_TIME: Duration = secs(2);
 const MEETING_TIME: Duration = secs(10);
 /// A member that has met nobody for so long is the first of its ring to start, or is cut off.
 const STRANDED_TIME: Duration = secs(5);
+const UNLISTED_INTERVAL: Duration = secs(1);
 const HOSTS_ASKED: usize = 5;
 /// How long silent members are given to vouch for a time, before it is broken.
 const VOUCHING_TIME: Duration = secs(1);
@@ -147,6 +149,8 @@ pub(super) struct Timekeeper {
     herald: Option<Peer>,
     /// The node has just taken up a time that some fellows lack. Each voids writes as it follows, so they are told at once.
     has_news: bool,
+    /// When nodes that the table lacks are next asked, so that writes to them lose no time.
+    unlisted_due: RealTime,
 }
 
 impl Timekeeper {
@@ -171,10 +175,11 @@ impl Timekeeper {
             vouchers: BTreeMap::new(),
             herald: None,
             has_news: false,
+            unlisted_due: RealTime::default(),
         }
     }
 
-    pub fn handle(&mut self, cx: &mut Context, ring: &Overlay, from: &Sender, message: TimeCheck) {
+    pub fn handle(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: TimeCheck) {
         let now = cx.pace.real_now();
         match message {
             TimeCheck::Ask { nonce, standing, timeline } => {
@@ -190,9 +195,13 @@ impl Timekeeper {
             }
             TimeCheck::Tell { nonce, time, is_set, seconded, timeline, is_unproven } => {
                 self.follow(cx, seconded.map(|seconded| Standing { time, seconded }), timeline.as_ref());
+                let is_proven = is_set && is_unproven != Some(true);
+                let name = timeline.as_ref().map(|it| it.name);
+                let lags = cx.ring_clock.at(now).lead_over(time) > LEAD_UNHEEDED_MICROS;
+                if is_proven && !lags && !cx.ring_clock.is_foreign(name) {
+                    ring.note_in_time(from.id(), cx.now);
+                }
                 if nonce == self.nonce {
-                    let is_proven = is_set && is_unproven != Some(true);
-                    let name = timeline.as_ref().map(|it| it.name);
                     self.note_answer(
                         cx,
                         from,
@@ -282,6 +291,15 @@ impl Timekeeper {
             // The newcomers may be the other side of a cut, with a time of its own.
             self.meeting_ends = now + MEETING_TIME;
             (cx.ring_clock.is_disputed, cx.ring_clock.wants_check) = (true, true);
+        }
+        if now >= self.unlisted_due
+            && cx.me.supports(Features::RING_CLOCK)
+            && kept("unlisted-nodes-are-asked-the-time")
+        {
+            self.unlisted_due = now + UNLISTED_INTERVAL;
+            for contact in ring.unlisted_in_reach(cx) {
+                cx.send(&contact, TimeCheck::Ask { nonce: 0, standing: None, timeline: None });
+            }
         }
         if self.witnesses.is_empty() {
             cx.ring_clock.wants_check |= self.stopwatches.finds_newcomer(cx, ring);
@@ -626,6 +644,13 @@ impl Timekeeper {
             vouched.extend(earliest.map(|due| (peer.id(), due)));
         }
         vouched
+    }
+}
+
+impl Node {
+    /// It changes when a peer that was away is back. A write whose time began before that may lose the time apart.
+    pub fn last_return(&self) -> Option<Time> {
+        self.ring.returned_at()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The records of nodes that have gone lately. Most come back, and then a few bytes say so.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::types::{Id, Peer, SHARDS, Span, Time, secs, shard_of};
@@ -9,11 +9,16 @@ use crate::types::{Id, Peer, SHARDS, Span, Time, secs, shard_of};
 const ABSENCE_LIFE: Duration = secs(3600);
 /// No write is in hand for longer.
 const RETURN_LIFE: Duration = secs(600);
+/// Two rounds of questions, and about as long as a listed node's silence goes unnoticed.
+const WORD_LIFE: Duration = secs(3);
+const FORGOTTEN_MAX: usize = 1 << 16;
 
 #[derive(Clone)]
 pub(super) struct Absence {
     pub peer: Peer,
     pub since: Time,
+    /// That, or when its last word of the time lapses.
+    pub apart_from: Time,
     /// On its own word.
     pub has_departed: bool,
 }
@@ -29,16 +34,18 @@ pub(super) struct Absent {
     /// Each in ID order.
     shards: Vec<Vec<Absence>>,
     len: usize,
-    /// When those were away that are back lately.
-    returned: BTreeMap<Id, Range<Time>>,
-    /// The earliest absence that has been forgotten. Any node that seems new may have been behind a cut since then.
-    forgotten_since: Option<Time>,
+    /// When each spell apart that has lately ended began, by its node and its end.
+    returned: BTreeMap<(Id, Time), Time>,
+    /// The latest of those ends.
+    pub returned_at: Option<Time>,
+    /// Since when those have been apart whose records have been dropped.
+    forgotten: Arc<BTreeMap<Id, Time>>,
 }
 
 impl Absent {
     pub fn new() -> Absent {
         let shards = (0..SHARDS).map(|_| Vec::new()).collect();
-        Absent { shards, len: 0, returned: BTreeMap::new(), forgotten_since: None }
+        Absent { shards, len: 0, returned: BTreeMap::new(), returned_at: None, forgotten: Arc::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -63,7 +70,7 @@ impl Absent {
 
     pub fn add(&mut self, peer: Peer, since: Time) {
         if let (shard, Err(index)) = self.search(peer.id()) {
-            self.shards[shard].insert(index, Absence { peer, since, has_departed: false });
+            self.shards[shard].insert(index, Absence { peer, since, apart_from: since, has_departed: false });
             self.len += 1;
         }
     }
@@ -84,31 +91,59 @@ impl Absent {
 
     /// Since when a node that is not listed may have been behind a cut.
     pub fn apart_since(&self, id: Id) -> Option<Time> {
-        self.get(id).map_or(self.forgotten_since, |it| (!it.has_departed).then_some(it.since))
+        self.get(id)
+            .map_or(self.forgotten.get(&id).copied(), |it| (!it.has_departed).then_some(it.apart_from))
     }
 
     pub fn note_listed(&mut self, id: Id, now: Time) {
-        self.returned.extend(self.apart_since(id).map(|since| (id, since..now)));
+        if let Some(since) = self.apart_since(id).filter(|since| *since < now) {
+            self.returned.insert((id, now), since);
+            self.returned_at = Some(now);
+        }
+        if self.forgotten.contains_key(&id) {
+            Arc::make_mut(&mut self.forgotten).remove(&id);
+        }
     }
 
-    /// The same for a node that has been listed since `then`.
+    pub fn note_in_time(&mut self, id: Id, now: Time) {
+        if let (shard, Ok(index)) = self.search(id) {
+            self.note_listed(id, now);
+            self.shards[shard][index].apart_from = now + WORD_LIFE;
+        }
+    }
+
+    /// The same for a node that has been listed or heard since `then`.
     pub fn was_apart_since(&self, id: Id, then: Time) -> Option<Time> {
-        self.returned.get(&id).filter(|away| then <= away.end).map(|away| away.start)
+        self.returned.range((id, then)..=(id, Time::NEVER)).next().map(|(_, since)| *since)
     }
 
-    pub fn all_forgotten(&self, now: Time) -> Absent {
-        let apart = self.within(Span::ALL).filter(|it| !it.has_departed).map(|it| it.since);
-        Absent { forgotten_since: apart.chain(self.forgotten_since).chain([now]).min(), ..Absent::new() }
+    fn forget(&mut self, id: Id, since: Time) {
+        let forgotten = Arc::make_mut(&mut self.forgotten);
+        if forgotten.len() >= FORGOTTEN_MAX {
+            let mut all = Vec::from_iter(std::mem::take(forgotten));
+            all.sort_by_key(|(_, since)| *since);
+            forgotten.extend(all.split_off(FORGOTTEN_MAX / 2));
+        }
+        forgotten.insert(id, since);
+    }
+
+    pub fn all_forgotten(&self, listed: impl Iterator<Item = Id>, now: Time) -> Absent {
+        let mut next =
+            Absent { forgotten: self.forgotten.clone(), returned: self.returned.clone(), ..Absent::new() };
+        let apart =
+            self.within(Span::ALL).filter(|it| !it.has_departed).map(|it| (it.peer.id(), it.apart_from));
+        apart.chain(listed.map(|id| (id, now))).for_each(|(id, since)| next.forget(id, since));
+        next
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.returned.retain(|_, away| now - away.end < RETURN_LIFE);
+        self.returned.retain(|(_, end), _| now - *end < RETURN_LIFE);
+        let mut expired = Vec::new();
         for shard in &mut self.shards {
-            let expired = shard.extract_if(.., |absence| now - absence.since >= ABSENCE_LIFE);
-            let forgotten = expired.filter(|it| !it.has_departed).map(|it| it.since);
-            self.forgotten_since = forgotten.chain(self.forgotten_since).min();
+            expired.extend(shard.extract_if(.., |absence| now - absence.apart_from >= ABSENCE_LIFE));
             shard.shrink_to(2 * shard.len());
         }
-        self.len = self.shards.iter().map(Vec::len).sum();
+        self.len -= expired.len();
+        expired.iter().filter(|it| !it.has_departed).for_each(|it| self.forget(it.peer.id(), it.apart_from));
     }
 }

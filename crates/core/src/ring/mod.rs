@@ -39,6 +39,7 @@ mod weather;
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Deref;
+use std::time::Duration;
 
 pub(crate) use self::access::{Access, Errand, Snapshot};
 use self::chord::SETTLING;
@@ -51,8 +52,11 @@ use self::signal::Signal;
 pub use self::table::Directory;
 use self::view::View;
 use crate::context::Context;
-use crate::types::{Contact, Fitness, Id, Intake, Peer, Sender, Time};
+use crate::types::{Contact, Features, Fitness, Id, Intake, Peer, Sender, Span, Time, secs};
 use crate::wire::ring::{News, OverlayMessage};
+
+const UNLISTED_PATIENCE: Duration = secs(5);
+const UNLISTED_ASKED_MAX: usize = 64;
 
 /// One node's part in the ring. Questions go to its [`View`].
 pub(crate) struct Overlay {
@@ -220,6 +224,30 @@ impl Overlay {
                 self.view.members.note_hidden(peer);
             }
         }
+    }
+
+    /// The nodes that the table has lost, but which may yet answer this one. A gateway's follows one side of a cut,
+    /// though it may reach both.
+    pub fn unlisted_in_reach(&self, cx: &Context) -> Vec<Contact> {
+        let may_answer = |it: &&absent::Absence| {
+            let is_heard =
+                cx.links.heard_within(it.peer.id(), cx.now, (cx.now - it.since).min(UNLISTED_PATIENCE));
+            !it.has_departed
+                && it.peer.supports(Features::RING_CLOCK)
+                && (is_heard.is_some() || cx.config.gateway && cx.now < it.apart_from + UNLISTED_PATIENCE)
+        };
+        let absent = self.view.table.absent.within(Span::ALL).take(UNLISTED_ASKED_MAX);
+        absent.filter(may_answer).map(|it| it.peer.contact).collect()
+    }
+
+    /// When a node last ceased to be [apart](View::time_apart).
+    pub fn returned_at(&self) -> Option<Time> {
+        self.view.table.absent.returned_at
+    }
+
+    /// For a node whose ring clock is not behind this one's.
+    pub fn note_in_time(&mut self, id: Id, now: Time) {
+        self.view.table.absent.note_in_time(id, now);
     }
 
     /// Whether a node has left something unanswered, here or at a node that this one is a witness for.

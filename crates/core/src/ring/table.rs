@@ -141,7 +141,8 @@ impl Table {
 
     pub fn clear(&mut self, now: Time) {
         let empty = Table::new(Id(u128::from(self.home) << 120), self.capacity, self.shared.take());
-        *self = Table { absent: self.absent.all_forgotten(now), ..empty };
+        let listed = self.shards.iter().flat_map(|shard| &shard.peers).map(|peer| peer.id());
+        *self = Table { absent: self.absent.all_forgotten(listed, now), ..empty };
     }
 
     /// Since when a node may have been behind a cut, at that time.
@@ -150,10 +151,8 @@ impl Table {
         let was_alone = self.len <= 1 || then <= self.first_met_at;
         let is_missing = self.distance(shard_of(id)) < self.reach
             && (self.has_been_filled || was_alone || self.absent.get(id).is_some());
-        match self.get(id) {
-            Some(_) => self.absent.was_apart_since(id, then),
-            None => self.absent.apart_since(id).filter(|_| is_missing),
-        }
+        let still_apart = || self.absent.apart_since(id).filter(|_| is_missing && self.get(id).is_none());
+        self.absent.was_apart_since(id, then).or_else(still_apart)
     }
 
     pub fn shard(&self, shard: u8) -> &[Peer] {

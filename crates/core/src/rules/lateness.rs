@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Id, kept, majority};
+use crate::types::{Boot, Id, Span, kept, majority};
 use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
@@ -74,14 +74,18 @@ impl Timeline {
     pub fn outset(&self, was_known: impl Fn(&Rank) -> bool) -> Outset {
         let floor = Some(self.floor).filter(&was_known).unwrap_or_default();
         let breaks = self.breaks.iter().map(|it| it.rank).filter(was_known).collect();
-        Outset { timeline: self.name, floor, breaks }
+        Outset { timeline: self.name, floor, breaks, is_broken: None }
     }
 
     /// Whether the date of a write to `key` means anything by this time. If not, it may be of any age.
     pub fn covers(&self, key: Id, outset: &Outset) -> bool {
+        self.covers_all(Span::point(key), outset)
+    }
+
+    pub fn covers_all(&self, span: Span, outset: &Outset) -> bool {
         self.name.is(outset.timeline)
             && outset.follows(self.floor)
-            && self.breaks.iter().all(|it| !it.span.contains(key) || outset.follows(it.rank))
+            && self.breaks.iter().all(|it| it.span.overlap(span).is_none() || outset.follows(it.rank))
     }
 
     pub fn add(&mut self, new: Break) {
@@ -107,12 +111,32 @@ impl Timeline {
     }
 }
 
+/// An owner's promises told it of every break that could hide an earlier write, and it has ordered each later write
+/// itself. So while it leads, a break that it merely hears of hides nothing, and it may judge by the timeline as it was.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Term {
+    pub timeline: Timeline,
+    /// The members', as it began.
+    pub runs: Vec<Boot>,
+    /// How often the owner had put its own clock back, or broken it.
+    pub setbacks: u32,
+}
+
+impl Term {
+    /// If most members have restarted, the break may be theirs, and the owner's clock the one that stood still.
+    pub fn stands(&self, runs: &[Boot], setbacks: u32) -> bool {
+        (self.setbacks == setbacks || !kept("a-setback-ends-a-term"))
+            && is_vouched_for(runs.iter().map(|run| self.runs.contains(run)))
+    }
+}
+
 /// Takes how long an entry node had been apart from each member of a range, at a write's outset. Its time can be no
 /// further ahead of theirs than it had run without most of them.
 pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     let mut apart = Vec::from_iter(members);
     apart.sort_unstable();
-    apart.get(majority(apart.len()) - 1).copied().unwrap_or_default()
+    let lead = apart.get(majority(apart.len()) - 1).filter(|_| kept("a-write-loses-the-time-of-a-cut"));
+    lead.copied().unwrap_or_default()
 }
 
 /// Takes whether each member of a range vouches. Any majority has one that saved the range's latest write.

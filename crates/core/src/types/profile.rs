@@ -35,6 +35,8 @@ impl Features {
     pub const PEDIGREES: Features = Features(1 << 48);
     /// It fills in what an accept leaves out, and passes one on when asked.
     pub const OMISSIONS: Features = Features(1 << 49);
+    /// It checks a write's outset against the breaks of the ring's time.
+    pub const OUTSETS: Features = Features(1 << 53);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
@@ -42,6 +44,7 @@ impl Features {
         Features::DRAFTS,
         Features::GROWS_TO_THREE,
         Features::OMISSIONS,
+        Features::OUTSETS,
         Features::PEDIGREES,
         Features::RELAYS,
         Features::RESENDS,

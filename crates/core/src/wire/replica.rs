@@ -78,8 +78,9 @@ pub enum ToElection {
     #[n(2)] Opinion { #[n(0)] tag: u64, #[n(1)] vote: Vote, #[n(2)] vacant: bool },
     /// The newest roster that the sender knows for a span which it holds under `held_epoch`.
     #[n(3)] Announce { #[n(0)] route: Route, #[n(1)] held_epoch: u64 },
-    /// The owner has finished its writes, and asks the receiver to claim.
-    #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot },
+    /// The owner has finished its writes, and asks the receiver to claim. One that can wait gives the `timeline` that
+    /// it judges writes by.
+    #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot, #[n(2)] timeline: Option<Timeline> },
     /// An operator's order.
     #[n(10)] Recover { #[n(0)] tag: u64, #[n(1)] order: Box<RecoveryOrder> },
     /// Answers an announcement with a fence that is a recovery ahead of it, for want of the later roster.

@@ -50,6 +50,8 @@ pub struct Outset {
     #[n(0)] pub timeline: TimelineName,
     #[n(1)] pub floor: Rank,
     #[n(2)] pub breaks: Vec<Rank>,
+    /// True if it has heard of another break of the write's key since.
+    #[n(3)] pub is_broken: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -210,17 +210,12 @@ fn recovered_without_its_members(stop: fn(&mut World, usize)) -> Checked<(Ring, 
 }
 
 fn read_through_those_that_return(ring: &mut Ring, range: &Range, start: fn(&mut World, usize)) -> Checked {
-    read_as_they_return(ring, range, start)?;
-    ring.finish()
-}
-
-fn read_as_they_return(ring: &mut Ring, range: &Range, start: fn(&mut World, usize)) -> Checked {
     (1..4).for_each(|m| start(&mut ring.world, m));
     for key in range.keys.iter().cycle().take(200) {
         (1..4).for_each(|m| _ = ring.begin_get(m, key));
         ring.run_for(20 * MS)?;
     }
-    Ok(())
+    ring.finish()
 }
 
 #[test]
@@ -281,26 +276,12 @@ fn members_that_return_while_a_seal_is_on_its_way_keep_the_writes_that_they_take
 /// The nodes that they know then have only fences there.
 #[test]
 fn members_that_return_hear_of_a_recovery_though_its_range_has_moved_to_strangers() -> Checked {
-    let mut ring = return_to_a_range_of_strangers()?;
-    ring.finish_quietly()?;
-    ring.finish()
-}
-
-/// The members broke the ring's time as they returned, and the strangers hear of that only as the cut heals.
-#[test]
-#[should_panic(expected = "Err(Overdue)")]
-fn known_issue_news_of_a_break_refuses_writes_as_a_cut_heals() {
-    return_to_a_range_of_strangers().and_then(|mut ring| ring.finish()).unwrap();
-}
-
-fn return_to_a_range_of_strangers() -> Checked<Ring> {
     let (mut ring, range) = recovered_without_its_members(World::crash)?;
     (1..=12).for_each(|n| _ = ring.join_at(Id(range.span.last.0 + n), 6 + n as usize));
     ring.run_for(120 * SECOND)?;
     // Otherwise it would be a race between finding them and serving.
     ring.world.cuts = vec![Cut::Apart((7..19).collect())];
-    read_as_they_return(&mut ring, &range, World::start)?;
-    Ok(ring)
+    read_through_those_that_return(&mut ring, &range, World::start)
 }
 
 /// They see just what they would after a power cut, and must then serve.

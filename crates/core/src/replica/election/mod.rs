@@ -203,11 +203,16 @@ impl Election {
                     holding.blank = true;
                 }
             }),
-            ToElection::Handover { span, ballot } if self.is_unwilling(env, owner) => {
-                let refusal = ToOwner::Refused { span, epoch: ballot.epoch, reason: Refusal::Unwilling };
-                env.cx.send(&from.contact, refusal);
-            }
-            ToElection::Handover { span, ballot } => {
+            ToElection::Handover { span, ballot, timeline } => {
+                // This node would refuse the writes of entry nodes that have yet to hear of its break.
+                let has_news = timeline.is_some_and(|it| env.cx.ring_clock.has_break_beyond(&it, span));
+                if has_news {
+                    env.cx.send(&from.contact, env.cx.ring_clock.tell(0, false, env.cx.pace.real_now()));
+                }
+                if self.is_unwilling(env, owner) || has_news {
+                    let refusal = ToOwner::Refused { span, epoch: ballot.epoch, reason: Refusal::Unwilling };
+                    return env.cx.send(&from.contact, refusal);
+                }
                 for (piece, holding) in env.disk.slots.pieces(span) {
                     if holding.route(piece).ballot == ballot {
                         owner.claim(env, holding.route(piece));

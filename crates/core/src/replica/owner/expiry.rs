@@ -4,8 +4,10 @@
 //! of this node's own clock, and an entry node that still has time tries again by that. Its date binds it all the same,
 //! since the entry node's clock may have stood still before it had the reading.
 
+use super::claim::Claim;
 use crate::context::Context;
 use crate::context::pace::RealTime;
+use crate::replica::env::Env;
 use crate::types::{Id, Sender, kept};
 use crate::wire::{Expiry, Outcome};
 
@@ -24,6 +26,16 @@ pub(super) fn tell_of_breaks(cx: &mut Context, entry: &Sender, key: Id, expiry: 
     if matches!(expiry, Some(Expiry::At { date: Some(date), .. }) if cx.ring_clock.voids(key, date)) {
         cx.send(&entry.contact, cx.ring_clock.tell(0, false, cx.pace.real_now()));
     }
+}
+
+/// Whether a break may hide any length of time since the write's outset.
+pub(super) fn is_void(env: &Env, claim: &Claim, key: Id, expiry: Option<&Expiry>) -> bool {
+    let Some(Expiry::At { date: Some(date), .. }) = expiry else { return false };
+    env.cx.ring_clock.voids(key, date)
+        && !claim
+            .timeline_of_term(env)
+            .zip(date.outset.as_ref())
+            .is_some_and(|(it, outset)| it.covers(key, outset))
 }
 
 /// The time from which a request must not be begun.

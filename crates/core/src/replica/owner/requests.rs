@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::client::{Client, refusal};
-use super::expiry::{expired, expires_at, is_stale, tell_of_breaks};
+use super::expiry::{expired, expires_at, is_stale, is_void, tell_of_breaks};
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
@@ -139,6 +139,10 @@ impl Requests {
             self.refuse(env, job.client, job.id);
             return true;
         };
+        if is_void(env, claim, job.id, job.expiry.as_ref()) {
+            self.answer(env, job.client, expired(env.cx));
+            return true;
+        }
         if let Some(wait) =
             self.busy_for(env, &job).or(self.proposals.is_stalled(claim).then_some(UPLINK_WAIT_MAX))
         {

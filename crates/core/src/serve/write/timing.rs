@@ -6,7 +6,7 @@ use super::target::Target;
 use crate::context::ring_clock::Due;
 use crate::rules::lateness;
 use crate::serve::Env;
-use crate::types::{Id, Time, kept, least_elsewhere, ms, secs};
+use crate::types::{Features, Id, Time, kept, least_elsewhere, ms, secs};
 use crate::wire::{Command, Expiry};
 
 const TAGGED_ATTEMPT_TIME: Duration = secs(15);
@@ -19,8 +19,12 @@ pub(super) struct Timing {
     outset: Time,
     /// How far this node's time may then have been ahead of the members'.
     lead: Duration,
+    /// The most that an attempt has been charged. A route that leaves it no time at all may yet prove stale.
+    lead_charged: Duration,
     /// It is void, and a later owner knows nothing of its earlier attempts.
     has_asked_in_vain: bool,
+    /// How often it has been refused since this node heard of a break. The first may be only for want of a reading.
+    refusals_since_break: u8,
 }
 
 impl Timing {
@@ -28,6 +32,7 @@ impl Timing {
         let now = env.cx.pace.real_now();
         if let Command::Write(_) = command {
             begin_by = begin_by.for_write(key, now, 2 * env.cx.uplink.wait_for(command.len()));
+            begin_by.defers_to_owner = true;
         }
         let age = env.cx.ring_clock.age(begin_by, env.cx.config.deadline, now);
         Timing {
@@ -36,7 +41,9 @@ impl Timing {
             is_tagged: matches!(command, Command::Write(write) if write.tag.is_some()),
             outset: Time(env.cx.now.0.saturating_sub(age.as_micros() as u64)),
             lead: Duration::ZERO,
+            lead_charged: Duration::ZERO,
             has_asked_in_vain: false,
+            refusals_since_break: 0,
         }
     }
 
@@ -56,6 +63,10 @@ impl Timing {
     pub fn note_expired(&mut self, env: &mut Env, expiry: Option<&Expiry>) {
         self.has_asked_in_vain |= expiry == Some(&Expiry::ONLY_ASKING);
         env.cx.ring_clock.wants_check = true;
+        if self.begin_by.defers_to_owner && env.cx.ring_clock.is_broken(self.begin_by) {
+            self.refusals_since_break += 1;
+            self.begin_by.defers_to_owner = self.refusals_since_break < 2;
+        }
     }
 
     fn was_apart_from(&self, env: &Env, node: Id) -> bool {
@@ -101,8 +112,13 @@ impl Timing {
 
     /// `None` until a reading of the owner's clock has come, if that takes one.
     pub fn expiry_for(&mut self, env: &mut Env, owner: &Target, set_out_at: Time) -> Option<Expiry> {
+        self.begin_by.defers_to_owner &= owner.peer.supports(Features::OUTSETS);
         if kept("a-write-loses-the-time-of-a-cut") {
+            self.lead = self.lead_charged;
             self.allow_for_cut(env, owner.id())?;
+            if !self.is_too_late(env) {
+                self.lead_charged = self.lead;
+            }
         }
         owner.expiry(env, self.key, self.begin_by.sooner_by(self.lead + self.withheld(env, set_out_at)))
     }

@@ -30,6 +30,7 @@ impl Owner {
             left.catch_up = CatchUp::done(left.span);
             left.fills = Default::default();
             left.ticker.join(&right.ticker, env.cx.pace.real_now());
+            left.tenure.join(&right.tenure);
             left.pass_at = env.cx.now;
             self.claims.remove(&gone.first);
         } else {

@@ -21,6 +21,7 @@ mod room;
 mod seal;
 mod steer;
 mod sweeps;
+mod tenure;
 mod ticker;
 mod ticks;
 mod vetting;
@@ -34,6 +35,7 @@ use self::catch_up::state::CatchUp;
 use self::fills::state::Fills;
 use self::phase::state::{Phase, Preparing, Seal};
 use self::sweeps::state::Sweeps;
+use self::tenure::Tenure;
 use self::ticker::Ticker;
 use self::vetting::Vetting;
 use crate::replica::env::Env;
@@ -63,6 +65,7 @@ pub(in crate::replica::owner) struct Claim {
     pub bearings: Bearings,
     pub ticker: Ticker,
     pub vetting: Vetting,
+    pub tenure: Tenure,
     /// When to sweep the whole span again.
     pub pass_at: Time,
     /// What writes have added since the range began to lack room, less what they have freed.
@@ -149,6 +152,7 @@ impl Claim {
             beat: Beat::default(),
             bearings: Bearings::new(env.cx.now),
             vetting: Vetting::default(),
+            tenure: Tenure::default(),
             pass_at: Time::NEVER,
             grown_without_room: 0,
         }

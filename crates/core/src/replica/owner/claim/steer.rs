@@ -11,7 +11,7 @@ use crate::replica::owner::candidates::Candidates;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
     Fitness, Id, Intake, Neighbourhood, Peer, PeerInfo, Roster, RosterInfo, Time, hosts_min, is_excused,
-    kept, secs,
+    kept, majority, secs,
 };
 use crate::wire::Priority;
 
@@ -20,6 +20,9 @@ const GRACE: Duration = secs(6);
 /// How long a dead member keeps its vote, where it keeps its seat. Until then it could still make a quorum with any
 /// one other, if it was only cut off. Afterwards the others can restart without it.
 const VOTE_GRACE: Duration = secs(20);
+
+/// By then every table lists the nodes that are back, and the writes from before have found their owners.
+const RETURN_TIME: Duration = secs(4);
 
 /// How long a round of heartbeats shows that a quorum is in reach, beyond the time that it takes.
 const QUORUM_WORD_LIFE: Duration = Duration::from_millis(200);
@@ -147,6 +150,27 @@ impl Claim {
         env.ring.weather().turn_of(self.span.last, self.bearings.best.1).filter(|_| lacks_nothing)
     }
 
+    /// Writes that arrived while most of their members were away lose that time. So they are left to end first.
+    fn turn_to_move_back(&self, env: &Env, members: &[Member], due: &[Peer]) -> Option<Time> {
+        let changed = self.bearings.best.1;
+        let before = Time(changed.0.saturating_sub(RETURN_TIME.as_micros() as u64));
+        // An owner that was itself away sees the others as the ones who return.
+        let newcomers = due.iter().filter(|it| self.roster.seat_of(it.id()).is_none());
+        let all = members.iter().map(|it| &it.peer).chain(newcomers.clone());
+        let is_sound = |it: &Member| {
+            !it.is_broken && it.peer.intake == Intake::Open && it.peer.fitness() == Fitness::Good
+        };
+        let may_wait = env.cx.now < changed + RETURN_TIME
+            && newcomers.count() > 0
+            && members.len() >= due.len()
+            && members.iter().all(is_sound)
+            && !self.followers.iter().any(|it| it.is_silent(env))
+            && !self.has_stale_seat(env, 0)
+            && all.filter(|it| !env.ring.time_apart(it.id(), before).is_zero()).count()
+                >= majority(due.len());
+        (may_wait && kept("a-range-waits-to-move-back")).then(|| changed + RETURN_TIME)
+    }
+
     /// Takes the next step, if any, toward the roster and the owner that the ring calls for.
     pub fn steer(
         &mut self,
@@ -190,7 +214,8 @@ impl Claim {
         }
         let is_steady = !awaits_reboot && self.bearings.is_steady(&best, &around.successors, env.cx.now);
         let turn = self.turn_to_move(env, &members).filter(|_| !situation.is_seated_as(&best));
-        let awaits_turn = turn.is_some_and(|at| !env.cx.is_due(at));
+        let awaits_turn =
+            turn.max(self.turn_to_move_back(env, &members, &due)).is_some_and(|at| !env.cx.is_due(at));
         let is_at_leisure = (is_placed || turn.is_some()) && is_steady && best != due;
         let wanted = if is_at_leisure { &best } else { &due };
         for peer in full_nodes.into_iter().filter(|peer| awaits_turn || !wanted.contains(peer)) {

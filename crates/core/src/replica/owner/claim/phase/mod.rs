@@ -63,6 +63,7 @@ impl Claim {
         } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
         }
+        self.review_tenure(env);
         self.follow_reboot(env);
         self.keep_copies_going(env);
         self.make_way_if_slow(env);
@@ -74,7 +75,7 @@ impl Claim {
         if self.is_stuck_in_seal(env, common.seal_patience) {
             return Fate::GivenUp;
         }
-        self.pursue_handover(env, common.requests);
+        self.pursue_handover(env, common.requests, common.is_resigning);
         if self.keep_beating(env) { Fate::GoesOn } else { Fate::GivenUp }
     }
 
@@ -99,7 +100,10 @@ impl Claim {
         self.purge_graves(env, common.requests);
         if self.is_ready_to_install(env) {
             common.requests.note_sealed(env, self.span, self.ballot);
-            return Some(self.install(env).into_iter().collect());
+            let mut next = self.install(env);
+            // No other owner can have come between, unless this one has to bid.
+            next.iter_mut().filter(|it| it.takes_requests()).for_each(|it| it.tenure = self.tenure.clone());
+            return Some(next.into_iter().collect());
         }
         common.requests.pages.release(env, self, &common.requests.proposals);
         None
@@ -169,7 +173,10 @@ impl Claim {
     }
 
     /// The heir is asked only once no write is in flight, so that its claim leaves none in doubt.
-    fn pursue_handover(&mut self, env: &mut Env, requests: &Requests) {
+    fn pursue_handover(&mut self, env: &mut Env, requests: &Requests, is_resigning: bool) {
+        let may_wait = matches!(self.phase, Phase::HandingOver(_))
+            && !(is_resigning || env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good);
+        let timeline = may_wait.then(|| self.timeline_of_term(env).cloned()).flatten();
         let Phase::HandingOver(Handover { heir, resend_at, patience, give_up_at, drain_until }) =
             &mut self.phase
         else {
@@ -188,7 +195,7 @@ impl Claim {
             {
                 *give_up_at = env.cx.wake_after(*patience);
             }
-            env.cx.send(heir, ToElection::Handover { span: self.span, ballot: self.ballot });
+            env.cx.send(heir, ToElection::Handover { span: self.span, ballot: self.ballot, timeline });
         }
     }
 

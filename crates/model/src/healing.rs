@@ -1,0 +1,232 @@
+//! One write as a cut heals: what its entry node must charge it, and which breaks its owner may pass over.
+//!
+//! Unlike `lateness.rs`, this has one timeline, an entry node that may be ahead of any member, gossip, and ballots.
+//! The write is late once a quorum has run through its deadline's length, whatever their clocks show.
+
+use std::time::Duration;
+
+use ringkeep_core::rules::lateness::{Term, is_vouched_for, lead_over};
+use ringkeep_core::wire::{Break, Outset, Rank, RingTime, Timeline};
+use ringkeep_core::{Boot, Span};
+
+use crate::exploration::{Finding, Subject};
+use crate::lateness::{Clock, DEADLINE, Group, KEY, MEMBERS, has, is_quorum};
+
+const ENTRY: usize = MEMBERS;
+const WAITS: u8 = 2;
+const RESTARTS: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    /// The members', and then the entry node's.
+    clocks: [Clock; MEMBERS + 1],
+    runs: [Boot; MEMBERS],
+    /// For how long the entry node has run since it last found each member in time with it.
+    apart: [Duration; MEMBERS],
+    /// The holder of the latest ballot. An earlier one gets no quorum.
+    owner: Option<usize>,
+    term: Option<Term>,
+    /// The owner's.
+    setbacks: u32,
+    /// With the time from which it must not begin.
+    write: Option<(Outset, RingTime)>,
+    seen: Group,
+    is_late: bool,
+    waits: u8,
+    restarts: u8,
+    is_begun: bool,
+    has_passed_a_break: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Event {
+    Send,
+    /// A deadline's length passes for these. The others are paused, or their clocks are slow.
+    Wait(Group),
+    Meet(usize),
+    /// The first takes the second's later time.
+    CatchUp(usize, usize),
+    /// The first hears of the second's breaks.
+    Gossip(usize, usize),
+    Restart {
+        member: usize,
+        time_of: usize,
+        asked: Group,
+    },
+    /// The first takes the second's earlier time, which that one has broken.
+    StepBack(usize, usize),
+    /// The first wins a ballot, with the second's promise.
+    Elect(usize, usize),
+    BeginTerm,
+    Begin,
+}
+
+impl World {
+    fn catch_up(&mut self, node: usize, with: usize) {
+        self.clocks[node].time = self.clocks[node].time.or_later(self.clocks[with].time);
+    }
+
+    fn gossip(&mut self, node: usize, from: usize) {
+        let theirs = self.clocks[from].timeline.clone();
+        self.clocks[node].timeline.learn(&theirs);
+    }
+
+    fn wait(&mut self, running: Group) {
+        self.waits += 1;
+        (0..=ENTRY).filter(|it| has(running, *it)).for_each(|it| self.clocks[it].time.0 += DEADLINE);
+        if has(running, ENTRY) {
+            self.apart = self.apart.map(|it| it + Duration::from_micros(DEADLINE));
+        }
+        let members = running & !(1 << ENTRY);
+        self.seen |= if self.write.is_some() { members } else { 0 };
+        self.is_late |= is_quorum(self.seen);
+        if is_quorum(members) {
+            // To serve, each has been in touch with at least one other.
+            let running = || (0..MEMBERS).filter(|it| has(members, *it));
+            for member in running() {
+                let slowest = running().filter(|it| *it != member).min_by_key(|it| self.clocks[*it].time);
+                self.catch_up(member, slowest.unwrap_or(member));
+                self.gossip(member, slowest.unwrap_or(member));
+            }
+        }
+        // A term is renewed in less than a deadline.
+        self.term.take_if(|_| self.owner.is_some_and(|it| has(members, it)));
+        // A quorum that runs without its owner replaces it.
+        let lacks_owner = |group| is_quorum(group) && self.owner.is_some_and(|it| !has(group, it));
+        if lacks_owner(members) || lacks_owner(self.seen) {
+            (self.owner, self.term) = (None, None);
+        }
+    }
+
+    fn restart(&mut self, member: usize, time_of: usize, asked: Group) {
+        (self.restarts, self.seen) = (self.restarts + 1, self.seen & !(1 << member));
+        self.runs[member].0 += 1;
+        self.clocks[member] = self.clocks[time_of].clone();
+        (0..MEMBERS).filter(|it| has(asked, *it)).for_each(|it| self.gossip(member, it));
+        let vouches = |it: usize| has(asked, it) && self.clocks[it].time <= self.clocks[member].time;
+        if !is_vouched_for((0..MEMBERS).map(vouches)) {
+            let rank = Rank(self.restarts.into());
+            self.clocks[member].timeline.add(Break { rank, span: Span::point(KEY) });
+        }
+        if self.owner == Some(member) {
+            (self.owner, self.term) = (None, None);
+        }
+    }
+
+    fn begin(&mut self) -> Option<()> {
+        let ((outset, begin_by), own) = (self.write.as_ref()?, &self.clocks[self.owner?]);
+        let is_in_term = |it: &Term| it.stands(&self.runs, self.setbacks) && it.timeline.covers(KEY, outset);
+        self.has_passed_a_break = !own.timeline.covers(KEY, outset);
+        self.is_begun =
+            own.time < *begin_by && (!self.has_passed_a_break || self.term.as_ref().is_some_and(is_in_term));
+        self.is_begun.then_some(())
+    }
+
+    fn apply(&mut self, event: Event) -> Option<()> {
+        match event {
+            Event::Send => {
+                let (own, lead) = (&self.clocks[ENTRY], lead_over(self.apart.into_iter()));
+                let left = DEADLINE.checked_sub(lead.as_micros() as u64).filter(|it| *it > 0)?;
+                self.write = Some((own.timeline.outset(|_| true), RingTime(own.time.0 + left)));
+            }
+            Event::Wait(running) => self.wait(running),
+            Event::Meet(member) => {
+                (self.clocks[member].time >= self.clocks[ENTRY].time).then_some(())?;
+                self.apart[member] = Duration::ZERO;
+            }
+            Event::CatchUp(node, with) => self.catch_up(node, with),
+            Event::Gossip(node, from) => self.gossip(node, from),
+            Event::Restart { member, time_of, asked } => {
+                // Assumed: one that took up a lagging time has caught up before the write arrives.
+                (self.write.is_some() || self.clocks[time_of].time >= self.clocks[member].time)
+                    .then_some(())?;
+                self.restart(member, time_of, asked)
+            }
+            Event::StepBack(member, to) => {
+                let is_broken = !self.clocks[to].timeline.covers(KEY, &self.write.as_ref()?.0);
+                (is_broken && self.clocks[to].time < self.clocks[member].time).then_some(())?;
+                self.clocks[member].time = self.clocks[to].time;
+                self.setbacks += u32::from(self.owner == Some(member));
+                self.restarts += 1;
+                self.gossip(member, to);
+            }
+            Event::Elect(owner, promiser) => {
+                self.catch_up(owner, promiser);
+                self.gossip(owner, promiser);
+                (self.owner, self.term, self.setbacks) = (Some(owner), None, 0);
+            }
+            Event::BeginTerm => {
+                let timeline = self.clocks[self.owner?].timeline.clone();
+                self.term = Some(Term { timeline, runs: self.runs.into(), setbacks: self.setbacks });
+            }
+            Event::Begin => self.begin()?,
+        }
+        if self.write.is_some() {
+            self.apart = Default::default();
+        }
+        Some(())
+    }
+}
+
+struct Healing;
+
+impl Subject for Healing {
+    type World = World;
+    type Event = Event;
+
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
+        if world.is_begun {
+            return;
+        }
+        events.extend([Event::BeginTerm, if world.write.is_none() { Event::Send } else { Event::Begin }]);
+        events.extend((0..2 << ENTRY).filter(|_| world.waits < WAITS).map(Event::Wait));
+        for member in 0..MEMBERS {
+            if world.write.is_none() {
+                events.extend([Event::Meet(member), Event::Gossip(ENTRY, member)]);
+            }
+            for other in (0..=ENTRY).filter(|it| *it != member) {
+                events.extend([Event::CatchUp(member, other), Event::Gossip(member, other)]);
+                events.extend((other != ENTRY).then_some(Event::Elect(member, other)));
+                if world.restarts < RESTARTS {
+                    let asked = (0..1 << MEMBERS).filter(|it| !has(*it, member));
+                    events.extend(asked.map(|asked| Event::Restart { member, time_of: other, asked }));
+                    events.push(Event::StepBack(member, other));
+                }
+            }
+        }
+    }
+
+    fn after(&self, world: &World, event: Event) -> Option<World> {
+        let mut next = world.clone();
+        next.apply(event).map(|()| next)
+    }
+
+    fn broken(world: &World) -> Option<&'static str> {
+        (world.is_begun && world.is_late).then_some("a late write may undo a newer one")
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.has_passed_a_break && (world.waits, world.restarts) == (WAITS, RESTARTS)
+    }
+}
+
+/// As [`crate::explore`].
+pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+    let clock = Clock { time: RingTime(0), timeline: Timeline::default(), is_proven: true };
+    let first = World {
+        clocks: std::array::from_fn(|_| clock.clone()),
+        runs: std::array::from_fn(|member| Boot(10 * member as u64)),
+        apart: Default::default(),
+        owner: Some(0),
+        term: None,
+        setbacks: 0,
+        write: None,
+        seen: 0,
+        is_late: false,
+        waits: 0,
+        restarts: 0,
+        is_begun: false,
+        has_passed_a_break: false,
+    };
+    Healing.explore(first, 4, prepare)
+}
