@@ -6,7 +6,7 @@ use crate::context::placements::Placement;
 use crate::placement;
 use crate::serve::Env;
 use crate::serve::paths::Path;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint, majority, secs};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Span, Time, fingerprint, majority, secs};
 use crate::wire::{Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
@@ -84,6 +84,19 @@ pub(super) fn likely_orderers(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
         .into_iter()
         .cloned()
         .collect()
+}
+
+/// The nodes from one ID clockwise to another that have gone and are not back, each with when.
+pub(super) fn absent_between<'a>(
+    env: &'a Env,
+    first: Id,
+    last: Id,
+) -> impl Iterator<Item = (&'a Peer, Time)> {
+    let spans = match first <= last {
+        true => [Some(Span::new(first, last)), None],
+        false => [Some(Span::new(first, Span::ALL.last)), Some(Span::new(Span::ALL.first, last))],
+    };
+    spans.into_iter().flatten().flat_map(|span| env.ring.absent_within(span))
 }
 
 fn remembered_members<'a>(env: &'a Env, id: Id) -> Option<&'a [Peer]> {
@@ -182,6 +195,20 @@ impl Search {
         for peer in placement::distinct_hosts(&around.successors, hosts, |_| true) {
             self.add_one(env, peer.contact, &peer);
         }
+        self.add_absent_if_misled(env, id);
+    }
+
+    /// If the listed nodes know of no holder, adds the absent ones among them, and returns whether there are any. The
+    /// table follows one side of a cut, even at a node that reaches both.
+    pub fn add_absent_if_misled(&mut self, env: &Env, id: Id) -> bool {
+        if !self.has_majority_answered() || env.likely_route(id).is_some() {
+            return false;
+        }
+        let window = placement::window(env.cx.config.replicas.into());
+        let last = env.ring.clockwise(id).nth(window).map_or(id.previous(), |peer| peer.id());
+        let absent = Vec::from_iter(absent_between(env, id, last).take(window));
+        absent.iter().for_each(|(peer, _)| self.add_one(env, peer.contact, peer));
+        !absent.is_empty()
     }
 
     pub fn has_majority_answered(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A write must not go to an owner that has gone.
 
 use ringkeep_core::wire::ToEntry;
-use ringkeep_core::{Id, Message, Request};
+use ringkeep_core::{FeedStart, Filter, Follow, Id, Interest, Message, Request, Response, Span};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
@@ -180,4 +180,84 @@ fn busy_hubs_are_no_sign_of_a_cut_that_has_just_healed() -> Checked {
         ring.finish_quietly()?;
     }
     Ok(())
+}
+
+fn start_gateway(ring: &mut Ring) -> Checked<usize> {
+    let number = ring.world.machines.len();
+    let gateway = ring.world.add(Id(number as u128), number);
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.introduce(gateway);
+    ring.run_for(10 * SECOND)?;
+    Ok(gateway)
+}
+
+/// Six members are cut into halves, and a gateway reaches them all. Its table follows one half. `is_served` is given
+/// the gateway, and each range's key in turn.
+fn astride_a_cut(is_served: impl Fn(&mut Ring, usize, &str) -> Checked<bool>) -> Checked {
+    for (seed, latency) in (0..6).zip([Latency::Flat(200), Latency::Wan].into_iter().cycle()) {
+        let settings = Settings { latency, table_capacity: 100, trails_from: Some(0), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..6)?;
+        let keys = Vec::from_iter((0..6).map(|m| ring.keys_of(m).next().unwrap()));
+        let gateway = start_gateway(&mut ring)?;
+        ring.world.cuts.extend((0..3).flat_map(|one| (3..6).map(move |other| Cut::Pair(one, other))));
+        for key in keys.iter().cycle().take(12) {
+            ring.run_for(15 * SECOND)?;
+            let at = ring.world.now / SECOND;
+            assert!(is_served(&mut ring, gateway, key)?, "not served in seed {seed}, at {at} s");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gateway_astride_a_cut_reads_from_both_sides() -> Checked {
+    astride_a_cut(|ring, gateway, key| Ok(ring.get(gateway, key)?.is_ok()))
+}
+
+#[test]
+fn a_gateway_astride_a_cut_writes_to_both_sides() -> Checked {
+    astride_a_cut(|ring, gateway, key| Ok(ring.put(gateway, key)?.is_ok()))
+}
+
+#[test]
+fn a_gateway_astride_a_cut_lists_both_sides() -> Checked {
+    astride_a_cut(|ring, gateway, key| {
+        let span = Span::point(Id::of_key(key.as_bytes()));
+        let scan = Request::Scan { span, limit: 1, keys_only: true, filter: Filter::default() };
+        Ok(ring.ask(gateway, scan)?.is_ok())
+    })
+}
+
+#[test]
+fn a_gateway_astride_a_cut_follows_both_sides() -> Checked {
+    astride_a_cut(|ring, gateway, key| {
+        let mut start = FeedStart::Now;
+        for _ in 0..4 {
+            let follow =
+                Follow { client: 0, start, interest: Interest::default(), limit: 9, continues: false };
+            let Ok(Response::Changes(Ok(changes))) = ring.ask(gateway, Request::Follow(follow))? else {
+                break;
+            };
+            if changes.records.iter().any(|record| record.key == key.as_bytes()) {
+                return Ok(true);
+            }
+            start = FeedStart::At(changes.cursor);
+            for side in [0, 3] {
+                ring.begin_write(side, key, true);
+            }
+            ring.run_for(2 * SECOND)?;
+        }
+        Ok(false)
+    })
+}
+
+#[test]
+#[should_panic(expected = "not served")]
+fn known_issue_a_gateway_that_starts_in_a_cut_finds_only_one_side() {
+    let is_served = |ring: &mut Ring, _, key: &str| {
+        let newcomer = start_gateway(ring)?;
+        Ok(ring.get(newcomer, key)?.is_ok())
+    };
+    astride_a_cut(is_served).unwrap();
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::placement;
 use crate::serve::Env;
-use crate::serve::search::{Search, likely_members};
-use crate::types::{Id, Peer, Span, secs};
+use crate::serve::search::{Search, absent_between, likely_members};
+use crate::types::{Id, Peer, secs};
 
 /// For how long after news of a death its ranges may still have their old rosters.
 const RESEATING_TIME: Duration = secs(10);
@@ -18,11 +18,7 @@ const COPYING_TIME: Duration = secs(60);
 pub(super) fn widen(env: &Env, search: &mut Search, id: Id) -> Option<Vec<Id>> {
     env.cx.links.policy().asks_sparingly.then_some(())?;
     let last = env.ring.clockwise(id).take(placement::window(env.cx.config.replicas.into())).last()?.id();
-    let spans = match id <= last {
-        true => [Some(Span::new(id, last)), None],
-        false => [Some(Span::new(id, Span::ALL.last)), Some(Span::new(Span::ALL.first, last))],
-    };
-    let gone = spans.into_iter().flatten().flat_map(|span| env.ring.absent_within(span));
+    let gone = absent_between(env, id, last);
     let gone = Vec::from_iter(gone.filter(|(_, since)| env.cx.now - *since < COPYING_TIME));
     let latest = gone.iter().map(|(_, since)| *since).max()?;
     let mut around = env.ring.guess(env.cx, id)?;

@@ -352,6 +352,7 @@ impl Forward {
     /// Asks the members who the owner is. If it has been silent, that also makes them check on it.
     fn canvass(&mut self, env: &mut Env, owner_silent: bool) {
         let has_hint = self.search.recall(env, self.id);
+        let is_misled = !self.has_met_holder && self.search.add_absent_if_misled(env, self.id);
         self.canvasses += 1;
         // A lookup seldom finds more than a holder can tell, and it goes to the node that is likeliest to be swamped.
         let is_idle = self.has_met_holder || env.ring.weather().is_cut_off();
@@ -368,8 +369,8 @@ impl Forward {
         // All must hear of a silence, but a route from each would fill a busy key's members' lines.
         let read = Read { owner, ..Read::of_route(self.tag, self.id, owner_silent) };
         let needless = self.search.needless(env, self.canvasses);
-        let guides =
-            self.search.guides(self.id, self.canvasses, &needless).filter(|_| has_hint && self.is_write());
+        let is_guided = has_hint && !is_misled && self.is_write();
+        let guides = self.search.guides(self.id, self.canvasses, &needless).filter(|_| is_guided);
         let is_guide = |node: &Candidate| guides.is_none_or(|guides| guides.contains(&node.id()));
         let is_needed = |node: &Candidate| !needless.contains(&node.id());
         self.search.canvass(env, read, |node| is_needed(node) && is_guide(node));
