@@ -36,6 +36,49 @@ In seed 145, the owner that puts writes off is one of three relays. It still sen
 
 Seeds 200,000 to 203,000 ran at e920cad5, and four failed. 201168 and 202464 were overloaded after a crush, with hidden nodes. The others were [news of a break](a-break-dated-by-the-broken-clock.md) and [the simulator's own fault](the-simulator-took-a-stale-try-for-new.md).
 
+## A second attempt
+
+Traces of some 25 failing or slow crushes, with each node's bytes by kind, showed five things that feed each other.
+
+| what | detail |
+| --- | --- |
+| The excess outlives the crush | Its requests are retried until their deadlines, 10 s of the 15. By reading, every range seems stuck, so they pass the window by the rooms for stuck ranges. |
+| Detours | They are up to a third of all messages. |
+| Elections | Lost beats start them on many ranges at once. Each probe carries a roster, and each rival surveys and fetches. A node that may send 32 KB/s then offers 20 to 60 KB/s of ballots, and puts writes off. This also happens where relays shed next to nothing. |
+| The relays' quarter | A relay on 0.5 Mbit/s passes 15 KB/s once it has measured its line, and is offered 40 to 100. When it forgets that limit it forwards 100 KB/s, and overflows the line, as its gauge counts only its own messages. |
+| False limits | Pings that relays drop hold hidden nodes with 50 Mbit/s to the least rate. |
+
+So nodes were given a *jam*: 10 s or more of thrift, in rings with hidden nodes. Each row is `campaign --seeds 0..250 --calm --hidden 1 --margin 3`, in a build that crushes
+every seed that can be and has seven nodes, after 1 s of load.
+
+| change | failures |
+| --- | --- |
+| None | 12 |
+| Many late gets begin a jam. In it: no detour to a node that has just answered, the least window, 32 requests for a stuck range, retries only as successes pay for them, and a bare quorum with open members first | 7 |
+| Also fewer lookups, probes a second apart, and more patience with an owner that is heard | 6 |
+| Much the same, but begun only by the node's own shedding, and owners put writes off from 400 ms | 9 |
+
+Late gets are an unsafe sign: a lossy line or a relay's death would begin a jam, and the thrift would then fail requests. The last row's gain is within chance, and more of its
+writes ended in doubt where they had been refused. So none of it was kept.
+
+**To try next.** Let a takeover on a slow line finish before a rival outbids it, leave the roster out of repeated probes, and count forwarded bytes in the gauge.
+The judge also never shows that the usual load fitted these lines before the crush, as it slows them only then. Promise 11 says "as before".
+
+## Other failures among 12,000 seeds
+
+Seeds 31,000,000 to 31,012,000 ran at d35f627d, and replay only there. No answer was wrong and no write late. 53 were nodes that stopped for no reason,
+and the 13 of those that were traced had [one cause](a-delayed-pulse-passed-for-lost-time.md). Those below that are open and not behind relays have no test yet.
+
+| seeds | failure | outcome |
+| --- | --- | --- |
+| 31000411, 31010654 | A crush behind relays | Open |
+| 31008905 | A write in doubt after a crush, with nobody hidden. Elections were still going on. | Open |
+| 31009030 | `cannot_tell` for a fresh key after a crush, with nobody hidden | Open; cause not found |
+| 31005680 | A node stayed off the ring | [Mended](an-opened-port-was-called-through-old-relays.md) |
+| 31004384 | A leave was a few seconds late: 22 s until it asked for clearance, and 6 s for that | Open; cause not found |
+| 31010074 | Three ranges had not come to rest 11 s after their last roster, whose first seats were in part hidden | Open; cause not found |
+| 31010812 | An owner in a healed ring refused a prompt write as expired, after several breaks of the ring clock | Open; cause not found |
+
 ## Also open: a run ends for nothing
 
 In one seed, an owner ended its run as if it had been restored from a snapshot. It had ordered one part of a span under a roster, and `Logbooks::tidy` had, by reading, dropped that ballot's logbook once the part moved on.

@@ -278,6 +278,10 @@ impl Switchboard {
                 paths.push(other);
             }
         }
+        // The record may be older than the peer's open port, and name relays that have since let it go.
+        if is_silent && duties.is_open && paths.iter().all(|path| path.relay.is_some()) {
+            paths.push(Path::direct(to.addr));
+        }
         paths
     }
 

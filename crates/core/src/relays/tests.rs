@@ -158,6 +158,14 @@ fn a_hidden_peer_is_called_as_it_was_heard_and_pinged_by_every_way_once_it_is_si
 }
 
 #[test]
+fn an_open_node_also_pings_a_silent_hidden_peer_directly() {
+    let mut caller = Caller::new(&[]);
+    caller.0.set_duties(Duties { is_needed: true, is_open: true, ..Duties::default() });
+    assert_eq!(caller.next(Cargo::Short, false, 1), [addr(2)]);
+    assert_eq!(caller.next(Cargo::Short, true, 2), [1, 2, 3, 9].map(addr));
+}
+
+#[test]
 fn an_answer_takes_another_relay_once_the_callers_is_short_of_budget() {
     let (mut relay, mut caller) = (relay(None), Caller::new(&[]));
     let mut answer_after = |len, at_ms| {
