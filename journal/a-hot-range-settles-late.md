@@ -49,3 +49,15 @@ The same carries [a set's edits](sets-and-counters.md#speed), and spares the val
 - The budget's gauge reads three to six times the line until it first meets it, so the first seconds of an overload queue in the modem.
 
 This adds about 430 lines to the core, and takes out 40.
+
+## Later runs, at 0.4.1
+
+The machine was shared: in one sample its cores lost about 60% of their time to other guests. None of these failures was traced, and all stay open.
+
+| scenario | set-up | passed |
+| --- | --- | --- |
+| `internet-retries-narrow` | Short, alone on six cores, with its data in memory | 2 of 2, healing in 16 and 21 s |
+| | Short, on a busy disk, beside one more ring, with debug assertions and [a shorter last wait](writes-are-refused-as-a-cut-heals.md) | 0 of 3 |
+| | Short, on that disk, three at once | 0 of 6 |
+| | Full, on that disk, alone | 0 of 1, by 66 requests of 244,000 |
+| `internet-orderers-replaced`, `internet-handoff-narrow` | Full, on that disk, two at once | 0 of 1 each. Both also settled late. |

@@ -29,3 +29,15 @@ Gets and digests also take one version for one place in a key's history, so that
 
 **Tests.** `a_write_that_a_recovery_brings_back_was_not_reported_as_refused` and `a_condition_that_fails_after_a_handover_is_reported_as_failed` in crates/sim/tests/dead_owners.rs, and for what stays
 `known_issue_a_recovery_brings_back_an_attempt_that_was_void` in crates/sim/tests/long_shots/orders.rs.
+
+## Why `internet-relays-die` can't always pass
+
+It kills a member under conditional writes, and allows no unknown outcome. Take a put-if-absent that was sent to an owner, which then fell silent. A rival's put succeeds at the heir, and ours fails its condition there.
+
+1. It was not applied on the live ring, so it can't be acknowledged.
+2. In one world the owner died before the put came. In another it stored the put, and died before anything left. No live node can tell them apart, and the answer is due by the deadline.
+3. In the second, a later recovery from that owner must keep the put, as shown above. So "condition failed", which means never applied, would be false.
+
+That leaves "unknown". To store last at the owner only moves the doubt to whichever member stores first. So the scenario can always pass only if a refusal ceases to hold through `recover`, or a recovery may drop a survivor's acknowledged writes.
+Both would trade safety, so neither was built, and the scenario is unchanged. In three of six runs a conditional put that was sent within a second of the kill ended unknown.
+All six, on a starved machine, also failed other requests and settled late. This argument does not cover those, and they were not traced.

@@ -11,7 +11,6 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 
 ## Not traced
 
-- After its router's address changes, an office announces the old one again for up to 48 s (5 of 5; 0.4.0 does too). A relay's remembered origin may count as a witness in `session/open.rs`.
 - `internet-retries-narrow` failed four runs of five at d4d1bfbb, and one of five with 0.4.0, on an overloaded machine.
 - `internet-join-storm` and `internet-leave-together` failed requests once, at e2ab5e2a, beside several builds. With cores to spare they passed, in two runs and one.
 - `internet-cut-one-way` failed two requests in two runs of five on an overloaded machine, and none in five with cores to spare.

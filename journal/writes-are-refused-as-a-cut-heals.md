@@ -56,4 +56,16 @@ The simulator shows no failure at the healing, either way. A build that logged e
 - As the cut began, a claim stalled for 0.6 s or more though it kept its quorum. The entry node doubled its wait at each refusal, and its fourth, of 0.85 s, ended too near the deadline.
 - Two seconds after the healing, an owner's line had a queue of 200 ms, and its refusal took 0.6 s to arrive. The entry node's timeouts were 1.1 to 1.6 s, so it gave up with 3 s left.
 
-Both rules keep a flood's writes from ending unknown, so I left them, and the scenario stays a known issue. The first could shorten its last wait to fit. That was not tried.
+Both rules keep a flood's writes from ending unknown, so I left them, and the scenario stays a known issue.
+
+## A shorter last wait was built, and not kept
+
+The first wait that would leave under two timeouts was cut to half of the spare time, for one more try. One program ran both ways, by a switch that also covered [the search of absent nodes](a-gateway-loses-the-far-side-of-a-cut.md).
+
+| short runs that passed | with it | without |
+| --- | --- | --- |
+| `internet-cut-half` | 6 of 6 | 2 of 6, beside another ring |
+| `overload-network` | 1 of 3: a range settled late, and 8 rosters changed | 2 of 2 |
+
+The machine was busy, and unevenly, so neither row proves much. But a flood's writes each get a further try, so the harm is plausible. It wants a quiet machine, and then perhaps a last try only while few writes are open.
+The program also lacked [the mends for refusals as overdue](two-rules-refuse-writes-as-a-cut-heals.md).
