@@ -7,7 +7,7 @@ The rules are that [a write loses the time of a cut](a-side-of-a-cut-gained-time
 | how it showed | cause | fix |
 | --- | --- | --- |
 | `folder-copied` refused writes in 2 runs of 30. | A node that started behind the cut had broken the time. News of that voided each other node's writes for 0.25 s. | An owner's *term*, below |
-| `recover` and `feed-recover` refused up to 23. | The range moved back within a second, with writes in hand from before its members were listed. They lost the cut's 37 s. | A sound range waits 4 s before it moves to nodes that are back, if they are as many as a quorum. |
+| `recover` and `feed-recover` refused up to 23. | The range moved back within a second, with writes in hand from before its members were listed. They lost the cut's 37 s. | A sound range waits 4 s before it moves, if most of its next members are just back. |
 | In the simulator, so did a write to a range that had yet to move. | A returning node gave a stale route, whose charge stayed. | Only a charge under which an attempt was sent stays. |
 | A gateway that reached both sides of a cut refused one side's writes throughout. | Its table followed the other side. | It asks unlisted nodes for the time each second, while they answer. One that is not behind is not apart. |
 | Joins made fenced writes fail, after an old cut or crash. | A table that forgot an absence took every later newcomer to have been apart since. | It keeps the IDs. |
@@ -37,7 +37,7 @@ One counterexample showed that a term must be renewed in less than a deadline.
 | --- | --- |
 | The entry node dates a young write anew. | A paused write seems young. |
 | Most members vouch that their clocks predate the break. | By reading: the range may have moved to nodes that were paused with the entry node. |
-| A range waits only if its own owner finds the next roster further apart. | Built. The first member to return took over, saw the cut from the other side, and seated the second at once. |
+| A range waits whenever as many nodes as a quorum are back among its old and new members. | Built. On a busy machine `cut-half` then refused requests in 2 runs of 8, where a release build from before passed all 8. |
 
 ## Tests
 
@@ -46,6 +46,6 @@ The three scenarios and `members_that_return_hear_of_a_recovery_*` are as they w
 
 ## Cost, and what still refuses
 
-A range moves back up to 4 s later at each of its owners, and a handover after a break 3 s later. A gateway asks each lost node for the time five times.
+Such a range moves back 4 s later, and a handover after a break comes 3 s later. A gateway asks each lost node for the time five times.
 
 A break still voids the writes in hand where most members restarted, or the owner is under 2 s old. A write still loses a cut that kept most of its members away as it arrived, or as its fence was read.

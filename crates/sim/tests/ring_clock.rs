@@ -10,6 +10,7 @@ const OWNER: usize = 2;
 
 thread_local! {
     static LANES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    static TABLE_CAPACITY: std::cell::Cell<usize> = const { std::cell::Cell::new(100) };
 }
 
 /// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
@@ -28,7 +29,7 @@ fn ring_with(
     settings: Settings,
 ) -> Checked<(Ring, String)> {
     let mut settings = Settings {
-        table_capacity: 100,
+        table_capacity: TABLE_CAPACITY.get(),
         latency: Latency::Flat(80 * MS),
         wall_clock_error: 600 * SECOND,
         ..settings
@@ -461,10 +462,11 @@ fn a_pause_of_all_hosts_but_one_saves_no_write_to_undo() -> Checked {
     ring.finish()
 }
 
+/// Where trails are kept, owners refuse a write with no date in any case.
 #[test]
 fn a_write_that_waited_before_a_clock_was_set_is_refused() -> Checked {
-    for seed in 0..24 {
-        let (mut ring, key) = ring(seed, 0..6)?;
+    for (seed, keeps_trails) in (0..24).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (mut ring, key) = if keeps_trails { ring(seed, 0..6)? } else { ring_for_0_3_0(seed)? };
         let gateway = add_gateway(&mut ring);
         ring.world.screen([gateway], is!(Time(_)));
         ring.run_for(3 * SECOND)?;
@@ -667,6 +669,56 @@ fn a_side_that_has_gained_time_and_kept_its_table_begins_no_write_late() -> Chec
     let mut settings = Settings::default();
     settings.tuning.large_ring_min = 4;
     gain_time_behind_a_cut(settings, 12, &[ENTRY, ENTRY + 1], 0)
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_side_with_capped_tables_that_has_gained_time_begins_a_write_late() {
+    TABLE_CAPACITY.set(0);
+    gain_time_behind_a_cut(Settings::default(), 6, &[ENTRY, ENTRY + 1], 0).unwrap();
+}
+
+/// The put is held on its way until a newer one has been saved, which was sent after its deadline.
+fn hold_a_put_beside_a_clock_at(wild: usize, percent: u64) -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        ring.world.set_clock_rate(wild, percent);
+        ring.run_for(seed * 100 * MS)?;
+        ring.world.snare(0..6, is!(Owner(Submit(_))));
+        ring.begin_write(ENTRY, &key, true);
+        ring.run_for(11 * SECOND)?;
+        let held = ring.world.lift_snares();
+        let newer = ring.put([OWNER, OWNER + 3][seed as usize % 2], &key)?;
+        ring.world.deliver(held);
+        ring.run_for(5 * SECOND)?;
+        ring.world.set_clock_rate(wild, 100);
+        ring.run_for(15 * SECOND)?;
+        if let Ok(ringkeep_core::Response::Written(newer)) = newer {
+            assert_eq!(
+                ring.version(1, &key)?,
+                newer.version,
+                "a late write undid a newer one: seed {seed}, node {wild} at {percent}%"
+            );
+        } else {
+            assert_eq!(wild, OWNER, "seed {seed}: {newer:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clock_far_off_its_rate_lets_no_held_write_undo_a_newer_one() -> Checked {
+    [1, 10, 50, 200, 1000]
+        .into_iter()
+        .try_for_each(|percent| hold_a_put_beside_a_clock_at(ENTRY, percent))?;
+    [50, 200, 1000].into_iter().try_for_each(|percent| hold_a_put_beside_a_clock_at(OWNER, percent))
+}
+
+#[test]
+#[should_panic(expected = "a late write undid a newer one")]
+fn known_issue_an_owner_whose_clock_all_but_stops_begins_a_held_write() {
+    hold_a_put_beside_a_clock_at(OWNER, 1).unwrap();
 }
 
 #[test]

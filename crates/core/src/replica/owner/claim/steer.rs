@@ -8,10 +8,11 @@ use super::{Claim, Follower};
 use crate::placement::{are_surely_apart, spans_sites};
 use crate::replica::env::Env;
 use crate::replica::owner::candidates::Candidates;
+use crate::rules::lateness::lead_over;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
     Fitness, Id, Intake, Neighbourhood, Peer, PeerInfo, Roster, RosterInfo, Time, hosts_min, is_excused,
-    kept, majority, secs,
+    kept, secs,
 };
 use crate::wire::Priority;
 
@@ -154,20 +155,17 @@ impl Claim {
     fn turn_to_move_back(&self, env: &Env, members: &[Member], due: &[Peer]) -> Option<Time> {
         let changed = self.bearings.best.1;
         let before = Time(changed.0.saturating_sub(RETURN_TIME.as_micros() as u64));
-        // An owner that was itself away sees the others as the ones who return.
-        let newcomers = due.iter().filter(|it| self.roster.seat_of(it.id()).is_none());
-        let all = members.iter().map(|it| &it.peer).chain(newcomers.clone());
+        let apart = |peer: &Peer| env.ring.time_apart(peer.id(), before);
         let is_sound = |it: &Member| {
             !it.is_broken && it.peer.intake == Intake::Open && it.peer.fitness() == Fitness::Good
         };
         let may_wait = env.cx.now < changed + RETURN_TIME
-            && newcomers.count() > 0
             && members.len() >= due.len()
             && members.iter().all(is_sound)
             && !self.followers.iter().any(|it| it.is_silent(env))
             && !self.has_stale_seat(env, 0)
-            && all.filter(|it| !env.ring.time_apart(it.id(), before).is_zero()).count()
-                >= majority(due.len());
+            && lead_over(members.iter().map(|it| apart(&it.peer))).is_zero()
+            && !lead_over(due.iter().map(apart)).is_zero();
         (may_wait && kept("a-range-waits-to-move-back")).then(|| changed + RETURN_TIME)
     }
 
