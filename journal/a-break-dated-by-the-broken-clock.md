@@ -24,7 +24,7 @@ So a rank is past its maker's wall clock, and past every rank that its maker has
 **Tests.** `a_second_paused_machines_write_outlives_no_break` and `a_forgotten_break_stands_for_no_later_one`, in `crates/sim/tests/ring_clock.rs`.
 
 **A fault of the fix.** News of a break went round once, and missed some nodes, whose writes a healed ring then refused. Seed 200135 and a story of a recovery showed it. A node now tells it for 3 s, and to its successor too.
-That mended the seed, and not the story. There the break is made behind a cut, and the other side refuses that range's writes for a moment as the rings merge: `known_issue_news_of_a_break_refuses_writes_as_a_cut_heals`. The story's other checks now run 15 s later.
+That mended the seed, and not the story. There the break is made behind a cut, and the other side refuses that range's writes for a moment as the rings merge. That was [mended later](two-rules-refuse-writes-as-a-cut-heals.md).
 A story in which 60 nodes restart at once still failed. A trace showed the news moving two nodes in each 250 ms, as no table was filled yet. A node now passes it on within 50 ms.
 
 **Cost.** Writes that reach an entry node after a break, and before it hears of that, are now refused too. That is up to 4 s at an idle gateway. So an owner sends its timeline with the first refusal, which ends them 0.25 s later.

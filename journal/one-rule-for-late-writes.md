@@ -52,7 +52,7 @@ A member that restarts beside a silent one begins no write for a second.
   Until it hears a host that ran, the group sees just what it would with no pause and a cut, where it must serve. No rule mends that. Only four of the 22 were looked at.
 - The same holds of a lone node. Let A be sent before the pause, and B after A's deadline. Both are in its sockets as it wakes. Had they been sent a moment apart, in either order, it would see the same, and must serve both.
   Only a leap of its wall clock tells those apart. By reading, that ends a lone node's run and its writes in hand, but it may come after they have begun.
-  Nodes whose wall clocks all leap together clear one another. They could void their writes in hand instead. That is untried.
+  Nodes whose wall clocks all leap together clear one another. That was [mended later](wall-clocks-leapt-together.md).
 - A clock that runs far too slowly is a pause in small pieces, and has the same limits. That is by reading.
 - A reverted node's new serial can still equal a forgotten one. It now [ends its run](a-revert-that-only-peers-clocks-show.md) at its next check of the time, so few are drawn.
 - Only the plain wait for a poll after an untimed promise was replaced. Owners' readings still serve unsure clocks, and stopwatches serve owners of 0.3.0.
