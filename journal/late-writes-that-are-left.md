@@ -24,4 +24,4 @@ What [the rule on late writes](one-rule-for-late-writes.md) does not mend. Nobod
 
 None was deleted. The models have only nodes of this release, and no clock that is unsure. So they can't show that owners' readings, stopwatches or vouchers are needless, and each of those has a story that fails without it.
 
-The story of `no-write-is-taken-before-the-clock-is-set` had come to pass without it. Such a write has no date, and where trails are kept an owner refuses that as one from 0.3.0. The story now runs without trails too.
+The story of `no-write-is-taken-before-the-clock-is-set` had come to pass without it. By reading, such a write has no date, and where trails are kept an owner refuses that as one from 0.3.0. The story now runs without trails too, but has yet to be run without the clause.
