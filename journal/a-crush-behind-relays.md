@@ -61,6 +61,8 @@ every seed that can be and has seven nodes, after 1 s of load.
 Late gets are an unsafe sign: a lossy line or a relay's death would begin a jam, and the thrift would then fail requests. The last row's gain is within chance, and more of its
 writes ended in doubt where they had been refused. So none of it was kept.
 
+Seed 145 passes again, only because its story has changed. The first 300 seeds now excuse nothing.
+
 **To try next.** Let a takeover on a slow line finish before a rival outbids it, leave the roster out of repeated probes, and count forwarded bytes in the gauge.
 The judge also never shows that the usual load fitted these lines before the crush, as it slows them only then. Promise 11 says "as before".
 

@@ -4,14 +4,9 @@ use rayon::prelude::*;
 use ringkeep_sim::campaign::{Summary, campaign};
 use ringkeep_sim::{Options, Plan, run};
 
-/// An open bug. No other seed may fail so, and this one in no other way.
-const KNOWN_FAILURE: &str =
-    "FAILED 1 x promise 9: a request failed with no fault under way (Overloaded)\n    seeds [145]\n";
-
 fn passing(seeds: std::ops::Range<u64>) -> Summary {
     let summary = campaign(seeds, &[], rayon::current_num_threads(), false, &Options::default());
-    let is_known = summary.to_string().starts_with(KNOWN_FAILURE);
-    assert!(summary.failures.len() == usize::from(is_known), "{summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
     summary
 }
 
