@@ -150,7 +150,7 @@ impl Packet {
     }
 
     /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.
-    /// A message that is longer gets a packet to itself.
+    /// A message that is longer gets a packet to itself. The others repeat the postmark, as the first may be lost.
     pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
         let header = crate::types::codec::encode(&self.lineage);
         let mut packets = Vec::new();
@@ -161,14 +161,19 @@ impl Packet {
             packet.extend_from_slice(first);
             packet
         };
-        let mut current = begin(&[]);
+        let (mut current, mut postmark) = (begin(&[]), Vec::new());
         for message in &self.messages {
             let start = current.len();
             minicbor::encode(message, &mut current).expect("writing to memory cannot fail");
             if current.len() > len_max && start > header.len() {
-                let next = begin(&current[start..]);
+                let has_room = header.len() + postmark.len() + current.len() - start <= len_max;
+                let mut next = begin(if has_room { &postmark } else { &[] });
+                next.extend_from_slice(&current[start..]);
                 current.truncate(start);
                 packets.push(std::mem::replace(&mut current, next));
+            }
+            if matches!(message, Message::Postmark(_)) {
+                postmark = crate::types::codec::encode(message).into();
             }
         }
         packets.push(current);

@@ -71,3 +71,18 @@ impl Postmark {
             && kept("a-later-postmark-opens-an-inquiry")
     }
 }
+
+#[test]
+fn every_datagram_of_a_packet_has_its_postmark() {
+    use super::{Message, Packet};
+    let postmark = Message::Postmark(Postmark::new(Some(RingTime(1 << 40)), Some(7)));
+    let rest = Vec::from_iter((0..100).map(|nonce| Message::Challenge(Challenge::Question(nonce))));
+    let packet = Packet { lineage: None, messages: [vec![postmark.clone()], rest.clone()].concat() };
+    let mut carried = Vec::new();
+    for datagram in packet.encode(100) {
+        let mut messages = Packet::decode(&datagram).unwrap().messages;
+        assert!(datagram.len() <= 100 && messages.remove(0) == postmark);
+        carried.extend(messages);
+    }
+    assert_eq!(carried, rest);
+}
