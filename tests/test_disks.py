@@ -8,7 +8,6 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-
 from harness import RINGKEEP, ROOT, Node, dev_ring, free_ports, run, running, wait_for
 from lab import is_listening
 

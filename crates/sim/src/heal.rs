@@ -142,8 +142,7 @@ impl Ring {
         }
     }
 
-    /// Stops the clients, reads and writes every key, and judges every history.
-    pub fn read_back(&mut self) -> Checked {
+    fn stop_and_drain(&mut self) -> Checked {
         self.workload = None;
         let give_up = self.world.now + HEAL;
         while self.clients.open > 0 {
@@ -155,6 +154,12 @@ impl Ring {
             );
             self.run_for(LOOK_EVERY)?;
         }
+        Ok(())
+    }
+
+    /// Stops the clients, reads and writes every key, and judges every history.
+    pub fn read_back(&mut self) -> Checked {
+        self.stop_and_drain()?;
         for writes in [false, true] {
             self.let_followers_catch_up()?;
             // Writes come all at once, unless that would pass this seed's cap on the bytes that a node holds.
@@ -178,6 +183,18 @@ impl Ring {
             }
         }
         self.clients.check_histories(&self.world)
+    }
+
+    /// A wrong answer so far, or else that violation.
+    pub(crate) fn judge_after_miss(&mut self, miss: Violation) -> Violation {
+        self.forbid_failures(false);
+        self.stop_followers();
+        let costs_only_service =
+            ["promise 7", "promise 8", "promise 9"].iter().any(|it| miss.kind.starts_with(it));
+        match costs_only_service && self.stop_and_drain().is_ok() {
+            true => self.clients.check_histories(&self.world).err().unwrap_or(miss),
+            false => miss,
+        }
     }
 
     fn touch(&mut self, key: usize, writes: bool) -> Checked<u64> {

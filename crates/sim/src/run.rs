@@ -116,7 +116,8 @@ pub fn run(seed: u64, options: &Options) -> Outcome {
     let mut ring = story.new_ring();
     ring.world.trace_from = options.trace_from.unwrap_or(Micros::MAX);
     let finished = panic::catch_unwind(AssertUnwindSafe(|| {
-        let verdict = story.tell(&mut ring);
+        // A run that ends early is the likeliest to have answered wrongly.
+        let verdict = story.tell(&mut ring).map_err(|miss| ring.judge_after_miss(miss));
         let describes = verdict.is_err() && options.describes;
         let mut nodes =
             if describes && options.dumps { describe_internals(&ring.world) } else { String::new() };

@@ -97,13 +97,27 @@ impl Client<'_> {
         Err(Failure::Unknown)
     }
 
-    async fn read_batches(&self, count: usize) {
+    async fn read_batches(&self, count: usize) -> Result<()> {
         let read_batch = async || {
             let keys =
                 Vec::from_iter((0..BATCH_KEYS).map(|_| format!("{PREFIX}absent/{}", rand::random::<u32>())));
             self.ask(http::Request::post("/v1/batch/get"), &json!({"keys": keys})).await
         };
-        join_all((0..count).map(|_| read_batch())).await;
+        for reply in join_all((0..count).map(|_| read_batch())).await {
+            // Such a burst may be refused.
+            let is_sound = |item: &Value| item["status"] == 404 || item["status"] == 503;
+            let are_sound = |items: &Vec<Value>| items.len() == BATCH_KEYS && items.iter().all(is_sound);
+            match &reply {
+                Ok(reply) => ensure!(
+                    reply["results"].as_array().is_some_and(are_sound),
+                    "absent keys read {reply:.300}"
+                ),
+                Err(failure) => {
+                    ensure!(*failure != Failure::Unexpected, "a batch got a status that it may not")
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn visit(&self, tally: Key, action: Action, is_keyed: bool) -> Visit {
@@ -132,11 +146,11 @@ pub fn check_ready(door: &Door) -> Result<()> {
     runtime().block_on(Client::new(door).get("/readyz".into())).map(drop).map_err(|it| anyhow!("{it:?}"))
 }
 
-pub fn open_lanes(door: &Door) {
-    runtime().block_on(Client::new(door).read_batches(BATCHES_TO_OPEN_LANES));
+pub fn open_lanes(door: &Door) -> Result<()> {
+    runtime().block_on(Client::new(door).read_batches(BATCHES_TO_OPEN_LANES))
 }
 
-pub fn work(door: &Door, is_over: &AtomicBool) -> Vec<Visit> {
+pub fn work(door: &Door, is_over: &AtomicBool) -> Result<Vec<Visit>> {
     let client = &Client::new(door);
     let edit = async || {
         let mut visits = Vec::new();
@@ -148,13 +162,15 @@ pub fn work(door: &Door, is_over: &AtomicBool) -> Vec<Visit> {
         visits
     };
     let keep_lanes_open = async {
-        client.read_batches(BATCHES_TO_OPEN_LANES).await;
+        client.read_batches(BATCHES_TO_OPEN_LANES).await?;
         while !is_over.load(Relaxed) {
-            tokio::join!(client.read_batches(BATCHES_TO_KEEP_LANES), sleep(BATCHES_EVERY));
+            tokio::join!(client.read_batches(BATCHES_TO_KEEP_LANES), sleep(BATCHES_EVERY)).0?;
         }
+        Ok(())
     };
-    let all = async { tokio::join!(join_all((0..EDITORS).map(|_| edit())), keep_lanes_open).0 };
-    runtime().block_on(all).into_iter().flatten().collect()
+    let all = async { tokio::join!(join_all((0..EDITORS).map(|_| edit())), keep_lanes_open) };
+    let (visits, batches) = runtime().block_on(all);
+    batches.map(|()| visits.into_iter().flatten().collect())
 }
 
 /// Reads each counter and set a last time, and judges its whole history.

@@ -35,7 +35,7 @@ struct Door {
 struct Visitors {
     is_over: Arc<AtomicBool>,
     loads: [Load; 2],
-    editors: JoinHandle<Vec<editors::Visit>>,
+    editors: JoinHandle<Result<Vec<editors::Visit>>>,
     archivist: JoinHandle<Result<usize>>,
 }
 
@@ -44,8 +44,9 @@ pub struct Website {
     door: Door,
     visitors: Option<Visitors>,
     visits: Vec<editors::Visit>,
-    /// How many exports the archivist compared, in each spell of traffic.
-    compared: Vec<Result<usize>>,
+    /// How many the archivist compared.
+    exports: usize,
+    errors: Vec<anyhow::Error>,
 }
 
 impl Website {
@@ -60,8 +61,9 @@ impl Website {
         self.stop_traffic();
         let Some(Visitors { loads, editors, archivist, .. }) = self.visitors.take() else { return };
         loads.into_iter().for_each(|load| history.extend(load.finish()));
-        self.visits.extend(editors.join().expect("an editor does not panic"));
-        self.compared.push(archivist.join().expect("the archivist does not panic"));
+        let visited = editors.join().expect("an editor does not panic").map(|it| self.visits.extend(it));
+        let compared = archivist.join().expect("the archivist does not panic").map(|it| self.exports += it);
+        self.errors.extend([visited, compared].into_iter().filter_map(Result::err));
     }
 
     /// The requests for counters and sets, to be held to promises 4 and 9.
@@ -89,8 +91,14 @@ impl Trial {
         let door = Door { addr, tls: Tls::trusting(made.cert.der())?, binary, dir };
         self.start(gateway)?;
         self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
-        self.website =
-            Some(Website { gateway, door, visitors: None, visits: Vec::new(), compared: Vec::new() });
+        self.website = Some(Website {
+            gateway,
+            door,
+            visitors: None,
+            visits: Vec::new(),
+            exports: 0,
+            errors: Vec::new(),
+        });
         Ok(())
     }
 
@@ -133,7 +141,7 @@ impl Trial {
         let Some(Website { gateway, ref door, .. }) = self.website else { return Ok(()) };
         let door = door.clone();
         self.within(HEALING, "the gateway's lanes are open, which takes four cores", |trial| {
-            editors::open_lanes(&door);
+            editors::open_lanes(&door)?;
             let pid = trial.ring.nodes[gateway].process.as_ref().context("it is not running")?.pid();
             let mut threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
             let name =
@@ -146,10 +154,11 @@ impl Trial {
     /// Judges the counters, the sets and the commands, and removes their records.
     pub(super) fn close_website(&mut self) -> Result<()> {
         self.website.iter_mut().for_each(|website| website.await_visitors(&mut self.history));
-        let Some(Website { door, visits, compared, .. }) = &mut self.website else { return Ok(()) };
+        let Some(Website { door, visits, exports, errors, .. }) = &mut self.website else { return Ok(()) };
         let edits = editors::judge(door, visits);
         edits.and(archivist::clear(door))?;
-        let (exports, visits) = (compared.drain(..).sum::<Result<usize>>()?, visits.len());
+        errors.drain(..).try_for_each(Err)?;
+        let (exports, visits) = (*exports, visits.len());
         ensure!(exports > 0, "no export was compared");
         self.note(format!("judged {visits} requests for counters and sets, and {exports} exports"));
         self.await_in_step()
