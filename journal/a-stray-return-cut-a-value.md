@@ -12,7 +12,10 @@
 The second missed breaks that were like the rows' own, in the first line, after a cell that ended in one, or before a quote. An independent test broke each in four ways.
 
 **Cost.** A short line, such as a footer, costs up to two sound rows, until it is mended or removed. A piped row waits for the next line.
-Rows beside a line with too many cells are stored: no line break makes such a line.
+An independent test found that a row of empty cells, or a lone byte-order mark at a pipe's end, cost sound rows too. Those are mended.
+
+**Open.** A row is stored beside a line with too many cells, which a break and two delimiters make. To leave it out would triple the cost of the commonest bad line.
+So is one that lacks only a table's empty last column. Both are in `known_issue_a_stray_line_break_in_a_padded_table_*`.
 
 **No fix.** If the cell also holds unquoted delimiters, no piece may be short. `1,The Mill` above `on the Floss, 1860` is byte for byte two valid rows, which must be stored.
 Differing line ends can't decide: they are promised to make no difference, and joined or edited files have them. A table of one column is the same.

@@ -5,12 +5,19 @@ The README lists the open bugs. This is what independent tests, and second readi
 ## Fixes that are left to try
 
 - **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
-- **A quorum that is paused whole** could void its writes in hand when all its wall clocks leap, in `distrust_clock`. On real processes, three members that were paused for 13 s woke with true wall clocks, and expired puts undid 7 to 18 of 20 (three runs of four; 0.4.0 too). With no leap, a reader could not refute that no fix exists.
+- **[Late writes](late-writes-that-are-left.md#open)** at an owner whose clock all but stops, or behind a capped table.
+- **[A reverted member](a-reverted-member-proved-old-values.md)** that syncs as many batches as it forgot.
+- **A cut export.** A second reader agreed that no cut can be detected, but not that exit 0 is forced. Any export with no manifest could exit 4, at the price of every sound `export | import`.
+- **A past member's key.** The same reader holds that a signed roll is a fix, whose cost is a new invitation for each node that was off. Two keys that retire each other could both be retired.
 
+That reader found no fix for the stated limits on late writes. "Two hosts ran" means two that the node reaches, and a late write can undo one that is saved as its quorum wakes.
 A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
 
 ## Not traced
 
+- In one run of `feed-recover` on an overloaded machine, a get through a survivor gave an old member's value 0.5 s after the cut was mended. That may be the stated limit, as nodes were starved for over a second.
+- Of 12,000 seeds from 31000000 at d35f627d, 53 failed by one bug that 8c9ee994 mends. None had a wrong answer. These failed a request or settled late: 31000411, 31004384, 31005680, 31008905, 31009030, 31010074, 31010654 and 31010812.
+- The model's first 31 scenarios were safe at feb3d09b, up to `heard-fork-withdrawn-seal-and-another` with 12.8 million states. The run was stopped in the next.
 - `internet-retries-narrow` failed four runs of five at d4d1bfbb, and one of five with 0.4.0, on an overloaded machine.
 - `internet-join-storm` and `internet-leave-together` failed requests once, at e2ab5e2a, beside several builds. With cores to spare they passed, in two runs and one.
 - `internet-cut-one-way` failed two requests in two runs of five on an overloaded machine, and none in five with cores to spare.
@@ -20,10 +27,10 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 
 ## Tests that second readers found less strict
 
-- `members_that_return_hear_of_a_recovery_*` (e61a7b20) waits 15 s before it writes. Its old form is an expected failure.
-- Without `no-write-is-taken-before-the-clock-is-set`, its story now passes, as a newer rule refuses that write too. Which one was not traced. Only a unit test holds the clause.
-- Two tests in `retirements.rs` (3cb772a4) would pass if an order never read the log. Only a unit test holds that now.
+- `a_reverted_owner_does_not_install_a_seal_*` accepts a stop and a recovery, with no bound on how often. Seven reshuffles of 200 had one.
+- `no_write_to_a_busy_key_fails_*` stops using an entry node that has become the owner, for a pause and a leave too.
+- `twists.rs` allows 3 seeds of 30 to fail a request or settle late, and 9 beside 0.3.0.
+- `a_range_that_moves_back_*` and `newcomers_cost_a_write_*` use true wall clocks, as they failed with clocks ten minutes apart. Nobody else has checked that.
 - `test_an_edit_that_finds_its_work_done_*` (88233674) expects a vandal's member to be named and left, where it was removed.
 
-Nobody has checked [the three scenarios that became known issues](two-rules-refuse-writes-as-a-cut-heals.md).
-No independent test has tried `replica/outsiders.rs`, the opening's shorter merge, or the quicker news of a break.
+No independent test has tried the opening's shorter merge.

@@ -28,7 +28,7 @@ enum Part {
 /// The change of a write that has no condition and asks for nothing back.
 fn plain(action: &Action) -> Option<&Change> {
     let Action::Write(write @ Write { wants_previous: false, tag: None, .. }) = action else { return None };
-    write.conditions.is_empty().then_some(&write.change)
+    (!write.is_conditional()).then_some(&write.change)
 }
 
 impl Merged {
@@ -135,4 +135,14 @@ fn only_one_writers_changes_merge() {
         };
         assert_eq!(["a", "b"].map(|next| by("a").absorb(by(next)).is_none()), [true, false]);
     }
+}
+
+#[test]
+fn a_put_that_needs_its_key_unwritten_merges_with_none() {
+    let put = |is_guarded: bool| {
+        let unwritten_since = is_guarded.then(|| ringkeep_core::Since::Ever.into());
+        let write = Write { unwritten_since, ..Write::new("k".into(), Change::Put("v".into()), Vec::new()) };
+        Merged::new((0, 0), Action::Write(write), Deadline::within(Default::default()))
+    };
+    assert!(put(true).absorb(put(false)).is_some() && put(false).absorb(put(true)).is_some());
 }

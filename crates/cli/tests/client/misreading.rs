@@ -210,6 +210,12 @@ fn the_keys_name_in_its_own_column_begins_another_table() {
 }
 
 #[test]
+fn an_empty_file_with_a_mark_at_a_pipes_end_costs_no_row() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import --dry-run --key-field id", long_table("b") + "\u{feff}").exits(0);
+}
+
+#[test]
 fn a_page_of_the_rings_log_that_0_3_0_lists_is_neither_exported_nor_a_bad_line() {
     let (node, shell) = StandIn::start();
     let key = ringkeep_core::reserved_key(0);

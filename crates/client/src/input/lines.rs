@@ -85,6 +85,11 @@ impl Lines {
         self.is_unended && self.put_back.iter_mut().all(|lines| lines.peek().is_none())
     }
 
+    /// The line before the one just taken had its end.
+    pub fn pass_over_blank(&mut self) {
+        self.is_unended &= !self.took_unended();
+    }
+
     /// Makes `lines` the next ones to be read.
     pub fn put_back(&mut self, lines: Vec<Line>) {
         self.replay(Box::new(lines.into_iter().map(Ok)));
@@ -106,10 +111,7 @@ impl Lines {
     pub fn next_filled(&mut self) -> io::Result<Option<Line>> {
         loop {
             match self.next()? {
-                Some(Line { text, flaw: None, .. }) if text.trim().is_empty() => {
-                    // The line before it had its end.
-                    self.is_unended &= !self.took_unended();
-                }
+                Some(Line { text, flaw: None, .. }) if text.trim().is_empty() => self.pass_over_blank(),
                 line => return Ok(line),
             }
         }

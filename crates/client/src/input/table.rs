@@ -338,6 +338,7 @@ impl Table {
             if !(line.strip_byte_order_marks() && is_blank(&line.text)) {
                 break line;
             }
+            lines.pass_over_blank();
         };
         let row = self.take_row(&line, lines)?;
         let short = self.is_short(&line, &row).then_some(line.number);
@@ -350,7 +351,8 @@ impl Table {
     fn is_short(&self, first: &Line, row: &Row) -> bool {
         let is_too_long =
             matches!(first.flaw.map(Fault::Flaw).or(row.fault), Some(Fault::Flaw(Flaw::TooLong)));
-        row.cells.len() < self.width && !is_too_long
+        let is_empty = row.fault.is_none() && filled_len(&row.cells) == 0;
+        row.cells.len() < self.width && !is_too_long && !is_empty
     }
 
     fn may_be_title(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {

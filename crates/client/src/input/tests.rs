@@ -471,6 +471,7 @@ fn a_short_line_costs_the_rows_beside_it_and_no_others() {
         ["1=a", "3 bad", "5 bad", "6 bad", "4=e"]
     );
     assert_eq!(read("a.csv", "Title\nkey,value\n1,a\n\u{feff}\n2,b\n "), ["1 skipped", "1=a", "2=b"]);
+    assert_eq!(read("a.csv", "key,value\n1,a\n\"\"\n2,b\n"), ["1=a", "2=b"]);
     let options = InputOptions { no_header: true, ..InputOptions::default() };
     let rows = try_read("a.csv", "1,The Mill\ron the Floss\n2,Emma\n3,Kokoro", &options).unwrap();
     assert_eq!(rows, ["1 bad", "2 bad", "3 bad", "3=Kokoro"]);
@@ -481,6 +482,15 @@ fn a_short_line_costs_the_rows_beside_it_and_no_others() {
 fn known_issue_a_stray_line_break_beside_a_stray_delimiter_makes_two_rows() {
     let rows = read("a.csv", "key,value\n1,The Mill\non the Floss, 1860\n");
     assert_eq!(rows, ["2 bad", "3 bad"], "half a value is stored");
+}
+
+#[test]
+#[should_panic(expected = "half a value is stored")]
+fn known_issue_a_stray_line_break_in_a_padded_table_or_above_a_wide_line_cuts_a_value() {
+    let is_cut = |table| read("a.csv", table).contains(&"1=The Mill".into());
+    let (padded, wide) =
+        ("key,value,\n1,The Mill\non the Floss,\n", "key,value\n1,The Mill\non, Eliot, 1860\n");
+    assert!(!(is_cut(padded) && is_cut(wide)), "half a value is stored");
 }
 
 #[test]

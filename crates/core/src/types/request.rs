@@ -137,6 +137,10 @@ impl Write {
         }
     }
 
+    pub fn is_conditional(&self) -> bool {
+        !self.conditions.is_empty() || self.unwritten_since.is_some()
+    }
+
     /// Release 0.3.0 knows no tags, sets or edits, and holds no range that keeps trails.
     pub fn needs_trails(&self) -> bool {
         self.tag.is_some()

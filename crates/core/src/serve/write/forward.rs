@@ -418,7 +418,7 @@ impl Forward {
             && self.deadline - env.cx.pace.real_now() >= STANDBY_TIME_MIN
             && !self.timing.is_too_late(env);
         // A failed condition is told only once the heir has refused, which one that is gone never would.
-        let is_conditional = matches!(&self.command, Command::Write(write) if !write.conditions.is_empty());
+        let is_conditional = matches!(&self.command, Command::Write(write) if write.is_conditional());
         if is_worth_it
             && let Some(heir) = silent.heir(env, self.id).filter(|heir| heir.leaves_trails(env, self.id))
             && (!is_conditional || self.search.answered().any(|it| it.id() == heir.id()))
