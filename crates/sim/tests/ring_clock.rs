@@ -10,6 +10,7 @@ const OWNER: usize = 2;
 
 thread_local! {
     static LANES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    static RESTARTS_IN_CUT: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
     static TABLE_CAPACITY: std::cell::Cell<usize> = const { std::cell::Cell::new(100) };
 }
 
@@ -628,6 +629,11 @@ fn gain_time_behind_a_cut(settings: Settings, nodes: usize, side: &[usize], calm
         }
         ring.world.cuts.push(Cut::Apart(side.to_vec()));
         ring.run_for(calm_for)?;
+        if RESTARTS_IN_CUT.get() {
+            ring.run_for(60 * SECOND)?;
+            ring.world.crash(side[0]);
+            ring.world.start(side[0]);
+        }
         side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
         ring.run_for(200 * SECOND)?;
         side.iter().for_each(|&m| ring.world.freeze(m));
@@ -675,6 +681,13 @@ fn a_side_that_has_gained_time_and_kept_its_table_begins_no_write_late() -> Chec
 #[should_panic(expected = "a write began after its deadline")]
 fn known_issue_a_side_with_capped_tables_that_has_gained_time_begins_a_write_late() {
     TABLE_CAPACITY.set(0);
+    gain_time_behind_a_cut(Settings::default(), 6, &[ENTRY, ENTRY + 1], 0).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_node_that_restarts_on_a_side_that_has_gained_time_begins_a_write_late() {
+    RESTARTS_IN_CUT.set(true);
     gain_time_behind_a_cut(Settings::default(), 6, &[ENTRY, ENTRY + 1], 0).unwrap();
 }
 
