@@ -1,5 +1,6 @@
 //! Across an internet, a central member orders each range's writes.
 
+use rayon::prelude::*;
 use ringkeep_sim::{Checked, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const NODES: usize = 24;
@@ -29,7 +30,15 @@ fn mean_wait(ring: &mut Ring, time: Micros) -> Checked<Micros> {
 
 #[test]
 fn a_live_ring_passes_to_central_orderers_with_its_trails_fails_no_write_and_then_rests() -> Checked {
-    let mut ring = ring(1, Settings { trails_from: None, table_capacity: 100, ..Settings::default() })?;
+    // One ring's gain depends on where its nodes happen to be.
+    let waits = (1..=6).into_par_iter().map(waits_before_and_with_trails).collect::<Checked<Vec<_>>>()?;
+    let [before, after] = [0, 1].map(|which| waits.iter().map(|it| it[which]).sum::<Micros>());
+    assert!(after < before * 95 / 100, "{waits:?}");
+    Ok(())
+}
+
+fn waits_before_and_with_trails(seed: u64) -> Checked<[Micros; 2]> {
+    let mut ring = ring(seed, Settings { trails_from: None, table_capacity: 100, ..Settings::default() })?;
     ring.forbid_failures(true);
     let before = mean_wait(&mut ring, 20 * SECOND)?;
     assert_eq!(relieved(&mut ring), [0; 0]);
@@ -38,10 +47,9 @@ fn a_live_ring_passes_to_central_orderers_with_its_trails_fails_no_write_and_the
     ring.settle()?;
     let earlier = ring.world.totals().claims;
     let after = mean_wait(&mut ring, 20 * SECOND)?;
-    assert!(after < before * 95 / 100, "{after} µs against {before}");
     // A node may yet revise its position.
     assert!(ring.world.totals().claims - earlier < NODES as u64 / 2);
-    ring.finish()
+    ring.finish().map(|()| [before, after])
 }
 
 /// Without tables, an orderer has only its range's successor to tell it.
