@@ -16,7 +16,7 @@ What [the rule on late writes](one-rule-for-late-writes.md) does not mend. Nobod
 | case | state | test |
 | --- | --- | --- |
 | A side of a cut gains time and is paused whole, and its entry node's table is capped. | Now shown in the simulator. Such a node does not see distant members go. To charge it for every stranger would refuse first writes in a calm ring. To take its table as a sample of the ring would refuse them after a large loss. Neither was built. | `known_issue_a_side_with_capped_tables_*` |
-| The same, with a whole table, if the entry node started behind the cut. | An independent test showed it on real processes: after a pause of 13 s, old puts undid 28 to 35 of 40 newer ones, in three runs of three. Such a node never saw the far side go. Untried: a member that it first lists after a write's outset could count as apart since its own start. | `known_issue_a_node_that_restarts_on_a_side_*` |
+| The same, with a whole table, if the entry node started behind the cut. | An independent test showed it on real processes: after a pause of 13 s, old puts undid 28 to 35 of 40 newer ones, in three runs of three. Such a node never saw the far side go. Nodes that join the far side during the cut do the same, with no restart: 11 to 16 of 40. Untried: a member that it first lists after a write's outset could count as apart since its own start. | `known_issue_a_node_that_restarts_on_a_side_*` |
 | An owner's clock runs at 1% of its rate. | Now shown in the simulator, with a put that the network held for 11 s. The owner's polls are as slow as its clock. An entry node at 1% to 1,000%, or an owner at 50% to 1,000%, undid nothing in that story. Untried: holding writes once a fellow's postmark is ahead. | `known_issue_an_owner_whose_clock_all_but_stops_*` |
 | A member restarts onto a lagging time just before a pause. | [Found by the model](two-rules-refuse-writes-as-a-cut-heals.md#the-model) | none |
 | A reverted node's new serial equals a forgotten one, and takes a delayed reply to it. | Still [a matter of chance](serials-leap-at-each-request.md). Untried: replies could repeat the write's hash. | none |

@@ -7,6 +7,7 @@ use crate::violation::demand;
 use crate::world::{Ledger, trace};
 use crate::{Checked, Line, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
 
+const STUCK: &str = "a script waits on a paused node";
 /// From promises 7 and 8.
 const HEAL: Micros = 30 * SECOND;
 /// More than a key and the start of a value.
@@ -146,12 +147,7 @@ impl Ring {
         self.workload = None;
         let give_up = self.world.now + HEAL;
         while self.clients.open > 0 {
-            demand!(
-                self.world.now < give_up,
-                "a script waits on a paused node",
-                "{} requests",
-                self.clients.open
-            );
+            demand!(self.world.now < give_up, STUCK, "{} requests", self.clients.open);
             self.run_for(LOOK_EVERY)?;
         }
         Ok(())
@@ -189,12 +185,13 @@ impl Ring {
     pub(crate) fn judge_after_miss(&mut self, miss: Violation) -> Violation {
         self.forbid_failures(false);
         self.stop_followers();
-        let costs_only_service =
-            ["promise 7", "promise 8", "promise 9"].iter().any(|it| miss.kind.starts_with(it));
-        match costs_only_service && self.stop_and_drain().is_ok() {
-            true => self.clients.check_histories(&self.world).err().unwrap_or(miss),
-            false => miss,
+        let is_miss =
+            |it: &Violation| (7..=9).any(|number| it.kind.starts_with(&format!("promise {number}")));
+        if !is_miss(&miss) {
+            return miss;
         }
+        let verdict = self.stop_and_drain().and_then(|()| self.clients.check_histories(&self.world));
+        verdict.err().filter(|it| !is_miss(it) && it.kind != STUCK).unwrap_or(miss)
     }
 
     fn touch(&mut self, key: usize, writes: bool) -> Checked<u64> {

@@ -173,7 +173,7 @@ impl Packet {
                 packets.push(std::mem::replace(&mut current, next));
             }
             if matches!(message, Message::Postmark(_)) {
-                postmark = crate::types::codec::encode(message).into();
+                postmark = crate::types::codec::encode(message);
             }
         }
         packets.push(current);

@@ -34,6 +34,7 @@ fn a_live_ring_passes_to_central_orderers_with_its_trails_fails_no_write_and_the
     let waits = (1..=6).into_par_iter().map(waits_before_and_with_trails).collect::<Checked<Vec<_>>>()?;
     let [before, after] = [0, 1].map(|which| waits.iter().map(|it| it[which]).sum::<Micros>());
     assert!(after < before * 95 / 100, "{waits:?}");
+    assert!(waits.iter().filter(|[before, after]| *after < before * 95 / 100).count() >= 4, "{waits:?}");
     Ok(())
 }
 
@@ -47,6 +48,7 @@ fn waits_before_and_with_trails(seed: u64) -> Checked<[Micros; 2]> {
     ring.settle()?;
     let earlier = ring.world.totals().claims;
     let after = mean_wait(&mut ring, 20 * SECOND)?;
+    assert_ne!(relieved(&mut ring), [0; 0]);
     // A node may yet revise its position.
     assert!(ring.world.totals().claims - earlier < NODES as u64 / 2);
     ring.finish().map(|()| [before, after])

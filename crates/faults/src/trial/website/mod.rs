@@ -138,10 +138,9 @@ impl Trial {
 
     /// Without them, a run would show less than it claims.
     pub(super) fn await_lanes(&mut self) -> Result<()> {
-        let Some(Website { gateway, ref door, .. }) = self.website else { return Ok(()) };
-        let door = door.clone();
+        let Some(Website { gateway, .. }) = self.website else { return Ok(()) };
         self.within(HEALING, "the gateway's lanes are open, which takes four cores", |trial| {
-            editors::open_lanes(&door)?;
+            trial.website.iter_mut().for_each(|it| it.errors.extend(editors::open_lanes(&it.door).err()));
             let pid = trial.ring.nodes[gateway].process.as_ref().context("it is not running")?.pid();
             let mut threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
             let name =
@@ -155,9 +154,8 @@ impl Trial {
     pub(super) fn close_website(&mut self) -> Result<()> {
         self.website.iter_mut().for_each(|website| website.await_visitors(&mut self.history));
         let Some(Website { door, visits, exports, errors, .. }) = &mut self.website else { return Ok(()) };
-        let edits = editors::judge(door, visits);
+        let edits = errors.drain(..).try_for_each(Err).and_then(|()| editors::judge(door, visits));
         edits.and(archivist::clear(door))?;
-        errors.drain(..).try_for_each(Err)?;
         let (exports, visits) = (*exports, visits.len());
         ensure!(exports > 0, "no export was compared");
         self.note(format!("judged {visits} requests for counters and sets, and {exports} exports"));
