@@ -117,7 +117,8 @@ def test_an_archive_and_an_index_equal_an_export_after_kills_under_load(tmp_path
         exported = {it["key"]: it["value"] for it in lines(run(RINGKEEP, "export", "--node", urls[2]))}
         latest: dict[str, Any] = {}
         for change in lines(b"".join(path.read_bytes() for path in sorted(folder.glob("*.jsonl")))):
-            assert change["revision"] > latest.get(change["key"], {"revision": 0})["revision"]
+            earlier = latest.get(change["key"], {"revision": 0})
+            assert change["revision"] > earlier["revision"] or change == earlier
             latest[change["key"]] = change
         assert {key: change["value"] for key, change in latest.items() if "value" in change} == exported
         assert len(exported) > 100

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import READ_TOKEN, RINGKEEP, Node, Ring, dev_ring, free_ports, run, wait_for
+from lab import is_listening
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
 MARKUP = '<img src=x onerror="document.title=1">'
@@ -335,6 +336,7 @@ def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
 def test_a_confined_token_can_be_changed_for_another(page: Page, small_ring: Ring, tmp_path: Path) -> None:
     (tmp_path / "tokens").write_text("narrow-token prefix=a/\nwide-token\n")
     with small_ring.joined("door", "--gateway", f"--token-file={tmp_path / 'tokens'}") as (node, _):
+        wait_for(lambda: is_listening(node), "the gateway's port")
         page.goto(node.url)
         for token, place, words in [
             ("narrow", "#problems", "Use another token"),
