@@ -15,6 +15,7 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 
 ## Not traced
 
+- `a_flash_crowd_on_slow_lines_is_served_*` met its figures in 7 seeds of 20 before 0.4.0. It did in 1 of 12 at d35f627d, and in 1 of 18 since. It passes on one of 52, so it hid what may be a regression.
 - Three recorded loads at f5f5e600, rough, across an internet and through an upgrade, had no wrong answer in 172,550 tries. Each had failed or late requests, on a busy machine.
 - In one run of `feed-recover` on an overloaded machine, a get through a survivor gave an old member's value 0.5 s after the cut was mended. That may be the stated limit, as nodes were starved for over a second.
 - Of 12,000 seeds from 31000000 at d35f627d, 53 failed by one bug that 8c9ee994 mends. None had a wrong answer. These failed a request or settled late: 31000411, 31004384, 31005680, 31008905, 31009030, 31010074, 31010654 and 31010812.

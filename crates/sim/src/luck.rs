@@ -12,6 +12,8 @@ use crate::{Checked, Violation};
 
 /// The most often that chance alone may fail a test.
 const FALSE_ALARM_MAX: f64 = 1e-4;
+/// A story that mostly misses would otherwise go on a seed at a time.
+const SECOND_ROUND_END_MIN: u64 = 12;
 const TOO_MANY: &str = "more seeds miss than were measured";
 
 static RESHUFFLE: LazyLock<u64> = LazyLock::new(|| number_in("RINGKEEP_RESHUFFLE").unwrap_or(0));
@@ -76,6 +78,7 @@ pub fn demand_no_worse(seeds: u64, measured: Measured, story: impl Story) -> Che
             println!("{} of {told} seeds miss: {missed:?}", missed.len());
             return Ok(());
         }
+        let end = if told == 0 { end } else { end.max(SECOND_ROUND_END_MIN.min(seeds)) };
         missed.extend(misses_among(told..end, &story).collect::<Checked<Vec<_>>>()?);
         told = end;
         let count = missed.len() as u64;
