@@ -8,7 +8,7 @@ use crate::types::{Id, Peer, SHARDS, Span, Time, secs, shard_of};
 
 const ABSENCE_LIFE: Duration = secs(3600);
 /// No write is in hand for longer.
-const RETURN_LIFE: Duration = secs(600);
+pub(super) const RETURN_LIFE: Duration = secs(600);
 /// Two rounds of questions, and about as long as a listed node's silence goes unnoticed.
 const WORD_LIFE: Duration = secs(3);
 const FORGOTTEN_MAX: usize = 1 << 16;
@@ -115,6 +115,11 @@ impl Absent {
     /// The same for a node that has been listed or heard since `then`.
     pub fn was_apart_since(&self, id: Id, then: Time) -> Option<Time> {
         self.returned.range((id, then)..=(id, Time::NEVER)).next().map(|(_, since)| *since)
+    }
+
+    /// The length of all of a node's spells apart that have lately ended.
+    pub fn time_lately_apart(&self, id: Id) -> Duration {
+        self.returned.range((id, Time(0))..=(id, Time::NEVER)).map(|((_, end), since)| *end - *since).sum()
     }
 
     fn forget(&mut self, id: Id, since: Time) {

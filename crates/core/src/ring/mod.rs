@@ -30,6 +30,7 @@ mod merge;
 mod seen;
 mod selection;
 mod signal;
+mod strangers;
 mod sync;
 mod table;
 #[cfg(test)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::absent::Absent;
 use super::selection::Selection;
+use super::strangers::Strangers;
 use crate::types::{Id, Neighbourhood, Peer, SHARDS, Shard, SharedRing, Span, Time, shard_of};
 
 /// A reach that takes in every shard.
@@ -51,6 +52,8 @@ pub(super) struct Table {
     /// When it last grew from one node or none.
     first_met_at: Time,
     has_been_filled: bool,
+    /// `None` until the run's first table is complete. That is its peers' word on who is on their side of any cut.
+    pub strangers: Option<Strangers>,
     pub absent: Absent,
     /// How many absent nodes have been listed again, since this was last taken.
     pub returns: usize,
@@ -69,6 +72,7 @@ impl Table {
             shared,
             first_met_at: Time::default(),
             has_been_filled: false,
+            strangers: None,
             absent: Absent::new(),
             returns: 0,
         }
@@ -142,7 +146,11 @@ impl Table {
     pub fn clear(&mut self, now: Time) {
         let empty = Table::new(Id(u128::from(self.home) << 120), self.capacity, self.shared.take());
         let listed = self.shards.iter().flat_map(|shard| &shard.peers).map(|peer| peer.id());
-        *self = Table { absent: self.absent.all_forgotten(listed, now), ..empty };
+        *self = Table {
+            absent: self.absent.all_forgotten(listed, now),
+            strangers: self.strangers.take(),
+            ..empty
+        };
     }
 
     /// Since when a node may have been behind a cut, at that time.
@@ -153,6 +161,16 @@ impl Table {
             && (self.has_been_filled || was_alone || self.absent.get(id).is_some());
         let still_apart = || self.absent.apart_since(id).filter(|_| is_missing && self.get(id).is_none());
         self.absent.was_apart_since(id, then).or_else(still_apart)
+    }
+
+    /// Whether it had room for a node at that time, and neither listed nor missed it.
+    pub fn was_unknown(&self, id: Id, then: Time) -> bool {
+        let is_unknown = || {
+            self.distance(shard_of(id)) < self.reach
+                && self.get(id).is_none()
+                && self.absent.apart_since(id).is_none()
+        };
+        self.strangers.as_ref().is_some_and(|it| it.was_met_since(id, then) || is_unknown())
     }
 
     pub fn shard(&self, shard: u8) -> &[Peer] {
@@ -190,6 +208,9 @@ impl Table {
         let is_listed = self.get(peer.id()).is_some_and(|listed| listed == peer && !peer.restores(listed));
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             if self.get(peer.id()).is_none() {
+                if let (Some(strangers), None) = (&mut self.strangers, self.absent.apart_since(peer.id())) {
+                    strangers.note_listed(peer.id(), now);
+                }
                 self.absent.note_listed(peer.id(), now);
                 self.first_met_at = if self.len <= 1 { now } else { self.first_met_at };
             }

@@ -362,6 +362,15 @@ impl Entry {
                 self.forwards.handle_receipt(env, serial, size, vote, written);
             }
             ToEntry::Outcome { serial, outcome } => self.forwards.handle_outcome(env, from, serial, outcome),
+            ToEntry::Introduce { tag, sponsors } => {
+                if let Some(apart) = env.ring.time_apart_from_all(&sponsors) {
+                    let apart_ms = apart.as_millis().try_into().ok();
+                    env.cx.send(&from.contact, ToEntry::Introduced { tag, apart_ms });
+                }
+            }
+            ToEntry::Introduced { tag, apart_ms } => {
+                self.forwards.handle_introduced(env, from, tag, apart_ms)
+            }
             ToEntry::Got { batch, index, record } => {
                 if let Some(Wanted { ticket, key, .. }) = self.batches.take(batch, index) {
                     self.answer(env, ticket, Ok(Response::Value(record.filter(|it| it.key == key))));

@@ -148,6 +148,10 @@ pub enum ToEntry {
     /// A hub has the question. `likely` is a record that the key has had, and is no answer yet. `len` is
     /// that of a long one, which the answer will likely carry.
     #[n(26)] Taken { #[n(0)] tag: u64, #[n(1)] likely: Option<Record>, #[n(2)] len: Option<u32> },
+    /// Asks for how long a cut has lately kept all these nodes from the receiver. From 0.4.1 on.
+    #[n(40)] Introduce { #[n(0)] tag: u64, #[n(1)] sponsors: Vec<Id> },
+    /// `None` if that may be any time.
+    #[n(41)] Introduced { #[n(0)] tag: u64, #[n(1)] apart_ms: Option<u32> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

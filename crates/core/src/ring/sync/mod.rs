@@ -179,6 +179,10 @@ impl Sync {
 
     pub fn tick(&mut self, env: &mut Env) {
         self.vouch_for_gap(env);
+        let table = &mut env.view.table;
+        if table.strangers.is_some() || table.is_filled() && !self.is_rebuilding() {
+            table.strangers.get_or_insert_default().expire(env.cx.now);
+        }
         self.round_ticks += 1;
         let is_hasty = self.is_hasty(env);
         if !self.is_settled && (is_hasty || self.round_ticks >= SETTLE_TICKS) {

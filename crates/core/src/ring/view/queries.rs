@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::time::Duration;
+
 use super::{SAMPLE_LEN, View};
 use crate::context::Context;
 use crate::ring::absent::Absence;
@@ -19,6 +21,9 @@ const SHEDDING_STRAIN: Duration = ms(100);
 fn is_of_a_past_run(cx: &Context, known: &Peer, seat: &Peer) -> bool {
     known.boot != seat.boot && cx.links.heard_at(seat.id(), seat.boot).is_some()
 }
+
+/// A stranger need know only one of them.
+const SPONSORS_MAX: usize = 8;
 
 impl View {
     /// The newest record of another node, dead or alive.
@@ -176,8 +181,38 @@ impl View {
     }
 
     /// For how long a cut may have kept a node from this one, at that time.
-    pub fn time_apart(&self, id: Id, then: Time) -> std::time::Duration {
+    pub fn time_apart(&self, id: Id, then: Time) -> Duration {
         then - self.table.apart_since(id, then).filter(|_| id != self.me.id()).unwrap_or(then)
+    }
+
+    /// Whether a cut may have hidden a node from this one until then. Capped tables have too little in common to tell.
+    pub fn was_unknown(&self, id: Id, then: Time) -> bool {
+        id != self.me.id() && !self.table.is_capped() && self.table.was_unknown(id, then)
+    }
+
+    /// Some nodes that were on this one's side of any cut at that time. Old ones are likelier to be known.
+    pub fn sponsors(&self, then: Time) -> Vec<Id> {
+        let listed = || self.table.within(Span::ALL).flatten().map(|peer| peer.id());
+        let is_new = |id: &Id| self.was_unknown(*id, Time(0));
+        let was_near = |id: &Id| !self.was_unknown(*id, then) && self.time_apart(*id, then).is_zero();
+        listed()
+            .filter(|id| !is_new(id))
+            .chain(listed().filter(is_new))
+            .filter(was_near)
+            .take(SPONSORS_MAX)
+            .collect()
+    }
+
+    /// For how long a cut may lately have kept all of them from this node. `None` until its table can tell.
+    pub fn time_apart_from_all(&self, sponsors: &[Id]) -> Option<Duration> {
+        let known = sponsors.iter().filter(|id| self.is_listed(**id) && !self.was_unknown(**id, Time(0)));
+        let least = known.map(|id| self.table.absent.time_lately_apart(*id)).min();
+        let for_none = if self.table.is_capped() {
+            Some(Duration::ZERO)
+        } else {
+            self.table.strangers.as_ref().map(|_| Duration::MAX)
+        };
+        least.or(for_none)
     }
 
     pub fn is_absent(&self, id: Id) -> bool {

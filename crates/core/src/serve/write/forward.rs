@@ -120,7 +120,7 @@ impl Forward {
             Command::Write(write) => write.change.value().and_then(|value| Parcel::new(env.cx, id, value)),
             _ => None,
         };
-        let timing = Timing::new(env, id, &command, begin_by);
+        let timing = Timing::new(env, tag, id, &command, begin_by);
         Forward {
             tag,
             serials: SmallVec::new(),
@@ -310,6 +310,11 @@ impl Forward {
         let Some(mut owner) = self.undated.take() else { return Step::Waiting };
         owner.follow(from);
         self.date_for(env, owner)
+    }
+
+    pub fn handle_introduced(&mut self, env: &mut Env, from: &Sender, apart_ms: Option<u32>) -> Step {
+        self.timing.introductions.note_answer(from.id(), apart_ms);
+        self.handle_clock(env, from)
     }
 
     fn seek(&mut self, env: &mut Env) -> Step {

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod forward;
+mod introductions;
 mod resends;
 mod scans;
 mod target;
@@ -109,6 +110,10 @@ impl<Caller> Forwards<Caller> {
             }
         }
         self.step(env, serial, |forward, env| forward.handle_outcome(env, serial, from, outcome));
+    }
+
+    pub fn handle_introduced(&mut self, env: &mut Env, from: &Sender, tag: u64, apart_ms: Option<u32>) {
+        self.step(env, tag, |forward, env| forward.handle_introduced(env, from, apart_ms));
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {

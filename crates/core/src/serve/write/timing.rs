@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use super::introductions::Introductions;
 use super::target::Target;
 use crate::context::ring_clock::Due;
 use crate::rules::lateness;
 use crate::serve::Env;
-use crate::types::{Features, Id, Time, kept, least_elsewhere, ms, secs};
+use crate::types::{Features, Id, Peer, Time, kept, least_elsewhere, ms, secs};
 use crate::wire::{Command, Expiry};
 
 const TAGGED_ATTEMPT_TIME: Duration = secs(15);
+/// More than any write has to lose.
+const LEAD_MAX: Duration = secs(1 << 30);
 
 pub(super) struct Timing {
     key: Id,
@@ -17,6 +20,7 @@ pub(super) struct Timing {
     is_tagged: bool,
     /// When its time began, on the protocol's clock.
     outset: Time,
+    pub introductions: Introductions,
     /// How far this node's time may then have been ahead of the members'.
     lead: Duration,
     /// The most that an attempt has been charged. A route that leaves it no time at all may yet prove stale.
@@ -28,18 +32,20 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(env: &Env, key: Id, command: &Command, mut begin_by: Due) -> Timing {
+    pub fn new(env: &Env, tag: u64, key: Id, command: &Command, mut begin_by: Due) -> Timing {
         let now = env.cx.pace.real_now();
         if let Command::Write(_) = command {
             begin_by = begin_by.for_write(key, now, 2 * env.cx.uplink.wait_for(command.len()));
             begin_by.defers_to_owner = true;
         }
         let age = env.cx.ring_clock.age(begin_by, env.cx.config.deadline, now);
+        let outset = Time(env.cx.now.0.saturating_sub(age.as_micros() as u64));
         Timing {
             key,
             begin_by,
             is_tagged: matches!(command, Command::Write(write) if write.tag.is_some()),
-            outset: Time(env.cx.now.0.saturating_sub(age.as_micros() as u64)),
+            outset,
+            introductions: Introductions::new(tag, outset),
             lead: Duration::ZERO,
             lead_charged: Duration::ZERO,
             has_asked_in_vain: false,
@@ -69,29 +75,38 @@ impl Timing {
         }
     }
 
-    fn was_apart_from(&self, env: &Env, node: Id) -> bool {
-        !env.ring.time_apart(node, self.outset).is_zero()
+    fn may_have_been_apart(&self, env: &Env, node: &Peer) -> bool {
+        self.introductions.time_apart(env, node) != Some(Duration::ZERO)
     }
 
     /// Each side of a cut keeps its own time. If this one had gained, a pause as long as its lead would leave no sign.
     /// `None` until the members are known, if that matters.
-    fn allow_for_cut(&mut self, env: &Env, owner: Id) -> Option<()> {
+    fn allow_for_cut(&mut self, env: &mut Env, owner: &Peer) -> Option<()> {
         let route = env.likely_route(self.key);
-        (route.is_some() || !self.was_apart_from(env, owner)).then_some(())?;
+        (route.is_some() || !self.may_have_been_apart(env, owner)).then_some(())?;
+        let owner = owner.id();
         let members = route.as_ref().map_or(&[][..], |it| &it.roster.seats);
         let (links, now) = (&env.cx.links, env.cx.now);
         // Members that stay away may have been replaced, by a roster that this node has yet to hear of.
         let is_back = |id| {
             id == owner || env.ring.is_listed(id) || links.heard_within(id, now, now - self.outset).is_some()
         };
-        if members.iter().any(|it| self.was_apart_from(env, it.id()) && is_back(it.id())) {
-            let apart = members.iter().map(|it| env.ring.time_apart(it.id(), self.outset));
-            self.lead = self.lead.max(lateness::lead_over(apart));
+        if members.iter().any(|it| self.may_have_been_apart(env, it) && is_back(it.id())) {
+            let [least, most] = [Duration::ZERO, Duration::MAX].map(|untold| {
+                lateness::lead_over(
+                    members.iter().map(|it| self.introductions.time_apart(env, it).unwrap_or(untold)),
+                )
+            });
+            if most == Duration::MAX && least < most {
+                self.introductions.ask(env, members);
+                return None;
+            }
+            self.lead = self.lead.max(most.min(LEAD_MAX));
         }
         // The smaller side of a large ring keeps its table, and so lists both sides.
         if let Some(cut) = env.ring.weather().cut_off_for(self.outset)
             && owner != env.cx.me.id()
-            && !links.was_heard_around(owner, self.outset)
+            && !env.cx.links.was_heard_around(owner, self.outset)
         {
             self.lead = self.lead.max(cut - least_elsewhere(cut));
         }
@@ -110,12 +125,12 @@ impl Timing {
         owner.expiry(env, self.key, self.begin_by);
     }
 
-    /// `None` until a reading of the owner's clock has come, if that takes one.
+    /// `None` until a reading of the owner's clock has come, or the word of strangers, if it takes those.
     pub fn expiry_for(&mut self, env: &mut Env, owner: &Target, set_out_at: Time) -> Option<Expiry> {
         self.begin_by.defers_to_owner &= owner.peer.supports(Features::OUTSETS);
         if kept("a-write-loses-the-time-of-a-cut") {
             self.lead = self.lead_charged;
-            self.allow_for_cut(env, owner.id())?;
+            self.allow_for_cut(env, &owner.peer)?;
             if !self.is_too_late(env) {
                 self.lead_charged = self.lead;
             }
