@@ -23,14 +23,14 @@ pub enum Since {
 
 /// The history of a span in which its orderer's ticks count. Ticks may go back from one to the next.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Timeline {
+pub struct TickHistory {
     pub recovered_at: u64,
     /// An only member's disk may have been put back while it was off.
     pub sole_run: Option<Boot>,
     pub era: Era,
 }
 
-impl Timeline {
+impl TickHistory {
     /// What a cursor has as its `recovered_at`.
     pub fn name(self) -> u64 {
         self.sole_run.map_or(self.recovered_at, |run| run.0)

@@ -17,6 +17,7 @@ mod time;
 mod transfer;
 
 use minicbor::{Decode, Decoder, Encode};
+use smallvec::SmallVec;
 
 pub use self::feed::*;
 pub use self::kind::*;
@@ -161,19 +162,20 @@ impl Packet {
             packet.extend_from_slice(first);
             packet
         };
-        let (mut current, mut postmark) = (begin(&[]), Vec::new());
+        let (mut current, mut postmark) = (begin(&[]), SmallVec::<[u8; 32]>::new());
         for message in &self.messages {
             let start = current.len();
             minicbor::encode(message, &mut current).expect("writing to memory cannot fail");
+            let len = current.len() - start;
             if current.len() > len_max && start > header.len() {
-                let has_room = header.len() + postmark.len() + current.len() - start <= len_max;
+                let has_room = header.len() + postmark.len() + len <= len_max;
                 let mut next = begin(if has_room { &postmark } else { &[] });
                 next.extend_from_slice(&current[start..]);
                 current.truncate(start);
                 packets.push(std::mem::replace(&mut current, next));
             }
             if matches!(message, Message::Postmark(_)) {
-                postmark = crate::types::codec::encode(message);
+                postmark = SmallVec::from_slice(&current[current.len() - len..]);
             }
         }
         packets.push(current);

@@ -10,8 +10,8 @@ mod tests;
 
 use self::edits::Next;
 use crate::types::{
-    Birth, Change, Edited, Misfit, Note, Record, TagRefusal, Tick, Timeline, Trail, Version, Write, Written,
-    kept,
+    Birth, Change, Edited, Misfit, Note, Record, TagRefusal, Tick, TickHistory, Trail, Version, Write,
+    Written, kept,
 };
 
 /// What tells a write that was applied before from a new one.
@@ -64,7 +64,7 @@ pub struct Turn {
     pub notes_max: usize,
     /// A later birth would raise the floor over other nodes' writes.
     pub births_until: Tick,
-    pub timeline: Timeline,
+    pub timeline: TickHistory,
     /// For a tagged write: a tick that was closed before its first try was sent, if one is known.
     pub tags_from: Option<Tick>,
     /// Whether that try is later than every past and horizon that the key has had, in any span.
@@ -87,7 +87,7 @@ pub type Applied = (Option<Record>, Written);
 
 /// For a roster that keeps no trails.
 pub fn apply_without_trail(write: &Write, id: Version, tip: Option<Record>) -> Applied {
-    next_state(write, id, tip, Tick(u64::MAX), Timeline::default())
+    next_state(write, id, tip, Tick(u64::MAX), TickHistory::default())
 }
 
 /// At or above the tick of every write whose conditions held.
@@ -99,7 +99,13 @@ fn written_by(tip: Option<&Record>, horizon: Tick) -> Tick {
     tip.notes().filter(has_held).map(|note| note.tick).fold(trail.floor(), Tick::max)
 }
 
-fn next_state(write: &Write, id: Version, tip: Option<Record>, horizon: Tick, timeline: Timeline) -> Applied {
+fn next_state(
+    write: &Write,
+    id: Version,
+    tip: Option<Record>,
+    horizon: Tick,
+    timeline: TickHistory,
+) -> Applied {
     // A key with no noted change may have had a grave, up to the horizon.
     let changed_by = || tip.as_ref().map(Record::changed_at).filter(|at| *at > Tick(0)).unwrap_or(horizon);
     let is_written_since = |since| timeline.tick_of(since) < Some(written_by(tip.as_ref(), horizon));

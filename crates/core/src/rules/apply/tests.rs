@@ -28,7 +28,7 @@ fn origin(serial: u64) -> Origin {
 fn turn(step: u64) -> Turn {
     Turn {
         births_until: Tick(u64::MAX),
-        timeline: Timeline::default(),
+        timeline: TickHistory::default(),
         tick: Tick(TODAY + step),
         time: Tick(TODAY + step),
         horizon: Tick(TODAY),
@@ -131,12 +131,12 @@ fn no_key_is_unwritten_since_a_tick_of_another_history() {
         let undo = put_unless_written(u64::MAX, 0, era);
         apply(&undo, Origin::sent_once(id(1)), None, Turn { timeline, ..turn(1) }).unwrap().1.applied
     };
-    let same = Timeline::default();
+    let same = TickHistory::default();
     for (timeline, expected) in [
         (same, [true, true]),
-        (Timeline { recovered_at: 9, ..same }, [false, false]),
-        (Timeline { sole_run: Some(Boot(9)), ..same }, [false, true]),
-        (Timeline { era: same.era.next(Tick(TODAY), Boot(9)), ..same }, [false, true]),
+        (TickHistory { recovered_at: 9, ..same }, [false, false]),
+        (TickHistory { sole_run: Some(Boot(9)), ..same }, [false, true]),
+        (TickHistory { era: same.era.next(Tick(TODAY), Boot(9)), ..same }, [false, true]),
     ] {
         assert_eq!([Some(same.era), None].map(|era| applies(era, timeline)), expected, "{timeline:?}");
     }
@@ -175,7 +175,7 @@ fn a_write_crosses_no_recovery_that_may_have_lost_its_note() {
             &put(),
             Origin { birth, ..origin(1) },
             None,
-            Turn { timeline: Timeline { recovered_at, ..Timeline::default() }, ..turn(1) },
+            Turn { timeline: TickHistory { recovered_at, ..TickHistory::default() }, ..turn(1) },
         )
         .is_ok()
     };

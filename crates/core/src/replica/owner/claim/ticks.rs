@@ -9,7 +9,7 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
 use crate::types::{
-    Birth, Features, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, Timeline, Write,
+    Birth, Features, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, TickHistory, Write,
     least_elsewhere, secs,
 };
 use crate::wire::{Reply, SweepEcho};
@@ -101,8 +101,8 @@ impl Claim {
         })
     }
 
-    pub fn timeline(&self, env: &Env) -> Timeline {
-        Timeline {
+    pub fn timeline(&self, env: &Env) -> TickHistory {
+        TickHistory {
             recovered_at: self.roster.recovered_at,
             sole_run: (self.roster.seats.len() == 1).then_some(env.cx.me.boot),
             era: self.ticker.ticks.offered().era,
