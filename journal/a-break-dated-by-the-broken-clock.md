@@ -21,7 +21,7 @@
 A list of them all would grow without end, so one that is a minute old, or ninth, becomes the *floor*, and stands for all of lower rank. That is sound if a later break has a higher rank than any floor.
 So a rank is past its maker's wall clock, and past every rank that its maker has heard of, which it stores. Either is enough. Both fail only if its maker never heard of an earlier break, and has a wall clock that is behind that one. The model has no floor, and ranks later breaks lower.
 
-**Tests.** `a_second_paused_machines_write_outlives_no_break` and `a_forgotten_break_stands_for_no_later_one`, in `crates/sim/tests/ring_clock.rs`.
+**Tests.** `a_second_paused_machines_write_outlives_no_break` and `a_forgotten_break_stands_for_no_later_one`, in `crates/sim/tests/ring_clock/`.
 
 **A fault of the fix.** News of a break went round once, and missed some nodes, whose writes a healed ring then refused. Seed 200135 and a story of a recovery showed it. A node now tells it for 3 s, and to its successor too.
 That mended the seed, and not the story. There the break is made behind a cut, and the other side refuses that range's writes for a moment as the rings merge. That was [mended later](two-rules-refuse-writes-as-a-cut-heals.md).

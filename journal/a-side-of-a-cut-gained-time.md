@@ -12,7 +12,7 @@ The smaller side of a large ring keeps its table, so there a write to an owner t
 
 **What went wrong.** The first version charged nothing while the key's members were unknown, and a write went to an owner that the table had guessed. It now waits for the route.
 
-**Tests.** The five in `crates/sim/tests/ring_clock.rs` with `gained_time` in their names. It was [model-checked and narrowed later](two-rules-refuse-writes-as-a-cut-heals.md).
+**Tests.** The five in `crates/sim/tests/ring_clock/` with `gained_time` in their names. It was [model-checked and narrowed later](two-rules-refuse-writes-as-a-cut-heals.md).
 
 **Cost.** A write that arrives while most of its members have been away for seconds has that much less time, so after a long outage it is refused even if they return at once.
 So is the first write to a stranger on the smaller side of a large ring, from a minute into a cut.

@@ -38,7 +38,7 @@ and the judge blamed it for a later proposal of the same record. The first was n
 
 ## Tests and cost
 
-In `crates/sim/tests/ring_clock.rs`: `members_that_restart_and_take_a_thawed_nodes_time_*`, `a_ring_that_sets_its_time_anew_*` and `a_side_of_a_cut_that_restarts_whole_*`. The race has no test of the project's own.
+In `crates/sim/tests/ring_clock/`: `members_that_restart_and_take_a_thawed_nodes_time_*`, `a_ring_that_sets_its_time_anew_*` and `a_side_of_a_cut_that_restarts_whole_*`. The race has no test of the project's own.
 
 A write is about 20 bytes longer. When most of a range's members restart, or one does beside a dead one, its writes in hand are refused or end unknown, and its fences are void.
 A member that restarts beside a silent one begins no write for a second.

@@ -76,4 +76,4 @@ The core gains about 460 lines. The question stays, for a node that is unsure an
 
 ## Tests
 
-`crates/sim/tests/ring_clock.rs`. The simulator's `freeze` and `slew` faults, and `world/lateness.rs`, which judges every seed by the true time.
+`crates/sim/tests/ring_clock/`. The simulator's `freeze` and `slew` faults, and `world/lateness.rs`, which judges every seed by the true time.

@@ -41,7 +41,7 @@ One counterexample showed that a term must be renewed in less than a deadline.
 
 ## Tests
 
-The three scenarios and `members_that_return_hear_of_a_recovery_*` are as they were before they were excused. In `crates/sim/tests/ring_clock.rs`: `a_break_behind_a_cut_*`, `a_range_that_moves_back_*`,
+The three scenarios and `members_that_return_hear_of_a_recovery_*` are as they were before they were excused. In `crates/sim/tests/ring_clock/`: `a_break_behind_a_cut_*`, `a_range_that_moves_back_*`,
 `a_gateway_that_reaches_both_sides_*`, `newcomers_cost_a_write_*` and `the_end_of_a_cut_*`. The last holds only the core's half of its fix.
 
 ## Cost, and what still refuses

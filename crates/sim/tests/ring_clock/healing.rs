@@ -1,0 +1,114 @@
+//! The rules against late writes refuse no sound ones during a cut, or as it heals.
+
+use super::*;
+
+#[test]
+fn a_gateway_that_reaches_both_sides_of_a_cut_writes_to_both() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, _) = ring(seed, 0..6)?;
+        let keys = [2, 5].map(|owner| ring.keys_of(owner).next().unwrap());
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        ring.world.cuts.extend((0..3).flat_map(|near| (3..6).map(move |far| Cut::Pair(near, far))));
+        for idle in [20, 40, 4000] {
+            ring.run_for(idle * SECOND)?;
+            for key in &keys {
+                assert_eq!(ring.put(gateway, key)?.err(), None, "seed {seed}, after {idle} s more");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Mends the cuts, and demands that the puts of the next 12 s are saved. Snares last for 1.6 s more.
+fn put_as_it_heals(ring: &mut Ring, entries: &[usize], key: &str) -> Checked {
+    ring.world.cuts.clear();
+    (0..ring.world.machines.len()).for_each(|m| ring.introduce(m));
+    ring.forbid_failures(true);
+    for step in 0..60 {
+        if step == 8 {
+            ring.world.lift_snares();
+        }
+        entries.iter().for_each(|&m| _ = ring.begin_write(m, key, true));
+        ring.run_for(200 * MS)?;
+    }
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
+}
+
+/// The key's first owner restarts behind the cut, and takes its range back afterwards. One entry node is slow to hear.
+#[test]
+fn a_break_behind_a_cut_costs_the_other_side_no_write() -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        ring.world.cuts.push(Cut::Apart(vec![ENTRY, OWNER]));
+        ring.world.crash(OWNER);
+        ring.world.start(OWNER);
+        ring.run_for([30, 90][seed as usize % 2] * SECOND)?;
+        ring.world.screen([1], is!(Time(_)));
+        put_as_it_heals(&mut ring, &[1, 3], &key)?;
+    }
+    Ok(())
+}
+
+/// Wall clocks are right, or else a put whose attempts are lost would be held up over its birth.
+fn ring_on_one_network(seed: u64) -> Checked<(Ring, String)> {
+    let settings = Settings { table_capacity: 100, latency: Latency::Flat(MS), ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..7)?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    Ok((ring, key))
+}
+
+/// The put is held up until they have taken its range.
+#[test]
+fn newcomers_cost_a_write_no_time_though_a_node_died_long_ago() -> Checked {
+    let (mut ring, key) = ring_on_one_network(0)?;
+    ring.world.destroy(6);
+    ring.run_for(3700 * SECOND)?;
+    ring.world.screen(0..9, is!(Owner(Submit(_))));
+    let (put, owner) = (ring.begin_write(ENTRY, &key, true), ring.world.machines[OWNER].id());
+    (1..3).for_each(|n| _ = ring.join_at(ringkeep_core::Id(owner.0 - n), 6 + n as usize));
+    ring.watch(put);
+    ring.run_for(4 * SECOND)?;
+    ring.world.lift_snares();
+    ring.run_for(7 * SECOND)?;
+    assert_eq!(ring.take_watched(put).map(Result::err), Some(None));
+    Ok(())
+}
+
+/// Otherwise a fence that is read afterwards would be dated into the cut.
+#[test]
+fn the_end_of_a_cut_sets_later_fences_apart() -> Checked {
+    let (mut ring, _) = ring(0, 0..6)?;
+    ring.world.cuts.push(Cut::Apart(vec![OWNER, OWNER + 1]));
+    let mut returns = Vec::new();
+    for _ in 0..3 {
+        ring.run_for(20 * SECOND)?;
+        returns.push(ring.world.machines[ENTRY].last_return());
+        ring.world.cuts.clear();
+    }
+    assert!(returns[0] != returns[1] && returns[1] == returns[2], "{returns:?}");
+    Ok(())
+}
+
+/// The put is held up for 2 s, as by a former owner that it has asked in vain.
+#[test]
+fn a_range_that_moves_back_as_a_cut_heals_refuses_no_write() -> Checked {
+    for seed in 0..6 {
+        let (mut ring, key) = ring_on_one_network(seed)?;
+        for away in [vec![OWNER], vec![OWNER, OWNER + 1]] {
+            ring.world.cuts = vec![Cut::Apart(away)];
+            ring.run_for(30 * SECOND)?;
+        }
+        ring.world.screen(0..7, is!(Owner(Submit(_))));
+        let put = ring.begin_write(ENTRY, &key, true);
+        ring.world.cuts.clear();
+        ring.world.offer_seed(OWNER, ENTRY);
+        ring.watch(put);
+        ring.run_for(2 * SECOND)?;
+        ring.world.lift_snares();
+        put_as_it_heals(&mut ring, &[ENTRY, 6], &key)?;
+        assert_eq!(ring.take_watched(put).map(Result::err), Some(None), "seed {seed}");
+    }
+    Ok(())
+}

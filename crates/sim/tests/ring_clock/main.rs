@@ -1,0 +1,117 @@
+//! Writes are dated on a clock that peers keep, so a machine whose own stands still or is slewed begins none late.
+
+mod gained_time;
+mod healing;
+mod mixed_releases;
+mod pauses;
+mod restarts;
+mod wrong_rates;
+
+use ringkeep_core::wire::ring::OverlayMessage::{Part, Pulled};
+use ringkeep_core::wire::{self, Reply, ToOwner};
+use ringkeep_core::{Change, Edit, Failure, Features, Message, Request, TAG_LIFE, Tag, Write, reserved_key};
+use ringkeep_sim::{Checked, Clocks, Cut, Latency, MS, Ring, SECOND, Settings, is};
+
+const ENTRY: usize = 0;
+const OWNER: usize = 2;
+
+fn settings() -> Settings {
+    let mut settings = Settings {
+        table_capacity: 100,
+        latency: Latency::Flat(80 * MS),
+        wall_clock_error: 600 * SECOND,
+        ..Settings::default()
+    };
+    (settings.tuning.lanes, settings.tuning.lanes_open_at) = (0, 0);
+    settings
+}
+
+fn settings_with_lanes() -> Settings {
+    let mut settings = settings();
+    settings.tuning.lanes = 3;
+    settings
+}
+
+/// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
+fn ring(seed: u64, hosts: impl IntoIterator<Item = usize>) -> Checked<(Ring, String)> {
+    ring_with(seed, hosts, settings())
+}
+
+/// Release 0.3.0 has no seat where trails are kept.
+fn ring_for_0_3_0(seed: u64) -> Checked<(Ring, String)> {
+    ring_with(seed, 0..6, Settings { trails_from: None, ..settings() })
+}
+
+fn ring_with(
+    seed: u64,
+    hosts: impl IntoIterator<Item = usize>,
+    settings: Settings,
+) -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(seed, settings, hosts)?;
+    ring.run_for(20 * SECOND + seed * 370 * MS)?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    Ok((ring, key))
+}
+
+/// Whether a put is saved with no reading of its owner's clock.
+fn is_put_direct(ring: &mut Ring, entry: usize, owner: usize) -> Checked<bool> {
+    let key = ring.keys_of(owner).next().unwrap();
+    ring.world.screen([entry], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })));
+    let is_saved = ring.put(entry, &key)?.is_ok();
+    Ok(ring.world.lift_snares().is_empty() && is_saved)
+}
+
+fn win_back_and_write(mut ring: Ring, key: &str, seed: u64) -> Checked {
+    if seed % 2 == 1 {
+        ring.world.cuts.push(Cut::Apart(vec![OWNER]));
+        ring.run_for(5 * SECOND)?;
+    }
+    ring.world.freeze(OWNER);
+    ring.world.cuts.clear();
+    ring.begin_write(OWNER, key, true);
+    ring.run_for(15 * SECOND)?;
+    assert!(ring.put(ENTRY, key)?.is_ok());
+    let newer = ring.version(ENTRY, key)?;
+    ring.world.screen([OWNER], is!(Time(_)));
+    if ring.world.machines[ENTRY].lacks == Features::RING_CLOCK {
+        ring.world.screen([OWNER], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })));
+    }
+    ring.world.resume(OWNER);
+    // It can't tell these from writes that a proxy has held.
+    for _ in 0..15 {
+        ring.begin_write(OWNER, key, true);
+        ring.run_for(200 * MS)?;
+    }
+    ring.world.lift_snares();
+    ring.run_for(15 * SECOND)?;
+    assert_eq!(ring.version(ENTRY, key)?, newer, "seed {seed}");
+    assert!(ring.put(OWNER, key)?.is_ok(), "seed {seed}");
+    ring.finish()
+}
+
+fn add_gateway(ring: &mut Ring) -> usize {
+    let gateway = ring.world.add(ring.world.machines[0].id().next(), ring.world.machines.len());
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.world.offer_seed(gateway, 0);
+    gateway
+}
+
+/// Has a put wait past its deadline at the first of these machines.
+fn freeze_with_a_put(ring: &mut Ring, frozen: &[usize], key: &str) -> Checked {
+    frozen.iter().for_each(|&m| ring.world.freeze(m));
+    ring.begin_write(frozen[0], key, true);
+    ring.run_for(15 * SECOND)?;
+    frozen.iter().for_each(|&m| ring.world.resume(m));
+    Ok(())
+}
+
+fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
+    for m in machines {
+        ring.world.crash(m);
+        ring.world.machines[m].lacks = Features::RING_CLOCK;
+        ring.world.start(m);
+        ring.run_for(5 * SECOND)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! Machines whose clocks stand still, or that are put back with their memory.
+
+use super::*;
+
+#[test]
+fn a_first_write_to_a_stranger_asks_nothing_whoever_has_died() -> Checked {
+    for dead in 0..9 {
+        let (mut ring, _) = ring(dead as u64, 0..9)?;
+        ring.world.destroy(dead);
+        ring.run_for(5 * SECOND)?;
+        assert!(is_put_direct(&mut ring, (dead + 8) % 9, (dead + 3) % 9)?, "without {dead}");
+    }
+    Ok(())
+}
+
+fn write_at_a_frozen_machine(settings: &Settings) -> Checked {
+    for seed in 0..12 {
+        // The entry node's host may have most of the ring's nodes.
+        let housemates = if seed % 3 == 0 { 7 } else { 0 };
+        let (mut ring, key) = ring_with(seed, (0..6).chain(vec![ENTRY; housemates]), settings.clone())?;
+        if seed % 2 == 0 {
+            assert!(ring.put(ENTRY, &key)?.is_ok());
+        }
+        let frozen = ring.world.select(|machine| machine.host == ENTRY);
+        frozen.iter().for_each(|&m| ring.world.freeze(m));
+        let late = ring.begin_write(ENTRY, &key, true);
+        ring.run_for(12 * SECOND)?;
+        assert!(ring.put(OWNER, &key)?.is_ok());
+        let newer = ring.version(OWNER, &key)?;
+        frozen.iter().for_each(|&m| ring.world.resume(m));
+        assert!(ring.wait_for(&[late])?[0].is_err(), "seed {seed}");
+        ring.run_for(15 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_waited_at_a_frozen_machine_is_refused() -> Checked {
+    [settings(), settings_with_lanes()].iter().try_for_each(write_at_a_frozen_machine)
+}
+
+/// Its time checks are slow. On odd seeds it is out of touch as it freezes, so its old ballot takes no write.
+#[test]
+fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
+    for seed in 1..=12 {
+        let (ring, key) = ring(seed, 0..6)?;
+        win_back_and_write(ring, &key, seed)?;
+    }
+    Ok(())
+}
+
+/// The answers to a poll that it has forgotten come only now, and tell the time that it has gone back to.
+#[test]
+fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
+    for seed in 0..4 {
+        let story = || {
+            let (mut ring, key) = ring_for_0_3_0(seed)?;
+            go_back_to_0_3_0(&mut ring, OWNER..OWNER + 1)?;
+            let gateway = add_gateway(&mut ring);
+            ring.run_for(30 * SECOND)?;
+            ring.begin_write(gateway, &key, true);
+            ring.run_for(MS)?;
+            Ok((ring, key, gateway))
+        };
+        let (mut ring, key, gateway) = story()?;
+        ring.world.snare([gateway], is!(Time(_)));
+        ring.run_for(500 * MS)?;
+        let forgotten = ring.world.lift_snares();
+        ring.world.pause(gateway);
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        let newer = ring.version(ENTRY, &key)?;
+        ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
+        ring.world.snare([gateway], is!(Time(_)));
+        ring.await_snared(gateway)?;
+        ring.world.deliver(forgotten);
+        ring.world.screen([gateway], is!(Time(_)));
+        ring.run_for(5 * SECOND)?;
+        ring.world.lift_snares();
+        ring.run_for(10 * SECOND)?;
+        assert_eq!(ring.version(ENTRY, &key)?, newer, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The put stands for one that its socket held in the snapshot. The driver ends the run once time is seen to be missed.
+#[test]
+fn a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock() -> Checked {
+    for seed in 0..4 {
+        let story = || -> Checked<(Ring, String, usize)> {
+            let (mut ring, key) = ring(seed, 0..6)?;
+            let gateway = add_gateway(&mut ring);
+            ring.run_for(20 * SECOND)?;
+            assert!(ring.put(gateway, &key)?.is_ok());
+            Ok((ring, key, gateway))
+        };
+        let (mut ring, key, gateway) = story()?;
+        let before = ring.version(OWNER, &key)?;
+        ring.run_for(2 * SECOND)?;
+        ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
+        ring.world.screen([gateway], is!(Time(_)));
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(3 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, before, "seed {seed}");
+        ring.world.lift_snares();
+    }
+    Ok(())
+}
+
+/// Only the owner and the next two hosts run on, or the next one.
+#[test]
+fn two_hosts_show_a_pause_of_all_the_others() -> Checked {
+    for seed in 0..36 {
+        let (mut ring, key) = ring(seed, 0..12)?;
+        let rest = if seed < 24 { 5..12 } else { 4..12 };
+        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(rest).collect();
+        ring.run_for(10 * SECOND)?;
+        freeze_with_a_put(&mut ring, &frozen, &key)?;
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.version(OWNER, &key)?.is_none(), "seed {seed}");
+        ring.run_for(20 * SECOND)?;
+        assert!(is_put_direct(&mut ring, frozen[0], OWNER)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Their checks are lost during the pause, so neither knows that another host has its time.
+#[test]
+fn members_that_ran_ask_each_other_before_they_step_back() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, key) = ring(seed, 0..24)?;
+        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(4..24).collect();
+        ring.run_for(10 * SECOND)?;
+        ring.world.screen([OWNER, OWNER + 1], is!(Time(_)));
+        freeze_with_a_put(&mut ring, &frozen, &key)?;
+        ring.world.lift_snares();
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.version(OWNER, &key)?.is_none(), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// That looks like one clock that leaps. No range has a quorum meanwhile, so nothing newer can be saved.
+#[test]
+fn a_pause_of_all_hosts_but_one_saves_no_write_to_undo() -> Checked {
+    let (mut ring, key) = ring(1, 0..6)?;
+    let frozen = ring.world.select(|machine| machine.host != OWNER);
+    frozen.iter().for_each(|&m| ring.world.freeze(m));
+    assert!(ring.put(OWNER, &key)?.is_err());
+    ring.run_for(10 * SECOND)?;
+    frozen.iter().for_each(|&m| ring.world.resume(m));
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.put(OWNER, &key)?.is_ok());
+    ring.finish()
+}
+
+/// On odd seeds the put waits at a gateway, whose own wall clock shows nothing. On some it has been sent once already.
+#[test]
+fn a_ring_that_wakes_with_leapt_wall_clocks_begins_no_write_from_before() -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let gateway = add_gateway(&mut ring);
+        let entry = [ENTRY, gateway, OWNER, gateway][seed as usize % 4];
+        ring.run_for(10 * SECOND)?;
+        if seed % 3 == 0 && entry != OWNER {
+            ring.world.screen([OWNER], is!(Owner(Submit(_))));
+            ring.begin_write(entry, &key, true);
+            ring.run_for(MS)?;
+        }
+        (0..=gateway).for_each(|m| ring.world.freeze(m));
+        ring.begin_write(entry, &key, true);
+        ring.run_for(15 * SECOND)?;
+        ring.world.lift_snares();
+        (0..6).for_each(|m| ring.world.leap_wall_clock(m, 15 * SECOND));
+        (0..=gateway).for_each(|m| ring.world.resume(m));
+        ring.run_for(15 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, None, "seed {seed}");
+        assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// No clock shows this pause.
+#[test]
+#[should_panic(expected = "a late write undid a newer one")]
+fn known_issue_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
+    let (mut ring, key) = ring(0, 0..6).unwrap();
+    (0..6).for_each(|m| ring.world.freeze(m));
+    ring.begin_write(ENTRY, &key, true);
+    ring.run_for(15 * SECOND).unwrap();
+    (0..6).for_each(|m| ring.world.resume(m));
+    let Ok(ringkeep_core::Response::Written(newer)) = ring.put(OWNER, &key).unwrap() else { return };
+    ring.run_for(SECOND).unwrap();
+    assert_eq!(ring.version(OWNER, &key).unwrap(), newer.version, "a late write undid a newer one");
+}
