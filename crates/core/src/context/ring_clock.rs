@@ -9,7 +9,9 @@ use std::time::Duration;
 use super::pace::RealTime;
 use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
 use crate::types::{Boot, Id, Mark, Span, kept, least_elsewhere, ms, secs};
-use crate::wire::{Break, Date, Outset, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName};
+use crate::wire::{
+    Break, Date, Outset, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName,
+};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
 const PROBATION: Duration = secs(5);
@@ -109,6 +111,12 @@ pub(crate) struct RingClock {
     pub wants_check: bool,
     /// A later time that one member has told, and when. Writes are held to it until a poll has settled the matter.
     warning: Option<(RingTime, RealTime)>,
+    /// The latest postmark from this clock's future, and when one last came.
+    later_postmark: Option<(Postmark, RealTime)>,
+    /// A write is late by that postmark, and waits for a poll of the fellows.
+    pub wants_fellows: bool,
+    /// When the last of those began.
+    fellows_asked_at: RealTime,
     doubt: Option<Doubt>,
     /// When the last poll that has ended began.
     checked_at: RealTime,
@@ -166,7 +174,7 @@ impl RingClock {
     /// Forgets all that it knows by its timeline, so as to take up another.
     pub fn unset(&mut self) {
         (self.is_set, self.is_proven) = (false, false);
-        (self.seconded, self.confirmed, self.warning) = (None, None, None);
+        (self.seconded, self.confirmed, self.warning, self.later_postmark) = (None, None, None, None);
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
@@ -336,10 +344,32 @@ impl RingClock {
         }
     }
 
+    /// The votes for any newer write came with postmarks, however slowly this clock has run since its last poll.
+    pub fn hear_postmark(&mut self, postmark: Postmark, now: RealTime) {
+        if self.is_set && postmark.is_after(self.at(now)) && kept("a-later-postmark-holds-a-late-write") {
+            let is_later =
+                |it: &Postmark| it.lead(0).zip(postmark.lead(0)).is_some_and(|(it, new)| it.exceeds(new));
+            let known = self.later_postmark.map(|(it, _)| it).filter(is_later);
+            self.later_postmark = Some((known.unwrap_or(postmark), now));
+        }
+    }
+
+    /// Whether a write must wait for a poll. To refuse it would let one wild clock refuse them all.
+    pub fn holds_for_postmark(&mut self, date: &Date, arrived: RealTime) -> bool {
+        let is_held = self.fellows_asked_at < arrived
+            && self.later_postmark.is_some_and(|(it, _)| it.is_after(date.begin_by));
+        self.wants_fellows |= is_held;
+        is_held
+    }
+
     /// For a poll in which nobody was asked before `began`.
     pub fn note_poll(&mut self, began: RealTime, has_asked_fellows: bool) {
         self.checked_at = began;
-        self.warning.take_if(|(_, at)| *at <= began && has_asked_fellows);
+        if has_asked_fellows {
+            (self.fellows_asked_at, self.wants_fellows) = (began, false);
+            self.warning.take_if(|(_, at)| *at <= began);
+            self.later_postmark.take_if(|(_, at)| *at <= began);
+        }
     }
 
     /// Wall clocks mostly agree, so nodes that start apart have little to settle when they meet.

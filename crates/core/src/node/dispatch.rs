@@ -159,7 +159,10 @@ impl Node {
             | Message::Sounding(_)
             | Message::Challenge(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
-            Message::Postmark(postmark) => self.replica.handle_postmark(&mut self.cx, from, postmark),
+            Message::Postmark(postmark) => {
+                self.cx.ring_clock.hear_postmark(postmark, self.cx.pace.real_now());
+                self.replica.handle_postmark(&mut self.cx, from, postmark)
+            }
             _ if self.replica.must_not_count(&message) => {}
             Message::Time(message) => self.timekeeper.handle(&mut self.cx, &mut self.ring, from, message),
             Message::Relaying(it) => self.relays.handle(&mut self.cx, &mut self.ring, from, it, false),

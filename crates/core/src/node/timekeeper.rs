@@ -355,7 +355,10 @@ impl Timekeeper {
     fn is_urgent(&self, cx: &Context) -> bool {
         let are_names_merging = self.has_news || self.herald.is_some();
         cx.ring_clock.is_set()
-            && (are_names_merging || cx.ring_clock.holds_writes() || self.stopwatches.holds_any())
+            && (are_names_merging
+                || cx.ring_clock.holds_writes()
+                || cx.ring_clock.wants_fellows
+                || self.stopwatches.holds_any())
     }
 
     /// Such a member holds the writes to its own ranges meanwhile.
@@ -385,7 +388,10 @@ impl Timekeeper {
         let (now, is_urgent) = (cx.pace.real_now(), self.is_urgent(cx));
         let age = self.age(now);
         let is_telling = cx.ring_clock.has_news_within(NEWS_LIFE, now);
-        let is_sure = cx.ring_clock.is_open() && cx.ring_clock.sure_error(now).is_some() && !is_telling;
+        let is_sure = cx.ring_clock.is_open()
+            && cx.ring_clock.sure_error(now).is_some()
+            && !is_telling
+            && !cx.ring_clock.wants_fellows;
         let is_joinable = |peer: &&Peer| {
             is_sure
                 && !is_urgent
@@ -438,7 +444,11 @@ impl Timekeeper {
             // Chance seldom picks a node that follows another closely.
             self.ask(cx, successor.clone());
         }
-        if self.is_asking_fellows_to_set(cx) || cx.ring_clock.holds_writes() || self.has_news {
+        if self.is_asking_fellows_to_set(cx)
+            || cx.ring_clock.wants_fellows
+            || cx.ring_clock.holds_writes()
+            || self.has_news
+        {
             self.reach = Reach::Fellows;
             self.ask_fellows(cx, ring, slots);
             self.has_news = false;

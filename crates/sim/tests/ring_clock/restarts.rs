@@ -171,3 +171,41 @@ fn a_stopped_ring_can_be_started_one_ready_node_after_another() -> Checked {
     }
     Ok(())
 }
+
+/// Two members restart onto the time of a third, which was paused. A gateway that ran on hears of their break, and is
+/// paused for as long with a put in hand, before it has told them its later time.
+fn pause_ahead_of_a_broken_time() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring(seed, 0..3)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.put(gateway, &key)?.is_ok());
+        ring.world.freeze(0);
+        ring.run_for(15 * SECOND)?;
+        (1..3).for_each(|m| ring.world.crash(m));
+        ring.world.pause(gateway);
+        ring.world.screen([0], is!(Time(_)));
+        ring.world.resume(0);
+        ring.run_for(300 * MS)?;
+        ring.world.lift_snares();
+        (1..3).for_each(|m| ring.world.start(m));
+        ring.run_for(3 * SECOND)?;
+        ring.world.screen(0..3, is!(Time(wire::TimeCheck::Ask { standing: Some(_), .. })));
+        ring.world.resume(gateway);
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(SECOND)?;
+        ring.world.freeze(gateway);
+        ring.run_for(200 * MS)?;
+        ring.world.lift_snares();
+        freeze_with_a_put(&mut ring, &[gateway], &key)?;
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_node_that_is_paused_ahead_of_a_broken_time_begins_a_write_late() {
+    pause_ahead_of_a_broken_time().unwrap();
+}

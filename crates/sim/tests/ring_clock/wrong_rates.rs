@@ -96,9 +96,8 @@ fn a_clock_far_off_its_rate_lets_no_held_write_undo_a_newer_one() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "a late write undid a newer one")]
-fn known_issue_an_owner_whose_clock_all_but_stops_begins_a_held_write() {
-    hold_a_put_beside_a_clock_at(OWNER, 1).unwrap();
+fn an_owner_whose_clock_all_but_stops_lets_no_held_write_undo_a_newer_one() -> Checked {
+    [1, 3, 10].into_iter().try_for_each(|percent| hold_a_put_beside_a_clock_at(OWNER, percent))
 }
 
 /// The write arrives a second after its client was told that its time was up, which is the margin that the ports leave.

@@ -38,6 +38,11 @@ pub(super) fn is_void(env: &Env, claim: &Claim, key: Id, expiry: Option<&Expiry>
             .is_some_and(|(it, outset)| it.covers(key, outset))
 }
 
+/// Whether a peer's clock has passed the write's date, and this node has yet to find out whose is wrong.
+pub(super) fn may_be_late(cx: &mut Context, expiry: Option<&Expiry>, arrived: RealTime) -> bool {
+    matches!(expiry, Some(Expiry::At { date: Some(date), .. }) if cx.ring_clock.holds_for_postmark(date, arrived))
+}
+
 /// The time from which a request must not be begun.
 pub(super) fn expires_at(cx: &mut Context, key: Id, expiry: Option<&Expiry>) -> RealTime {
     let now = cx.pace.real_now();

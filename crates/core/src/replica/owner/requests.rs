@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::client::{Client, refusal};
-use super::expiry::{expired, expires_at, is_stale, is_void, tell_of_breaks};
+use super::expiry::{expired, expires_at, is_stale, is_void, may_be_late, tell_of_breaks};
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
@@ -27,6 +27,7 @@ pub(super) struct Job {
     pub command: Command,
     pub resend: Option<Resend>,
     pub len: usize,
+    arrived: RealTime,
     pub refuse_at: Time,
     /// When nothing but rule 23 first stood in its way.
     ready_at: Option<Time>,
@@ -82,6 +83,7 @@ impl Requests {
             len: OVERHEAD + command.len(),
             command,
             resend: submit.resend,
+            arrived: env.cx.pace.real_now(),
             refuse_at: env.cx.now + WAIT_MAX,
             ready_at: None,
             expiry: submit.expiry,
@@ -194,6 +196,7 @@ impl Requests {
                     && !lacks_room
                     && !(matches!(job.command, Command::Write(_))
                         && (claim.seats_a_host_twice() || env.cx.ring_clock.holds_writes()))
+                    && !may_be_late(env.cx, job.expiry.as_ref(), job.arrived)
                     && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write"))
                     && claim.is_vetted(env, *job.ready_at.get_or_insert(env.cx.now))
                     && let Some(tip) = env.disk.cell(job.id) =>

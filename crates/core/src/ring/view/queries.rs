@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use std::time::Duration;
-
 use super::{SAMPLE_LEN, View};
 use crate::context::Context;
 use crate::ring::absent::Absence;
