@@ -20,6 +20,7 @@ mod owner;
 pub mod postmarks;
 pub mod recovery;
 pub mod serials;
+pub mod strangers;
 mod trails;
 mod world;
 

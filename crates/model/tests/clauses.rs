@@ -213,6 +213,13 @@ fn a_write_begins_late_without_any_one_clause() {
 }
 
 #[test]
+fn a_stranger_hides_a_cut_without_its_clause() {
+    let finding =
+        ringkeep_model::strangers::explore(|| remove_clause(Some("a-stranger-names-its-time-apart")));
+    assert!(finding.fault.is_some());
+}
+
+#[test]
 fn a_write_is_late_as_a_cut_heals_without_any_of_these_clauses() {
     for clause in ["a-write-loses-the-time-of-a-cut", "a-setback-ends-a-term"] {
         let finding = ringkeep_model::healing::explore(move || remove_clause(Some(clause)));

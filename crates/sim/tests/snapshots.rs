@@ -212,8 +212,7 @@ fn known_issue_a_write_through_a_reverted_node_ends_unknown() {
 }
 
 /// The second time, the snapshot holds a round that has its tag and has yet to begin.
-#[test]
-fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_it_forgot() -> Checked {
+fn get_beside_forgotten_reports(reseeds: bool) -> Checked {
     for gets_before in [0, 2] {
         let story = || {
             let mut settings = Settings::default();
@@ -229,7 +228,8 @@ fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_i
             }
             Checked::Ok((ring, key))
         };
-        let ((mut ring, key), snapshot) = (story()?, story()?.0.world.into_snapshot(REVERTED));
+        let ((mut ring, key), mut snapshot) = (story()?, story()?.0.world.into_snapshot(REVERTED));
+        snapshot.reseeds = reseeds;
         ring.begin_get(REVERTED, &key);
         ring.run_for(200 * MS)?;
         let reports = ring.world.lift_snares();
@@ -247,7 +247,19 @@ fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_i
         ring.world.screen([REVERTED], is!(Pulse(_)));
         ring.run_for(3 * SECOND)?;
         let Some(Ok(Response::Value(record))) = ring.take_watched(get) else { panic!("the get failed") };
-        assert_eq!(record.map(|record| record.version), version);
+        assert_eq!(record.map(|record| record.version), version, "a get took an old reply");
     }
     Ok(())
+}
+
+#[test]
+fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_it_forgot() -> Checked {
+    get_beside_forgotten_reports(true)
+}
+
+/// The same get comes in the same microsecond of both histories, with the same random bytes.
+#[test]
+#[should_panic(expected = "a get took an old reply")]
+fn known_issue_a_reverted_node_whose_history_repeats_takes_an_old_reply() {
+    get_beside_forgotten_reports(false).unwrap();
 }

@@ -139,6 +139,16 @@ pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     lead.copied().unwrap_or_default()
 }
 
+/// An entry node that neither listed nor missed a member at a write's outset has no sign that they shared one time.
+pub fn needs_introduction(was_unknown: bool) -> bool {
+    was_unknown && kept("a-stranger-names-its-time-apart")
+}
+
+/// Takes how long a member has lately been apart from each of an entry node's sponsors, if it knew that one before.
+pub fn time_apart_from_all(sponsors: impl Iterator<Item = Option<Duration>>) -> Duration {
+    sponsors.flatten().min().unwrap_or(Duration::MAX)
+}
+
 /// Takes whether each member of a range vouches. Any majority has one that saved the range's latest write.
 pub fn is_vouched_for(members: impl ExactSizeIterator<Item = bool>) -> bool {
     let needed = majority(members.len());

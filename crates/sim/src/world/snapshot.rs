@@ -16,6 +16,8 @@ pub struct Snapshot {
     m: usize,
     machine: Machine,
     taken_at: Micros,
+    /// Whether the hypervisor tells the machine of a restore, so that its random bytes differ.
+    pub reseeds: bool,
 }
 
 /// What a reverted node's clocks show. In every other case the real driver ends the run, which leaves an old disk.
@@ -32,17 +34,19 @@ pub enum Clocks {
 
 impl World {
     pub fn into_snapshot(mut self, m: usize) -> Snapshot {
-        Snapshot { m, machine: self.machines.swap_remove(m), taken_at: self.now }
+        Snapshot { m, machine: self.machines.swap_remove(m), taken_at: self.now, reseeds: true }
     }
 
     /// The snapshot must be of a running node, at the address that it has now.
-    pub fn revert(&mut self, Snapshot { m, machine: old, taken_at }: Snapshot, clocks: Clocks) {
+    pub fn revert(&mut self, Snapshot { m, machine: old, taken_at, reseeds }: Snapshot, clocks: Clocks) {
         self.replace_disk(m, old.disk.copy());
         self.lateness.has_wild_clock = true;
         self.thaw(m);
         trace!(self, "{:?} REVERTED to {:.6}, clocks {clocks:?}", old.id(), crate::seconds(taken_at));
         let mut process = old.process.expect("a snapshot is of a running node");
-        process.node.set_noise(self.now);
+        if reseeds {
+            process.node.set_noise(self.now);
+        }
         process.open.values_mut().for_each(|open| *open = (ABANDONED, Time(Micros::MAX / 2)));
         process.paused.get_or_insert_default().retain(|input| !matches!(input, Input::Request(..)));
         (process.reverted, process.flush_due, process.timer_at) = (Some(clocks), false, Micros::MAX);

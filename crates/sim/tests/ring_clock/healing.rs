@@ -112,3 +112,28 @@ fn a_range_that_moves_back_as_a_cut_heals_refuses_no_write() -> Checked {
     }
     Ok(())
 }
+
+/// The gateway hears no news, so it knows the key's members only from their route.
+#[test]
+fn newcomers_that_an_entry_node_has_not_heard_of_take_its_writes() -> Checked {
+    for (seed, settings) in [settings(), settings_with_lanes()].into_iter().enumerate() {
+        let (mut ring, key) = ring_with(seed as u64, 0..6, settings)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        let is_news = |it: &Message| it.kind() == ringkeep_core::Kind::News;
+        ring.world.screen([gateway], is_news);
+        let owner = ring.world.machines[OWNER].id();
+        let newcomers = [1, 2].map(|n| ring.join_at(ringkeep_core::Id(owner.0 - n), 6 + n as usize));
+        ring.run_for(15 * SECOND)?;
+        ring.world.screen(newcomers, is!(Entry(Introduce { .. })));
+        let put = ring.begin_write(gateway, &key, true);
+        ring.watch(put);
+        ring.run_for(2 * SECOND)?;
+        assert_eq!(ring.take_watched(put), None, "the set-up failed: it needed no introduction");
+        ring.world.lift_snares();
+        ring.world.screen([gateway], is_news);
+        ring.run_for(3 * SECOND)?;
+        assert_eq!(ring.take_watched(put).map(Result::err), Some(None));
+    }
+    Ok(())
+}

@@ -8,6 +8,7 @@ use crate::ring::absent::Absence;
 use crate::ring::members::Evidence;
 use crate::ring::table::Directory;
 use crate::ring::weather::Weather;
+use crate::rules::lateness;
 use crate::types::{Contact, Id, Lost, Neighbourhood, Peer, Span, Time, ms};
 
 /// So that a status stays short.
@@ -203,14 +204,13 @@ impl View {
 
     /// For how long a cut may lately have kept all of them from this node. `None` until its table can tell.
     pub fn time_apart_from_all(&self, sponsors: &[Id]) -> Option<Duration> {
-        let known = sponsors.iter().filter(|id| self.is_listed(**id) && !self.was_unknown(**id, Time(0)));
-        let least = known.map(|id| self.table.absent.time_lately_apart(*id)).min();
-        let for_none = if self.table.is_capped() {
-            Some(Duration::ZERO)
-        } else {
-            self.table.strangers.as_ref().map(|_| Duration::MAX)
-        };
-        least.or(for_none)
+        let is_old = |id: Id| self.is_listed(id) && !self.was_unknown(id, Time(0));
+        let apart = sponsors.iter().map(|&id| is_old(id).then(|| self.table.absent.time_lately_apart(id)));
+        match lateness::time_apart_from_all(apart) {
+            Duration::MAX if self.table.is_capped() => Some(Duration::ZERO),
+            Duration::MAX if self.table.strangers.is_none() => None,
+            time => Some(time),
+        }
     }
 
     pub fn is_absent(&self, id: Id) -> bool {

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::rules::lateness::needs_introduction;
 use crate::serve::{Env, paths};
-use crate::types::{Features, Id, Peer, Time, kept};
+use crate::types::{Features, Id, Peer, Time};
 use crate::wire::ToEntry;
 
 enum Introduction {
@@ -28,9 +29,8 @@ impl Introductions {
 
     /// `None` for a stranger that has yet to say. An earlier release can't, and is believed.
     pub fn time_apart(&self, env: &Env, member: &Peer) -> Option<Duration> {
-        let must_say = env.ring.was_unknown(member.id(), self.outset)
-            && member.supports(Features::OUTSETS)
-            && kept("a-stranger-names-its-time-apart");
+        let must_say = needs_introduction(env.ring.was_unknown(member.id(), self.outset))
+            && member.supports(Features::OUTSETS);
         match self.strangers.get(&member.id()) {
             Some(Introduction::Apart(time)) => Some(*time),
             _ if must_say => None,
