@@ -181,17 +181,15 @@ impl Ring {
         self.clients.check_histories(&self.world)
     }
 
-    /// A wrong answer so far, or else that violation.
+    /// Whatever else has broken once the open requests have ended, or else that violation.
     pub(crate) fn judge_after_miss(&mut self, miss: Violation) -> Violation {
         self.forbid_failures(false);
         self.stop_followers();
-        let is_miss =
-            |it: &Violation| (7..=9).any(|number| it.kind.starts_with(&format!("promise {number}")));
-        if !is_miss(&miss) {
+        if !(7..=9).any(|number| miss.kind.contains(&format!("promise {number}"))) {
             return miss;
         }
         let verdict = self.stop_and_drain().and_then(|()| self.clients.check_histories(&self.world));
-        verdict.err().filter(|it| !is_miss(it) && it.kind != STUCK).unwrap_or(miss)
+        verdict.err().filter(|it| it.kind != STUCK).unwrap_or(miss)
     }
 
     fn touch(&mut self, key: usize, writes: bool) -> Checked<u64> {
@@ -323,4 +321,18 @@ impl Ring {
         self.world.totals.recoveries += 1;
         Ok(true)
     }
+}
+
+#[test]
+fn a_miss_hides_no_later_breach() -> Checked {
+    for (miss, breach) in [
+        ("promise 7: a node is not ready", "promise 8: a range serves with under three copies"),
+        ("after a crush, promise 9: a request failed", "promise 1"),
+    ] {
+        let mut ring = Ring::formed(1, crate::Settings::default(), 0..3)?;
+        ring.touch(0, true)?;
+        ring.world.fail(breach, String::new());
+        assert_eq!(ring.judge_after_miss(Violation::new(miss, "")).kind, breach);
+    }
+    Ok(())
 }

@@ -547,7 +547,7 @@ impl World {
         totals
     }
 
-    fn fail(&mut self, kind: &str, detail: String) {
+    pub(crate) fn fail(&mut self, kind: &str, detail: String) {
         self.violation.get_or_insert(Violation::new(kind, detail));
     }
 }
