@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Features, Tuning};
+use ringkeep_core::{Features, RangePhase, Tuning};
 use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -151,6 +151,22 @@ fn a_restarted_member_is_seated_again_beside_a_slow_disk() -> Checked {
         write_for(ring, seconds)?;
         puts_at_once(ring, key)
     })
+}
+
+#[test]
+fn a_disk_that_stalled_once_does_not_put_off_a_lost_sweep() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.world.machines[1].stalled_until = ring.world.now + 6 * SECOND;
+    write_for(&mut ring, 15)?;
+    let key = ring.keys_of(0).next().unwrap();
+    ring.world.snare([1], is!(Member(Sweep(_))));
+    ring.world.crash(2);
+    ring.world.start(2);
+    ring.run_for(3 * SECOND)?;
+    assert!(!ring.world.lift_snares().is_empty());
+    ring.run_for(5 * SECOND)?;
+    assert_eq!(ring.range_at(0, &key).unwrap().phase, RangePhase::Settled);
+    ring.finish()
 }
 
 /// Of three members one is dead, one runs 0.3.0, and one syncs slowly. There are 20 writes and 20 gets a second.

@@ -112,7 +112,7 @@ impl Holdings {
         for (_, to, message, since) in
             self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier))
         {
-            self.lags.note_wait(since, cx.now);
+            self.lags.note_answer(cx, since);
             send_reply(cx, &to, message);
         }
     }

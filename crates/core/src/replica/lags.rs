@@ -16,6 +16,8 @@ const LAG_MIN: Duration = ms(250);
 /// An answer waits for two syncs at most, and a node whose sync takes over half of this gives its seats up.
 const LAG_MAX: Duration = secs(16);
 const LAG_LIFE: Duration = secs(20);
+/// A prompt answer ends a lag, if none has been slow for so long.
+const PROMPT_TIME: Duration = secs(5);
 
 /// The longest wait lately, and when it was seen.
 #[derive(Clone, Copy, Default)]
@@ -30,24 +32,41 @@ impl Lag {
 #[derive(Default)]
 pub(crate) struct Lags {
     own: Lag,
-    told_at: FxHashMap<Id, Time>,
+    slow_at: Time,
+    /// The owners that may still allow for it.
+    told_at: FxHashMap<Contact, Time>,
     heard: FxHashMap<Id, Lag>,
 }
 
 impl Lags {
     /// An answer has waited for this node's disk since then.
     pub fn note_wait(&mut self, since: Time, now: Time) {
+        if now - since >= LAG_MIN {
+            self.slow_at = now;
+        }
         if (self.own.at(now).max(LAG_MIN)..=LAG_MAX).contains(&(now - since)) {
             self.own = Lag(now - since, now);
+        }
+    }
+
+    /// The same for a wait that is over. An owner that went on allowing for a past stall would be that slow to repeat
+    /// what is lost.
+    pub fn note_answer(&mut self, cx: &mut Context, since: Time) {
+        self.note_wait(since, cx.now);
+        if cx.now - self.slow_at >= PROMPT_TIME {
+            self.own = Lag::default();
+            for owner in std::mem::take(&mut self.told_at).into_keys() {
+                cx.send(&owner, ToOwner::Lagging { millis: 0 });
+            }
         }
     }
 
     /// For an owner whose answer is held back.
     pub fn tell(&mut self, cx: &mut Context, owner: &Contact) {
         let lag = self.own.at(cx.now);
-        if !lag.is_zero() && self.told_at.get(&owner.id()).is_none_or(|at| cx.now - *at >= LAG_MIN) {
-            self.told_at.retain(|_, at| cx.now - *at < LAG_MIN);
-            self.told_at.insert(owner.id(), cx.now);
+        if !lag.is_zero() && self.told_at.get(owner).is_none_or(|at| cx.now - *at >= LAG_MIN) {
+            self.told_at.retain(|_, at| cx.now - *at < LAG_LIFE);
+            self.told_at.insert(*owner, cx.now);
             cx.send(owner, ToOwner::Lagging { millis: lag.as_millis() as u32 });
         }
     }
