@@ -8,4 +8,4 @@ These were [leads](leads-that-were-not-followed.md), and no fault showed. The te
 | Datagrams that await a proof, and unfinished fragments | `a_flood_that_is_never_proved_or_finished_holds_bounded_memory` |
 | Pieces, connections and queues | `rubbish_pieces_hold_bounded_memory`, `silent_connections_make_way_for_a_member` and `queues_to_a_silent_peer_are_bounded`, which are older |
 
-The PCP nonce stays [fixed](asking-the-router.md). To use it one must forge the node's address on its own LAN, where one could as well take that address.
+The PCP nonce is [no longer fixed](every-node-had-one-pcp-nonce.md).

@@ -81,7 +81,20 @@ CONFIG
 on router miniupnpd -d -f pcp.conf >router.log 2>&1 &
 eventually "miniupnpd serves only PCP" grep "Listening for NAT-PMP/PCP" router.log
 forwards() { on router nft list chain inet filter prerouting_miniupnpd | grep -c 'dnat.*192.168.1' || true; }
-asks home "the router forwards" "it forwards the port"
+# Asks for the UDP port for so many seconds, under the nonce of 0.4.0. Prints the result's code.
+ask_as_0_4_0() {
+    on home python3 -c 'import socket, struct, sys
+router = socket.socket(type=socket.SOCK_DGRAM)
+router.settimeout(10)
+router.connect(("192.168.1.1", 5351))
+v4 = bytes(10) + b"\xff\xff"
+head = struct.pack("!BBxxI16s", 2, 1, int(sys.argv[1]), v4 + socket.inet_aton("192.168.1.2"))
+router.send(head + struct.pack("!8sIBxxxHH16s", b"Ringkeep", 1, socket.IPPROTO_UDP, 7402, 7402, v4))
+print(router.recv(100)[3])' "$1"
+}
+[[ $(ask_as_0_4_0 3600) == 0 ]] || fail "an earlier release gets no mapping"
+asks home "the router forwards" "a node takes over the mapping of an earlier release"
+[[ $(ask_as_0_4_0 0) == 2 ]] || fail "anyone can remove a node's mapping"
 stop -KILL "$node"
 asks home "the router forwards" "a node that crashed renews its mappings"
 first=$node

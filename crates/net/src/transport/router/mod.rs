@@ -7,12 +7,14 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crab_nat::pcp::Nonce;
 use igd_next::PortMappingProtocol as Protocol;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
+use crate::wire::SCOUTS_MARK;
 
 /// A crashed node's mapping lapses by itself.
 const LEASE_SECONDS: u32 = 3600;
@@ -85,16 +87,21 @@ impl PortMapping {
     }
 
     /// PCP goes first, as a router without it says so at once, where a search for UPnP takes ten seconds.
-    async fn renew(&self, local: SocketAddr) -> Result<(), Refusal> {
-        let Err(refusal) = self.ask(local, None).await else { return Ok(()) };
-        self.ask(local, Some(upnp::search(local).await.ok_or(refusal)?)).await
+    async fn renew(&self, local: SocketAddr, nonce: Nonce) -> Result<(), Refusal> {
+        let Err(refusal) = self.ask(local, nonce, None).await else { return Ok(()) };
+        self.ask(local, nonce, Some(upnp::search(local).await.ok_or(refusal)?)).await
     }
 
-    async fn ask(&self, local: SocketAddr, upnp: Option<upnp::Connection>) -> Result<(), Refusal> {
+    async fn ask(
+        &self,
+        local: SocketAddr,
+        nonce: Nonce,
+        upnp: Option<upnp::Connection>,
+    ) -> Result<(), Refusal> {
         let port = local.port();
         for protocol in [Protocol::UDP, Protocol::TCP] {
             let grant = match upnp.clone() {
-                None => pcp::forward(protocol, local).await.map(Grant::Pcp),
+                None => pcp::forward(protocol, local, nonce).await.map(Grant::Pcp),
                 Some(it) => upnp::forward(&it, protocol, local).await.map(|()| Grant::Upnp(it)),
             };
             // A port that another machine has taken is not this node's to remove.
@@ -123,8 +130,13 @@ fn address_facing(router: IpAddr, local: SocketAddr) -> Result<SocketAddr, Refus
 impl Shared {
     pub async fn keep_port_mapped(self: Arc<Self>, mapping: PortMapping) {
         let (port, mut said) = (self.sockets.local.port(), None);
+        let nonce = match self.boot.0 >> 32 {
+            SCOUTS_MARK => pcp::COMMON_NONCE,
+            _ => pcp::nonce_of(self.state.lock().sessions.membership.identity()),
+        };
         loop {
-            let result = mapping.renew(self.sockets.local).await.map_err(|refusal| refusal.to_string());
+            let result =
+                mapping.renew(self.sockets.local, nonce).await.map_err(|refusal| refusal.to_string());
             if said.as_ref() != Some(&result) {
                 match said.insert(result) {
                     Ok(()) => tracing::info!("the router forwards port {port} to this node"),

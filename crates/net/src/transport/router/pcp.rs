@@ -8,14 +8,22 @@ use crab_nat::pcp::{self, BaseMapRequest, Nonce};
 use crab_nat::{InternetProtocol, PortMapping, PortMappingOptions, TimeoutConfig, natpmp};
 
 use super::{LEASE_SECONDS, Protocol, Refusal, address_facing};
+use crate::crypto::prefix;
+use crate::keys::Identity;
 
-/// A router renews a mapping only under the nonce that made it, and a node that crashed remembers none.
-const NONCE: Nonce = [u32::from_be_bytes(*b"Ring"), u32::from_be_bytes(*b"keep"), 1];
+/// That of earlier releases, and of a joiner whose key will be thrown away.
+pub const COMMON_NONCE: Nonce = [u32::from_be_bytes(*b"Ring"), u32::from_be_bytes(*b"keep"), 1];
 /// Under two seconds in all, since a new node waits for the answer.
 const PATIENCE: TimeoutConfig =
     TimeoutConfig { initial_timeout: Duration::from_millis(250), max_retries: 2, max_retry_timeout: None };
 
-pub async fn forward(protocol: Protocol, local: SocketAddr) -> Result<PortMapping, Refusal> {
+/// A router renews a mapping only under the nonce that made it, so that must outlive a crash.
+pub fn nonce_of(identity: &Identity) -> Nonce {
+    let name = identity.secret_name(b"pcp");
+    std::array::from_fn(|word| u32::from_be_bytes(prefix(&name[4 * word..])))
+}
+
+pub async fn forward(protocol: Protocol, local: SocketAddr, nonce: Nonce) -> Result<PortMapping, Refusal> {
     let router = netdev::default_gateway().ok().and_then(|router| router.ipv4.first().copied());
     let (Some(router), Some(port)) = (router.map(IpAddr::from), NonZeroU16::new(local.port())) else {
         return Err(Refusal::Silence);
@@ -30,7 +38,19 @@ pub async fn forward(protocol: Protocol, local: SocketAddr) -> Result<PortMappin
         timeout_config: Some(PATIENCE),
     };
     let request = BaseMapRequest::new(router.into(), address_facing(router, local)?.ip(), protocol, port);
-    let mapping = match pcp::port_mapping(request, Some(NONCE), None, options).await {
+    let ask = |nonce| pcp::port_mapping(request, Some(nonce), None, options);
+    let mut answer = ask(nonce).await;
+    if matches!(answer, Err(pcp::Failure::NotAuthorized(_)))
+        && let Ok(former) = ask(COMMON_NONCE).await
+    {
+        let _ = former.try_drop().await;
+        answer = match ask(nonce).await {
+            // A router may keep a removed mapping's nonce for a while.
+            Err(_) => ask(COMMON_NONCE).await,
+            granted => granted,
+        };
+    }
+    let mapping = match answer {
         Ok(mapping) => mapping,
         Err(pcp::Failure::Socket(_) | pcp::Failure::Timeout) => return Err(Refusal::Silence),
         Err(pcp::Failure::UnsupportedVersion(_)) => {
