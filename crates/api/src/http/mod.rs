@@ -2,6 +2,7 @@
 
 mod admin;
 mod batch;
+mod cancels;
 mod changes;
 mod conditions;
 mod described;
