@@ -24,8 +24,7 @@ pub fn stops(trial: &mut Trial) -> Result<()> {
         trial.await_website()?;
 
         trial.expect_available_except_through(&[gateway]);
-        trial.begin_silence(gateway);
-        trial.start(gateway)?;
+        trial.restart_website()?;
         trial.await_website()?;
     }
     Ok(())

@@ -209,7 +209,7 @@ pub const ALL: &[Scenario] = &[
     full("website-gentle", 7, marathon::gentle, "the same for marathon-gentle").website(),
     full("website-retries", 3, retries::through_faults, "the same for retries").website(),
     full("website-torn-pages", 3, power::torn_pages, "the same for disk-torn-pages").website().short().needs(Need::Volume),
-    full("website-stops", 7, gateway::stops, "that gateway is paused, cut off and killed").website().known_issue(),
+    full("website-stops", 7, gateway::stops, "that gateway is paused, cut off and killed").website().short(),
     internet("internet-website-rough", marathon::rough).website(),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),

@@ -86,7 +86,10 @@ impl Pool {
             sender.inspect_err(|_| connection.is_broken.set(true)).map_err(|_| Failure::Unreachable)?;
         send(sender, request, body).await.map_err(|error| {
             connection.is_broken.set(connection.is_broken.get() || !error.is_reset());
-            let is_refused = error.reason() == Some(h2::Reason::REFUSED_STREAM);
+            // Only streams past the last one that a GOAWAY names get that error, and the server has begun none of them.
+            let is_turned_away =
+                error.is_go_away() && error.is_remote() && error.reason() == Some(h2::Reason::NO_ERROR);
+            let is_refused = is_turned_away || error.reason() == Some(h2::Reason::REFUSED_STREAM);
             if is_refused { Failure::Refused } else { Failure::Disconnected }
         })
     }
@@ -127,4 +130,35 @@ async fn greet(
     let (sender, driver) = builder.handshake(tokio::io::join(reader, inlet)).await?;
     tokio::spawn(driver);
     Ok(sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_goaway_refuses_only_the_streams_past_its_last() {
+        const HEADERS: u8 = 1;
+        for (last, failure) in [(0, Failure::Refused), (1, Failure::Disconnected)] {
+            let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let server = async {
+                let mut socket = port.accept().await?.0;
+                socket.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await?;
+                socket.read_exact(&mut [0; 24]).await?;
+                let mut head = [0; 9];
+                while head[3] != HEADERS {
+                    socket.read_exact(&mut head).await?;
+                    socket.read_exact(&mut vec![0; head[2].into()]).await?;
+                }
+                socket.write_all(&[0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, last, 0, 0, 0, 0]).await?;
+                socket.shutdown().await.map(|()| socket)
+            };
+            let (pool, addr) = (Pool::new(None), port.local_addr().unwrap());
+            let (socket, reply) = tokio::join!(server, pool.exchange(addr, Builder::new(), Vec::new()));
+            socket.unwrap();
+            assert_eq!(reply.err(), Some(failure));
+        }
+    }
 }

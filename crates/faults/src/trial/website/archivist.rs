@@ -62,6 +62,14 @@ fn run(door: &Door, args: &[&str]) -> Result<Vec<u8>> {
     command.arg("--ca-file").arg(door.dir.join(CERTIFICATE));
     let output = command.env("RINGKEEP_TOKEN", TOKEN).env("XDG_STATE_HOME", &door.dir).output()?;
     let said = String::from_utf8_lossy(&output.stderr);
+    // A command that finds no node at its start has begun nothing, and says so at once.
+    if door.is_restarting.load(Relaxed)
+        && output.stdout.is_empty()
+        && said.starts_with("error: can't reach a node")
+    {
+        std::thread::sleep(REST);
+        return run(door, args);
+    }
     ensure!(output.status.success(), "`ringkeep {}`: {}\n{said}", args.join(" "), output.status);
     Ok(output.stdout)
 }

@@ -30,6 +30,7 @@ struct Door {
     tls: Tls,
     binary: PathBuf,
     dir: PathBuf,
+    is_restarting: Arc<AtomicBool>,
 }
 
 struct Visitors {
@@ -88,7 +89,8 @@ impl Trial {
             self.spec(gateway).args.extend([flag.into(), path.display().to_string()]);
         }
         let (binary, dir) = (self.binary.clone(), self.ring.options.dir.clone());
-        let door = Door { addr, tls: Tls::trusting(made.cert.der())?, binary, dir };
+        let door =
+            Door { addr, tls: Tls::trusting(made.cert.der())?, binary, dir, is_restarting: Arc::default() };
         self.start(gateway)?;
         self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
         self.website = Some(Website {
@@ -125,6 +127,14 @@ impl Trial {
         self.website = Some(website);
     }
 
+    /// Kills the gateway, and starts it again.
+    pub fn restart_website(&mut self) -> Result<()> {
+        let Website { gateway, ref door, .. } = *self.website.as_ref().context("there is no website")?;
+        door.is_restarting.store(true, Relaxed);
+        self.begin_silence(gateway);
+        self.start(gateway)
+    }
+
     /// Call when a fault of the gateway has stopped. It must then serve as before.
     pub fn await_website(&mut self) -> Result<()> {
         let Website { gateway, ref door, .. } = *self.website.as_ref().context("there is no website")?;
@@ -132,6 +142,7 @@ impl Trial {
         self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
         self.end_silence(gateway);
         self.await_healed()?;
+        door.is_restarting.store(false, Relaxed);
         self.run_for(5);
         self.await_lanes()
     }
