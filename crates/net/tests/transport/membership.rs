@@ -229,6 +229,35 @@ async fn a_retirement_undoes_what_a_thief_signed_elsewhere() {
     assert_eq!((misled.notices(), ring.founder.notices()), (rightful.clone(), rightful));
 }
 
+/// To the founder, this is just the case above.
+#[tokio::test]
+#[should_panic(expected = "the revocation was undone")]
+async fn known_issue_a_revocation_that_only_absent_nodes_have_outlives_its_key() {
+    let ring = Ring::found();
+    let (old, new, absent) = (&ring.authority, ring.authority.another(), ring.join().await);
+    let revocation = Decree::ShutOut(Subject::Node(ring.join().await.contact().id()));
+    decree(old, &absent, revocation).unwrap();
+    decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
+    let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
+    retire(old, &new, &ring.founder, &kept).unwrap();
+    assert_eq!((refusal(&ring.founder, &absent).await, refusal(&absent, &ring.founder).await), (None, None));
+    assert!(
+        ring.founder.notices().iter().any(|it| it.decree() == Some(revocation)),
+        "the revocation was undone"
+    );
+}
+
+#[tokio::test]
+async fn a_retired_key_shuts_nobody_out() {
+    let ring = Ring::found();
+    let (old, new) = (&ring.authority, ring.authority.another());
+    decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
+    let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
+    retire(old, &new, &ring.founder, &kept).unwrap();
+    let everyone = Decree::ShutOut(Subject::Invitation(ring.invitation.id()));
+    assert_eq!(decree(old, &ring.founder, everyone), Err(Unauthorized::Retired));
+}
+
 #[tokio::test]
 async fn a_retired_keys_unlisted_invitations_lapse_even_for_one_who_has_the_rings_secret() {
     let ring = Ring::found();
