@@ -7,7 +7,7 @@
 **Fix.** The sender endorses each write that goes round, with its credential and a MAC for the owner. A read-only go-between is believed only with that. A gateway's readers check as a member does.
 The endorsement follows the encoded message, where earlier releases pass it on unread, so no switch is needed.
 
-**Cost.** 208 bytes for each write that goes round a broken path. Such a write from 0.3.0 or 0.4.0 is dropped if its go-between is read-only; each try draws another.
+**Cost.** 208 bytes for each write that goes round a broken path. Such a write from 0.3.0 or 0.4.0 [was dropped](an-older-writer-had-no-way-round.md) if its go-between was read-only.
 
 **What stays.** Members are trusted in replication, so a changed program can still lie in votes and copies.
 

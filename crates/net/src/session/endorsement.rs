@@ -22,10 +22,11 @@ impl Sessions {
         }
     }
 
-    /// Whether that run of that node endorsed the message for this one, and its invitation lets it write.
+    /// Whether that run of that node endorsed the message for this one, and its invitation lets it write. A run
+    /// of an earlier release may be spared that.
     pub fn is_from_writer(&mut self, from: &Sender, message: &[u8], now: Tick) -> bool {
         let endorser = self.endorser(from, message).and_then(|credential| self.admit(&credential, now));
-        endorser.is_some_and(|peer| !peer.is_read_only)
+        endorser.map(|peer| !peer.is_read_only).unwrap_or_else(|| self.needs_no_endorsement(from, now))
     }
 
     fn endorser(&self, from: &Sender, message: &[u8]) -> Option<Credential> {

@@ -241,6 +241,9 @@ impl Sessions {
             if authentic.is_proof {
                 self.tell(&from.contact, &Control::Seen(source.ip()), now, out)?;
             }
+            if self.may_be_first_older_writer(&from.contact.key) {
+                self.tell(&from.contact, &Control::ShowCredential, now, out)?;
+            }
         }
         self.peers.touch(name_of(&from.contact.key), now)?.digest = Some(digest.to_be_bytes());
         if kind == frame::ACK {

@@ -84,6 +84,10 @@ impl Peer {
         (self.listen_port, self.shares_ip) = (addr.port(), addr.ip() == me.ip());
     }
 
+    pub fn is_scout(&self) -> bool {
+        self.is_done_scouting || self.boot.0 >> 32 == SCOUTS_MARK
+    }
+
     pub fn renew_session(&mut self) {
         (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), 0);
         (self.is_acknowledged, self.openings) = (false, 0);
@@ -253,8 +257,7 @@ impl Sessions {
     }
 
     pub fn acquaintances(&self) -> Vec<Acquaintance> {
-        let is_scout = |peer: &Peer| peer.is_done_scouting || peer.boot.0 >> 32 == SCOUTS_MARK;
-        let peers = self.peers.used_since(0).filter(|peer| !is_scout(peer));
+        let peers = self.peers.used_since(0).filter(|peer| !peer.is_scout());
         let met = peers.filter_map(|peer| Some((peer.key, peer.invitation?)));
         let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
         let describe = |(key, invitation): (NodeKey, _)| Acquaintance {

@@ -60,10 +60,9 @@ use tokio::time::{Instant, timeout};
 use traffic::Meter;
 pub use traffic::Traffic;
 
-use crate::crypto::random;
 use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
 use crate::keys::{Acquaintance, Identity, Ledger, Membership, Notice, Unauthorized};
-use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
+use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick, draw_boot};
 
 const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
 
@@ -93,7 +92,7 @@ pub struct TransportConfig {
 impl TransportConfig {
     /// Draws a boot, and reads [`EMULATE_ENV`] and [`DELAY_LINE_ENV`].
     pub fn new(identity: Identity, listen: SocketAddr) -> TransportConfig {
-        let boot = Boot(u64::from_ne_bytes(random()).max(1));
+        let boot = draw_boot(&identity.key());
         let path_in = |name| std::env::var_os(name).filter(|path| !path.is_empty()).map(PathBuf::from);
         TransportConfig {
             identity,

@@ -18,6 +18,7 @@ struct Scene {
     authority: Authority,
     node: Transport,
     caller: Sessions,
+    boot: Boot,
     socket: UdpSocket,
     _folder: tempfile::TempDir,
 }
@@ -31,18 +32,26 @@ fn socket() -> UdpSocket {
 impl Scene {
     /// The node's table lists the caller, and they have not met.
     fn new(invite: fn(&Authority, Terms) -> Invitation) -> Scene {
+        Scene::with_boot(invite, crate::session::draw_boot)
+    }
+
+    fn with_boot(
+        invite: fn(&Authority, Terms) -> Invitation,
+        draw_boot: fn(&ringkeep_core::NodeKey) -> Boot,
+    ) -> Scene {
         let (folder, authority, socket) = (tempfile::tempdir().unwrap(), Authority::found(3), socket());
         let founder = Identity::found(&folder.path().join("node"), &authority).unwrap();
         let mut caller = Identity::create(&folder.path().join("caller"), &invite(&authority, TERMS)).unwrap();
         (caller.ring_secret, caller.ledger) = (founder.ring_secret, founder.ledger.clone());
-        let mut caller = Sessions::new(Membership::new(caller), Boot(1), socket.local_addr().unwrap());
+        let boot = draw_boot(&caller.key());
+        let mut caller = Sessions::new(Membership::new(caller), boot, socket.local_addr().unwrap());
         let node = Transport::bind(TransportConfig::new(founder, ([127, 0, 0, 1], 0).into())).unwrap();
-        let listed = [(node.contact(), node.boot()), (caller.me, Boot(1))];
+        let listed = [(node.contact(), node.boot()), (caller.me, boot)];
         let table =
             Directory::of(listed.map(|(contact, boot)| Peer::new(PeerInfo::new(contact, boot, ""))).into());
         node.set_directory(table.clone());
         caller.set_directory(table, 1);
-        Scene { authority, node, caller, socket, _folder: folder }
+        Scene { authority, node, caller, boot, socket, _folder: folder }
     }
 
     /// With no credential, even if the caller is read-only.
@@ -120,7 +129,7 @@ async fn a_write_waits_for_its_senders_credential_and_a_get_does_not() {
         let datagram = scene.seal(write.clone());
         assert_eq!(scene.send(&datagram), []);
         assert!(scene.hear());
-        let from = Sender { is_read_only, ..Sender::new(scene.caller.me, Boot(1)) };
+        let from = Sender { is_read_only, ..Sender::new(scene.caller.me, scene.boot) };
         assert_eq!(scene.show_credential(), [(from, packet(write.clone()))]);
     }
 }
@@ -149,7 +158,7 @@ async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
     let bare = codec::encode(&Message::from(ToOwner::Submit(submit())));
     let mut endorsed = bare.clone();
     scene.caller.endorse(&scene.node.contact().key, &mut endorsed);
-    for from in [other, Sender::new(scene.caller.me, Boot(1))] {
+    for from in [other, Sender::new(scene.caller.me, scene.boot)] {
         for message in [bare.clone(), endorsed.clone()] {
             let datagram = scene.seal(Message::Relayed { from, message });
             let packets = [scene.send(&datagram), scene.show_credential()].concat();
@@ -157,6 +166,20 @@ async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
         }
     }
     assert_eq!(scene.node.traffic().rejected, 4);
+}
+
+#[tokio::test]
+async fn an_older_member_is_asked_for_its_credential_before_its_path_can_break() {
+    let scenes = [
+        Scene::new(Authority::invite),
+        Scene::with_boot(Authority::invite, |key| Boot(!crate::session::draw_boot(key).0)),
+    ];
+    let are_asked = scenes.map(|mut scene| {
+        let datagram = scene.seal(Message::DirectPathWorks);
+        assert_eq!(scene.send(&datagram).len(), 1);
+        scene.hear()
+    });
+    assert_eq!(are_asked, [false, true]);
 }
 
 #[tokio::test]
@@ -169,7 +192,7 @@ async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_cre
     while scene.node.traffic().datagrams_received == 0 {
         assert_eq!(reader.read().0, []);
     }
-    let from = Sender { is_read_only: true, ..Sender::new(scene.caller.me, Boot(1)) };
+    let from = Sender { is_read_only: true, ..Sender::new(scene.caller.me, scene.boot) };
     assert_eq!(scene.show_credential(), [(from, packet(write))]);
 }
 
