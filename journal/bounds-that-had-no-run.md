@@ -1,10 +1,10 @@
 # Bounds that had no recorded run
 
-These were [leads](leads-that-were-not-followed.md), and no fault showed. The tests are in crates/net, and run in one process.
+These were [leads](leads-that-were-not-followed.md). The tests are in crates/net, and run in one process.
 
 | lead | test |
 | --- | --- |
-| A join beside 16,384 notices. It was tried on loopback alone: the welcome is then about 2 MB, and a hello has 5 s. | `a_ring_with_as_many_notices_as_it_can_hold_admits_a_node` |
+| A join beside 16,384 notices. It held on loopback, but [not on a slow line](a-long-welcome-outlasted-its-hello.md). | `a_ring_with_as_many_notices_as_it_can_hold_admits_a_node` |
 | Datagrams that await a proof, and unfinished fragments | `a_flood_that_is_never_proved_or_finished_holds_bounded_memory` |
 | Pieces, connections and queues | `rubbish_pieces_hold_bounded_memory`, `silent_connections_make_way_for_a_member` and `queues_to_a_silent_peer_are_bounded`, which are older |
 

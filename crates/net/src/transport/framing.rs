@@ -15,6 +15,8 @@ pub const KNOCK: u8 = 2;
 pub const SEALED_LEN_MAX: usize = 1 + PACKET_LEN_MAX + TAG_LEN;
 /// For a hello, and for a stream's first frame.
 pub const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A welcome can bring megabytes of notices, so each part of this length has that time again.
+const PART_LEN: usize = 64 << 10;
 
 pub fn invalid(why: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
@@ -48,12 +50,31 @@ pub fn with_len(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_be_bytes()[..], body].concat()
 }
 
-/// Takes memory only as bytes arrive.
-pub async fn read_frame(stream: &mut (impl AsyncRead + Unpin), len_max: usize) -> io::Result<Vec<u8>> {
+pub async fn read_len(stream: &mut (impl AsyncRead + Unpin), len_max: usize) -> io::Result<usize> {
     let len = stream.read_u32().await? as usize;
-    if len > len_max {
-        return Err(invalid("a frame is too long"));
+    if len <= len_max { Ok(len) } else { Err(invalid("a frame is too long")) }
+}
+
+pub async fn read_frame(stream: &mut (impl AsyncRead + Unpin), len_max: usize) -> io::Result<Vec<u8>> {
+    let len = read_len(stream, len_max).await?;
+    read_bytes(stream, len).await
+}
+
+pub async fn read_in_parts(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    while bytes.len() < len {
+        bytes.extend(within(OPENING_TIMEOUT, read_bytes(stream, PART_LEN.min(len - bytes.len()))).await?);
     }
+    Ok(bytes)
+}
+
+/// The longest that [`read_in_parts`] takes.
+pub fn time_for_parts(len: usize) -> Duration {
+    OPENING_TIMEOUT * len.div_ceil(PART_LEN) as u32
+}
+
+/// Takes memory only as bytes arrive.
+async fn read_bytes(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Vec<u8>> {
     let mut frame = Vec::with_capacity(len.min(64 << 10));
     let read = stream.take(len as u64).read_to_end(&mut frame).await?;
     if read == len { Ok(frame) } else { Err(io::ErrorKind::UnexpectedEof.into()) }

@@ -239,7 +239,7 @@ impl Shared {
             let mac = membership.ring_mac().map(|key| key.mac(Purpose::Admitted, &[&hello]).into());
             Request { hello: hello.into(), mac, seeds_mac: None }
         };
-        match decode(&within(OPENING_TIMEOUT, self.exchange(seed, &request)).await?)? {
+        match decode(&self.exchange(seed, &request).await?)? {
             Reply::Refused(refusal, notices) => {
                 self.learn(&mut self.state.lock(), notices.unwrap_or_default()).unwrap_or_default();
                 Err(refusal.into())
@@ -273,6 +273,16 @@ impl Shared {
     }
 
     async fn exchange(&self, seed: SocketAddr, request: &Request) -> Result<Vec<u8>, HelloError> {
+        let (mut stream, len) = within(OPENING_TIMEOUT, self.send_hello(seed, request)).await?;
+        Ok(framing::read_in_parts(&mut stream, len).await?)
+    }
+
+    /// Returns the length of the reply, which is left to read.
+    async fn send_hello(
+        &self,
+        seed: SocketAddr,
+        request: &Request,
+    ) -> Result<(TcpStream, usize), HelloError> {
         self.emulate_round_trip(seed).await?;
         let from = self.state.lock().source_for(seed);
         let mut stream = self.sockets.connect(seed, from).await?;
@@ -283,9 +293,9 @@ impl Shared {
         if theirs != WIRE_VERSION {
             return Err(Refusal::IncompatibleVersion { ours: WIRE_VERSION, theirs }.into());
         }
-        let reply = read_frame(&mut stream, SEALED_LEN_MAX).await?;
-        self.state.lock().meter.count_exchange(request.len(), reply.len());
-        Ok(reply)
+        let len = framing::read_len(&mut stream, SEALED_LEN_MAX).await?;
+        self.state.lock().meter.count_exchange(request.len(), len);
+        Ok((stream, len))
     }
 
     fn take_welcome(
@@ -311,8 +321,8 @@ impl Shared {
         }
     }
 
-    pub async fn answer_hello(self: &Arc<Self>, mut stream: TcpStream, ip: IpAddr) -> io::Result<()> {
-        let request = read_frame(&mut stream, HELLO_LEN_MAX).await?;
+    pub async fn reply_to_hello(self: &Arc<Self>, stream: &mut TcpStream, ip: IpAddr) -> io::Result<Vec<u8>> {
+        let request = read_frame(stream, HELLO_LEN_MAX).await?;
         let asked: Request = decode(&request)?;
         let mut reply = self.reply(&mut self.state.lock(), &asked, ip)?;
         if matches!(reply, Reply::Welcome { .. })
@@ -326,7 +336,7 @@ impl Shared {
         }
         let reply = [framing::banner(framing::HELLO), with_len(&codec::encode(&reply))].concat();
         self.state.lock().meter.count_exchange(reply.len(), request.len());
-        stream.write_all(&reply).await
+        Ok(reply)
     }
 
     /// Silence is no objection, since the last node of a ring must be able to admit those that will mend it.

@@ -83,7 +83,7 @@ impl Shared {
         evicted: oneshot::Receiver<()>,
     ) -> io::Result<()> {
         let opened = tokio::select! {
-            opened = within(OPENING_TIMEOUT, self.greet(stream, ip)) => opened?,
+            opened = self.greet(stream, ip) => opened?,
             _ = evicted => None,
         };
         let Some(inlet) = opened else { return Ok(()) };
@@ -93,8 +93,23 @@ impl Shared {
     /// `None` if the connection was for a hello or a knock.
     async fn greet(self: &Arc<Self>, mut stream: TcpStream, ip: IpAddr) -> io::Result<Option<Inlet>> {
         sockets::tune(&stream)?;
-        match framing::read_banner(&mut stream).await? {
-            (WIRE_VERSION, framing::HELLO) => self.answer_hello(stream, ip).await.map(|()| None),
+        let began = tokio::time::Instant::now();
+        let banner = within(OPENING_TIMEOUT, framing::read_banner(&mut stream)).await?;
+        let time_left = OPENING_TIMEOUT.saturating_sub(began.elapsed());
+        if banner != (WIRE_VERSION, framing::HELLO) {
+            return within(time_left, self.open_by_banner(banner, stream, ip)).await;
+        }
+        let reply = within(time_left, self.reply_to_hello(&mut stream, ip)).await?;
+        within(framing::time_for_parts(reply.len()), stream.write_all(&reply)).await.map(|()| None)
+    }
+
+    async fn open_by_banner(
+        self: &Arc<Self>,
+        banner: (u8, u8),
+        mut stream: TcpStream,
+        ip: IpAddr,
+    ) -> io::Result<Option<Inlet>> {
+        match banner {
             (WIRE_VERSION, framing::KNOCK) => {
                 let number = stream.read_u64().await?;
                 self.state.lock().probes.note(number, |it| it.reached.tcp = true);

@@ -558,3 +558,30 @@ async fn a_ring_with_as_many_notices_as_it_can_hold_admits_a_node() {
     assert!(member.notices() == ring.founder.notices());
     member.deliver(&ring.founder, &packet(10)).await;
 }
+
+#[tokio::test]
+async fn a_welcome_with_many_notices_may_take_its_time_on_a_slow_line() {
+    let ring = Ring::found();
+    for id in 0..4000 {
+        decree(&ring.authority, &ring.founder, Decree::ShutOut(Subject::Node(ringkeep_core::Id(id))))
+            .unwrap();
+    }
+    let (newcomer, line) =
+        (ring.newcomer(&ring.invitation, |_| {}), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let carry_in_six_seconds = async {
+        let (mut near, mut far) =
+            (line.accept().await?.0, TcpStream::connect(ring.founder.local_addr()).await?);
+        let ((mut from_seed, mut to_seed), mut reply) = (far.split(), Vec::new());
+        tokio::select! {
+            _ = tokio::io::copy(&mut near, &mut to_seed) => {}
+            _ = from_seed.read_to_end(&mut reply) => {}
+        }
+        for part in reply.chunks(reply.len().div_ceil(12)) {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            near.write_all(part).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::join!(newcomer.hello(line.local_addr().unwrap()), carry_in_six_seconds).0.unwrap();
+    assert!(newcomer.notices() == ring.founder.notices());
+}
