@@ -137,3 +137,23 @@ fn newcomers_that_an_entry_node_has_not_heard_of_take_its_writes() -> Checked {
     }
     Ok(())
 }
+
+/// The put is in hand as its owner dies, and the member that takes over has broken the time behind the cut.
+fn put_as_a_break_arrives_and_the_owner_dies() -> Checked<Option<Failure>> {
+    let (mut ring, key) = ring_on_one_network(0)?;
+    ring.world.cuts.push(Cut::Apart(vec![OWNER + 1, 6]));
+    ring.world.crash(OWNER + 1);
+    ring.world.start(OWNER + 1);
+    ring.run_for(4 * SECOND)?;
+    ring.world.crash(OWNER);
+    let put = ring.begin_write(ENTRY, &key, true);
+    ring.world.cuts.clear();
+    ring.world.start(OWNER);
+    Ok(ring.wait_for(&[put])?.remove(0).err())
+}
+
+#[test]
+#[should_panic(expected = "Overdue")]
+fn known_issue_a_break_from_behind_a_cut_refuses_a_write_whose_owner_dies() {
+    assert_eq!(put_as_a_break_arrives_and_the_owner_dies().expect("the set-up failed"), None);
+}
