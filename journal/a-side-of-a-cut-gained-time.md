@@ -17,4 +17,4 @@ The smaller side of a large ring keeps its table, so there a write to an owner t
 **Cost.** A write that arrives while most of its members have been away for seconds has that much less time, so after a long outage it is refused even if they return at once.
 So is the first write to a stranger on the smaller side of a large ring, from a minute into a cut.
 
-**Left, by reading.** A capped table does not see distant members go. The seconds before a cut is noticed are not counted.
+**Left, by reading.** Nodes that the table never listed: [mended later](strangers-hid-a-cut.md). A capped table does not see distant members go. The seconds before a cut is noticed are not counted.

@@ -51,3 +51,5 @@ Such a range moves back 4 s later, and a handover after a break comes 3 s later.
 A break still voids the writes in hand where most members restarted, or the owner is under 2 s old. A write still loses a cut that kept most of its members away as it arrived, or as its fence was read.
 
 `folder-copied` still refused one write, in one run of 44, 0.5 s after its cut was mended. That was not traced. The key's range was already back with the member that had been behind the cut, which may have won it by a bid, and so declined nothing.
+
+A later 90 runs all passed, so it is still untraced. `known_issue_a_break_from_behind_a_cut_*` stages the likely cause: the owner restarts as the cut heals, and the next has no term. Without the cut that put is served.

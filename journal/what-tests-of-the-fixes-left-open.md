@@ -5,7 +5,7 @@ The README lists the open bugs. This is what independent tests, and second readi
 ## Fixes that are left to try
 
 - **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
-- **[Late writes](late-writes-that-are-left.md#open)** at an owner whose clock all but stops, or behind a capped table.
+- **[Late writes](late-writes-that-are-left.md#open)** behind a capped table, as a stranger starts, or ahead of a broken time.
 - **[A reverted member](a-reverted-member-proved-old-values.md)** that syncs as many batches as it forgot.
 - **A cut export.** A second reader agreed that no cut can be detected, but not that exit 0 is forced. Any export with no manifest could exit 4, at the price of every sound `export | import`.
 - **A past member's key.** The same reader holds that a signed roll is a fix, whose cost is a new invitation for each node that was off. Two keys that retire each other could both be retired.

@@ -124,3 +124,32 @@ fn each_side_of_a_cut_keeps_a_time_and_they_settle_on_one() -> Checked {
     }
     Ok(())
 }
+
+/// The gateway started behind the cut. Its questions are lost until a member has restarted, with a table of both sides.
+fn restart_a_stranger_as_the_cut_heals() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, key) = ring(seed, 0..3)?;
+        let side = [3, 0];
+        ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        ring.run_for(60 * SECOND)?;
+        let gateway = add_gateway(&mut ring);
+        side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
+        ring.run_for(200 * SECOND)?;
+        freeze_with_a_put(&mut ring, &side, &key)?;
+        ring.world.cuts.clear();
+        ring.world.screen(0..gateway, is!(Entry(Introduce { .. })));
+        ring.world.offer_seed(0, OWNER);
+        ring.run_for(5 * SECOND)?;
+        ring.world.crash(1);
+        ring.world.start(1);
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_stranger_that_starts_as_a_cut_heals_begins_a_write_late() {
+    restart_a_stranger_as_the_cut_heals().unwrap();
+}
