@@ -2,13 +2,13 @@
 
 **Found by** reading [the fix](a-read-only-go-between-made-up-writes.md) that caused it.
 
-**How it showed.** A ring had one writer and two read-only members. With the path from a gateway of 0.4.0 to the writer cut, 68 of its 100 puts ended 504. So did 44 through a member of 0.4.0.
+**How it showed.** A ring had one writer and two read-only members. With the path from a gateway of 0.4.0 to the writer cut, 68 of its 100 puts ended 504. So did 44 through a member of 0.4.0, and 52 through one of 0.3.0.
 
 **Cause.** A read-only go-between was believed only with the sender's endorsement, and earlier releases make none.
 
 **Fix.** An owner spares such writes while it knows, at first hand, a node of an earlier release that may write. A changed program could use that node as its go-between anyway, unless some node has been shut out.
 A new run shows itself by 16 bits of its boot, which are sealed in each opening. Until a member knows one older writer, it asks each older peer for its credential.
-Both rings now take all 100 puts, the second after its owner has restarted.
+Each ring now takes all 100, the last two after their owner has restarted.
 
 | not chosen | why |
 | --- | --- |

@@ -192,6 +192,10 @@ impl Sequencer {
             && self.write_window.may_take_more(self.writing_bytes, self.waiting_bytes)
     }
 
+    pub fn keys_in_hand(&self) -> usize {
+        self.lanes.len()
+    }
+
     /// If stuck calls hold the client up, since when it has been served nothing.
     pub fn stalled_since(&self, now: Moment) -> Option<Moment> {
         let is_stalled = self.stuck > 0 || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);

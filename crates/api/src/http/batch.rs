@@ -234,14 +234,16 @@ async fn run(
             Err(problem) => results[place] = failed(problem),
         }
     }
+    // Neither one slow item, nor many that wait behind their own key, may keep the whole batch's room.
+    let mut keep_room_for = |keys| drop(room.split(room.num_permits().saturating_sub(keys)));
+    keep_room_for(sequencer.keys_in_hand());
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
     let mut turn_bytes = 0;
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] = outcome(answer)
             .unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries(&service.node) } else { it }));
-        // One slow item must not keep the whole batch's room.
-        drop(room.split(1));
+        keep_room_for(sequencer.keys_in_hand());
         left -= 1;
         lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());
         if left >= results.len() / 5 {

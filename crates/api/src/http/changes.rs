@@ -19,6 +19,7 @@ use super::refusal::{Refusal, parse_json};
 use super::{Due, Permitted, Shared, packing};
 use crate::arrival::Dated;
 use crate::expected::expect;
+use crate::memory::ALLOWANCE;
 use crate::permit::Permit;
 use crate::service::Service;
 
@@ -48,7 +49,7 @@ pub(super) async fn by_query(
     }
     let request =
         ChangesRequest { cursor, prefix: prefix.map(|it| Blob(it.into())), values, limit, wait, continues };
-    Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline).await?))
+    Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline, 0).await?))
 }
 
 /// Follow changes, with the parameters in the body
@@ -67,7 +68,7 @@ pub(super) async fn by_body(
 ) -> Result<Response, Refusal> {
     let request =
         if body.is_empty() { ChangesRequest::default() } else { parse_json(&service, &body).await? };
-    Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline).await?))
+    Ok(packing::json(&headers, &follow(&service, &permit, &socket, request, deadline, body.len()).await?))
 }
 
 async fn follow(
@@ -76,6 +77,7 @@ async fn follow(
     socket: &Dated,
     request: ChangesRequest,
     mut deadline: Deadline,
+    body_len: usize,
 ) -> Result<Changes, Refusal> {
     let ChangesRequest { cursor, prefix, values, limit, wait, continues } = request;
     let (Blob(prefix), values) = (prefix.unwrap_or_default(), values.unwrap_or(true));
@@ -104,7 +106,8 @@ async fn follow(
         // Its token may have been withdrawn, which the guard judges. A client that has gone must not keep a place.
         let must_return =
             !std::sync::Arc::ptr_eq(&tokens, &service.credentials.get()) || socket.has_hung_up();
-        if !records.is_empty() || !reread.is_empty() || must_return || Moment::now() >= until {
+        let is_hoarding = body_len > ALLOWANCE && !service.pool.is_roomy();
+        if !records.is_empty() || !reread.is_empty() || must_return || is_hoarding || Moment::now() >= until {
             return Ok(Changes {
                 changes: records.into_iter().map(|record| Change::new(record, values)).collect(),
                 cursor: cursor_text(&cursor),

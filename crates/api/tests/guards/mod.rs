@@ -85,6 +85,40 @@ async fn a_follower_that_has_closed_waits_no_longer() {
 }
 
 #[tokio::test]
+async fn a_follower_with_a_long_body_waits_only_while_memory_is_plentiful() {
+    let ports = start(&[]);
+    let body = r#"{"cursor": "all", "wait": 300}"#.to_owned() + &" ".repeat(7 << 20);
+    let request = format!(
+        "POST /v1/changes HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let mut first = send(&ports, &request).await;
+    stuck_call(&ports).await.send(Ok(changes(Vec::new()))).unwrap();
+    let (second_lap, mut others) = (timeout(SOON, stuck_call(&ports)).await.unwrap(), Vec::new());
+    for _ in 0..7 {
+        others.push((send(&ports, &request).await, stuck_call(&ports).await));
+    }
+    second_lap.send(Ok(changes(Vec::new()))).unwrap();
+    assert_eq!(status(&mut first).await, 200);
+}
+
+#[tokio::test]
+async fn items_that_wait_behind_their_own_key_keep_no_other_batch_out() {
+    let (ports, mut hot) = (start(&[]), Vec::new());
+    let records = vec![serde_json::json!({"key": "stuck", "value": "v", "idempotency_key": "n"}); 1000];
+    let body = serde_json::json!({ "records": records }).to_string();
+    let request = format!(
+        "POST /v1/batch/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    for _ in 0..12 {
+        hot.push((send(&ports, &request).await, stuck_call(&ports).await));
+    }
+    let keys = serde_json::json!({"keys": Vec::from_iter((0..1000).map(|key| key.to_string()))});
+    assert!(http(&ports, "POST /v1/batch/get", &keys.to_string()).await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
 async fn writes_that_the_port_refuses_are_counted() {
     let ports = start(&[]);
     for (line, body) in

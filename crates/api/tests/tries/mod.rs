@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use ringkeep_core::{Failure, Response, Written};
 use serde_json::{Value, json};
 
 use crate::common::{Ports, exchange, start};
+use crate::guards::stuck_call;
 
 async fn post(ports: &Ports, headers: &str, records: Value) -> (u16, Value) {
     let body = json!({ "records": records }).to_string();
@@ -92,4 +94,28 @@ async fn a_fence_by_the_documented_recipe_has_ended_once_its_time_has_passed() {
     let fence = fence(&ports, ahead.as_millis() as u64).await;
     tokio::time::sleep(allowed).await;
     assert_eq!(post(&ports, &fence, json!([{"key": "k", "value": "v"}])).await.0, 503);
+}
+
+/// A replay takes as long as a write, so the items that one try had no time for are out of every try's reach.
+#[tokio::test]
+#[should_panic(expected = "the second try got no further")]
+async fn known_issue_a_keyed_batch_for_one_key_gets_further_when_it_is_sent_again() {
+    let (ports, mut applied) = (start(&[]), Vec::new());
+    let items = ["1", "2"].map(|value| json!({"key": "stuck", "value": value, "idempotency_key": value}));
+    let written = Written { applied: true, version: None, existed: Some(true), previous: None, edited: None };
+    for _ in 0..2 {
+        let has_time_for_one = async {
+            stuck_call(&ports).await.send(Ok(Response::Written(written.clone()))).unwrap();
+            loop {
+                stuck_call(&ports).await.send(Err(Failure::Overdue)).unwrap();
+            }
+        };
+        let (_, reply) = tokio::select! {
+            reply = post(&ports, "", json!(items)) => reply,
+            never = has_time_for_one => never,
+        };
+        applied.push(reply["results"].as_array().unwrap().iter().filter(|it| it["status"] == 204).count());
+    }
+    assert_eq!(applied[0], 1);
+    assert_eq!(applied[1], 2, "the second try got no further");
 }
