@@ -23,6 +23,8 @@ A newcomer to a calm ring has them in its first table. A node from beyond a cut 
 | Only the owner checks the sponsors. | The owner may be of the entry node's side. |
 | All nodes follow one landmark's time. | It costs a calm ring packets, and in a large one its news is older than a deadline. |
 
+**What went wrong.** By reading, such a node at first refused fenced writes for a deadline after the cut, as it dated them into it. A stranger now begins a new era of fences (`*_sets_later_fences_apart_too`).
+
 **Tests.** `a_node_that_restarts_on_a_side_*` and `*_at_the_other_sides_newcomers` fail without the fix, as does the model, `crates/model/src/strangers.rs`, which was written after it.
 `newcomers_that_an_entry_node_has_not_heard_of_*` holds the other half.
 

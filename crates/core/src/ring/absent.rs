@@ -36,7 +36,7 @@ pub(super) struct Absent {
     len: usize,
     /// When each spell apart that has lately ended began, by its node and its end.
     returned: BTreeMap<(Id, Time), Time>,
-    /// The latest of those ends.
+    /// The latest of those ends, or of the meetings with strangers, who may have been apart.
     pub returned_at: Option<Time>,
     /// Since when those have been apart whose records have been dropped.
     forgotten: Arc<BTreeMap<Id, Time>>,

@@ -210,6 +210,7 @@ impl Table {
             if self.get(peer.id()).is_none() {
                 if let (Some(strangers), None) = (&mut self.strangers, self.absent.apart_since(peer.id())) {
                     strangers.note_listed(peer.id(), now);
+                    self.absent.returned_at = Some(now);
                 }
                 self.absent.note_listed(peer.id(), now);
                 self.first_met_at = if self.len <= 1 { now } else { self.first_met_at };

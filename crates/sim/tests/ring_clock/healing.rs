@@ -157,3 +157,17 @@ fn put_as_a_break_arrives_and_the_owner_dies() -> Checked<Option<Failure>> {
 fn known_issue_a_break_from_behind_a_cut_refuses_a_write_whose_owner_dies() {
     assert_eq!(put_as_a_break_arrives_and_the_owner_dies().expect("the set-up failed"), None);
 }
+
+#[test]
+fn a_node_that_started_behind_a_cut_sets_later_fences_apart_too() -> Checked {
+    let (mut ring, _) = ring(0, 0..6)?;
+    ring.world.cuts.push(Cut::Apart(vec![OWNER, OWNER + 1]));
+    ring.run_for(30 * SECOND)?;
+    let gateway = add_gateway(&mut ring);
+    ring.run_for(20 * SECOND)?;
+    let before = ring.world.machines[gateway].last_return();
+    ring.world.cuts.clear();
+    ring.run_for(60 * SECOND)?;
+    assert_ne!(ring.world.machines[gateway].last_return(), before);
+    Ok(())
+}
