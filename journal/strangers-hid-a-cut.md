@@ -31,5 +31,7 @@ A newcomer to a calm ring has them in its first table. A node from beyond a cut 
 **Cost.** Two new messages, and a round trip if most of a write's members are not known without it. A node keeps the last 512 strangers' IDs for ten minutes.
 A node that started behind a cut refuses writes that arrive before it has listed the other side, if that side never knew its sponsors, however short the cut was.
 
+In the simulator, no put of 14,040 failed as 57 nodes joined three. As rings of 60 restarted, 1,810 of 17,748 failed, and 1,811 without the rule.
+
 **What is left.** [Capped tables, and a member that starts just as the cut heals](late-writes-that-are-left.md#open). By reading, so are a write that arrives before its node's first table is complete,
 a stranger that 512 others have followed, and members of earlier releases.
