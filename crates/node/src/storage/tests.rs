@@ -413,3 +413,36 @@ fn an_earlier_damaged_store_that_cannot_be_opened_stays_and_stops_no_salvage() {
     assert_eq!(read_all(data)[4].len(), 2000);
     assert!(link.is_symlink());
 }
+
+#[test]
+fn an_earlier_damaged_store_stays_if_a_later_salvage_could_not_read_it_again() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    read_all(data);
+    hide(data, &["table", "jnl"]);
+    set_aside(data).unwrap();
+    for file in fs::read_dir(data.join(DAMAGED)).unwrap() {
+        fs::write(file.unwrap().path(), "").unwrap();
+    }
+    assert!(read_all(data)[Table::Records as usize].is_empty());
+    assert_eq!(discard_salvaged(data).unwrap(), [data.join("store.damaged.1")]);
+}
+
+#[test]
+#[should_panic(expected = "deleted values stay")]
+fn known_issue_a_store_that_was_damaged_twice_keeps_no_deleted_value() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    damage(data);
+    let mut store = open(data, None, false).unwrap();
+    commit(&mut store.writer, rows(Table::Records, 0..2000).keys().map(|row| (row, &None))).unwrap();
+    for kept in discard_salvaged(data).unwrap() {
+        ringkeep_store::salvage(&ringkeep_store::DiskFolder::lock(&kept).unwrap(), |key, value| {
+            assert!(key.kind() != Table::Records as u8 || value.is_none(), "deleted values stay");
+            Ok(())
+        })
+        .unwrap();
+    }
+}
