@@ -14,7 +14,8 @@ And a ring's last survivor can't tell itself from S, though `recover` needs it t
 | A roll: after a revocation, a node accepts only those members of the invitation that it had met before. | It shut out the test's honest sleeper. |
 | A seed that knows other members admits only if one of them answers. | A last survivor admitted nobody: `a_seed_whose_fellows_are_all_silent_still_admits`. A past member that remembered no peers still admitted. |
 
-Not built: dating revocations, so that a late node leaves by itself. It binds no earlier release or edited key file, and lets a wrong clock expel a member.
+Not built: a roll that the authority signs. It would shut out the same sleeper, and every gateway, as no walk of the ring finds them. Yet 0.4.0's guide says that a plain revocation leaves them in.
+Nor dating revocations, so that a late node leaves by itself. It binds no earlier release or edited key file, and lets a wrong clock expel a member.
 
 `revoke invitation` lists the invitation's nodes each time that it is run. `revoke node` stops one, and `--shut-out-nodes` all.
 

@@ -7,4 +7,4 @@
 | Long puts to a dead range fill its survivor's 48 MiB, and stop that node's other range. | 300 of up to 1 MiB, through six nodes, held up none: `long_puts_to_a_survivors_dead_range_hold_up_no_long_put_to_its_sound_one`, in `crates/sim/tests/shared_room.rs`. |
 | `Udp::watched` aborts a node that has no descriptor left. | Only `Transport::recv` and `poll_recv` reach it, and the node calls neither. |
 
-A numbered `store.damaged` does keep deleted values until a person removes it. It may hold last copies, so the node never does, and `status` names it.
+A numbered `store.damaged` [does keep deleted values](an-earlier-damaged-store-keeps-deleted-values.md).

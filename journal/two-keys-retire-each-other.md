@@ -11,6 +11,7 @@ But that side can't tell this history from one in which its key is the rightful 
 That holds for any judge, the log too, since the thief may reach a quorum first. We keep it final.
 
 **Tried.** Letting the older key win made the nodes agree, and let a stolen key depose its replacement.
+Retiring both was built too. A key that was retired long ago could then retire its replacement, which leaves the ring with no key for good: `a_retired_key_cannot_strike_back` failed.
 
 Nor can a key that a thief added be told from the owner's. The command lists them.
 

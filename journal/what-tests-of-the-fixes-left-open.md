@@ -8,7 +8,6 @@ The README lists the open bugs. This is what independent tests, and second readi
 - **[Late writes](late-writes-that-are-left.md#open)** behind a capped table, as a stranger starts, or ahead of a broken time.
 - **[A reverted member](a-reverted-member-proved-old-values.md)** that syncs as many batches as it forgot.
 - **A cut export.** A second reader agreed that no cut can be detected, but not that exit 0 is forced. Any export with no manifest could exit 4, at the price of every sound `export | import`.
-- **A past member's key.** The same reader holds that a signed roll is a fix, whose cost is a new invitation for each node that was off. Two keys that retire each other could both be retired.
 
 That reader found no fix for the stated limits on late writes. "Two hosts ran" means two that the node reaches, and a late write can undo one that is saved as its quorum wakes.
 A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
