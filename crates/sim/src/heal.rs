@@ -330,7 +330,7 @@ fn a_miss_hides_no_later_breach() -> Checked {
         ("after a crush, promise 9: a request failed", "promise 1"),
     ] {
         let mut ring = Ring::formed(1, crate::Settings::default(), 0..3)?;
-        ring.touch(0, true)?;
+        ring.begin_write(0, "open", true);
         ring.world.fail(breach, String::new());
         assert_eq!(ring.judge_after_miss(Violation::new(miss, "")).kind, breach);
     }
