@@ -17,3 +17,4 @@ since keepers of 0.4.0 don't. The command says that the retirement may have been
 
 **Tests.** `a_stored_retirement_that_nobody_spread_takes_effect_by_itself`, in crates/cli/tests/node/orders.rs. Two tests in retirements.rs staged a stored notice that nobody had heard, which now mends itself
 in seconds. `of_a_revocation_and_its_keys_retirement_*`, in crates/node/src/notice_log.rs, holds that state still for them.
+`a_retirement_that_a_cut_interrupts_*` follows the finder's steps with a real cut, and fails with 0.4.0. The finder's own script [stops in its set-up](invite-with-a-retired-key.md), as it invites with the key that is by then retired.

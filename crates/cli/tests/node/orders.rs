@@ -1,6 +1,7 @@
 //! An order takes effect as its command reports, or not at all.
 
 use std::fs::{self, File};
+use std::time::{Duration, Instant};
 
 use ringkeep_json::{Blob, Order};
 use ringkeep_net::{Authority, Decree};
@@ -12,14 +13,19 @@ use crate::retirements::{add_second_key, founded_with_no_log, has_decree, unhear
 
 /// Cuts those nodes off from the rest, and mends any earlier cut.
 pub fn cut(place: &Place, side: &[u16]) {
+    cut_and_slow(place, side, 0);
+}
+
+fn cut_and_slow(place: &Place, side: &[u16], one_way_ms: u32) {
     let port = |slot: u16| place.base_port + 3 * slot + 2;
     let inside: Vec<_> = side.iter().copied().map(port).collect();
     let outside: Vec<_> = (0..10).map(port).filter(|port| !inside.contains(port)).collect();
-    let plan = json!({"watch": true, "blocked": [[inside, outside], [outside, inside]]});
+    let plan = json!({"watch": true, "slow_percent": 100, "slow_ms": one_way_ms,
+        "blocked": [[inside, outside], [outside, inside]]});
     fs::write(place.path("net.new"), plan.to_string()).unwrap();
     fs::rename(place.path("net.new"), place.path("net.json")).unwrap();
     // The nodes look at the file ten times a second.
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    std::thread::sleep(Duration::from_millis(500));
 }
 
 pub fn ring_to_cut(place: &Place, nodes: u16) -> Vec<Process> {
@@ -46,6 +52,30 @@ fn a_stored_retirement_that_nobody_spread_takes_effect_by_itself() {
     place.ok(&add_second_key(&place));
     unhear(&place, &mut ring, is_retirement);
     place.until("it is in force", || (0..3).all(|node| has_decree(&place, node, is_retirement)));
+}
+
+#[test]
+fn a_retirement_that_a_cut_interrupts_is_not_set_off_by_a_later_order() {
+    let place = Place::founded(3);
+    let _ring = ring_to_cut(&place, 3);
+    let retire = add_second_key(&place);
+    place.ok("invite --data second --out unused");
+    let digests = || Vec::from_iter(place.status(1).unwrap().ranges.into_iter().map(|range| range.digest));
+    let quiet = digests();
+    cut_and_slow(&place, &[], 200);
+    let _retiring = place.spawn(&retire, "retire");
+    place.until("its write is under way", || digests() != quiet);
+    cut(&place, &[0]);
+
+    let is_in_force = || (1..3).any(|node| has_decree(&place, node, is_retirement));
+    let cut_at = Instant::now();
+    while !is_in_force() && cut_at.elapsed() < Duration::from_secs(20) {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let was_in_force = is_in_force();
+    place.run(&format!("revoke invitation unused --data second {}", place.at(1)));
+    place.until("the revocation is in force", || has_decree(&place, 2, Decree::is_revocation));
+    assert_eq!(is_in_force(), was_in_force);
 }
 
 #[test]
@@ -148,7 +178,7 @@ fn a_retirement_waits_for_a_notice_that_is_slow_to_spread() {
     ring[2] = place.node(2);
     place.settle(0..3);
     let mut retiring = place.spawn(&retire, "retire");
-    std::thread::sleep(std::time::Duration::from_secs(12));
+    std::thread::sleep(Duration::from_secs(12));
     assert!(!has_decree(&place, 0, is_retirement));
     let order = Blob(json!(founder.sign_decree(Decree::AddAuthority(third.id()))).to_string().into());
     place.send(0, "POST /v1/announce", &json!(Order { order, now: false }).to_string());
