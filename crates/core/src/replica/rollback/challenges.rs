@@ -72,9 +72,11 @@ impl Challenges {
 
     /// Gives a message back, unless it must wait for its sender's answer.
     pub fn hold(&mut self, from: &Sender, message: Message) -> Option<Message> {
-        let doubt = self.0.get_mut(&(from.id(), from.boot)).and_then(Suspect::doubt);
-        let Some(doubt) = doubt.filter(|_| is_write(&message)) else { return Some(message) };
+        let Some(suspect) = self.0.get_mut(&(from.id(), from.boot)) else { return Some(message) };
+        let Some(doubt) = suspect.doubt().filter(|_| is_write(&message)) else { return Some(message) };
         doubt.held.push(message);
+        // The late packet may have come from an address that the run has since lost.
+        suspect.sender = *from;
         None
     }
 
@@ -100,4 +102,22 @@ impl Challenges {
             }
         }
     }
+}
+
+#[test]
+fn a_challenge_goes_to_the_address_of_the_latest_write() {
+    use crate::replica::env::Bench;
+    use crate::types::{Ballot, Contact, Span};
+    use crate::wire::{Accept, Order, Postmark, RingTime, ToMember};
+
+    let (mut bench, mut challenges) = (Bench::new(), Challenges::default());
+    let before = Sender::new(Bench::contact(2), Boot(1));
+    let moved = Sender { contact: Contact { addr: Bench::contact(3).addr, ..before.contact }, ..before };
+    assert_ne!(before.contact, moved.contact);
+    let lag = Postmark::new(Some(RingTime(0)), None).lag(RingTime(5_000_000)).unwrap();
+    challenges.note_postmark(&bench.cx, &before, lag);
+    let accept = Accept::new(Order { span: Span::ALL, ballot: Ballot::first(1), tag: 1 }, Id(1), None);
+    assert_eq!(challenges.hold(&moved, ToMember::Accept(accept.into()).into()), None);
+    challenges.pursue(&mut bench.cx);
+    assert_eq!(Vec::from_iter(bench.cx.outbox.keys().map(|(to, _)| *to)), [moved.contact]);
 }
