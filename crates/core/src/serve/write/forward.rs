@@ -97,6 +97,7 @@ pub(super) struct Forward {
     began: Time,
     /// How often an owner has been too busy.
     deferrals: u32,
+    has_had_last_try: bool,
     /// How often one has found fault with its deadline or its birth.
     expiries: u32,
     has_met_holder: bool,
@@ -138,6 +139,7 @@ impl Forward {
             canvasses: 0,
             began: env.cx.now,
             deferrals: 0,
+            has_had_last_try: false,
             expiries: 0,
             has_met_holder: false,
             resends: Resends::default(),
@@ -607,10 +609,16 @@ impl Forward {
                 let is_stranded = self.resends.is_stranded();
                 let doublings =
                     if is_stranded { self.deferrals.min(2) } else { self.deferrals * u32::from(is_write) };
-                let wait = env.cx.jitter(backoff(ms(wait_ms.into()), doublings)).max(ms(wait_ms.into()));
+                let asked = ms(wait_ms.into());
+                let mut wait = env.cx.jitter(backoff(asked, doublings)).max(asked);
+                let spare = (self.deadline - env.cx.pace.real_now()).saturating_sub(2 * timeout);
+                // A write that is no part of a flood does not give up with time to spare.
+                if wait >= spare && is_write && self.load.open <= SPARED_WRITES_MAX && !self.has_had_last_try
+                {
+                    (wait, self.has_had_last_try) = (asked.max(spare / 2), true);
+                }
                 (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
-                let is_hopeless =
-                    env.cx.pace.real_now() + wait + 2 * timeout >= self.deadline && !is_stranded;
+                let is_hopeless = wait >= spare && !is_stranded;
                 if is_hopeless { self.give_up(env, Failure::Overloaded) } else { Step::Waiting }
             }
             Outcome::PageComing { len } => {

@@ -153,6 +153,36 @@ fn a_busy_owner_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
 }
 
 #[test]
+fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
+    for (others, has_last_try) in [(0, true), (40, false)] {
+        let (mut case, mut submit) = Case::put();
+        let try_again = |case: &mut Case| {
+            case.bench.go_to(case.forwards.next_timer());
+            let now = case.bench.cx.pace.real_now();
+            case.bench.cx.clocks.note((node(0).id(), node(0).boot), now, now);
+            case.forwards.handle_timer(&mut case.bench.env());
+            case.submit().unwrap()
+        };
+        for _ in 0..5 {
+            assert_eq!(case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 }), None);
+            submit = try_again(&mut case);
+        }
+        case.bench.go_to(Time(0) + secs(8));
+        for _ in 0..others {
+            let write = Command::Write(Write::new(KEY.into(), Change::Delete, Vec::new()));
+            case.forwards.begin(&mut case.bench.env(), (), write, RealTime::default() + secs(18));
+        }
+        let mut end = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 });
+        if has_last_try {
+            assert_eq!(end, None);
+            submit = try_again(&mut case);
+            end = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 });
+        }
+        assert_eq!(end, failed(Failure::Overloaded));
+    }
+}
+
+#[test]
 fn a_quorum_of_receipts_ends_the_write() {
     let (mut case, submit) = Case::put();
     for seat in [0, 1, 1, 2, 3] {
