@@ -7,8 +7,13 @@ use std::sync::LazyLock;
 
 use ringkeep_store::{DiskFolder, Error, Key, Limits, Patience, Scrub};
 
-const LIMITS: Limits =
-    Limits { journal_len: 16 << 10, journal_rows: 64, table_len_min: 4 << 10, merge_width: 3 };
+const LIMITS: Limits = Limits {
+    journal_len: 16 << 10,
+    journal_rows: 64,
+    table_len_min: 4 << 10,
+    merge_width: 3,
+    slow_sync: std::time::Duration::MAX,
+};
 const BATCHES: u8 = 12;
 const KEYS: u8 = 40;
 

@@ -74,6 +74,20 @@ impl Batch {
         self.bytes[..HEADER_LEN].copy_from_slice(&Header::new(head, None).encode(salt, self.offset));
     }
 
+    /// `None` unless every byte is right.
+    pub fn decode(number: u64, offset: u64, bytes: Vec<u8>, salt: u64) -> Option<Batch> {
+        let (mut rows, mut at) = (Vec::new(), 0);
+        while at < bytes.len() {
+            let offset = offset + at as u64;
+            let Row { header, .. } = Row::decode(&bytes[at..], salt, offset)?;
+            if header.key.kind() != Key::OWN_KIND {
+                rows.push((header.key, Place { offset: offset as u32, len: header.row_len() as u32 }));
+            }
+            at += header.row_len();
+        }
+        Some(Batch { number, offset, bytes, rows })
+    }
+
     pub fn end(&self) -> u64 {
         self.offset + self.bytes.len() as u64
     }
@@ -140,21 +154,9 @@ impl Journal {
         let Some((number, len)) = self.head_at(offset, size)?.filter(|(_, len)| *len <= size - offset) else {
             return Ok(None);
         };
-        let mut batch = Batch { number, offset, bytes: vec![0; len as usize], rows: Vec::new() };
-        self.file.read(offset, &mut batch.bytes, Patience::Full)?;
-        let mut at = 0;
-        while at < batch.bytes.len() {
-            let offset = offset + at as u64;
-            let Some(Row { header, .. }) = Row::decode(&batch.bytes[at..], self.file.name.salt, offset)
-            else {
-                return Ok(None);
-            };
-            if header.key.kind() != Key::OWN_KIND {
-                batch.rows.push((header.key, Place { offset: offset as u32, len: header.row_len() as u32 }));
-            }
-            at += header.row_len();
-        }
-        Ok(Some(batch))
+        let mut bytes = vec![0; len as usize];
+        self.file.read(offset, &mut bytes, Patience::Full)?;
+        Ok(Batch::decode(number, offset, bytes, self.file.name.salt))
     }
 
     /// Reads the file from end to end, which is far quicker on a cold disk than in the order of its keys.

@@ -75,11 +75,18 @@ fn open_with(
         view.journals.push(Arc::new(Journal::new(NamedFile::open(&*folder, name)?, limits.journal_rows)));
         replay.read(&view.journals[view.journals.len() - 1])?;
     }
-    let last_batch = replay.last_batch;
-    Witness::check(&*folder, last_batch, is_final)?;
+    Witness::check(&*folder, replay.last_batch, is_final)?;
+    // The last batch, with its salt. If only the witness has it whole, the one before was synced.
+    let (last_batch, held_back) = match Witness::copy_of(&*folder, replay.last_batch + 1, is_final)? {
+        Some(copy) => {
+            replay.held_back.iter().for_each(|(journal, batch)| journal.apply(batch));
+            (copy.number, Some((copy.number, copy)))
+        }
+        None => (replay.last_batch, replay.held_back.map(|(journal, batch)| (journal.file.name.salt, batch))),
+    };
 
     remove_unlisted(&*folder, &view)?;
-    let need = FREE_BYTES_MIN + replay.held_back.as_ref().map_or(0, |(_, batch)| batch.bytes.len() as u64);
+    let need = FREE_BYTES_MIN + held_back.as_ref().map_or(0, |(_, batch)| batch.bytes.len() as u64);
     if let Some(newest) = view.journals.last().cloned()
         && folder.free_bytes()? < need
     {
@@ -104,15 +111,15 @@ fn open_with(
     let age = journals.last().map_or(0, |name| name.age + 1);
     let journal = Arc::new(Journal::create(&*folder, age, limits)?);
     view.journals.push(Arc::clone(&journal));
-    let mut tail = Tail::new(journal, last_batch - u64::from(replay.held_back.is_some()));
-    if let Some((old, batch)) = replay.held_back {
-        tail.append(&mut Batch::default(), batch.values(old.file.name.salt))?;
+    let mut tail = Tail::new(journal, last_batch - u64::from(held_back.is_some()));
+    if let Some((salt, batch)) = held_back {
+        tail.append(&mut Batch::default(), batch.values(salt))?;
     }
     Manifest::write(&*folder, &facts, &view)?;
     let witness = Witness::create(&*folder, last_batch)?;
 
     let keeper = Keeper::new(folder, facts, view, tail, limits);
-    let writer = Writer { tail: Arc::clone(&keeper.tail), witness, buffer: Batch::default() };
+    let writer = Writer::new(Arc::clone(&keeper.tail), witness, limits.slow_sync);
     Ok(Store { reader: keeper.reader.clone(), writer, keeper })
 }
 

@@ -4,6 +4,7 @@
 //! fourfold. All runs are merged only when that frees much, so a store that only grows never pays for it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 /// With this many runs, journals wait for the merges.
 pub const RUNS_MAX: usize = 24;
@@ -24,11 +25,19 @@ pub struct Limits {
     pub table_len_min: u64,
     /// How many runs of like size it takes to be merged.
     pub merge_width: usize,
+    /// Once a commit's two syncs each take so long, the next has them side by side, which costs a thread and a copy.
+    pub slow_sync: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { journal_len: 32 << 20, journal_rows: 64 << 10, table_len_min: 8 << 20, merge_width: 6 }
+        Limits {
+            journal_len: 32 << 20,
+            journal_rows: 64 << 10,
+            table_len_min: 8 << 20,
+            merge_width: 6,
+            slow_sync: Duration::from_millis(100),
+        }
     }
 }
 

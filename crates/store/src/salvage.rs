@@ -64,7 +64,9 @@ pub fn salvage(
     for (name, expected) in files {
         salvage.file(name, expected, &mut line, &mut visit)?;
     }
-    salvage.losses.0.take_if(|_| Witness::check(folder, line.last_batch, false).is_err());
+    let next = Witness::check(folder, line.last_batch, false)
+        .and_then(|()| Witness::copy_of(folder, line.last_batch.saturating_add(1), false));
+    salvage.losses.0.take_if(|_| !matches!(next, Ok(None)));
     let [unharmed, current] = [salvage.doubts, salvage.losses].map(|it| Keys(it.spared()));
     Ok(Salvaged { failed_reads: salvage.failed_reads, unharmed, current })
 }

@@ -3,9 +3,14 @@
 //! A damaged last batch looks just like one that a power cut tore before it was synced. The witness tells them apart.
 //! It is synced after the journal and before the commit returns, so it lags only by a batch that nobody was told of.
 //! Batches take turns on two pages, and a power cut can tear only one.
+//!
+//! A slow disk can't afford two syncs in a row. There the witness is synced beside the journal, names only the batch
+//! before, and has a *copy* of the new one. Damage to either file then leaves the batch whole in the other.
 
 use crate::files::{File, Folder, Patience, reading};
-use crate::journal::PAGE;
+use crate::journal::{Batch, PAGE, as_head};
+use crate::key::Key;
+use crate::row::{HEADER_LEN, Header};
 use crate::{Error, Result};
 
 pub const NAME: &str = "witness";
@@ -14,8 +19,14 @@ const DRAFT: &str = "witness.new";
 const BATCHES_MAX: u64 = 1 << 40;
 /// Releases up to 0.4.0 have only the first, and don't sync it.
 const OFFSETS: [u64; 2] = [0, PAGE as u64];
+pub const COPY_LEN_MAX: usize = 256 << 10;
 
 pub struct Witness(Box<dyn File>);
+
+/// Copies take turns too.
+fn offset_of_copy(batch: u64) -> u64 {
+    (OFFSETS.len() * PAGE) as u64 + batch % 2 * COPY_LEN_MAX as u64
+}
 
 /// The number twice, once as its complement.
 fn entry(batch: u64) -> [[u8; 8]; 2] {
@@ -64,8 +75,47 @@ impl Witness {
         if torn == OFFSETS.len() { Err(Error::Damaged(format!("{NAME} names no batch"))) } else { Ok(()) }
     }
 
-    pub fn note(&self, batch: u64) -> Result<()> {
-        self.0.write(OFFSETS[(batch % 2) as usize], entry(batch).as_flattened())?;
+    /// The copy of that batch, if every byte of it is there and right.
+    pub fn copy_of(folder: &dyn Folder, batch: u64, unreadable_is_torn: bool) -> Result<Option<Batch>> {
+        let (file, offset) = (folder.open(NAME).map_err(reading(NAME))?, offset_of_copy(batch));
+        let len_max = file.size()?.saturating_sub(offset);
+        let read = |len: u64| {
+            if len > len_max {
+                return Ok(None);
+            }
+            let mut bytes = vec![0; len as usize];
+            match file.read(offset, &mut bytes, Patience::Full).map_err(reading(NAME)) {
+                Err(Error::Unreadable(_)) if unreadable_is_torn => Ok(None),
+                read => read.map(|()| Some(bytes)),
+            }
+        };
+        let head = read(HEADER_LEN as u64)?.and_then(|bytes| Header::decode(&bytes, batch, offset));
+        let Some((_, len)) = head.and_then(as_head).filter(|head| head.0 == batch) else { return Ok(None) };
+        Ok(read(len)?.and_then(|bytes| Batch::decode(batch, offset, bytes, batch)))
+    }
+
+    /// For a batch that the journal has yet to sync. Its number is its salt, so no row of an earlier copy can join it.
+    pub fn write_copy<'a>(
+        &self,
+        batch: u64,
+        rows: impl Iterator<Item = (Key, Option<&'a [u8]>)>,
+    ) -> Result<()> {
+        let mut copy = Batch { number: batch, offset: offset_of_copy(batch), ..Batch::default() };
+        copy.encode(batch, rows);
+        self.0.write(copy.offset, &copy.bytes)?;
+        self.write_page(batch, batch - 1)
+    }
+
+    /// For a batch that the journal has synced.
+    pub fn write_number(&self, batch: u64) -> Result<()> {
+        self.write_page(batch, batch)
+    }
+
+    fn write_page(&self, turn: u64, synced: u64) -> Result<()> {
+        Ok(self.0.write(OFFSETS[(turn % 2) as usize], entry(synced).as_flattened())?)
+    }
+
+    pub fn sync(&self) -> Result<()> {
         Ok(self.0.sync()?)
     }
 }

@@ -1,12 +1,14 @@
 //! Commits batches.
 
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::journal::{Batch, Journal, PAGE};
 use crate::key::Key;
-use crate::witness::Witness;
+use crate::witness::{COPY_LEN_MAX, Witness};
 use crate::{Error, Result};
 
 /// Zeros written ahead of short batches. A sync within them changes no metadata, so it is one write to the device
@@ -41,9 +43,22 @@ impl Tail {
         batch: &mut Batch,
         rows: impl Iterator<Item = (Key, Option<&'a [u8]>)>,
     ) -> Result<()> {
+        self.encode(batch, rows)?;
+        self.commit(batch)
+    }
+
+    fn encode<'a>(
+        &self,
+        batch: &mut Batch,
+        rows: impl Iterator<Item = (Key, Option<&'a [u8]>)>,
+    ) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;
         (batch.number, batch.offset) = (self.last_batch + 1, self.journal.index.read().len);
         batch.encode(self.journal.file.name.salt, rows);
+        Ok(())
+    }
+
+    fn commit(&mut self, batch: &Batch) -> Result<()> {
         self.write(batch).inspect_err(|error| self.failure = Some(error.clone()))?;
         self.last_batch = batch.number;
         self.journal.apply(batch);
@@ -66,16 +81,43 @@ impl Tail {
 
 pub struct Writer {
     pub(crate) tail: Arc<Mutex<Tail>>,
-    pub(crate) witness: Witness,
-    pub(crate) buffer: Batch,
+    witness: Witness,
+    buffer: Batch,
+    slow_sync: Duration,
+    /// The quicker of the last commit's two.
+    last_sync: Duration,
+}
+
+fn timed(sync: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    let began = Instant::now();
+    sync().map(|()| began.elapsed())
 }
 
 impl Writer {
+    pub(crate) fn new(tail: Arc<Mutex<Tail>>, witness: Witness, slow_sync: Duration) -> Writer {
+        Writer { tail, witness, buffer: Batch::default(), slow_sync, last_sync: Duration::ZERO }
+    }
+
     /// Writes or (`None`) removes all the rows or none, and syncs them. Readers see no row before it is synced.
     /// If they are sorted, a salvage can tell which keys damage may have hit.
     pub fn commit<'a>(&mut self, rows: impl IntoIterator<Item = (Key, Option<&'a [u8]>)>) -> Result<()> {
-        self.tail.lock().append(&mut self.buffer, rows.into_iter())?;
-        self.witness.note(self.buffer.number)?;
+        let (mut tail, witness) = (self.tail.lock(), &self.witness);
+        tail.encode(&mut self.buffer, rows.into_iter())?;
+        let batch = &self.buffer;
+        // A full disk may have no room for the copy.
+        let has_copy = self.last_sync >= self.slow_sync
+            && batch.bytes.len() <= COPY_LEN_MAX
+            && witness.write_copy(batch.number, batch.values(tail.journal.file.name.salt)).is_ok();
+        self.last_sync = thread::scope(|scope| {
+            let sync_witness = || timed(|| witness.sync());
+            let beside = has_copy.then(|| thread::Builder::new().spawn_scoped(scope, sync_witness));
+            let journal_time = timed(move || tail.commit(batch))?;
+            let witness_time = match beside {
+                Some(Ok(thread)) => thread.join().expect("a sync does not panic"),
+                _ => witness.write_number(batch.number).and_then(|()| sync_witness()),
+            };
+            witness_time.map(|time| time.min(journal_time))
+        })?;
         if self.buffer.bytes.len() < self.buffer.bytes.capacity() / 8 {
             self.buffer.bytes.shrink_to(KEPT_BUFFER_MAX);
         }

@@ -66,19 +66,24 @@ fn a_power_cut_at_any_call_keeps_every_synced_batch_whatever_it_does_to_unsynced
 
 #[test]
 fn kills_failed_syncs_and_power_cuts_in_a_row_and_during_recovery_lose_nothing() {
-    fail_again_and_again(false);
+    fail_again_and_again(|_| ());
 }
 
 #[test]
 fn a_store_that_writes_over_its_old_files_loses_nothing_either() {
-    fail_again_and_again(true);
+    fail_again_and_again(|disk| disk.is_cramped = true);
 }
 
-fn fail_again_and_again(is_cramped: bool) {
+#[test]
+fn a_store_that_syncs_its_witness_beside_its_journal_loses_nothing_either() {
+    fail_again_and_again(|disk| disk.is_slow = true);
+}
+
+fn fail_again_and_again(prepare: fn(&mut disk::State)) {
     for seed in 0..150 {
         fastrand::seed(seed);
         let (mut random, mut disk, mut expected) = (Rng::with_seed(seed), new_disk(), Expected::default());
-        disk.state().is_cramped = is_cramped;
+        prepare(&mut disk.state());
         for _ in 0..25 {
             let call = if random.bool() { random.usize(..20) } else { random.usize(..120) };
             is_stopped(&disk, call, random.u64(..), 10, &mut expected);

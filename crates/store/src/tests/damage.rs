@@ -345,16 +345,21 @@ fn a_flipped_bit_in_the_witness_hides_no_cut_and_harms_no_whole_journal() {
     }
 }
 
+/// Puts keys 0 to `seed % 4` in a batch each, cuts the power, and spoils the journal's last batch.
+pub fn spoil_the_last_batch(disk: Disk, seed: u64) -> Disk {
+    let mut store = reopen(&disk).unwrap();
+    (0..=seed % 4).for_each(|n| commit(&mut store, &[(key(n), Some(vec![1; 100]))].into()).unwrap());
+    let disk = disk.after_power_cut(&mut Rng::with_seed(seed));
+    let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+    let last = disk.state().file(&newest).cached.windows(8).rposition(|it| it == [1; 8]).unwrap();
+    disk.state().file(&newest).cached[last] ^= 2;
+    disk
+}
+
 #[test]
 fn the_loss_of_the_last_batch_in_a_power_cut_passes_for_no_torn_write() {
     for seed in 0..40 {
-        let (disk, mut random) = (new_disk(), Rng::with_seed(seed));
-        let mut store = reopen(&disk).unwrap();
-        (0..=seed % 4).for_each(|n| commit(&mut store, &[(key(n), Some(vec![1; 100]))].into()).unwrap());
-        let disk = disk.after_power_cut(&mut random);
-        let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
-        let last = disk.state().file(&newest).cached.windows(8).rposition(|it| it == [1; 8]).unwrap();
-        disk.state().file(&newest).cached[last] ^= 2;
+        let disk = spoil_the_last_batch(new_disk(), seed);
         assert!(matches!(reopen(&disk), Err(Error::Damaged(_))), "seed {seed}");
     }
 }

@@ -39,6 +39,9 @@ pub struct State {
     /// Whether the device is read again after [`File::uncache`]. Most tests harm only what is cached.
     pub rereads: bool,
     pub is_cramped: bool,
+    pub is_slow: bool,
+    /// Called as each sync of a file begins.
+    pub on_sync: Option<Arc<dyn Fn() + Send + Sync>>,
     pub size: Option<usize>,
 }
 
@@ -100,7 +103,7 @@ impl Disk {
     /// and one in each file may be unreadable.
     pub fn after_power_cut(&self, random: &mut Rng) -> Disk {
         let (old, mut new) = (self.state(), State::default());
-        new.is_cramped = old.is_cramped;
+        (new.is_cramped, new.is_slow) = (old.is_cramped, old.is_slow);
         let luck = [0.0, 0.5, 0.9, 1.0][random.usize(..4)];
         let mut names = old.stored_names.clone();
         old.unsynced
@@ -266,6 +269,8 @@ impl File for Open {
 
     /// As in Linux, a failed sync leaves the pages clean, though they never reached the disk.
     fn sync(&self) -> io::Result<()> {
+        let on_sync = self.0.state().on_sync.clone();
+        on_sync.iter().for_each(|call| call());
         let dirty = std::mem::take(&mut self.0.state().inodes[self.1].dirty);
         let mut state = match self.0.change() {
             Ok(state) => state,

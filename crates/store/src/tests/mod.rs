@@ -2,9 +2,11 @@ mod crashes;
 mod damage;
 mod disk;
 mod room;
+mod slow_disks;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use fastrand::Rng;
 
@@ -15,8 +17,13 @@ type Rows = BTreeMap<Key, Vec<u8>>;
 type Changes = BTreeMap<Key, Option<Vec<u8>>>;
 
 /// So small that a few dozen batches go through every kind of flush and merge.
-const SMALL: Limits =
-    Limits { journal_len: 24 << 10, journal_rows: 64, table_len_min: 6 << 10, merge_width: 3 };
+const SMALL: Limits = Limits {
+    journal_len: 24 << 10,
+    journal_rows: 64,
+    table_len_min: 6 << 10,
+    merge_width: 3,
+    slow_sync: Duration::MAX,
+};
 const ALL: std::ops::RangeInclusive<Key> = Key::MIN..=Key::new(254, u128::MAX);
 
 /// Some IDs differ only in their last bits, which a table's index leaves out.
@@ -51,7 +58,8 @@ fn new_disk() -> Disk {
 }
 
 fn reopen(disk: &Disk) -> Result<Store> {
-    let store = open_past_torn_pages(Box::new(disk.clone()), None, SMALL)?;
+    let slow_sync = if disk.state().is_slow { Duration::ZERO } else { SMALL.slow_sync };
+    let store = open_past_torn_pages(Box::new(disk.clone()), None, Limits { slow_sync, ..SMALL })?;
     store.reader.set_cramped(disk.state().is_cramped);
     Ok(store)
 }
