@@ -26,11 +26,10 @@ The simulator's count of messages leaves postmarks out, and one script that hide
 
 **What is left.**
 
-- Snapshot and restore within about half a second, or a request that comes with no postmark: from an earlier release, or with a lost one, if it fills a datagram by itself or comes by a go-between.
+- Snapshot and restore within about half a second, or a request that comes with no postmark, from an earlier release.
 - No fellow that counted a forgotten vote answers within 1 s. That can't be told from a short freeze beside a dead owner, where promise 9 has the rest serve.
-- The node syncs as many batches as it forgot, for its own clients, before any packet reaches it.
 
 An owner's own client could also reach it before any packet did. [Challenges](an-owners-own-client-outran-the-postmarks.md) have mended that.
 
 A second reader saw that a packet's later datagrams had no postmark, so that losing the first was enough. Each now repeats it (`every_datagram_of_a_packet_has_its_postmark`).
-For the last row, that reader proposed a stamp of the last batch beside the count. That is untried.
+Three more ways past a postmark [were mended later](three-ways-past-a-postmark.md).

@@ -42,6 +42,4 @@ The member that missed them compares that with how far it saw the runs come that
 All of it is inside the stated limit on a quorum of old disks.
 
 - The range goes on serving without the put, until an operator imports it (`stated_limit_a_quorum_of_old_disks_*`). To stop it would also stop a range that had just one old disk.
-- Releases up to 0.4.0 draw rosters up without the list, so beside them only pulses give old disks away.
-- A member goes by the progress that it has heard of and saved, which may be a few seconds behind. Backups that are later than that pass for true disks.
-- After four more such restarts, one fellow that answers and is not itself seen to be old ends the doubt. Merges share the four places, so there it may take fewer.
+- Three gaps let a put go with nothing set aside. [Each is mended, or shown to have no fix](old-disks-that-left-no-trace.md).

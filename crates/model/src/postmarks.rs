@@ -5,7 +5,7 @@
 
 use ringkeep_core::rules::proof::proven;
 use ringkeep_core::wire::{Content, KeyState, Postmark, RingTime};
-use ringkeep_core::{Boot, Progress, Stamp, Version, Vote};
+use ringkeep_core::{Boot, Stamp, Version, Vote};
 
 use crate::exploration::{Finding, Subject};
 
@@ -18,8 +18,16 @@ const LAGGARD: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {
     Put,
-    Deliver { put: u64, to: usize, is_vote_heard: bool },
-    Get { without: usize },
+    Deliver {
+        put: u64,
+        to: usize,
+        is_vote_heard: bool,
+    },
+    Get {
+        without: usize,
+    },
+    /// The member syncs a batch for a client of its own, in another range.
+    SyncAlone,
     AnswerInquiry,
     Snapshot,
     Revert,
@@ -29,6 +37,7 @@ pub enum Event {
 struct Node {
     put: u64,
     batches: u64,
+    votes: u64,
     clock: u64,
     is_inquiring: bool,
     has_restarted: bool,
@@ -39,8 +48,8 @@ pub struct World {
     nodes: [Node; 3],
     snapshot: Option<Node>,
     is_reverted: bool,
-    /// The member's batches, as the owner remembers them.
-    remembered: u64,
+    /// The member's batches and votes, as the owner remembers them.
+    remembered: [u64; 2],
     acknowledged: u64,
     has_served_since: bool,
     broken: Option<&'static str>,
@@ -67,10 +76,12 @@ impl World {
 
     fn deliver(&mut self, put: u64, to: usize, is_vote_heard: bool) {
         let node = &mut self.nodes[to];
-        (node.put, node.batches) = (put, node.batches + 1);
+        (node.put, node.batches, node.votes) = (put, node.batches + 1, node.votes + 1);
         if is_vote_heard {
-            let told = Postmark::new(None, Some(node.batches)).batches.filter(|_| to == MEMBER);
-            self.remembered = self.remembered.max(told.unwrap_or(0));
+            if to == MEMBER {
+                let told = Postmark::new(None, Some(node.batches)).with_vote_number(Some(node.votes));
+                self.remembered = [told.batches, told.vote_number].map(Option::unwrap_or_default);
+            }
             self.acknowledged = self.acknowledged.max(put);
         }
     }
@@ -97,9 +108,13 @@ impl World {
             Event::AnswerInquiry => {
                 let (clock, member) = (self.nodes[OWNER].clock, &mut self.nodes[MEMBER]);
                 member.is_inquiring.then_some(())?;
-                let [least, own] =
-                    [self.remembered, member.batches].map(|batches| Progress { life: 0, batches });
-                *member = Node { clock, is_inquiring: false, has_restarted: least.is_beyond(own), ..*member };
+                let [batches, votes] = self.remembered;
+                let has_restarted = batches > member.batches || votes > member.votes;
+                *member = Node { clock, is_inquiring: false, has_restarted, ..*member };
+            }
+            Event::SyncAlone => {
+                let member = &mut self.nodes[MEMBER];
+                member.batches = (member.batches + 1).min(member.votes + PUTS);
             }
             Event::Snapshot => self.snapshot = Some(self.nodes[MEMBER]),
             Event::Revert => {
@@ -118,7 +133,7 @@ impl Subject for RevertedMember {
     type Event = Event;
 
     fn list_events(&self, world: &World, events: &mut Vec<Event>) {
-        events.extend([Event::Put, Event::AnswerInquiry, Event::Revert]);
+        events.extend([Event::Put, Event::SyncAlone, Event::AnswerInquiry, Event::Revert]);
         events.extend((!world.is_reverted && world.snapshot.is_none()).then_some(Event::Snapshot));
         events.extend((0..3).map(|without| Event::Get { without }));
         for to in [MEMBER, LAGGARD] {

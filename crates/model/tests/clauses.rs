@@ -228,8 +228,8 @@ fn a_write_is_late_as_a_cut_heals_without_any_of_these_clauses() {
 }
 
 #[test]
-fn a_reverted_member_proves_an_old_value_without_either_clause() {
-    for clause in ["a-later-postmark-opens-an-inquiry", "a-vote-tells-its-progress"] {
+fn a_reverted_member_proves_an_old_value_without_any_one_clause() {
+    for clause in ["a-later-postmark-opens-an-inquiry", "a-vote-tells-its-progress", "a-vote-has-a-number"] {
         let fault = ringkeep_model::postmarks::explore(move || remove_clause(Some(clause))).fault;
         assert!(fault.is_some_and(|it| it.starts_with("a get is stale")), "safe without {clause}");
     }

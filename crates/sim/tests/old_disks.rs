@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ringkeep_core::{Boot, Failure, Id, RangeStatus, Response, Row, Span, Table, decode_set_aside};
+use ringkeep_core::{Boot, Failure, Features, Id, RangeStatus, Response, Row, Span, Table, decode_set_aside};
 use ringkeep_sim::{Checked, Cut, FaultKind, MS, Options, Plight, Ring, Rows, SECOND, Settings, is};
 
 const SITE: Range<usize> = 0..5;
@@ -111,13 +111,27 @@ fn old_disks_stop_when_word_comes_late_and_the_good_copies_are_kept() -> Checked
 
 /// Four restarted members hand a key's range on, while machine 0 and the fifth are cut off. Three are then gone.
 fn range_handed_on(seed: u64, are_disks_old: bool) -> Checked<(Ring, String)> {
+    range_handed_on_after(seed, are_disks_old, |ring, key| {
+        let backups = back_up_the_four(ring);
+        for _ in 0..1000 {
+            assert!(ring.put(5, key)?.is_ok());
+        }
+        ring.run_for(20 * SECOND).map(|()| backups)
+    })
+}
+
+fn back_up_the_four(ring: &Ring) -> Vec<(usize, Rows)> {
+    (1..5).map(|m| (m, ring.world.machines[m].disk.copy())).collect()
+}
+
+fn range_handed_on_after(
+    seed: u64,
+    are_disks_old: bool,
+    back_up_and_put: impl Fn(&mut Ring, &str) -> Checked<Vec<(usize, Rows)>>,
+) -> Checked<(Ring, String)> {
     let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..6)?;
     let key = ring.keys_of(1).next().unwrap();
-    let backups = Vec::from_iter((1..5).map(|m| (m, ring.world.machines[m].disk.copy())));
-    for _ in 0..1000 {
-        assert!(ring.put(5, &key)?.is_ok());
-    }
-    ring.run_for(20 * SECOND)?;
+    let backups = back_up_and_put(&mut ring, &key)?;
     ring.allow_loss();
     ring.world.cuts = vec![Cut::Apart(vec![0, 5])];
     (1..5).for_each(|m| ring.world.crash(m));
@@ -142,8 +156,10 @@ fn a_member_sets_nothing_aside_when_fellows_that_only_restarted_have_handed_its_
 }
 
 /// Whether the put is served or set aside once the cut has healed.
-fn is_the_put_kept(seed: u64, meanwhile: impl Fn(&mut Ring) -> Checked) -> Checked<bool> {
-    let (mut ring, key) = range_handed_on(seed, true)?;
+fn is_the_put_kept(
+    (mut ring, key): (Ring, String),
+    meanwhile: impl Fn(&mut Ring) -> Checked,
+) -> Checked<bool> {
     let id = Id::of_key(key.as_bytes());
     let version = |ring: &Ring, table, id| {
         let row = ring.world.machines[5].disk.synced(Row { table, id });
@@ -159,8 +175,22 @@ fn is_the_put_kept(seed: u64, meanwhile: impl Fn(&mut Ring) -> Checked) -> Check
 }
 
 fn assert_the_put_is_kept(meanwhile: impl Fn(&mut Ring) -> Checked) {
-    (1..=8)
-        .for_each(|seed| assert!(is_the_put_kept(seed, &meanwhile).unwrap(), "a put is lost: seed {seed}"));
+    assert_the_put_is_kept_in(|seed| range_handed_on(seed, true), meanwhile);
+}
+
+fn assert_the_put_is_kept_in(
+    story: impl Fn(u64) -> Checked<(Ring, String)>,
+    meanwhile: impl Fn(&mut Ring) -> Checked,
+) {
+    for seed in 1..=8 {
+        assert!(is_the_put_kept(story(seed).unwrap(), &meanwhile).unwrap(), "a put is lost: seed {seed}");
+    }
+}
+
+/// Its last pulses must meet the cut too.
+fn destroy_the_last_old_disk(ring: &mut Ring) -> Checked {
+    ring.world.destroy(1);
+    ring.run_for(SECOND)
 }
 
 /// The heirs restart together until their roster has forgotten the old disks.
@@ -172,10 +202,22 @@ fn crowd_out_the_old_disks(ring: &mut Ring) -> Checked {
     })
 }
 
+/// The heirs go back to release 0.4.0, which draws rosters up with no list of restarts.
+fn drop_the_list(ring: &mut Ring) -> Checked {
+    (6..10).for_each(|m| ring.world.crash(m));
+    (6..10).for_each(|m| ring.world.machines[m].lacks = Features::OUTSETS);
+    // Or it would draw the next roster up.
+    ring.world.pause(1);
+    (6..10).for_each(|m| ring.world.start(m));
+    ring.run_for(20 * SECOND)?;
+    ring.world.resume(1);
+    ring.run_for(20 * SECOND)
+}
+
 /// Also where only the old disk that is left can give itself away.
 fn assert_pulses_keep_the_put(meanwhile: fn(&mut Ring) -> Checked) {
     assert_the_put_is_kept(meanwhile);
-    assert_the_put_is_kept(|ring| crowd_out_the_old_disks(ring).and_then(|()| meanwhile(ring)));
+    assert_the_put_is_kept(|ring| drop_the_list(ring).and_then(|()| meanwhile(ring)));
 }
 
 #[test]
@@ -234,10 +276,54 @@ fn a_put_is_set_aside_though_the_old_disks_are_gone_and_forgotten() {
 
 #[test]
 fn a_put_is_set_aside_though_all_the_old_disks_are_gone() {
+    assert_the_put_is_kept(destroy_the_last_old_disk);
+}
+
+#[test]
+fn a_put_is_set_aside_though_the_old_disks_are_forgotten_and_an_emptied_one_answers() {
     assert_the_put_is_kept(|ring| {
-        ring.world.destroy(1);
-        Ok(())
+        crowd_out_the_old_disks(ring)?;
+        ring.world.replace_disk(1, Rows::new());
+        ring.world.start(1);
+        ring.world.offer_seed(1, 6);
+        ring.run_for(20 * SECOND)
     });
+}
+
+#[test]
+fn a_put_is_set_aside_though_it_was_the_last_before_its_member_restarted() {
+    let one_put = |ring: &mut Ring, key: &str| {
+        ring.run_for(60 * SECOND)?;
+        let backups = back_up_the_four(ring);
+        assert!(ring.put(5, key)?.is_ok());
+        ring.run_for(3 * SECOND)?;
+        ring.world.cuts = vec![Cut::Apart(vec![0, 5])];
+        [0, 5].into_iter().for_each(|m| ring.world.crash(m));
+        [0, 5].into_iter().for_each(|m| ring.world.start(m));
+        Ok(backups)
+    };
+    assert_the_put_is_kept_in(|seed| range_handed_on_after(seed, true, one_put), destroy_the_last_old_disk);
+}
+
+/// The member then hears just what it would if their disks had been true.
+#[test]
+#[should_panic(expected = "a put is lost")]
+fn stated_limit_old_disks_that_are_gone_and_that_an_earlier_release_has_not_listed() {
+    assert_the_put_is_kept(|ring| drop_the_list(ring).and_then(|()| destroy_the_last_old_disk(ring)));
+}
+
+/// A power cut that came before the four had synced the put would leave every disk the same.
+#[test]
+#[should_panic(expected = "a put is lost")]
+fn stated_limit_old_disks_that_lack_only_what_the_last_good_member_never_saw_them_sync() {
+    let one_put = |ring: &mut Ring, key: &str| {
+        ring.run_for(60 * SECOND)?;
+        let backups = back_up_the_four(ring);
+        assert!(ring.put(1, key)?.is_ok());
+        ring.world.cuts = vec![Cut::Apart(vec![0, 5])];
+        ring.run_for(SECOND).map(|()| backups)
+    };
+    assert_the_put_is_kept_in(|seed| range_handed_on_after(seed, true, one_put), destroy_the_last_old_disk);
 }
 
 /// The last of the four goes. Every node then restarts, twice, and the heirs give way to heirs of their own.

@@ -33,7 +33,7 @@ impl Node {
                     self.cx.send_direct(&to, Message::Relayed { from, message })
                 }
                 Message::Relay { message, .. } => {
-                    minicbor::decode(&message).into_iter().for_each(|it| self.handle_message(&from, it))
+                    Message::relayed_in(&message).for_each(|it| self.handle_message(&from, it))
                 }
                 Message::Relayed { from: origin, message } => {
                     self.handle_relayed(&origin, from.contact, &message)
@@ -103,10 +103,10 @@ impl Node {
 
     /// Only the receiver can tell whether a direct path works, so it tells the sender.
     fn handle_relayed(&mut self, origin: &Sender, via: Contact, message: &[u8]) {
-        let (cx, message) = (&mut self.cx, minicbor::decode(message));
+        let (cx, messages) = (&mut self.cx, Vec::from_iter(Message::relayed_in(message)));
         if origin.contact.key == cx.me.contact.key {
             if origin.boot != cx.me.boot
-                && let Ok(Message::Overlay(message)) = message
+                && let Some(Message::Overlay(message)) = messages.into_iter().next_back()
             {
                 self.replica.note_pause();
                 self.ring.note_go_between(via);
@@ -119,7 +119,7 @@ impl Node {
             cx.links.note_path_works(origin.id(), cx.now);
         }
         cx.links.note_relayed(origin, via, cx.now);
-        if let Ok(Message::DirectPathFails) = message {
+        if let Some(Message::DirectPathFails) = messages.last() {
             return cx.links.set_detour(origin.id(), via, cx.now);
         }
         // A crowd that relays because this node's line is full must not fill it further.
@@ -132,7 +132,7 @@ impl Node {
             Some(false) => cx.send_via(&via, &origin.contact, Message::DirectPathFails),
             None => {}
         }
-        message.into_iter().for_each(|message| self.handle_message(origin, message));
+        messages.into_iter().for_each(|message| self.handle_message(origin, message));
     }
 
     pub(super) fn handle_message(&mut self, from: &Sender, message: Message) {

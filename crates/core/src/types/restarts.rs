@@ -4,6 +4,7 @@
 //! have gone. So their word on where their disks began is handed down with the range.
 
 use minicbor::{Decode, Encode};
+use rangemap::RangeInclusiveMap;
 
 use crate::types::{Progress, Span};
 
@@ -13,10 +14,25 @@ const SEALS_MAX: usize = 4;
 /// A run, and how far its disk had come when it began.
 pub type Opening = (u32, Progress);
 
-/// For each seal, what is left of its span and the runs that had restarted. The latest comes last.
+#[derive(Clone, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+struct Seal {
+    /// What is left of its span.
+    #[n(0)] span: Span,
+    /// That of the roster which it ended.
+    #[n(1)] epoch: u64,
+    /// Those of the runs that had restarted.
+    #[n(2)] openings: Vec<Opening>,
+}
+
 #[derive(Clone, Default, Eq, Encode, Decode)]
-#[cbor(transparent)]
-pub struct Restarts(#[n(0)] Vec<(Span, Vec<Opening>)>);
+#[rustfmt::skip]
+pub struct Restarts {
+    /// The latest comes first.
+    #[n(0)] seals: Vec<Seal>,
+    /// Spans that cover every seal that was crowded out, each with an epoch no lower than theirs.
+    #[n(1)] forgotten: Vec<(Span, u64)>,
+}
 
 /// Earlier releases pass a roster on without it, and that is still the same roster.
 impl PartialEq for Restarts {
@@ -27,51 +43,69 @@ impl PartialEq for Restarts {
 
 impl Restarts {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.seals.is_empty() && self.forgotten.is_empty()
     }
 
-    /// Takes them from the latest back.
-    fn latest(seals: impl Iterator<Item = (Span, Vec<Opening>)>) -> Restarts {
-        let mut kept = Vec::<(Span, Vec<Opening>)>::new();
-        for (span, openings) in seals {
+    fn trimmed(self) -> Restarts {
+        let (mut seals, mut forgotten) = (Vec::<Seal>::new(), self.forgotten);
+        for seal in self.seals {
             let touches =
-                |other: Span| other.abuts(span) || span.abuts(other) || other.overlap(span).is_some();
-            match kept.iter_mut().find(|(other, same)| *same == openings && touches(*other)) {
-                Some((other, _)) => {
-                    *other = Span::new(other.first.min(span.first), other.last.max(span.last))
+                |it: Span| it.abuts(seal.span) || seal.span.abuts(it) || it.overlap(seal.span).is_some();
+            match seals.iter_mut().find(|it| it.openings == seal.openings && touches(it.span)) {
+                Some(same) => {
+                    (same.span, same.epoch) = cover((same.span, same.epoch), (seal.span, seal.epoch))
                 }
-                None => kept.push((span, openings)),
+                None => seals.push(seal),
             }
         }
-        Restarts(kept.into_iter().take(SEALS_MAX).rev().collect())
+        forgotten.extend(seals.drain(SEALS_MAX.min(seals.len())..).map(|seal| (seal.span, seal.epoch)));
+        forgotten.sort_by_key(|(_, epoch)| *epoch);
+        let highest =
+            RangeInclusiveMap::from_iter(forgotten.drain(..).map(|(span, epoch)| (span.range(), epoch)));
+        let mut parts = highest.iter().map(|(part, epoch)| (Span::from(part), *epoch));
+        forgotten.extend(parts.by_ref().take(SEALS_MAX - 1));
+        forgotten.extend(parts.reduce(cover));
+        Restarts { seals, forgotten }
     }
 
-    /// From the latest back.
-    fn within(&self, span: Span) -> impl Iterator<Item = (Span, Vec<Opening>)> {
-        self.0.iter().rev().filter_map(move |(part, openings)| Some((span.overlap(*part)?, openings.clone())))
+    fn within(&self, span: Span) -> Restarts {
+        let seals =
+            self.seals.iter().filter_map(|it| Some(Seal { span: span.overlap(it.span)?, ..it.clone() }));
+        let forgotten =
+            self.forgotten.iter().filter_map(|(part, epoch)| Some((span.overlap(*part)?, *epoch)));
+        Restarts { seals: seals.collect(), forgotten: forgotten.collect() }
     }
 
-    pub fn followed_by(&self, span: Span, openings: Option<Vec<Opening>>) -> Restarts {
-        Restarts::latest(openings.map(|openings| (span, openings)).into_iter().chain(self.within(span)))
+    /// For the roster that follows one of that epoch.
+    pub fn followed_by(&self, span: Span, epoch: u64, openings: Option<Vec<Opening>>) -> Restarts {
+        let mut next = self.within(span);
+        next.seals.splice(..0, openings.map(|openings| Seal { span, epoch, openings }));
+        next.trimmed()
     }
 
     /// Neither parent crowds out the other's latest.
     pub fn merged(parents: [(Span, &Restarts); 2]) -> Restarts {
-        let mut seals = Vec::from_iter(parents.iter().flat_map(|(span, it)| it.within(*span).enumerate()));
+        let parents = parents.map(|(span, it)| it.within(span));
+        let forgotten = parents.iter().flat_map(|it| it.forgotten.clone()).collect();
+        let mut seals = Vec::from_iter(parents.into_iter().flat_map(|it| it.seals.into_iter().enumerate()));
         seals.sort_by_key(|(age, _)| *age);
-        Restarts::latest(seals.into_iter().map(|(_, seal)| seal))
+        Restarts { seals: seals.into_iter().map(|(_, seal)| seal).collect(), forgotten }.trimmed()
     }
 
-    /// Whether there have been so many since an `earlier` roster that the first may be forgotten.
-    pub fn may_have_lost_some_since(&self, earlier: &Restarts) -> bool {
-        self.0.len() >= SEALS_MAX && self.0.iter().all(|(_, new)| earlier.0.iter().all(|(_, old)| old != new))
+    /// Whether a seal of the span may have been crowded out that came after its roster of that epoch.
+    pub fn may_have_lost_some_since(&self, epoch: u64, span: Span) -> bool {
+        self.within(span).forgotten.iter().any(|(_, ended)| *ended >= epoch)
     }
 
     /// The runs that have sealed a part of the span since an `earlier` roster of it.
     pub fn since(&self, earlier: &Restarts, span: Span) -> impl Iterator<Item = Opening> {
-        let is_new = |opening: &Opening| !earlier.0.iter().any(|(_, known)| known.contains(opening));
-        self.within(span).flat_map(|(_, openings)| openings).filter(is_new)
+        let is_new = |opening: &Opening| !earlier.seals.iter().any(|known| known.openings.contains(opening));
+        self.within(span).seals.into_iter().flat_map(|seal| seal.openings).filter(is_new)
     }
+}
+
+fn cover((one, one_epoch): (Span, u64), (other, other_epoch): (Span, u64)) -> (Span, u64) {
+    (Span::new(one.first.min(other.first), one.last.max(other.last)), one_epoch.max(other_epoch))
 }
 
 #[cfg(test)]
@@ -84,7 +118,7 @@ mod tests {
 
     fn after(earlier: &Restarts, span: Span, runs: impl IntoIterator<Item = u32>) -> Restarts {
         let opening = |run| Some(vec![(run, Progress { life: 1, batches: 1 })]);
-        runs.into_iter().fold(earlier.clone(), |all, run| all.followed_by(span, opening(run)))
+        runs.into_iter().fold(earlier.clone(), |all, run| all.followed_by(span, run.into(), opening(run)))
     }
 
     fn runs_since(later: &Restarts, earlier: &Restarts, span: Span) -> Vec<u32> {
@@ -99,6 +133,19 @@ mod tests {
         let merged = Restarts::merged([(LEFT, &left), (RIGHT, &parent)]);
         assert!(runs_since(&merged, &left, LEFT).is_empty());
         assert_eq!(runs_since(&merged, &none, RIGHT), [1]);
+    }
+
+    #[test]
+    fn a_seal_that_a_merge_crowds_out_is_missed_in_its_own_span_also_after_a_split() {
+        let parent = after(&Restarts::default(), Span::ALL, [1]);
+        let merged =
+            Restarts::merged([(LEFT, &after(&parent, LEFT, 2..=4)), (RIGHT, &after(&parent, RIGHT, [5]))]);
+        assert_eq!(runs_since(&merged, &parent, LEFT), [4, 3]);
+        for later in [merged.followed_by(LEFT, 6, None), merged] {
+            let misses = [(2, LEFT), (3, LEFT), (2, RIGHT)]
+                .map(|(epoch, span)| later.may_have_lost_some_since(epoch, span));
+            assert_eq!(misses, [true, false, false]);
+        }
     }
 
     #[test]

@@ -39,7 +39,7 @@ pub struct RosterInfo {
     pub ticks: Option<TickBounds>,
     #[cbor(n(8), default, skip_if = "Spared::is_empty")]
     pub spared: Spared,
-    #[cbor(n(9), default, skip_if = "Restarts::is_empty")]
+    #[cbor(n(10), default, skip_if = "Restarts::is_empty")]
     pub restarts: Restarts,
 }
 

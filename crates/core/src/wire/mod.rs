@@ -151,7 +151,8 @@ impl Packet {
     }
 
     /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.
-    /// A message that is longer gets a packet to itself. The others repeat the postmark, as the first may be lost.
+    /// A message that is longer gets a packet to itself. Each repeats the postmark, as the first may be lost, and a
+    /// message that needs one has it even if that makes its packet too long.
     pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
         let header = crate::types::codec::encode(&self.lineage);
         let mut packets = Vec::new();
@@ -167,9 +168,13 @@ impl Packet {
             let start = current.len();
             minicbor::encode(message, &mut current).expect("writing to memory cannot fail");
             let len = current.len() - start;
-            if current.len() > len_max && start > header.len() {
+            let needs_postmark =
+                message.needs_postmark() && crate::types::kept("a-long-message-keeps-its-postmark");
+            let is_first =
+                start == header.len() || needs_postmark && current[header.len()..start] == postmark[..];
+            if current.len() > len_max && !is_first {
                 let has_room = header.len() + postmark.len() + len <= len_max;
-                let mut next = begin(if has_room { &postmark } else { &[] });
+                let mut next = begin(if has_room || needs_postmark { &postmark } else { &[] });
                 next.extend_from_slice(&current[start..]);
                 current.truncate(start);
                 packets.push(std::mem::replace(&mut current, next));

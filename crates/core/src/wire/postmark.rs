@@ -1,8 +1,8 @@
 //! The head of a packet, which shows a node that it may have been put back before it acts on the rest.
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
 
-use super::RingTime;
+use super::{Message, RingTime, ToEntry, ToParcels};
 use crate::types::kept;
 
 /// A postmark's unit of time is 2^16 microseconds, so it wraps after nine years.
@@ -16,6 +16,8 @@ pub struct Postmark {
     #[n(0)] time: Option<u32>,
     /// How many the sender's disk has synced. Only fellows are told.
     #[n(1)] pub batches: Option<u64>,
+    /// Rises with each packet in which the sender votes for an owner.
+    #[n(2)] pub vote_number: Option<u64>,
 }
 
 /// A member asks an owner whose postmark was late whether it has lost time. One that has forgotten anything never answers.
@@ -54,7 +56,18 @@ fn in_units(time: RingTime) -> u32 {
 
 impl Postmark {
     pub fn new(time: Option<RingTime>, batches: Option<u64>) -> Postmark {
-        Postmark { time: time.map(in_units), batches: batches.filter(|_| kept("a-vote-tells-its-progress")) }
+        Postmark {
+            time: time.map(in_units),
+            batches: batches.filter(|_| kept("a-vote-tells-its-progress")),
+            vote_number: None,
+        }
+    }
+
+    pub fn with_vote_number(self, number: Option<u64>) -> Postmark {
+        Postmark {
+            vote_number: number.filter(|_| self.batches.is_some() && kept("a-vote-has-a-number")),
+            ..self
+        }
     }
 
     pub fn lead(self, steady_micros: u64) -> Option<Lead> {
@@ -72,9 +85,38 @@ impl Postmark {
     }
 }
 
+impl Message {
+    /// Word of the time counts, as it would set the receiver's clock right and hide the loss.
+    pub(crate) fn needs_postmark(&self) -> bool {
+        matches!(
+            self,
+            Message::Member(_)
+                | Message::Owner(_)
+                | Message::Election(_)
+                | Message::Time(_)
+                | Message::Challenge(_)
+                | Message::Relayed { .. }
+                | Message::Parcel(ToParcels::Cover { .. })
+        ) || self.is_vote_for_entry()
+    }
+
+    pub(crate) fn is_vote_for_entry(&self) -> bool {
+        matches!(self, Message::Entry(ToEntry::Report(_) | ToEntry::Receipt { .. }))
+    }
+
+    /// What a go-between has passed on, with its postmark first. That travels last, where earlier releases don't look.
+    pub fn relayed_in(bytes: &[u8]) -> impl Iterator<Item = Message> + use<> {
+        let mut decoder = Decoder::new(bytes);
+        let message = decoder.decode().ok();
+        let postmark =
+            decoder.decode().ok().filter(|it| message.is_some() && matches!(it, Message::Postmark(_)));
+        postmark.into_iter().chain(message)
+    }
+}
+
 #[test]
 fn every_datagram_of_a_packet_has_its_postmark() {
-    use super::{Message, Packet};
+    use super::Packet;
     let postmark = Message::Postmark(Postmark::new(Some(RingTime(1 << 40)), Some(7)));
     let rest = Vec::from_iter((0..100).map(|nonce| Message::Challenge(Challenge::Question(nonce))));
     let packet = Packet { lineage: None, messages: [vec![postmark.clone()], rest.clone()].concat() };

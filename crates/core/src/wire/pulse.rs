@@ -31,6 +31,9 @@ pub struct Pulse {
     #[n(16)] pub set_clock: Option<crate::types::Tick>,
     /// The sender's last run that was seated before it was found on an old disk, and where that run began.
     #[n(19)] pub old_run: Option<(u32, Progress)>,
+    /// A run of the receiver, and the last of its [vote numbers](super::Postmark::vote_number) that the sender has heard.
+    /// Only an answer has it.
+    #[n(11)] pub your_last_vote: Option<(u32, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

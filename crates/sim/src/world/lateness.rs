@@ -87,8 +87,9 @@ impl World {
         match message {
             Message::Relayed { from, message } if self.machines.iter().any(is_old) => {
                 if let Some(mut inner) = ringkeep_core::codec::decode(message) {
+                    let len = ringkeep_core::codec::encoded_len(&inner);
                     self.strip_ring_time(from, to, &mut inner);
-                    *message = ringkeep_core::codec::encode(&inner);
+                    message.splice(..len, ringkeep_core::codec::encode(&inner));
                 }
             }
             Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) => {

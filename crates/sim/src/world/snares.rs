@@ -2,7 +2,7 @@
 
 use std::panic::Location;
 
-use ringkeep_core::{Message, Packet, Sender};
+use ringkeep_core::{Message, Packet, Sender, codec};
 
 use super::wire::{describe, unwrap_relayed};
 use super::{World, trace};
@@ -100,14 +100,22 @@ impl World {
 
     /// Takes the snared messages out of a packet, and returns whether there is still a packet to deliver.
     pub(super) fn pass_snares(&mut self, to: usize, from: Sender, packet: &mut Packet) -> bool {
-        let is_caught = |message: &mut Message| {
+        let mut springs = |message: &Message| {
             let mut is_caught = false;
-            for snare in self.snares.iter_mut().filter(|snare| snare.to.contains(&to)) {
-                if (snare.catches)(unwrap_relayed(message).as_ref().unwrap_or(message)) {
-                    (snare.unfired, is_caught) = (None, true);
-                }
+            for snare in self.snares.iter_mut().filter(|it| it.to.contains(&to) && (it.catches)(message)) {
+                (snare.unfired, is_caught) = (None, true);
             }
             is_caught
+        };
+        let is_caught = |message: &mut Message| {
+            // A relayed message's postmark can't come late, but its receiver can be kept from reading it.
+            if let Message::Relayed { message: bytes, .. } = message
+                && let [postmark, inner] = &Vec::from_iter(Message::relayed_in(bytes))[..]
+                && springs(postmark)
+            {
+                *bytes = codec::encode(inner);
+            }
+            springs(unwrap_relayed(message).as_ref().unwrap_or(message))
         };
         let caught: Vec<_> = packet.messages.extract_if(.., is_caught).collect();
         let is_left = caught.is_empty() || !packet.messages.is_empty();

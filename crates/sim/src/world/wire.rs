@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use ringkeep_core::wire::{Cargo, Envelope, Pass, Reply, ToOwner};
-use ringkeep_core::{Contact, Features, Kind, Lineage, Message, Packet, Sender, Time, Transmit, codec};
+use ringkeep_core::{Contact, Features, Kind, Message, Packet, Sender, Time, Transmit, codec};
 
 use super::drive::Happening;
 use super::nat::{ENVELOPE_LEN, Wrapping};
@@ -273,7 +273,7 @@ fn drop_sightings(message: &mut Message) {
 /// What a relay carries.
 pub(super) fn unwrap_relayed(message: &Message) -> Option<Message> {
     let (Message::Relay { message, .. } | Message::Relayed { message, .. }) = message else { return None };
-    Packet::decode(&[&codec::encode(&None::<Lineage>), &message[..]].concat()).ok()?.messages.pop()
+    Message::relayed_in(message).last()
 }
 
 pub(super) fn describe(message: &Message) -> String {

@@ -10,9 +10,12 @@ const REVERTED: usize = 1;
 const SEEDS: u64 = 60;
 
 fn story(seed: u64, replicas: u8) -> Checked<(Ring, Vec<String>)> {
-    let settings =
-        Settings { replicas, trails_from: (!seed.is_multiple_of(4)).then_some(0), ..Settings::default() };
-    let mut ring = Ring::formed(seed, settings, 0..usize::from(replicas))?;
+    story_with(seed, Settings { replicas, ..Settings::default() }, replicas.into())
+}
+
+fn story_with(seed: u64, settings: Settings, nodes: usize) -> Checked<(Ring, Vec<String>)> {
+    let settings = Settings { trails_from: (!seed.is_multiple_of(4)).then_some(0), ..settings };
+    let mut ring = Ring::formed(seed, settings, 0..nodes)?;
     let keys = Vec::from_iter(ring.keys_of(OWNER).take(1 + seed as usize % 5));
     for key in &keys {
         assert!(ring.put(OWNER, key)?.is_ok());
@@ -196,6 +199,72 @@ fn a_reverted_owner_proves_no_old_value_though_nobody_heard_of_its_last_batch() 
         ring.world.cuts = vec![Cut::Pair(1, 2)];
         ring.world.revert(snapshot, Clocks::GoBack);
         _ = ring.get(2, &keys[0])?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn it_proves_no_old_value_though_its_own_clients_have_made_up_the_batches_that_it_forgot() -> Checked {
+    for seed in 0..8 {
+        let ((mut ring, keys), snapshot) = (story(seed, 3)?, story(seed, 3)?.0.world.into_snapshot(REVERTED));
+        let own_keys = Vec::from_iter(ring.keys_of(REVERTED).take(10));
+        ring.world.cuts = vec![Cut::Apart(vec![2])];
+        assert!(ring.put(OWNER, &keys[0])?.is_ok());
+        ring.run_for(SECOND)?;
+        ring.world.cuts.push(Cut::Apart(vec![REVERTED]));
+        ring.world.revert(snapshot, Clocks::GoBack);
+        for key in &own_keys {
+            ring.begin_write(REVERTED, key, true);
+            ring.run_for(20 * MS)?;
+        }
+        ring.world.cuts = vec![Cut::Pair(OWNER, 2)];
+        _ = ring.get(2, &keys[0])?;
+        ring.finish()?;
+        assert!(ring.world.totals().plights.has(Plight::RevertFoundOut), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Any report fills a datagram here, as a long value does.
+#[test]
+fn it_counts_no_long_report_that_has_overtaken_its_postmark() -> Checked {
+    for seed in 0..12 {
+        let story = || story_with(seed, Settings { datagram_len: Some(40), ..Settings::default() }, 3);
+        let ((mut ring, keys), snapshot) = (story()?, story()?.0.world.into_snapshot(REVERTED));
+        ring.world.cuts = vec![Cut::Apart(vec![2])];
+        assert!(ring.put(OWNER, &keys[0])?.is_ok());
+        ring.run_for(SECOND)?;
+        (ring.world.cuts, ring.world.noise.reordering) = (vec![Cut::Pair(OWNER, 2)], 0.5);
+        ring.world.revert(snapshot, Clocks::GoBack);
+        _ = ring.get(REVERTED, &keys[0])?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Its vote goes by machine 3, which loses whatever travels apart from that vote.
+#[test]
+fn an_owner_on_a_detour_gives_it_away() -> Checked {
+    for seed in 0..4 {
+        let on_a_detour = || {
+            let (mut ring, keys) = story_with(seed, Settings::default(), 4)?;
+            ring.world.cuts = between(&[OWNER], &[REVERTED, 2]);
+            ring.run_for(5 * SECOND)?;
+            assert!(ring.put(OWNER, &keys[0])?.is_ok());
+            ring.run_for(5 * SECOND).map(|()| (ring, keys))
+        };
+        let ((mut ring, keys), snapshot) = (on_a_detour()?, on_a_detour()?.0.world.into_snapshot(REVERTED));
+        ring.world.snare([2], is!(Member(Accept(_) | Sweep(_))));
+        ring.world.screen([2, 3], is!(Postmark(_) | Pulse(_)));
+        assert!(ring.put(OWNER, &keys[0])?.is_ok());
+        ring.run_for(SECOND)?;
+        ring.world.lift_snares();
+        ring.world.screen([REVERTED, 2], is!(Member(Accept(_) | Sweep(_))));
+        ring.world.revert(snapshot, Clocks::GoBack);
+        _ = ring.get(2, &keys[0])?;
+        ring.run_for(SECOND)?;
+        assert!(ring.world.totals().plights.has(Plight::RevertFoundOut), "seed {seed}");
         ring.finish()?;
     }
     Ok(())

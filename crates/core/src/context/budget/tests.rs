@@ -358,6 +358,7 @@ fn a_pulse_never_waits() {
         has_lost_seats: false,
         gap: None,
         old_run: None,
+        your_last_vote: None,
     };
     let mut outbox = Outbox::default();
     let flood = (0..20_000).map(|_| Message::Relay { to, message: vec![0; 900] });

@@ -5,6 +5,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use super::steady_clock::SteadyClock;
+use super::vote_numbers::LastVotes;
 use crate::context::pace::RealTime;
 use crate::types::{Boot, Progress, kept};
 use crate::wire::{Pulse, Reading, Recollection};
@@ -47,6 +48,7 @@ pub(super) struct Fellow {
     pub lives: Vec<Farthest>,
     clock: Option<Clock>,
     steady_clock: Option<SteadyClock>,
+    pub last_votes: LastVotes,
     /// When this node last sent it a pulse, and with what progress.
     pub told: Option<(RealTime, Progress)>,
     /// Whether it has said what it remembers of this node's disk, and that was no more than the disk has.

@@ -18,6 +18,7 @@ mod postmarks;
 mod set_clock;
 mod sole;
 mod steady_clock;
+mod vote_numbers;
 mod vouchers;
 
 use std::time::Duration;
@@ -33,6 +34,7 @@ use self::offers::Offers;
 use self::postmarks::Leaders;
 use self::set_clock::SetClock;
 use self::sole::SoleCopies;
+use self::vote_numbers::VoteNumbers;
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::clearance::Clearance;
@@ -61,6 +63,7 @@ pub(super) struct Rollback {
     sole: SoleCopies,
     set_clock: SetClock,
     leaders: Leaders,
+    vote_numbers: VoteNumbers,
     /// When a fellow's steady clock last showed that this node's had missed time.
     outrun_at: Option<Time>,
     pub challenges: Challenges,
@@ -80,6 +83,8 @@ pub(super) struct Rollback {
     /// Whether `fellows` has news for the disk, and when it may next be written.
     has_news: bool,
     save_at: Time,
+    /// This disk's own count of batches, and until when that is recent.
+    last_progress: (u64, Time),
     follow_at: Time,
 }
 
@@ -148,6 +153,7 @@ impl Rollback {
             sole,
             set_clock: SetClock::default(),
             leaders: Leaders::default(),
+            vote_numbers: VoteNumbers::default(),
             outrun_at: None,
             challenges: Challenges::default(),
             elder_owners: ElderOwners::default(),
@@ -159,6 +165,7 @@ impl Rollback {
             ends_after: None,
             has_news: false,
             save_at: env.cx.now,
+            last_progress: (env.disk.history.progress().batches, env.cx.now),
             follow_at: env.cx.now,
         };
         rollback.follow_rosters(env);
@@ -243,6 +250,7 @@ impl Rollback {
             has_lost_seats: false,
             gap: None,
             old_run: self.old_run,
+            your_last_vote: None,
             millis: Some((env.cx.pace.real_now() - self.started).subsec_millis() as u16),
             set_clock: self.set_clock.news(env.cx),
         }
@@ -298,6 +306,12 @@ impl Rollback {
         if self.ends_after.is_some() {
             return;
         }
+        if let Some((run, number)) = pulse.your_last_vote
+            && run == run_of(env.cx.me.boot)
+            && self.vote_numbers.has_forgotten(self.fellows.get(&from.id()), number)
+        {
+            return self.end_run(Barrier::default());
+        }
         self.note_heard(env.cx, from);
         env.logbooks.elders.note_pulse(from.id(), env.cx.now);
         let now = env.cx.pace.real_now();
@@ -351,7 +365,8 @@ impl Rollback {
         let is_answered = pulse.is_question || self.fellows.get(&from.id()).is_some_and(must_be_told);
         if is_answered {
             let nonce = pulse.nonce.filter(|_| pulse.is_question);
-            let mut answer = Pulse { nonce, ..self.pulse(env, from.id(), life) };
+            let your_last_vote = self.fellows.get(&from.id()).and_then(|it| it.last_votes.heard);
+            let mut answer = Pulse { nonce, your_last_vote, ..self.pulse(env, from.id(), life) };
             if !self.fellows.contains_key(&from.id()) {
                 answer = sole::testify(env, answer);
             }
@@ -497,10 +512,15 @@ impl Rollback {
         Some(inquiry.deferred)
     }
 
-    /// Fellows' progress goes only along with other rows, so that an idle disk stays idle.
+    /// Fellows' progress goes only along with other rows, so that an idle disk stays idle. But word that they have synced
+    /// this node's last write comes after that write.
     pub fn save(&mut self, disk: &mut Disk, now: Time) {
         self.offers.save(disk);
-        if self.has_news && now >= self.save_at && disk.has_unbatched() {
+        let batches = disk.history.progress().batches;
+        if batches != self.last_progress.0 && kept("progress-is-saved-after-the-last-write") {
+            self.last_progress = (batches, now + PULSE_INTERVAL_BUSY + 2 * SAVE_INTERVAL);
+        }
+        if self.has_news && now >= self.save_at && (disk.has_unbatched() || now < self.last_progress.1) {
             self.former.save(disk);
             let lives = self.fellows.iter().flat_map(|(id, it)| it.lives.iter().map(|life| (*id, *life)));
             disk.set_meta(Meta::Fellows, &lives.collect::<Vec<_>>());

@@ -33,7 +33,6 @@ struct Parting {
     nonce: u64,
     /// The fellows that are still asked.
     unheard: Vec<Peer>,
-    is_answered: bool,
     /// How far this node has seen the runs come that the roster seats.
     seated: Vec<Farthest>,
     successors: Vec<(Span, Roster)>,
@@ -61,7 +60,8 @@ fn names_an_old_disk(env: &Env, span: Span, old: &Holding, new: &Roster) -> bool
         return false;
     };
     let is_old = |(run, at_open)| parting.seated.iter().any(|farthest| farthest.shows_old(run, at_open));
-    let nobody_can_say = !parting.is_answered && new.restarts.may_have_lost_some_since(&old.roster.restarts);
+    // No fellow can speak for a seal that is forgotten: its disk may since have been emptied, or have made up its count.
+    let nobody_can_say = new.restarts.may_have_lost_some_since(old.roster.epoch, span);
     (nobody_can_say || new.restarts.since(&old.roster.restarts, span).any(is_old))
         && kept("a-roster-names-its-restarted-sealers")
 }
@@ -86,15 +86,7 @@ pub(crate) fn awaits_fellows(env: &mut Env, span: Span, old: &Holding, new: &Ros
     let place = partings.iter().position(|it| it.nonce == nonce).unwrap_or_else(|| {
         let unheard = old.roster.seats.iter().filter(|seat| !env.cx.is_me(seat)).cloned().collect();
         let (ask_at, end_at) = (env.cx.now, env.cx.wake_after(INQUIRY_TIME_MAX));
-        partings.push(Parting {
-            nonce,
-            unheard,
-            is_answered: false,
-            seated: Vec::new(),
-            successors: Vec::new(),
-            ask_at,
-            end_at,
-        });
+        partings.push(Parting { nonce, unheard, seated: Vec::new(), successors: Vec::new(), ask_at, end_at });
         partings.len() - 1
     });
     let Parting { unheard, successors, .. } = &mut partings[place];
@@ -130,7 +122,7 @@ impl OldRuns {
             self.doubt(disk, from, run);
         }
         for parting in &mut self.partings {
-            parting.is_answered |= parting.unheard.extract_if(.., |seat| seat.id() == id).count() > 0;
+            parting.unheard.retain(|seat| seat.id() != id);
         }
     }
 

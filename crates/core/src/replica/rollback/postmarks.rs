@@ -1,14 +1,14 @@
 //! Rule 24: a node that is sent a packet from its own future asks its fellows before it acts on that packet.
 //!
 //! The sender may be a laggard or a gateway, and know nothing of what the node has forgotten. But the owner that counted
-//! a vote knows, since each vote comes with its disk's progress.
+//! a vote knows, since each vote comes with a number.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::inquiry::Inquiry;
+use super::vote_numbers::is_binding;
 use super::{Rollback, nonce};
 use crate::context::Context;
 use crate::replica::Replica;
@@ -17,7 +17,7 @@ use crate::replica::env::Env;
 use crate::replica::owner::Owner;
 use crate::ring::Overlay;
 use crate::types::{Contact, Id, Peer, Sender, Span, Time, codec, is_excused, kept, secs};
-use crate::wire::{Challenge, Lead, Message, Postmark, Pulse, RingTime, ToEntry, ToParcels};
+use crate::wire::{Challenge, Lead, Message, Postmark, Pulse, RingTime};
 
 /// A ring clock that has only fallen behind is set right by then.
 const INQUIRY_GAP: Duration = secs(2);
@@ -66,44 +66,22 @@ fn ring_time(cx: &Context) -> Option<RingTime> {
     cx.ring_clock.is_set().then(|| cx.ring_clock.at(cx.pace.real_now()))
 }
 
-/// Word of the time counts, as it would set the receiver's clock right and hide the loss.
-fn needs_postmark(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Member(_)
-            | Message::Owner(_)
-            | Message::Election(_)
-            | Message::Time(_)
-            | Message::Challenge(_)
-            | Message::Relayed { .. }
-            | Message::Parcel(ToParcels::Cover { .. })
-    ) || is_vote_for_entry(message)
-}
-
-fn is_vote_for_entry(message: &Message) -> bool {
-    matches!(message, Message::Entry(ToEntry::Report(_) | ToEntry::Receipt { .. }))
-}
-
-/// A fellow on a detour gets one of its own, since the go-between's says nothing of this node's clock or disk.
-fn postmarks_of(
-    to: &Contact,
-    messages: &[Message],
-    postmark_for: impl Fn(&Contact) -> Postmark,
-) -> SmallVec<[Message; 1]> {
-    let mut postmarks =
-        SmallVec::from_iter(messages.iter().any(needs_postmark).then(|| Message::Postmark(postmark_for(to))));
-    for message in messages {
-        if let Message::Relay { to, .. } = message
-            && let postmark @ Postmark { batches: Some(_), .. } = postmark_for(to)
-        {
-            let postmark = Message::Relay { to: *to, message: codec::encode(&Message::Postmark(postmark)) };
-            postmarks.extend(Some(postmark).filter(|it| !postmarks.contains(it)));
-        }
-    }
-    postmarks
-}
-
 impl Rollback {
+    fn postmark_for(
+        &mut self,
+        to: &Contact,
+        messages: &[Message],
+        time: Option<RingTime>,
+        batches: u64,
+    ) -> Option<Message> {
+        messages.iter().any(Message::needs_postmark).then(|| {
+            let fellow = self.fellows.get_mut(&to.id());
+            let postmark = Postmark::new(time, fellow.is_some().then_some(batches));
+            let owner = fellow.filter(|_| messages.iter().any(is_binding));
+            Message::Postmark(postmark.with_vote_number(owner.map(|it| self.vote_numbers.draw_for(it))))
+        })
+    }
+
     /// Ends a run that has lost time, if a fellow that could have counted its votes has restarted. Ring clocks may be
     /// apart just after a restart, so a fellow's steady clock must show the loss too.
     pub(super) fn weigh_lost_time(&mut self, env: &mut Env, from: &Sender, pulse: &Pulse) {
@@ -152,23 +130,27 @@ impl Rollback {
 
 impl Replica {
     /// For packets that leave now. A postmark that had waited for the line would show less.
-    pub fn add_postmarks(&self, cx: &mut Context) {
+    pub fn add_postmarks(&mut self, cx: &mut Context) {
         let (time, batches) = (ring_time(cx), self.disk().history.progress().batches);
-        for ((to, is_bulk), messages) in &mut cx.outbox {
-            if *is_bulk {
-                continue;
+        let meters_uplink = cx.links.policy().meters_uplink;
+        for ((to, _), messages) in cx.outbox.iter_mut().filter(|((_, is_bulk), _)| !is_bulk) {
+            let mut added_len = 0;
+            // A go-between's postmark says nothing of this node's clock or disk.
+            for message in messages.iter_mut() {
+                if let Message::Relay { to, message: bytes } = message
+                    && let Some(inner) = codec::decode(bytes)
+                    && let Some(postmark) = self.rollback.postmark_for(to, &[inner], time, batches)
+                {
+                    added_len += codec::encoded_len(&postmark);
+                    bytes.extend(codec::encode(&postmark));
+                }
             }
-            let postmark_for = |node: &Contact| {
-                Postmark::new(time, self.rollback.fellows.contains_key(&node.id()).then_some(batches))
-            };
-            for postmark in postmarks_of(to, messages, postmark_for).into_iter().rev() {
-                cx.budget.add_to(
-                    &messages[0],
-                    codec::encoded_len(&postmark),
-                    cx.links.policy().meters_uplink,
-                );
-                messages.insert(0, postmark);
+            let postmark = self.rollback.postmark_for(to, messages, time, batches);
+            added_len += postmark.as_ref().map_or(0, codec::encoded_len);
+            if added_len > 0 {
+                cx.budget.add_to(&messages[0], added_len, meters_uplink);
             }
+            messages.splice(..0, postmark);
         }
     }
 
@@ -176,6 +158,7 @@ impl Replica {
         let rollback = &mut self.rollback;
         if let Some((fellow, batches)) = rollback.fellows.get_mut(&from.id()).zip(postmark.batches) {
             rollback.has_news |= fellow.note_batches(from.boot, batches);
+            postmark.vote_number.into_iter().for_each(|number| fellow.last_votes.hear(from.boot, number));
         }
         if let Some(lag) = ring_time(cx).and_then(|now| postmark.lag(now))
             && rollback.fellows.contains_key(&from.id())
@@ -216,7 +199,7 @@ impl Replica {
 
     /// Whether the message could complete a quorum with a vote that this node gave itself before it came into doubt.
     pub fn must_not_count(&self, message: &Message) -> bool {
-        self.rollback.inquiry.as_ref().is_some_and(|it| it.has_lost_time) && is_vote_for_entry(message)
+        self.rollback.inquiry.as_ref().is_some_and(|it| it.has_lost_time) && message.is_vote_for_entry()
     }
 }
 
@@ -225,22 +208,20 @@ mod tests {
     use super::*;
     use crate::replica::env::Bench;
     use crate::types::Ballot;
-    use crate::wire::{Accept, Label, Letter, Order};
+    use crate::wire::{Accept, Label, Letter, Order, ToParcels};
 
     #[test]
-    fn a_write_has_its_senders_postmark_however_it_is_wrapped() {
-        let (postmark, to) = (Postmark::new(Some(RingTime(0)), Some(7)), Bench::contact(2));
+    fn a_write_whose_value_travels_apart_has_its_senders_postmark() {
+        let (postmark, to) = (Postmark::new(Some(RingTime(0)), None), Bench::contact(2));
         let accept = Accept::new(Order { span: Span::ALL, ballot: Ballot::first(1), tag: 1 }, Id(1), None);
         let label = Label { key: Id(1), digest: Id(1), len: 1, piece_len: 1 };
         let cover =
             Message::from(ToParcels::Cover { label, letter: Box::new(Letter::Accept(Box::new(accept))) });
-        let relay = |message: &Message| Message::Relay { to, message: codec::encode(message) };
-        let head = Message::Postmark(postmark);
+        let mut rollback = Rollback::new(&mut Bench::new().env());
         assert_eq!(
-            postmarks_of(&Bench::contact(3), &[relay(&cover), relay(&cover)], |_| postmark)[..],
-            [relay(&head)]
+            rollback.postmark_for(&to, &[cover], Some(RingTime(0)), 7),
+            Some(Message::Postmark(postmark))
         );
-        assert_eq!(postmarks_of(&to, &[cover], |_| postmark)[..], [head]);
     }
 
     /// Each postmark is its sender, its lead in seconds, and the second in which it comes.
