@@ -10,4 +10,4 @@
 
 **Test.** `an_upload_that_a_proxy_ends_for_a_client_that_has_gone_is_not_saved`.
 
-That also [refused Node's plain puts](nodes-puts-had-no-length.md), which are taken again.
+The script that showed a `#` in a header ending a connection sends no length, so it now gets 411. With a length it holds, and still fails on 0.4.0. [An attempt to take such puts](nodes-puts-had-no-length.md) lost data.

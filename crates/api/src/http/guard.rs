@@ -186,7 +186,7 @@ async fn check(
     let token = || port.service.credentials.get().tokens.digest_of(token_in(&head.headers));
     let first_copy =
         if needs == Right::Write { port.clock.refuse_second_copy(&head.headers, token) } else { Ok(()) };
-    refuse_unread_parts(head, &body, had_fragment)?;
+    refuse_unread_parts(head, had_fragment)?;
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
     let read_whole = match head.method {
@@ -249,20 +249,21 @@ fn host_of(head: &Parts) -> Option<&[u8]> {
     authority.map(|it| it.as_str().as_bytes()).or_else(|| Some(head.headers.get(header::HOST)?.as_bytes()))
 }
 
-/// HTTP/1.1 gives such a put an empty value, but its sender may only have forgotten the length, or the value.
-fn refuse_put_with_no_length(head: &Parts, body: &Inbound) -> Result<(), Refusal> {
+/// HTTP/1.1 gives such a put an empty value, but its sender may only have forgotten the length, or the value. In
+/// HTTP/2, a proxy may end the stream of an upload that broke off as if it were whole.
+fn refuse_put_with_no_length(head: &Parts) -> Result<(), Refusal> {
     // The HTTP/2 library takes a blank length for 0.
     let states = |name| head.headers.get(name).is_some_and(|value| !value.is_empty());
     let has_length = states(header::CONTENT_LENGTH) || states(header::TRANSFER_ENCODING);
-    let is_judged_by_its_end = matches!(body, Inbound::Two { question: Some(_), .. }) && !body.has_ended();
-    if head.method == Method::PUT && !has_length && !is_judged_by_its_end {
-        return Err(Refusal::no_length());
+    if head.method == Method::PUT && !has_length {
+        let detail = "send the value with its Content-Length, which is 0 for an empty one";
+        return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail));
     }
     Ok(())
 }
 
 /// What the node doesn't act on must not change a request's meaning unseen.
-fn refuse_unread_parts(head: &Parts, body: &Inbound, had_fragment: bool) -> Result<(), Refusal> {
+fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> {
     if had_fragment {
         return Err(Refusal::bad_request("a request's target takes no fragment; write a # in a key as %23"));
     }
@@ -279,7 +280,7 @@ fn refuse_unread_parts(head: &Parts, body: &Inbound, had_fragment: bool) -> Resu
             "Idempotency-Key is for one key; give each item of a batch its idempotency_key",
         ));
     }
-    refuse_put_with_no_length(head, body)?;
+    refuse_put_with_no_length(head)?;
     // A request meant for the key `a?b` would reach `a`.
     if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with(keys::PATH)) {
         return Err(Refusal::bad_request("this request takes no query; write a ? in a key as %3F"));

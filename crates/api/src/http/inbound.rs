@@ -10,7 +10,6 @@ use ringkeep_core::Failure;
 use ringkeep_node::Moment;
 use tokio::time::timeout;
 
-use super::cancels::Question;
 use super::refusal::Refusal;
 use crate::arrival::Dated;
 use crate::listener::PATIENCE;
@@ -23,8 +22,6 @@ pub(super) enum Inbound {
         stream: h2::RecvStream,
         len: Option<u64>,
         arrived: Moment,
-        /// For a put with no length.
-        question: Option<Question>,
     },
 }
 
@@ -90,7 +87,7 @@ impl Inbound {
         let read = async {
             let (whole, has_socket) =
                 (self.len().map_or(max, |len| len as usize), matches!(self, Inbound::One(_)));
-            let (mut bytes, mut has_had_turn, mut ends_with_data) = (Vec::new(), false, false);
+            let (mut bytes, mut has_had_turn) = (Vec::new(), false);
             let mut waited = self.date_of_headers(arrival).elapsed();
             let broke_off = |error| Refusal::bad_request(format!("the body broke off: {error}"));
             while let Some(data) = self.next().await.map_err(broke_off)? {
@@ -110,18 +107,9 @@ impl Inbound {
                 }
                 waited = waited.max(arrived.elapsed());
                 bytes.extend_from_slice(&data);
-                ends_with_data = !data.is_empty() && self.has_ended();
             }
             let waited = if has_socket && arrival.ends_backlog() { Duration::ZERO } else { waited };
-            let arrived = (Moment::now() - waited).min(arrival.of_latest_read());
-            // An end that comes by itself may be a proxy's, for an upload that broke off.
-            if let Inbound::Two { question, .. } = &mut self
-                && let Some(question) = question.take()
-                && !(ends_with_data && timeout(wait_max, question.confirm()).await == Ok(true))
-            {
-                return Err(Refusal::no_length());
-            }
-            Ok((bytes.into_boxed_slice().into(), arrived))
+            Ok((bytes.into_boxed_slice().into(), (Moment::now() - waited).min(arrival.of_latest_read())))
         };
         timeout(PATIENCE, read).await.unwrap_or_else(|_| {
             let detail =

@@ -2,7 +2,6 @@
 
 mod admin;
 mod batch;
-mod cancels;
 mod changes;
 mod conditions;
 mod described;

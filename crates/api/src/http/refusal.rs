@@ -36,11 +36,6 @@ impl Refusal {
         })
     }
 
-    pub(super) fn no_length() -> Refusal {
-        let detail = "send the value with its Content-Length, which is 0 for an empty one";
-        Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail)
-    }
-
     pub(super) fn bad_method() -> Refusal {
         Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "bad_method", "use a method from the Allow header")
     }

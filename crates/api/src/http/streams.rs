@@ -2,7 +2,7 @@
 //!
 //! The streams take up all that one read has brought before there is another, so the latest read dates their bytes.
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,7 +21,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cancels::{self, Answerer, Pings};
 use super::guard::{self, Caller, IsLeased};
 use super::heads::HeadRoom;
 use super::inbound::Inbound;
@@ -67,7 +66,6 @@ pub(super) async fn serve(
     builder.initial_window_size(VALUE_LEN_MAX as u32).initial_connection_window_size(WINDOW_BYTES);
     let handshake = timeout(HEADER_WAIT, builder.handshake::<_, Unsent>(&wire));
     let mut connection = handshake.await?.map_err(io::Error::other)?;
-    let pings = Pings::new(connection.ping_pong().expect("it is taken once"));
 
     let (mut running, mut backlog, mut lease) = (FuturesUnordered::new(), Backlog::default(), pool.lease());
     let mut stopping = client.stopping.clone();
@@ -106,9 +104,7 @@ pub(super) async fn serve(
             };
             let arrived = *read_at.get_or_insert_with(|| caller.arrival.of_latest_read());
             let len = length_of(&request);
-            let (question, answerer) =
-                (len.is_none() && request.method() == Method::PUT).then(cancels::question).unzip();
-            let request = request.map(|stream| Inbound::Two { stream, len, arrived, question });
+            let request = request.map(|stream| Inbound::Two { stream, len, arrived });
             let stream = Stream {
                 reply,
                 had_fragment: first_fragment == Some(id),
@@ -117,7 +113,7 @@ pub(super) async fn serve(
                 room,
             };
             idle = Duration::ZERO;
-            running.push(stream.serve(port, caller, request, pool.lease(), answerer.map(|it| (it, &pings))));
+            running.push(stream.serve(port, caller, request, pool.lease()));
         }
         let is_flushed = wire.poll_send(cx)?.is_ready();
         // The wire holds little, and nothing more is read while it holds any, so a full pool is no reason to end it.
@@ -202,27 +198,8 @@ impl Stream {
             || take_room(port, needed - held).map(|more| self.room.merge(more)).is_some()
     }
 
-    /// Ends if the request should be dropped.
-    async fn watch_for_reset(&mut self, path: &str, answerer: Option<(Answerer, &Pings)>) {
-        if let Some((answerer, pings)) = answerer {
-            Box::pin(answerer.answer(pings, &mut self.reply)).await;
-        }
-        match path {
-            "/v1/changes" => _ = poll_fn(|cx| self.reply.poll_reset(cx)).await,
-            // Any other request ends by its deadline.
-            _ => pending().await,
-        }
-    }
-
     /// Returns whether the connection should take no more requests.
-    async fn serve(
-        mut self,
-        port: &Port,
-        caller: &Caller,
-        request: Request<Inbound>,
-        lease: Lease,
-        answerer: Option<(Answerer, &Pings)>,
-    ) -> bool {
+    async fn serve(mut self, port: &Port, caller: &Caller, request: Request<Inbound>, lease: Lease) -> bool {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let (path, gets_body) = (uri.path(), method != Method::HEAD);
         if request.headers().contains_key(header::EXPECT) {
@@ -234,7 +211,8 @@ impl Stream {
             ..=FIELDS_MAX => tokio::select! {
                 biased;
                 response = guard::handle(port, caller, lease, request, self.had_fragment) => response,
-                () = self.watch_for_reset(path, answerer) => return self.had_fragment,
+                // Any other request ends by its deadline.
+                _ = poll_fn(|cx| self.reply.poll_reset(cx)), if path == "/v1/changes" => return self.had_fragment,
             },
             _ => StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response(),
         };

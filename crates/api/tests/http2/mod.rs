@@ -16,13 +16,11 @@ const HEADERS: u8 = 1;
 const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
-const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const NO_WINDOW: &[u8] = &[0, 4, 0, 0, 0, 0];
 /// With no table of fields, each status is spelt out or is in the static one.
 const NO_TABLE: &[u8] = &[0, 1, 0, 0, 0, 0];
-const CANCEL: &[u8] = &[0, 0, 0, 8];
 const REFUSED_STREAM: u16 = 7;
 
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
@@ -83,30 +81,15 @@ impl Raw {
         self.writer.write_all(&frames.into_iter().flatten().collect::<Vec<_>>()).unwrap();
     }
 
-    async fn next_frame(&mut self) -> (u8, u32, Vec<u8>) {
-        let (len_and_kind, _flags) = (self.reader.read_u32().await.unwrap(), self.reader.read_u8().await);
-        let (stream, mut payload) =
-            (self.reader.read_u32().await.unwrap(), vec![0; len_and_kind as usize >> 8]);
-        self.reader.read_exact(&mut payload).await.unwrap();
-        (len_and_kind as u8, stream, payload)
-    }
-
-    /// Returns its answer, unsent.
-    async fn await_ping(&mut self) -> Vec<u8> {
-        loop {
-            match self.next_frame().await {
-                (PING, _, payload) => return frame(PING, ACK, 0, &payload),
-                (kind, ..) => assert_ne!(kind, HEADERS, "a reply came first"),
-            }
-        }
-    }
-
     /// The next statuses, or the codes of resets, in the order of their streams.
     async fn outcomes(&mut self, count: usize) -> Vec<u16> {
         let mut outcomes = std::collections::BTreeMap::new();
         while outcomes.len() < count {
-            let (kind, stream, payload) = self.next_frame().await;
-            let outcome = match (kind, payload.strip_prefix(&[0x20]).unwrap_or(&payload)) {
+            let (len_and_kind, _flags) = (self.reader.read_u32().await.unwrap(), self.reader.read_u8().await);
+            let (stream, mut payload) =
+                (self.reader.read_u32().await.unwrap(), vec![0; len_and_kind as usize >> 8]);
+            self.reader.read_exact(&mut payload).await.unwrap();
+            let outcome = match (len_and_kind as u8, payload.strip_prefix(&[0x20]).unwrap_or(&payload)) {
                 (RESET, [.., code @ (1..)]) => u16::from(*code),
                 (HEADERS, [index @ 0x88..=0x8e, ..]) => {
                     [200, 204, 206, 304, 400, 404, 500][*index as usize - 0x88]
@@ -203,32 +186,6 @@ async fn an_upload_that_a_proxy_ends_for_a_client_that_has_gone_is_not_saved() {
     assert_eq!(raw.outcomes(1).await, [411]);
     raw.send([put(3, "k")]);
     assert_eq!(raw.outcomes(1).await, [201]);
-}
-
-/// Node's `end(value)` and `close(NGHTTP2_CANCEL)` can send the same frames, up to the reset.
-#[tokio::test]
-async fn a_put_with_no_length_is_saved_unless_a_reset_follows_its_end() {
-    let ports = start(&[]);
-    let mut raw = Raw::open(&ports, &[]).await;
-    let unmeasured = |stream| [head(stream, 0, "PUT", "k"), frame(DATA, END_STREAM, stream, b"v")];
-    raw.send(unmeasured(1));
-    let pong = raw.await_ping().await;
-    // This answer says nothing of a put that ended after its ping was sent.
-    raw.send(unmeasured(3));
-    sleep(Duration::from_millis(50)).await;
-    raw.send([pong]);
-    assert_eq!(raw.outcomes(1).await, [201]);
-    sleep(Duration::from_millis(50)).await;
-    raw.send([frame(RESET, 0, 3, CANCEL)]);
-
-    let mut raw = Raw::open(&ports, &[]).await;
-    raw.send([unmeasured(1), unmeasured(3)].concat());
-    let pong = raw.await_ping().await;
-    raw.send([frame(RESET, 0, 1, CANCEL), pong]);
-    let pong = raw.await_ping().await;
-    raw.send([pong]);
-    assert!(matches!(raw.outcomes(1).await[..], [201 | 204]));
-    assert_eq!(ports.archive.lock().unwrap().calls, 2);
 }
 
 #[tokio::test]
@@ -390,8 +347,8 @@ async fn any_number_of_excess_streams_are_refused_and_the_rest_answered() {
 async fn the_short_bodies_of_refused_puts_end_no_connection() {
     let mut raw = Raw::open(&start(&[]), NO_WINDOW).await;
     for streams in Vec::from_iter((1..1200).step_by(2)).chunks(20) {
-        raw.send(streams.iter().map(|stream| head(*stream, 0, "PUT", "k?query")));
-        assert_eq!(raw.outcomes(20).await, [400; 20]);
+        raw.send(streams.iter().map(|stream| head(*stream, 0, "PUT", "k")));
+        assert_eq!(raw.outcomes(20).await, [411; 20]);
         let body = |stream| [frame(DATA, 0, stream, b"v").repeat(20), frame(DATA, END_STREAM, stream, b"")];
         raw.send(streams.iter().copied().flat_map(body));
     }
