@@ -83,34 +83,39 @@ fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
     assert!(host.terminate().success());
 }
 
-/// Runs one node through the link `ringkeep`, from the copy `first` of the program.
-fn lone_host(place: &Place, flags: &str) -> Process {
-    place.ok("init --data ring/node0 --replicas 1");
+/// Runs two nodes through the link `ringkeep`, from the copy `first` of the program. Also returns two other hosts.
+fn host_of_two(place: &Place, flags: &str) -> (Process, [Process; 2]) {
+    place.ok("init --data ring/node0 --replicas 3");
+    place.ok("invite --data ring/node0 --out invite");
     let (program, link) = (place.path("first"), place.path("ringkeep"));
     std::os::unix::fs::symlink(&program, &link).unwrap();
     // Not `fs::copy`: another thread's child could inherit the open file, which then can't be run.
     assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_ringkeep")).arg(&program).status().unwrap().success());
-    let line =
-        format!("host --dir ring --nodes 1 --listen-ip 127.0.0.1 --base-port {} {flags}", place.base_port);
+    let line = format!(
+        "host --dir ring --nodes 2 --invite invite --host fleet --listen-ip 127.0.0.1 --base-port {} {flags}",
+        place.base_port
+    );
     let mut command = Command::new(link);
     command.args(line.split_whitespace()).current_dir(place.path(""));
-    Process::spawn(command)
+    (Process::spawn(command), [2, 3].map(|node| place.node(node)))
 }
 
 #[test]
 fn host_restarts_a_node_after_its_program_has_been_replaced_or_its_link_moved() {
     let place = Place::new();
-    let _host = lone_host(&place, "");
-    place.settle(0..1);
+    let _host = host_of_two(&place, "");
+    place.settle(0..4);
     let replace = |name| {
         std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_ringkeep"), place.path("new")).unwrap();
         std::fs::rename(place.path("new"), place.path(name)).unwrap();
     };
+    let sibling = pid(&place, 1).unwrap();
     let crash = || {
         let crashed = pid(&place, 0).unwrap();
         signal(crashed, Signal::KILL);
         place.until("it runs again", || pid(&place, 0).is_some_and(|pid| pid != crashed));
-        place.settle(0..1);
+        place.settle(0..4);
+        assert_eq!(pid(&place, 1), Some(sibling));
     };
     replace("first");
     crash();
@@ -123,16 +128,18 @@ fn host_restarts_a_node_after_its_program_has_been_replaced_or_its_link_moved() 
 fn host_passes_a_hangup_on_and_a_token_that_is_commented_out_stops_working() {
     let place = Place::new();
     std::fs::write(place.path("tokens"), "first\nsecond\n").unwrap();
-    let host = lone_host(&place, "-- --token-file tokens");
-    let writes = |token| {
-        let mut put = place.command(&format!("put k v {}", place.at(0)));
+    let (host, _others) = host_of_two(&place, "-- --token-file tokens");
+    let writes = |node, token| {
+        let mut put = place.command(&format!("put k v {}", place.at(node)));
         put.env("RINGKEEP_TOKEN", token).output().unwrap().status.success()
     };
-    place.until("it serves", || writes("first"));
+    place.until("both serve", || writes(0, "first") && writes(1, "first"));
     std::fs::write(place.path("tokens"), "#first\nsecond\n").unwrap();
     signal(host.pid(), Signal::HUP);
-    place.until("the token is gone", || !writes("first"));
-    assert!(writes("second") && !writes("#first"));
+    for node in 0..2 {
+        place.until("the token is gone", || !writes(node, "first"));
+        assert!(writes(node, "second") && !writes(node, "#first"));
+    }
 }
 
 #[test]

@@ -54,8 +54,8 @@ fn a_stored_retirement_that_nobody_spread_takes_effect_by_itself() {
     place.until("it is in force", || (0..3).all(|node| has_decree(&place, node, is_retirement)));
 }
 
-#[test]
-fn a_retirement_that_a_cut_interrupts_is_not_set_off_by_a_later_order() {
+/// Returns whether the cut came at the right moment, so that the command failed and its retirement was stored.
+fn revoke_after_an_interrupted_retirement(heals: bool) -> bool {
     let place = Place::founded(3);
     let _ring = ring_to_cut(&place, 3);
     let retire = add_second_key(&place);
@@ -63,19 +63,39 @@ fn a_retirement_that_a_cut_interrupts_is_not_set_off_by_a_later_order() {
     let digests = || Vec::from_iter(place.status(1).unwrap().ranges.into_iter().map(|range| range.digest));
     let quiet = digests();
     cut_and_slow(&place, &[], 200);
-    let _retiring = place.spawn(&retire, "retire");
+    let mut retiring = place.spawn(&retire, "retire");
     place.until("its write is under way", || digests() != quiet);
     cut(&place, &[0]);
+    let has_failed = !retiring.wait().success();
+    if heals {
+        cut(&place, &[]);
+        place.settle(0..3);
+    }
 
-    let is_in_force = || (1..3).any(|node| has_decree(&place, node, is_retirement));
-    let cut_at = Instant::now();
-    while !is_in_force() && cut_at.elapsed() < Duration::from_secs(20) {
+    let nodes = if heals { 0..3 } else { 1..3 };
+    let in_force =
+        |is_it: fn(Decree) -> bool| nodes.clone().filter(|node| has_decree(&place, *node, is_it)).count();
+    let began = Instant::now();
+    while in_force(is_retirement) < nodes.len() && began.elapsed() < Duration::from_secs(20) {
         std::thread::sleep(Duration::from_millis(100));
     }
-    let was_in_force = is_in_force();
-    place.run(&format!("revoke invitation unused --data second {}", place.at(1)));
-    place.until("the revocation is in force", || has_decree(&place, 2, Decree::is_revocation));
-    assert_eq!(is_in_force(), was_in_force);
+    let before = in_force(is_retirement);
+    place.run(&format!("revoke invitation unused --data second {}", place.at(nodes.start)));
+    place.until("the revocation is in force", || in_force(Decree::is_revocation) == nodes.len());
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(in_force(is_retirement), before);
+    assert!(before == 0 || before == nodes.len(), "the nodes disagree");
+    has_failed && before > 0
+}
+
+#[test]
+fn a_retirement_that_a_cut_interrupts_is_not_set_off_by_an_order_during_the_cut() {
+    assert!((0..3).any(|_| revoke_after_an_interrupted_retirement(false)), "none was interrupted");
+}
+
+#[test]
+fn a_retirement_that_a_cut_interrupts_is_not_set_off_by_an_order_after_the_cut() {
+    assert!((0..3).any(|_| revoke_after_an_interrupted_retirement(true)), "none was interrupted");
 }
 
 #[test]

@@ -141,8 +141,8 @@ impl Trial {
         let door = door.clone();
         self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
         self.end_silence(gateway);
-        self.await_healed()?;
         door.is_restarting.store(false, Relaxed);
+        self.await_healed()?;
         self.run_for(5);
         self.await_lanes()
     }
