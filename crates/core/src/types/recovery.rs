@@ -141,6 +141,13 @@ impl RecoveryPlan {
                 && kept("a-listed-copy-keeps-its-disk")
     }
 
+    /// Whether it lists a node's copy as it was before that disk had synced more than so many batches.
+    pub(crate) fn was_shown_by(&self, node: Id, batches: u64) -> bool {
+        self.disks.iter().any(|(id, _, shown)| *id == node && shown.batches <= batches)
+            && !self.members.contains(&node)
+            && kept("a-listed-copy-has-not-expired")
+    }
+
     /// Whether a copy that was agreed on has since been emptied, damaged or put back.
     fn has_a_worse_disk_than(&self, agreed: &RecoveryPlan) -> bool {
         agreed.disks.iter().any(|(id, _, then)| {
@@ -158,6 +165,13 @@ impl RecoveryPlan {
             if plan.copies().all(|copy| copy != other.id()) {
                 plan.others.push(*other);
                 plan.runs.push(*run);
+            }
+        }
+        // What counts is how far each disk had come when the operator was shown it.
+        for shown in agreed.disks.iter().filter(|(id, ..)| plan.others.iter().any(|it| it.id() == *id)) {
+            match plan.disks.iter_mut().find(|disk| disk.0 == shown.0) {
+                Some(disk) => disk.2 = shown.2,
+                None => plan.disks.push(*shown),
             }
         }
         plan

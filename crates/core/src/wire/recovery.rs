@@ -83,4 +83,6 @@ pub struct Presence {
     #[cbor(n(4), default)] pub epoch_as_of: u64,
     /// The latest stamp, likewise.
     #[n(5)] pub as_of: Option<Stamp>,
+    /// How many batches its disk had synced when this run last purged records there.
+    #[n(6)] pub purged_at: Option<u64>,
 }

@@ -1,12 +1,13 @@
 //! What a disk remembers of its own past, so that an empty or an old one gives itself away.
 
 use minicbor::{Decode, Encode};
+use rangemap::RangeInclusiveMap;
 
 use super::rows::Rows;
 use super::{Meta, Slots};
 use crate::context::config::Config;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Boot, Progress, Span, Table, kept};
+use crate::types::{Boot, Id, Progress, Span, Table, kept};
 
 /// A seat that was given to a run before these is taken for lost, which costs only a vote.
 const BOOTS_MAX: usize = 64;
@@ -33,6 +34,8 @@ pub(crate) struct History {
     batches_synced: u64,
     syncing_counts: bool,
     has_this_run: bool,
+    /// The count of synced batches at this run's last purge of each span.
+    purges: RangeInclusiveMap<Id, u64>,
 }
 
 impl History {
@@ -53,6 +56,7 @@ impl History {
             batches_synced: batches,
             syncing_counts: false,
             has_this_run: false,
+            purges: RangeInclusiveMap::new(),
         }
     }
 
@@ -88,6 +92,14 @@ impl History {
 
     pub fn progress_at_open(&self) -> Progress {
         Progress { life: self.life.id, batches: self.batches_at_open }
+    }
+
+    pub fn note_purge(&mut self, span: Span) {
+        self.purges.insert(span.range(), self.batches_synced);
+    }
+
+    pub fn last_purge(&self, span: Span) -> Option<u64> {
+        self.purges.overlapping(span.range()).map(|(_, batches)| *batches).max()
     }
 
     pub(super) fn start_anew(&mut self, rows: &mut Rows, me: Boot, id: u32) {

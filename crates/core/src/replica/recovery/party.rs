@@ -31,6 +31,8 @@ pub(super) fn run(
     let done = match (errand, live_draft(env, span, nonce)) {
         (Errand::Call, draft) => {
             draft.into_iter().for_each(|draft| draft.lapses_at = now + LEASE);
+            // That puts off the purge of loose records, which may be the last.
+            env.disk.slots.released.push(span);
             if env.cx.me.intake == Intake::Full {
                 // That cuts the index. It is seated only if it lacks nothing, which a rough summary may not show.
                 env.disk.summary(span);
@@ -126,6 +128,7 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
         summary,
         epoch_as_of: as_of.map_or(0, |stamp| stamp.ballot.epoch),
         as_of,
+        purged_at: env.disk.history.last_purge(span),
     }
 }
 

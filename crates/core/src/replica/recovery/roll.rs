@@ -154,6 +154,9 @@ impl Roll {
         verdict.is_some_and(|verdict| (Verdict::Intact..=worst).contains(&verdict))
             && !self.has_moved_on(order)
             && !self.peers().any(|peer| order.plan.lists_another_run(peer))
+            && !self
+                .iter()
+                .any(|node| node.purged_at.is_some_and(|at| order.plan.was_shown_by(node.peer.id(), at)))
             && (order.plan.copies().all(|id| self.has(id)) || !kept("a-roll-call-needs-every-listed-member"))
     }
 

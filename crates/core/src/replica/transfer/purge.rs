@@ -56,7 +56,8 @@ impl Purge {
                 return;
             };
             env.disk.remove_tombstones(part, |_| true);
-            if !records.is_empty() {
+            if let Some((first, last)) = records.first().zip(records.last()) {
+                env.disk.history.note_purge(Span::new(first.0, last.0));
                 cache.keep(env, part, records.iter().map(|(id, _, record)| (*id, record)));
                 records.iter().for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
                 self.look_at = env.cx.wake_after(STEP_INTERVAL);
