@@ -13,7 +13,7 @@ use crate::{Checked, Violation};
 /// The most often that chance alone may fail a test.
 const FALSE_ALARM_MAX: f64 = 1e-4;
 /// A story that mostly misses would otherwise go on a seed at a time.
-const SECOND_ROUND_END_MIN: u64 = 12;
+const ROUND_LEN: u64 = 12;
 const TOO_MANY: &str = "more seeds miss than were measured";
 
 static RESHUFFLE: LazyLock<u64> = LazyLock::new(|| number_in("RINGKEEP_RESHUFFLE").unwrap_or(0));
@@ -74,11 +74,12 @@ pub fn demand_no_worse(seeds: u64, measured: Measured, story: impl Story) -> Che
     loop {
         let end = asked.unwrap_or_else(|| seeds - misses_max + missed.len() as u64);
         assert!(end > 0, "{seeds} seeds are too few to show a change");
-        if told == end {
+        if told >= end {
             println!("{} of {told} seeds miss: {missed:?}", missed.len());
             return Ok(());
         }
-        let end = if told == 0 { end } else { end.max(SECOND_ROUND_END_MIN.min(seeds)) };
+        let round_end = (missed.len() as u64 + 1).next_multiple_of(ROUND_LEN).min(seeds);
+        let end = if told == 0 { end } else { end.max(round_end) };
         missed.extend(misses_among(told..end, &story).collect::<Checked<Vec<_>>>()?);
         told = end;
         let count = missed.len() as u64;
@@ -119,6 +120,14 @@ mod tests {
             [(0, 1000, 60, 2), (5, 200, 24, 6), (26, 200, 24, 11), (10, 16, 8, 8)]
         {
             assert_eq!(Measured { misses, seeds }.misses_max(new), limit);
+        }
+    }
+
+    #[test]
+    fn a_story_that_mostly_misses_ends_however_many_seeds_of_a_round_meet_its_figures() {
+        let measured = Measured { misses: 13, seeds: 20 };
+        for (first_met, passes) in [(1, true), (11, true), (13, true), (51, true), (52, false)] {
+            assert_eq!(demand_no_worse(52, measured, |seed| Ok(seed >= first_met)).is_ok(), passes);
         }
     }
 

@@ -1,7 +1,6 @@
 //! Large rings, short of processor time or cut apart. A measurement fails if the ring is not right again at its end.
 
 use clap::Parser;
-use rayon::prelude::*;
 use ringkeep_sim::Checked;
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::scale::{Options, Report, measure};
@@ -36,14 +35,15 @@ fn flash_crowd(seed: u64) -> Checked<bool> {
     let report = run(&format!("{load} --seconds 12 --hottest die --hottest-members 3 --seed {seed}"))?;
     let gets = report.gets_during_cut.unwrap();
     // No seed may collapse. The worst of 24 served 99.77%, and its median get took 214 ms.
-    assert!(report.served_percent > Some(99.0) && gets.ms.p50 < 400.0, "seed {seed} collapses");
+    let is_mostly_prompt = gets.over_1_s * 2 < gets.count && gets.ms.p50 < 400.0;
+    assert!(report.served_percent > Some(99.0) && is_mostly_prompt, "seed {seed} collapses");
     let is_served = report.gets.failed == 0 && report.served_percent == Some(100.0);
     Ok(is_served && gets.over_1_s * 100 < gets.count)
 }
 
 #[test]
-fn a_flash_crowd_on_slow_lines_does_not_collapse_though_the_keys_owner_and_two_members_die() -> Checked {
-    (0..4).into_par_iter().try_for_each(|seed| flash_crowd(seed).map(drop))
+fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_owner_and_two_members_die() -> Checked {
+    demand_no_worse(52, Measured { misses: 13, seeds: 20 }, flash_crowd)
 }
 
 #[test]
