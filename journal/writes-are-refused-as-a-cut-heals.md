@@ -69,3 +69,18 @@ The first wait that would leave under two timeouts was cut to half of the spare 
 
 The machine was busy, and unevenly, so neither row proves much. But a flood's writes each get a further try, so the harm is plausible. It wants a quiet machine, and then perhaps a last try only while few writes are open.
 The program also lacked [the mends for refusals as overdue](two-rules-refuse-writes-as-a-cut-heals.md).
+
+## One last try, at a node with few requests
+
+That shorter wait is now built for entry nodes with at most 32 requests at owners, so a flood's writes get no further try. `a_write_that_is_put_off_has_one_last_try_*` fails without it.
+It costs a refused write up to a second more.
+
+| short runs that passed, on a busy machine | 0.4.0 | 96663eed | with it, and debug assertions |
+| --- | --- | --- | --- |
+| `overload-network` | | | 2 of 2 |
+| `internet-cut-half` | | 1 of 2; 63 requests failed | 1 of 2; 22 failed |
+| `internet-orderers-replaced`, `internet-handoff-narrow` | | | 1 of 1 each |
+| `internet-retries-narrow` | 2 of 2, healing in 5 and 8 s | 2 of 2, in 10 and 18 s | |
+
+So `internet-cut-half` stays a known issue, and these runs are too few to show a gain, or to unmark the others.
+In the run with 63, nearly all the slow writes that were logged waited for one owner, for seconds. Both failed runs also had requests refused at once, which no last try reaches. Neither was traced further.

@@ -1,8 +1,8 @@
 //! Fresh idempotency keys are taken wherever a ring has had no reason to forget.
 
 use ringkeep_core::{
-    Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, TrailTuning, Write,
-    reserved_key,
+    Answer, Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, TrailTuning,
+    Write, reserved_key,
 };
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
@@ -175,8 +175,7 @@ fn a_swap_that_reached_only_its_owners_disk_is_answered_after_a_restart() -> Che
 }
 
 /// The vote for the last of them counts for all, so the rest are never sent again.
-#[test]
-fn a_key_takes_them_from_its_next_owner_though_every_member_missed_a_burst() -> Checked {
+fn put_after_a_missed_burst(seconds_until_owner_dies: u64) -> Checked<Answer> {
     let mut ring =
         Ring::formed(0, Settings { latency: Latency::Flat(40 * MS), ..Settings::default() }, 0..5)?;
     let key = ring.keys_of(1).next().unwrap();
@@ -188,13 +187,23 @@ fn a_key_takes_them_from_its_next_owner_though_every_member_missed_a_burst() -> 
     ring.world.lift_snares();
     burst.push(ring.begin_keyed_put(owner, &key));
     assert!(ring.wait_for(&burst)?.iter().all(Result::is_ok));
-    put_for(&mut ring, &key, 4, 0)?;
+    put_for(&mut ring, &key, seconds_until_owner_dies, 0)?;
     ring.world.destroy(owner);
     ring.run_for(3 * SECOND)?;
     let put = ring.begin_keyed_put((owner + 1) % 5, &key);
-    let answer = ring.wait_for(&[put])?.remove(0);
-    assert!(answer.is_ok(), "{answer:?}");
+    Ok(ring.wait_for(&[put])?.remove(0))
+}
+
+#[test]
+fn a_key_takes_them_from_its_next_owner_though_every_member_missed_a_burst() -> Checked {
+    assert_eq!(put_after_a_missed_burst(4)?.err(), None);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "CannotTell")]
+fn known_issue_a_missed_bursts_notes_die_with_its_owner() {
+    assert_eq!(put_after_a_missed_burst(0).unwrap().err(), None);
 }
 
 fn replace_all_members_after_a_burst(is_written_between: bool) -> Checked {
