@@ -9,7 +9,7 @@
 **Fix.** With `--key-field`, a row whose key is its column's name is a header, at any line. The command stops there.
 A first rule held only below keys with no letter, and missed the header below `b30`.
 
-**Cost.** A table with such a key needs the column renamed, as it did in the first 21 lines.
+**Cost.** A table with such a key needs the column renamed, unless [its row is like the others](a-key-passed-for-a-header.md).
 
 **No fix.** A header that moves the key's name to another column, shares no other, and has a digit in the key's old place or a cell with no letter, is a likely row: `isbn13,id` is a book in Indonesian.
 Refusing it would refuse every catalog that has a column `id` and that language.

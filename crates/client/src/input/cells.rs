@@ -217,6 +217,14 @@ enum Close {
     Never,
 }
 
+pub fn is_blank(cell: &str) -> bool {
+    cell.trim().is_empty()
+}
+
+pub fn filled_len(cells: &[String]) -> usize {
+    cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
+}
+
 fn unquoted(text: &str) -> String {
     text.replace("\"\"", "\"")
 }

@@ -4,7 +4,9 @@ mod cells;
 mod decoding;
 mod dump;
 mod json;
+mod likeness;
 mod lines;
+mod pieces;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -115,7 +117,7 @@ enum Layout {
     Json,
     Keys,
     Dump(cells::Dialect),
-    Table(Table),
+    Table(Box<Table>),
 }
 
 pub struct Reader {
@@ -266,7 +268,7 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
         // What `import` takes for a table is one here too.
         _ if may_be_list => {
             let likely = if format == Format::Tsv { '\t' } else { ',' };
-            Table::find(lines, likely, options)?.map_or(Layout::Keys, Layout::Table)
+            Table::find(lines, likely, options)?.map(Box::new).map_or(Layout::Keys, Layout::Table)
         }
         Format::Jsonl => {
             ensure!(
@@ -275,8 +277,8 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
             );
             Layout::Json
         }
-        Format::Csv => Layout::Table(Table::survey(lines, ',', options)?),
-        Format::Tsv => Layout::Table(Table::survey(lines, '\t', options)?),
+        Format::Csv => Layout::Table(Table::survey(lines, ',', options)?.into()),
+        Format::Tsv => Layout::Table(Table::survey(lines, '\t', options)?.into()),
     })
 }
 

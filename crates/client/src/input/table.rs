@@ -5,8 +5,10 @@ use std::io;
 use anyhow::{bail, ensure};
 use serde::Serializer;
 
-use super::cells::{DELIMITERS, Dialect, Fault, Row};
+use super::cells::{DELIMITERS, Dialect, Fault, Row, filled_len, is_blank};
+use super::likeness::Likeness;
 use super::lines::{Flaw, Line, Lines};
+use super::pieces::Piece;
 use super::{InputOptions, Pair, Parsed};
 
 const TITLE_LINES_MAX: usize = 20;
@@ -27,8 +29,10 @@ pub struct Table {
     first_line: u64,
     /// No quote before this line can close a cell that was left open.
     searched: u64,
-    /// The line of the row before, if that has too few cells.
-    short_above: Option<u64>,
+    /// The fewest cells that a whole row has had, with its empty ones at the end.
+    padded_width: usize,
+    above: Option<Piece>,
+    likeness: Likeness,
     /// The next row. Of its lines, only the first is still to be read.
     ahead: Option<Row>,
 }
@@ -94,12 +98,23 @@ impl Table {
         likely: char,
         options: &InputOptions,
     ) -> anyhow::Result<()> {
-        let mut row_end = 0;
+        let (mut row_end, mut likeness) = (0, Likeness::default());
         let lines = &mut copy_of_top(lines, seen)?;
         while let Some(line) = lines.next()? {
             if line.number > row_end {
                 let Ok(row) = self.dialect.peek(&line.text, lines) else { break };
                 row_end = if row.may_be_cut_off { u64::MAX } else { row.last_line.unwrap_or(line.number) };
+                let next = lines.next_filled()?;
+                let below = next.as_ref().and_then(|next| self.dialect.peek(&next.text, lines).ok());
+                lines.put_back(Vec::from_iter(next));
+                let is_numbered = self.fits(&row.cells)
+                    && likeness.is_numbered_alike(&row.cells[self.key])
+                    && !self.is_other_header(&row.cells);
+                if is_numbered || self.is_namesake(&likeness, &row.cells, below.as_ref()) {
+                    continue;
+                } else if self.fits(&row.cells) && filled_len(&row.cells) > 1 {
+                    likeness.note(&row.cells, self.key);
+                }
                 let is_rival = |(_, row): &(Dialect, Row)| {
                     let names = header_names(&row.cells);
                     row.fault.is_none() && names != self.names && columns(&names, options).is_some()
@@ -152,7 +167,9 @@ impl Table {
                 first_line: line,
                 spare: 0,
                 searched: 0,
-                short_above: None,
+                padded_width: cells.len(),
+                above: None,
+                likeness: Likeness::default(),
                 ahead: None,
             })
         });
@@ -229,7 +246,9 @@ impl Table {
             first_line: first.number,
             spare: 0,
             searched: 0,
-            short_above: None,
+            padded_width: cells.len(),
+            above: None,
+            likeness: Likeness::default(),
             ahead: None,
         })
     }
@@ -244,9 +263,7 @@ impl Table {
         let row = self.ahead.take().map_or_else(|| self.take_row(line, lines), Ok)?;
         let may_be_rows = self.may_be_rows(line, &row);
         let may_be_title = row.last_line.is_none() && self.may_be_title(line, lines)?;
-        // A line break in a cell with no quotes leaves a short piece beside any that passes for a row.
-        let short_neighbour = self.short_below(lines)?.or(self.short_above);
-        self.short_above = self.is_short(line, &row).then_some(line.number);
+        let other_piece = self.other_piece(line, &row, lines)?;
         let Row { cells, fault, last_line, .. } = row;
         let parsed = match line.flaw.map(Fault::Flaw).or(fault) {
             Some(fault) => Parsed::Bad(fault.to_string()),
@@ -258,16 +275,16 @@ impl Table {
             ),
             None if line.number == self.first_line && !self.names.is_empty() || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
             None if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
-            None if self.is_other_header(&cells) => {
+            None if self.is_other_header(&cells) && !self.is_namesake(&self.likeness, &cells, self.ahead.as_ref()) => {
                 return Err(io::Error::other(format!(
                     "line {} is a header with other columns, or in another order; give each table a file of its own. \
                      If it is a row, rename the key's column",
                     line.number
                 )));
             }
-            None if let Some(short) = short_neighbour.filter(|_| cells.len() >= self.width) => Parsed::Bad(format!(
-                "it may be one row with line {short}, which has too few cells; mend or remove that line, or quote the \
-                 cell that has the line break"
+            None if let Some(other) = other_piece.filter(|_| self.fits(&cells)) => Parsed::Bad(format!(
+                "it may be one row with line {other}, as their cells don't match the table's; mend or remove that line, or \
+                 quote the cell that has the line break"
             )),
             None if may_be_title => {
                 Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
@@ -331,8 +348,20 @@ impl Table {
         Ok(row)
     }
 
-    /// The line of the next row, if that has too few cells.
-    fn short_below(&mut self, lines: &mut Lines) -> io::Result<Option<u64>> {
+    /// The line of a neighbour with which it may be one row.
+    fn other_piece(&mut self, first: &Line, row: &Row, lines: &mut Lines) -> io::Result<Option<u64>> {
+        let (piece, width) = (self.piece(first, row), self.width);
+        let (above, below) = (std::mem::replace(&mut self.above, piece), self.piece_below(lines)?);
+        let Some(piece) = piece else { return Ok(None) };
+        let below = below.filter(|below| piece.may_go_on_in(*below, width));
+        let other = below.or(above.filter(|above| above.may_go_on_in(piece, width)));
+        if other.is_none() && self.fits(&row.cells) {
+            self.padded_width = self.padded_width.min(row.cells.len());
+        }
+        Ok(other.map(|other| other.line))
+    }
+
+    fn piece_below(&mut self, lines: &mut Lines) -> io::Result<Option<Piece>> {
         let line = loop {
             let Some(mut line) = lines.next_filled()? else { return Ok(None) };
             if !(line.strip_byte_order_marks() && is_blank(&line.text)) {
@@ -341,18 +370,23 @@ impl Table {
             lines.pass_over_blank();
         };
         let row = self.take_row(&line, lines)?;
-        let short = self.is_short(&line, &row).then_some(line.number);
+        let piece = self.piece(&line, &row);
         self.ahead = Some(row);
         lines.put_back(vec![line]);
-        Ok(short)
+        Ok(piece)
     }
 
     /// The cells of a row that is too long are not counted.
-    fn is_short(&self, first: &Line, row: &Row) -> bool {
+    fn piece(&self, first: &Line, row: &Row) -> Option<Piece> {
         let is_too_long =
             matches!(first.flaw.map(Fault::Flaw).or(row.fault), Some(Fault::Flaw(Flaw::TooLong)));
         let is_empty = row.fault.is_none() && filled_len(&row.cells) == 0;
-        row.cells.len() < self.width && !is_too_long && !is_empty
+        let is_misfit = !self.fits(&row.cells) || row.cells.len() < self.padded_width;
+        (!is_too_long && !is_empty).then(|| Piece::new(first.number, &row.cells, self.dialect, is_misfit))
+    }
+
+    fn fits(&self, cells: &[String]) -> bool {
+        cells.len() >= self.width && filled_len(cells) <= self.width + self.spare
     }
 
     fn may_be_title(&self, line: &Line, lines: &mut Lines) -> io::Result<bool> {
@@ -389,6 +423,17 @@ impl Table {
         shares_more || (key == self.key || has_only_words) && (self.value.is_none() || self.is_index)
     }
 
+    /// Whether it is a row like those above, of which only the key is one of the header's names.
+    fn is_namesake(&self, above: &Likeness, cells: &[String], below: Option<&Row>) -> bool {
+        let is_name = |cell: &String| {
+            !is_blank(cell) && self.names.iter().any(|name| name.eq_ignore_ascii_case(cell.trim()))
+        };
+        let next_key = below.and_then(|row| row.cells.get(self.key)).map(String::as_str);
+        cells.iter().enumerate().all(|(at, cell)| is_name(cell) == (at == self.key))
+            && self.fits(cells)
+            && above.is_of_a_row(cells, &self.names, self.key, next_key)
+    }
+
     fn record(&mut self, mut cells: Vec<String>) -> Result<Pair, String> {
         let width = filled_len(&cells).clamp(self.width, self.width + self.spare);
         if cells.len() < width || !cells[width..].iter().all(|cell| is_blank(cell)) {
@@ -396,6 +441,7 @@ impl Table {
             return Err(format!("it has {} cells, where the table has {width}{hint}", cells.len()));
         }
         cells.truncate(width);
+        self.likeness.note(&cells, self.key);
         let value = match self.value {
             Some(value) if self.is_index => cells[value].clone().into_bytes(),
             Some(value) => {
@@ -439,10 +485,6 @@ fn readings(
         Ok((dialect, dialect.peek(text, lines)?))
     };
     std::iter::once(options.delimiter.unwrap_or(likely)).chain(others).map(read).collect()
-}
-
-fn filled_len(cells: &[String]) -> usize {
-    cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
 }
 
 /// Reads on until `seen` has the file's top, and returns a copy of the new lines. No row that is tried there reads further.
@@ -499,10 +541,6 @@ fn is_totals(cells: &[String]) -> bool {
     let label = label.to_lowercase();
     let words: Vec<_> = label.trim_end_matches([':', ' ']).split_whitespace().collect();
     cells.len() > 1 && words.len() <= 2 && words.iter().any(|word| LABELS.contains(word))
-}
-
-fn is_blank(cell: &str) -> bool {
-    cell.trim().is_empty()
 }
 
 fn excerpt(text: &str) -> String {

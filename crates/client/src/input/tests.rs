@@ -485,12 +485,44 @@ fn known_issue_a_stray_line_break_beside_a_stray_delimiter_makes_two_rows() {
 }
 
 #[test]
-#[should_panic(expected = "half a value is stored")]
-fn known_issue_a_stray_line_break_in_a_padded_table_or_above_a_wide_line_cuts_a_value() {
-    let is_cut = |table| read("a.csv", table).contains(&"1=The Mill".into());
-    let (padded, wide) =
-        ("key,value,\n1,The Mill\non the Floss,\n", "key,value\n1,The Mill\non, Eliot, 1860\n");
-    assert!(!(is_cut(padded) && is_cut(wide)), "half a value is stored");
+fn a_stray_line_break_in_a_padded_table_or_beside_a_wide_line_cuts_no_value() {
+    for (table, pad) in [
+        ("1,The Mill\non the Floss", ","),
+        ("1,The Mill\non the Floss, 1860", ",,"),
+        ("1,The Mill,\non the Floss", ","),
+        ("1,The Mill\non, Eliot, 1860", ""),
+        ("1,Eliot, George\nThe Mill, 1860", ""),
+    ] {
+        let file = ["key,value", "0,Kim", table, "2,Emma", ""].join(&format!("{pad}\n"));
+        let seen = read("a.csv", &*file);
+        let is_right = |it: &String| ["0=Kim", "2=Emma"].contains(&&**it) || it.ends_with(" bad");
+        assert!(seen[0] == "0=Kim" && seen.iter().all(is_right), "{file:?} gave {seen:?}");
+    }
+}
+
+#[test]
+fn a_row_that_lacks_a_cell_or_has_one_more_costs_no_other() {
+    for misfit in ["2,Kim", "2,Kim, a novel,1901", "2,Kim,1901,x"] {
+        let file = format!("id,title,year\n1,Emma,1815\n{misfit}\n3,Kokoro,1914\n");
+        assert_eq!(try_read("a.csv", file, &index("id", "title")).unwrap(), ["1=Emma", "3 bad", "3=Kokoro"]);
+    }
+    let unevenly_padded = "key,value,\n1,,\n2,b\n3,c\n4,\n5,e,,\n";
+    assert_eq!(read("a.csv", unevenly_padded), ["1=", "2=b", "3=c", "4=", "5=e"]);
+}
+
+#[test]
+fn a_key_may_be_its_columns_name_in_a_row_that_is_like_the_others() {
+    assert_eq!(try_read("a.csv", "id,n\n1,en\n2,id", &index("id", "n")).unwrap(), ["1=en", "2=id"]);
+    for above in [3, 40] {
+        let rows =
+            |cell: &str| String::from_iter((1..=above).map(|len| format!("{},{cell}\n", "a".repeat(len))));
+        let read = |rows: String| try_read("a.csv", format!("id,n\n{rows}"), &index("id", "n"));
+        assert_eq!(read(rows("7") + "id,3\nb,2\n").unwrap()[above..], ["id=3", "b=2"]);
+        assert_eq!(read(rows("Afar") + "ID,Indonesian\nit,Italian\n").unwrap()[above], "ID=Indonesian");
+        for header in ["id,author", "id,2026"] {
+            assert!(read(rows("Afar") + header + "\nb,x\n").is_err(), "{header}");
+        }
+    }
 }
 
 #[test]
