@@ -10,7 +10,6 @@
 
 **Wrong guesses.** Keeping both names exactly is unsafe too: if only one span was restored, its lost cursor has the other's name. Nor does it help to wait until eras are old, as the follower may come later still.
 
-**Cost.** After a power cut of a whole ring, the first merges each send half of their span again.
+**Cost.** After a power cut of a whole ring, the first merges each sent half of their span again. [That is mended](a-merge-voided-cursors.md).
 
 **Test.** `a_restored_ring_is_sent_whole_though_its_ranges_have_merged`, which got 12 records of 20 before.
-`a_ring_is_sent_whole_each_time_*` forbade any reread after a death. It now allows one in the spans that merge, which is that cost.

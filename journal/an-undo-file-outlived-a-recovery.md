@@ -15,5 +15,4 @@ The lines of `revert`, and those that a resumed import doubts, fail after a reco
 
 **Tests.** `an_undo_file_from_before_a_recovery_revives_nothing_and_a_new_one_does`, `no_key_is_unwritten_since_a_tick_of_another_history`.
 
-**Open.** An independent test found two plain uses that this refuses, with the keys named. After an earlier power cut, leaves between `diff` and `import` [changed the eras](a-merge-hid-a-restore-from-the-feed.md), and 280 to 585 of 1,000 keys stayed missing.
-An import that was killed on a lone node, and resumed after that had grown, left about 9,000 records out. The fix stays, as its bug undid deletes unseen.
+At first this [refused two plain uses](a-merge-voided-cursors.md) too.

@@ -25,25 +25,22 @@ pub enum Since {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TickHistory {
     pub recovered_at: u64,
-    /// An only member's disk may have been put back while it was off.
+    /// An only member's disk may have been put back while it was off. This tells a cursor that has no era.
     pub sole_run: Option<Boot>,
     pub era: Era,
 }
 
 impl TickHistory {
-    /// What a cursor has as its `recovered_at`.
+    /// What a cursor has as its `recovered_at`. The lower half names the recovery alone.
     pub fn name(self) -> u64 {
-        self.sole_run.map_or(self.recovered_at, |run| run.0)
+        self.recovered_at ^ self.sole_run.map_or(0, |run| run.0 << u32::BITS)
     }
 
     /// The tick of `since`, if it is of this history. One with no era outlasts any restart.
     pub fn tick_of(self, since: Since) -> Option<Tick> {
         let Since::Tick { tick, recovered_at, era } = since else { return None };
-        let is_same = match era {
-            Some(era) => recovered_at == self.name() && era.covers(self.era),
-            None => recovered_at == self.name() || self.sole_run.is_some(),
-        };
-        is_same.then_some(tick)
+        let has_same_recovery = recovered_at as u32 == self.recovered_at as u32;
+        (has_same_recovery && era.is_none_or(|era| era.covers(self.era))).then_some(tick)
     }
 }
 

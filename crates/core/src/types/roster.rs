@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeInclusiveMap;
 
 use crate::types::codec::{self, Shared};
-use crate::types::{Boot, Features, Id, Peer, PeerInfo, Restarts, Span, TickBounds, kept};
+use crate::types::{Boot, Features, FormerEras, Id, Peer, PeerInfo, Restarts, Span, TickBounds, kept};
 
 /// The nodes that hold a span during one epoch.
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
@@ -41,6 +41,8 @@ pub struct RosterInfo {
     pub spared: Spared,
     #[cbor(n(10), default, skip_if = "Restarts::is_empty")]
     pub restarts: Restarts,
+    #[cbor(n(11), default, skip_if = "FormerEras::is_empty")]
+    pub former_eras: FormerEras,
 }
 
 /// The spans that have a roster's `recovered_at` only through a merge, each with its own latest recovery.
@@ -86,6 +88,7 @@ impl RosterInfo {
             ticks: None,
             spared: Spared::default(),
             restarts: Restarts::default(),
+            former_eras: FormerEras::default(),
         }
     }
 

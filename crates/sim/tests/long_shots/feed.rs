@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ringkeep_core::wire::{Polled, ToEntry, ToOwner};
 use ringkeep_core::{
-    Changes, Cursor, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message, Request,
-    Response, Span, TrailTuning,
+    Change, Changes, Cursor, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message,
+    Request, Response, Since, Span, TrailTuning, Write, reserved_key,
 };
 use ringkeep_sim::{Checked, Cut, Habits, MS, Ring, SECOND, Settings, is};
 
@@ -180,11 +180,9 @@ fn a_ring_is_sent_whole_each_time_that_it_is_restored_and_not_for_later_faults()
         let (_, reread, cursor) = catch_up(ring, 2, cursor)?;
         assert_eq!(reread, []);
         // Its range and the next one merge, under one of their eras.
-        let ids = Vec::from_iter(ring.world.machines.iter().map(|machine| machine.id()));
         ring.world.crash(4);
         ring.run_for(40 * SECOND)?;
-        let reread = catch_up(ring, 2, cursor)?.1;
-        assert!(reread.iter().all(|span| span.first > ids[3]), "{reread:?}");
+        assert_eq!(catch_up(ring, 2, cursor)?.1, []);
         Ok(())
     })
 }
@@ -212,6 +210,93 @@ fn a_restored_ring_is_sent_whole_though_its_ranges_have_merged() -> Checked {
         assert_eq!(catch_up(ring, 0, cursor)?.0, 20);
         Ok(())
     })
+}
+
+/// How many puts of these new keys apply, if each is guarded by its place in the cursor, as an undo file's are.
+fn guarded_puts(ring: &mut Ring, cursor: &Cursor, keys: std::ops::Range<u8>) -> Checked<usize> {
+    let mut applied = 0;
+    for key in keys.map(reserved_key) {
+        let place: Since = cursor.steps.iter().rfind(|(first, _)| *first <= Id::of_key(&key)).unwrap().1;
+        // The judge of deadlines knows a write by its value.
+        let put = Write::new(key.clone(), Change::Put(key), Vec::new());
+        match ring.ask(0, Request::Write(Write { unwritten_since: Some(place.into()), ..put }))? {
+            Ok(Response::Written(written)) => applied += usize::from(written.applied),
+            other => panic!("{other:?}"),
+        }
+    }
+    Ok(applied)
+}
+
+fn cut_the_power(ring: &mut Ring) -> Checked {
+    let all = ring.running();
+    all.iter().for_each(|&m| ring.world.crash(m));
+    ring.run_for(2 * SECOND)?;
+    all.iter().for_each(|&m| ring.world.start(m));
+    ring.run_for(90 * SECOND)
+}
+
+#[test]
+fn a_cursor_outlasts_merges_of_eras_and_no_power_cut() -> Checked {
+    on_some_seeds(9, settings(), |ring| {
+        ring.fill(20)?;
+        cut_the_power(ring)?;
+        let cursor = follow(ring, 0, None)?.cursor;
+        for m in [1, 2, 4, 5, 7] {
+            assert!(ring.put(0, &format!("k{m}"))?.is_ok());
+            ring.world.leave(m);
+            ring.run_for(30 * SECOND)?;
+        }
+        let (records, reread, _) = catch_up(ring, 3, cursor.clone())?;
+        assert_eq!((records, reread, guarded_puts(ring, &cursor, 0..30)?), (5, vec![], 30));
+        cut_the_power(ring)?;
+        assert_eq!(guarded_puts(ring, &cursor, 30..60)?, 0);
+        assert_eq!(catch_up(ring, 3, cursor)?.0, 20);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_lone_nodes_cursor_outlasts_its_growth_and_no_restart() -> Checked {
+    on_some_seeds(1, Settings { replicas: 1, ..settings() }, |ring| {
+        let earlier = follow(ring, 0, None)?.cursor;
+        cut_the_power(ring)?;
+        assert_eq!(guarded_puts(ring, &earlier, 0..5)?, 0);
+        let (_, reread, cursor) = catch_up(ring, 0, earlier.clone())?;
+        assert!(holds(&reread, "k0"));
+        ring.raise_copies(3);
+        for _ in 0..2 {
+            ring.join();
+        }
+        ring.run_for(120 * SECOND)?;
+        assert_eq!([guarded_puts(ring, &earlier, 5..10)?, guarded_puts(ring, &cursor, 10..15)?], [0, 5]);
+        assert_eq!(catch_up(ring, 1, cursor)?.1, []);
+        Ok(())
+    })
+}
+
+/// A gateway of 0.4.0 makes such cursors.
+#[test]
+#[should_panic(expected = "the restore is missed")]
+fn known_issue_a_cursor_with_no_era_misses_a_restore() {
+    on_some_seeds(3, settings(), |ring| {
+        ring.fill(1)?;
+        let backups = Vec::from_iter((0..3).map(|m| ring.world.machines[m].disk.copy()));
+        assert!(ring.delete(1, "k0")?.is_ok());
+        let mut cursor = follow(ring, 0, None)?.cursor;
+        for (_, since) in &mut cursor.steps {
+            if let Since::Tick { era, .. } = since {
+                *era = None;
+            }
+        }
+        ring.allow_loss();
+        (0..3).for_each(|m| ring.world.replace_disk(m, backups[m].clone()));
+        ring.run_for(10 * SECOND)?;
+        (0..3).for_each(|m| ring.world.start(m));
+        ring.run_for(90 * SECOND)?;
+        assert_eq!(catch_up(ring, 0, cursor)?.0, 1, "the restore is missed");
+        Ok(())
+    })
+    .unwrap();
 }
 
 #[test]

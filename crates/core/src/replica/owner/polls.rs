@@ -17,8 +17,8 @@ use crate::replica::env::Env;
 use crate::rules::Ticks;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{
-    Ballot, Contact, Id, Interest, PAGE_LEN_MAX, Record, Since, Span, Summary, Tick, Time, codec,
-    is_reserved, kept, ms, secs,
+    Ballot, Contact, FormerEra, Id, Interest, PAGE_LEN_MAX, Record, Since, Span, Summary, Tick, TickHistory,
+    Time, codec, is_reserved, kept, ms, secs,
 };
 use crate::wire::{ChangePage, Class, Poll, Polled, ToEntry};
 
@@ -114,15 +114,15 @@ impl Polls {
 }
 
 /// The tick above which a span's changes are all that a follower lacks. `None` if it must be sent every record.
-fn changes_above(since: Since, ticks: &Ticks, recovered_at: u64) -> Option<Tick> {
+fn changes_above(since: Since, ticks: &Ticks, history: TickHistory) -> Option<Tick> {
     match since {
         Since::Ever => None,
         Since::Now => Some(Tick(u64::MAX)),
         Since::Tick { tick, recovered_at: followed, era } => {
             // Ticks go back only with a whole ring that is restored, or in a recovery.
-            let is_same_history = followed == recovered_at
+            let is_same_history = history.tick_of(since).is_some()
                 && tick <= ticks.now()
-                && era.is_none_or(|era| era.covers(ticks.offered().era));
+                && (era.is_some() || followed == history.name());
             let has_its_graves = tick >= ticks.offered().horizon;
             let is_told = (is_same_history || !kept("a-recovery-is-read-again"))
                 && (has_its_graves || !kept("a-cursor-under-the-horizon-reads-again"));
@@ -163,12 +163,13 @@ impl Job {
             return Some(Polled::NoTrails);
         }
         // The horizon may have passed the follower while the disk was waited for.
-        let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.timeline(env).name());
+        let former = claim.former_era(self.poll.since, self.poll.span.first);
+        let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.timeline(env, former));
         self.draft.take_if(|draft| {
             draft.ballot != claim.ballot || !claim.span.covers(draft.span) || draft.above > above
         });
         if self.draft.is_none() {
-            match self.begin(env, claim, pacer) {
+            match self.begin(env, claim, former, pacer) {
                 Ok(draft) => self.draft = Some(draft),
                 Err(reply) => return reply,
             }
@@ -198,17 +199,18 @@ impl Job {
         &self,
         env: &mut Env,
         claim: &mut Claim,
+        former: Option<FormerEra>,
         pacer: &mut PagePacer,
     ) -> Result<Draft, Option<Polled>> {
         if !claim.vouches_for_its_copy(env) {
             return Err(None);
         }
         claim.ticker.wind(env.cx.pace.real_now());
-        let (ticks, recovered_at) = (claim.ticker.ticks, claim.timeline(env).name());
+        let (ticks, history) = (claim.ticker.ticks, claim.timeline(env, former));
         if ticks.closed() < ticks.now() && !env.cx.is_due(self.arrived + CEILING_WAIT) {
             return Err(None);
         }
-        let above = changes_above(self.poll.since, &ticks, recovered_at);
+        let above = changes_above(self.poll.since, &ticks, history);
         let mut room = (self.poll.len_max as usize).clamp(1, PAGE_LEN_MAX);
         let is_paced = self.from.key != env.cx.me.contact.key
             && above.is_none_or(|tick| ticks.now() - tick > LIVE_LAG_MAX);
@@ -218,7 +220,8 @@ impl Job {
         } else if !env.cx.has_room_for_value(&self.from, room) {
             room = DATAGRAMS_LEN_MAX;
         }
-        let span = Span::new(self.poll.span.first, self.poll.span.last.min(claim.span.last));
+        let last = former.map_or(Id::MAX, |it| it.span.last).min(claim.span.last);
+        let span = Span::new(self.poll.span.first, self.poll.span.last.min(last));
         let (closed, is_whole) = (ticks.closed(), above.is_none());
         // No change is dated after its tick, or after the present.
         let forgotten_until = ticks.offered().horizon.min(claim.ticker.date().unwrap_or(closed));
@@ -230,7 +233,7 @@ impl Job {
                 cut_at: None,
                 ordered: None,
                 closed,
-                recovered_at,
+                recovered_at: history.name(),
                 is_whole,
                 records: Vec::new(),
                 forgotten_until: Some(forgotten_until),

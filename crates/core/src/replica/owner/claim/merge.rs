@@ -4,7 +4,9 @@ use super::Claim;
 use super::catch_up::state::CatchUp;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Ballot, Id, Roster, Span, TickBounds, Time};
+use crate::types::{
+    Ballot, Era, FormerEra, FormerEras, Id, Roster, RosterInfo, Since, Span, TickBounds, Time,
+};
 
 impl Owner {
     /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
@@ -20,7 +22,8 @@ impl Owner {
             return;
         }
         let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
-        let is_alike = is_alike && left.ticker.ticks.may_join(right.ticker.ticks);
+        let is_alike =
+            is_alike && left.era() == right.era() && left.ticker.ticks.may_join(right.ticker.ticks);
         if is_spoken_for && !is_alike {
             return;
         }
@@ -37,7 +40,11 @@ impl Owner {
             let later = if left.roster.epoch > right.roster.epoch { &*left } else { &*right };
             let seats = later.followers.iter().map(|follower| follower.peer.clone()).collect();
             let parents = [(left.span, &*left.roster), (right.span, &*right.roster)];
-            let next = later.draw_up(env, seats).descending_from(parents);
+            let eras = |claim: &Claim| {
+                (claim.span, claim.ticks_for_seal().unwrap_or_default(), claim.former_eras_for_seal())
+            };
+            let former_eras = FormerEras::merged([eras(left), eras(right)]);
+            let next = RosterInfo { former_eras, ..later.draw_up(env, seats).descending_from(parents) };
             let ticks = [next.ticks, left.ticks_for_seal(), right.ticks_for_seal()];
             let next = Roster::new(next.with_ticks(ticks.into_iter().flatten().reduce(TickBounds::across)));
             left.seal_into(env, next.clone());
@@ -47,6 +54,25 @@ impl Owner {
 }
 
 impl Claim {
+    pub(super) fn era(&self) -> Era {
+        self.ticker.ticks.offered().era
+    }
+
+    /// A new era makes them void.
+    fn former_eras(&self) -> Option<&FormerEras> {
+        (self.roster.ticks?.era == self.era()).then_some(&self.roster.former_eras)
+    }
+
+    pub(super) fn former_eras_for_seal(&self) -> FormerEras {
+        let horizon = self.ticker.ticks.offered().horizon;
+        self.former_eras().map(|it| it.of_use(self.span, horizon)).unwrap_or_default()
+    }
+
+    /// If `since` knows the present era of that ID by its name from before a merge.
+    pub fn former_era(&self, since: Since, id: Id) -> Option<FormerEra> {
+        self.former_eras()?.named_by(since, id)
+    }
+
     /// Whether this claim and the next are, or are about to be, under one ballot, so that they need only join.
     fn is_joining(&self, next: &Claim) -> bool {
         let bound_for = |claim: &Claim| match claim.sealed_into() {

@@ -220,7 +220,9 @@ impl Claim {
             return None;
         }
         let parts = preparing.promises.conclude(&self.roster)?;
-        if self.roster.keeps_trails() && !preparing.promises.votes().has_fresh() {
+        // An only member gives its seat to each of its runs.
+        let have_all_restarted = !preparing.promises.votes().has_fresh() || self.roster.size() == 1;
+        if self.roster.keeps_trails() && have_all_restarted {
             self.ticker.begin_era(self.ballot.boot);
         }
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {

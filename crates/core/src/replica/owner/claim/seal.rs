@@ -51,6 +51,7 @@ impl Claim {
             seats,
             spared: self.roster.spared.clone(),
             restarts: if plays_0_4_0 { Default::default() } else { restarts },
+            former_eras: self.former_eras_for_seal(),
             ..*self.roster
         };
         let is_tentative = self.may_regret(env, &next);

@@ -9,8 +9,8 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
 use crate::types::{
-    Birth, Features, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds, TickHistory, Write,
-    least_elsewhere, secs,
+    Birth, Features, FormerEra, Id, Past, Record, RosterInfo, Sender, Span, Tag, Tick, TickBounds,
+    TickHistory, Write, least_elsewhere, secs,
 };
 use crate::wire::{Reply, SweepEcho};
 
@@ -53,7 +53,9 @@ impl Claim {
         (birth, expires_at): (Option<Birth>, RealTime),
         tip: Option<&Record>,
     ) -> Option<Turn> {
-        let timeline = self.timeline(env);
+        let former =
+            write.unwritten_since.as_ref().and_then(|since| self.former_era(**since, Id::of_key(&write.key)));
+        let timeline = self.timeline(env, former);
         let (ticker, tuning, now) = (
             self.roster.keeps_trails().then_some(&mut self.ticker)?,
             &env.cx.config.trails,
@@ -101,11 +103,11 @@ impl Claim {
         })
     }
 
-    pub fn timeline(&self, env: &Env) -> TickHistory {
+    pub fn timeline(&self, env: &Env, known_as: Option<FormerEra>) -> TickHistory {
         TickHistory {
             recovered_at: self.roster.recovered_at,
             sole_run: (self.roster.seats.len() == 1).then_some(env.cx.me.boot),
-            era: self.ticker.ticks.offered().era,
+            era: known_as.map_or(self.era(), |former| former.era),
         }
     }
 
