@@ -23,4 +23,7 @@ Only a mark in the export could tell the two apart. Two kinds were tried, by a s
 Any mark fails the last, and the guide promises that a restored ring gives its backup again, byte for byte. A mark at a part's end also breaks the promise that parts, joined, are the whole.
 So no fix keeps those two promises. The second mark would work for new whole exports if the first were given up. That was not chosen: it gains only for a copy with no manifest that is cut exactly between lines, near either end.
 
+`an_export_that_is_cut_between_lines_is_a_smaller_rings_whole_export` shows the two inputs: it cuts an export, or a later part, restores that, and gets the same bytes as a whole export.
+To exit 4 for the one is to exit 4 for the other, and so for sound pipes and for 0.4.0's exports.
+
 **Tests.** `crates/cli/tests/client/misreading.rs`, from `an_export_with_no_manifest_that_is_cut_between_lines_is_named` on. Its `known_issue_*` shows what is left.

@@ -7,9 +7,8 @@ The README lists the open bugs. This is what independent tests, and second readi
 - **A state that the archive missed.** Keeping a value for a short time after another writer has replaced it would serve a live follower.
 - **[Late writes](late-writes-that-are-left.md#open)** behind a capped table, as a stranger starts, or ahead of a broken time.
 - **[A reverted member](a-reverted-member-proved-old-values.md)** that syncs as many batches as it forgot.
-- **A cut export.** A second reader agreed that no cut can be detected, but not that exit 0 is forced. Any export with no manifest could exit 4, at the price of every sound `export | import`.
 
-That reader found no fix for the stated limits on late writes. "Two hosts ran" means two that the node reaches, and a late write can undo one that is saved as its quorum wakes.
+A second reader found no fix for the stated limits on late writes. "Two hosts ran" means two that the node reaches, and a late write can undo one that is saved as its quorum wakes.
 A reader failed to refute [the four limits on old disks](four-limits-on-old-disks-looked-at-again.md).
 
 ## Not traced

@@ -20,7 +20,7 @@ mod ring;
 mod status;
 mod words;
 
-use std::io;
+use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -166,7 +166,9 @@ pub fn run(command: Command) -> ExitCode {
         Command::Leave(call) => call.run(leave::run),
         Command::Recover(call) => call.run(recover::run),
         Command::Import(call) => call.run(import::run),
+        Command::Export(call) if call.args.prints_records() => marking_failure(call.run(export::run)),
         Command::Export(call) => call.run(export::run),
+        Command::Diff(call) if call.args.undo => marking_failure(call.run(export::diff::run)),
         Command::Diff(call) => call.run(export::diff::run),
         Command::Follow(call) => call.run(feed::follow::run),
         Command::History(call) => call.run(feed::history::run),
@@ -182,6 +184,14 @@ impl<A: clap::Args> Call<A> {
         let ended = block_on(command(client.clone(), self.args, self.json));
         Ok(settle(&client, ended.unwrap_or_else(|error| report(&error))))
     }
+}
+
+/// A pipe hides the exit code, and no records at all would pass for an empty ring's. So it gets half a line.
+fn marking_failure(ended: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+    if !matches!(ended, Ok(Exit::Done)) && !io::stdout().is_terminal() {
+        let _ = io::stdout().write_all(b"{").and_then(|()| io::stdout().flush());
+    }
+    ended
 }
 
 /// The one place that acts on what a command's writes may have done. Its runtime has ended, and its connections with that.

@@ -16,9 +16,9 @@ fn nothing_is_stored_from_compressed_input_that_fails_its_checksum() {
     shell.write("copy.gz", &damaged);
     shell.run("import copy.gz").exits(2).says("none of it was used");
     shell.write("all.gz", &damaged);
-    for command in ["import", "diff --undo"] {
+    for (command, printed) in [("import", ""), ("diff --undo", "{")] {
         let ran = shell.run(&format!("{command} all.gz --ignore-manifest"));
-        assert_eq!(ran.exits(2).says("none of it was used").text(), "");
+        assert_eq!(ran.exits(2).says("none of it was used").text(), printed);
     }
     shell.run_with_input("import", &damaged).exits(2);
     run_piped(&shell, "import", &damaged).exits(2);
@@ -110,9 +110,24 @@ fn an_export_with_no_manifest_that_is_cut_between_lines_is_named() {
 fn what_a_failed_export_printed_does_not_pass_for_whole() {
     let (node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 10)).exits(0);
-    node.world().lost_from = Some(ringkeep_core::Id(u128::MAX / 4 * 3));
-    let printed = shell.run("export --retry-for 1").exits(2).text();
-    run_piped(&shell, "import", printed).exits(4).says("is bad");
+    for first_lost in [u128::MAX / 4 * 3, 0] {
+        node.world().lost_from = Some(ringkeep_core::Id(first_lost));
+        let printed = shell.run("export --retry-for 1").exits(2).text();
+        run_piped(&shell, "import", printed).exits(4).says("is bad");
+    }
+}
+
+/// So no `import` can take the one and refuse the other.
+#[test]
+fn an_export_that_is_cut_between_lines_is_a_smaller_rings_whole_export() {
+    let (node, shell) = StandIn::start();
+    for command in ["export", "export --part 2/2"] {
+        shell.run_with_input("import", records("k", 40)).exits(0);
+        let cut = String::from_iter(shell.run(command).exits(0).text().split_inclusive('\n').take(5));
+        node.world().records.clear();
+        shell.run_with_input("import", &cut).exits(0);
+        assert_eq!(shell.run(command).exits(0).text(), cut);
+    }
 }
 
 #[test]

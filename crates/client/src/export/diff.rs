@@ -21,7 +21,7 @@ pub struct Args {
     /// Print the lines that `import` needs to make the ring as the backup has it, deletions included. Each applies
     /// only while its record is as it is now
     #[arg(long)]
-    undo: bool,
+    pub undo: bool,
     #[command(flatten)]
     scope: ScopeOptions,
     #[command(flatten)]

@@ -70,9 +70,15 @@ pub struct Args {
     patience: Patience,
 }
 
+impl Args {
+    pub fn prints_records(&self) -> bool {
+        self.out.as_ref().is_none_or(|name| name.as_os_str() == "-")
+    }
+}
+
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let started = Instant::now();
-    let name = args.out.filter(|name| name.as_os_str() != "-");
+    let name = args.out.clone().filter(|_| !args.prints_records());
     if let Some(link) = name.as_ref().filter(|name| name.is_symlink()) {
         anyhow::bail!(
             "{} is a symbolic link, and not a regular file; name the file that it leads to",
