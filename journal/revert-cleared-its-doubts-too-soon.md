@@ -11,6 +11,6 @@
 
 **Not chosen.** Trusting a counter's old value if it comes straight after the vandal's state, as a `revert`'s own write does. A vandal's decrement and one honest increment look the same, and the feed does not tell a put from an edit.
 
-**Cost.** A second `revert` names the counters that the first put back, and exits 4.
+**Cost.** A second `revert` named the counters that the first put back. [That is mended](a-second-revert-doubted-the-first.md).
 
 **Tests.** `a_counter_keeps_the_writers_work_though_it_passes_its_old_value`, `a_set_keeps_the_writers_work_until_its_known_members_are_back`, `an_old_line_does_not_make_an_archive_old`.

@@ -278,6 +278,42 @@ def archived(node: Node, key: str, folder: Path) -> list[str]:
     return ["revert", f"--archive={folder}", f"--prefix={key}", "--writer=vandal", "--since=1h"]
 
 
+@pytest.mark.parametrize("is_followed", [True, False])
+def test_a_second_revert_doubts_nothing_that_the_first_has_undone(
+    named: Node, key: str, tmp_path: Path, is_followed: bool
+) -> None:
+    def add(writer: str, step: int) -> None:
+        assert named.http("PATCH", f"/v1/keys/{key}", {"increment": step}, signed(writer)).status == 200
+        if is_followed:
+            archived(named, key, tmp_path / "a")
+
+    add("editor", 5)
+    revert = archived(named, key, tmp_path / "a")
+    add("vandal", 100)
+    assert [as_admin(named.url, *revert).returncode for _ in range(2)] == [0, 0]
+    add("editor", 1)
+    assert as_admin(named.url, *revert).returncode == 0
+    assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).json == 6
+    add("vandal", -1)
+    add("editor", 1)
+    assert as_admin(named.url, *revert).returncode == 4
+
+
+@pytest.mark.xfail(raises=LookupError, strict=True, reason="a known issue: no node keeps a replaced value")
+def test_revert_restores_a_value_that_the_archive_missed(named: Node, key: str, tmp_path: Path) -> None:
+    def put(writer: str, value: bytes) -> None:
+        assert named.http("PUT", f"/v1/keys/{key}", value, signed(writer)).status < 300
+
+    put("editor", b"archived")
+    revert = archived(named, key, tmp_path / "a")
+    put("editor", b"missed")
+    put("vandal", b"bad")
+    reverted = as_admin(named.url, *revert)
+    assert (reverted.returncode, key in reverted.stderr) == (4, True)
+    if "missed" not in as_admin(named.url, "get", key).stdout:
+        raise LookupError
+
+
 def test_revert_undoes_no_later_getdel(named: Node, key: str, tmp_path: Path) -> None:
     named.http("PUT", f"/v1/keys/{key}", b"good", signed("editor"))
     revert = archived(named, key, tmp_path / "a")

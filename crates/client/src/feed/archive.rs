@@ -230,6 +230,10 @@ impl Segment {
         Ok(())
     }
 
+    fn may_reach(&self, time: SystemTime) -> bool {
+        self.index().is_none_or(|index| index.reaches(time))
+    }
+
     fn index(&self) -> Option<Index> {
         Index::decode(&fs::read(self.path.with_extension("index")).ok()?, self.len)
     }
@@ -272,7 +276,7 @@ impl Reader {
 
     /// Visits the changes from a time on, and some earlier ones.
     pub fn scan_since(&self, time: SystemTime, visit: impl FnMut(Line)) -> anyhow::Result<()> {
-        scan(self.segments.iter().filter(|it| it.index().is_none_or(|index| index.reaches(time))), visit)
+        scan(self.segments.iter().filter(|it| it.may_reach(time)), visit)
     }
 
     /// Visits the rereads and the changes of some keys, in order, among a few of other keys.
@@ -295,12 +299,20 @@ impl Reader {
         Ok(())
     }
 
-    pub fn has_its_first_file(&self) -> bool {
-        self.segments.first().is_none_or(|oldest| oldest.number == 1)
-    }
-
-    pub fn scan_oldest_file(&self, visit: impl FnMut(Line)) -> anyhow::Result<()> {
-        scan(self.segments.iter().take(1), visit)
+    /// Whether a file that was deleted may have had a change from that time on.
+    pub fn may_be_trimmed_past(&self, time: SystemTime) -> anyhow::Result<bool> {
+        let Some(oldest) = self.segments.first().filter(|it| it.number > 1) else { return Ok(false) };
+        // Its lines alone can't say, as they may all repeat old records.
+        if self.written_by(Spot { segment: oldest.number, offset: 0 })? >= time {
+            return Ok(true);
+        }
+        // The ring's clocks may be ahead of the file's.
+        let mut is_reached = false;
+        let unsure = Some(oldest).filter(|it| it.may_reach(time));
+        scan(unsure.into_iter(), |line| {
+            is_reached |= matches!(line, Line::Change(it) if it.moment() >= Some(time))
+        })?;
+        Ok(is_reached)
     }
 
     fn segment_of(&self, spot: Spot) -> anyhow::Result<&Segment> {

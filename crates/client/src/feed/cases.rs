@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::Reread;
 use super::archive::Spot;
 use super::history::State;
+use super::receipts::Receipt;
 
 const NO_MEMBERS: u128 = 0;
 
@@ -69,9 +70,24 @@ pub(super) struct Case {
     pub was_reread: bool,
     /// A reread since the latest state may lack one of the writer's deletions.
     is_reread_blind: bool,
+    pub receipt: Option<Receipt>,
 }
 
 impl Case {
+    /// At the first state after one that an earlier run has undone: how many states lie between it and that run's write.
+    fn take_receipt(&mut self, state: &State) -> Option<u64> {
+        let receipt = self.receipt.take_if(|it| (state.time, state.revision) > (it.time, it.revision))?;
+        (state.revision > receipt.revision && !self.was_reread)
+            .then(|| (state.revision - receipt.revision).saturating_sub(2))
+    }
+
+    /// Whether the states that are missing before this one are enough to make a set and edit it.
+    fn may_have_missed_a_set(&self, state: &State, forgotten_until: SystemTime) -> bool {
+        let before = State { revision: state.revision.saturating_sub(1), ..state.clone() };
+        state.revision > 2
+            && !self.latest.as_ref().is_some_and(|it| before.follows(it, false, forgotten_until))
+    }
+
     /// `spot` is `None` for a change that is newer than the archive.
     fn note_other(
         &mut self,
@@ -79,6 +95,7 @@ impl Case {
         editable: Option<Editable>,
         spot: Option<Spot>,
         may_follow_writer: bool,
+        may_end_unseen_set: bool,
     ) {
         let (is_deleted, kept) = (state.version.is_none(), spot.map_or(Before::Unknown, Before::Value));
         self.before = if is_deleted { Before::Nothing } else { kept };
@@ -87,7 +104,8 @@ impl Case {
         let may_be_edit = editable.is_some() || is_deleted && self.editable.is_some_and(|it| it.is_set);
         let members = editable.filter(|it| it.is_set).map(|it| it.hash).or(is_deleted.then_some(NO_MEMBERS));
         let is_repaired = members.is_some() && members == self.clean;
-        self.may_be_mixed = (self.may_be_mixed || may_follow_writer) && may_be_edit;
+        self.may_be_mixed = self.may_be_mixed && (may_be_edit || is_deleted)
+            || may_follow_writer && (may_be_edit || may_end_unseen_set);
         self.is_mixed = (self.is_mixed || self.is_blamed) && may_be_edit && !is_repaired;
         if !self.is_mixed {
             self.clean = members;
@@ -139,11 +157,21 @@ impl Cases {
         let state = State::of(change);
         if case.latest.as_ref() != Some(&state) {
             let is_blamed = blame == Blame::Writer;
+            let missed_since_revert = case.take_receipt(&state).filter(|_| !is_blamed);
+            case.is_blamed &= missed_since_revert.is_none();
+            let may_end_unseen_set = change.deleted && case.may_have_missed_a_set(&state, forgotten_until);
             let is_next = state.revision == 1
+                || missed_since_revert == Some(0)
                 || case.latest.as_ref().is_some_and(|it| state.follows(it, false, forgotten_until));
             match is_blamed {
                 true => case.note_blamed(&state, forgotten_until),
-                false => case.note_other(&state, editable, spot, blame == Blame::Other && !is_next),
+                false => case.note_other(
+                    &state,
+                    editable,
+                    spot,
+                    blame == Blame::Other && !is_next,
+                    may_end_unseen_set,
+                ),
             }
             let editable = if state.version.is_some() { editable } else { case.editable };
             (case.latest, case.is_blamed, case.editable) = (Some(state), is_blamed, editable);
@@ -246,6 +274,14 @@ mod tests {
         let may_be_mixed = |later: &[_]| remembering(&[&[(1, "editor", "1")], later].concat()).may_be_mixed;
         assert!(may_be_mixed(&[(3, "editor", "10"), (4, "editor", "11")]));
         assert!(!may_be_mixed(&[(2, "editor", "2")]) && !may_be_mixed(&[(3, "editor", "text")]));
+    }
+
+    #[test]
+    fn a_deletion_may_have_emptied_a_set_that_the_archive_never_saw() {
+        let plain = (1, "editor", "text");
+        assert!(remembering(&[(3, "editor", GONE), (4, "admin", GONE)]).may_be_mixed);
+        assert!(remembering(&[plain, (4, "editor", GONE)]).may_be_mixed);
+        assert!(!remembering(&[plain, (3, "editor", GONE)]).may_be_mixed);
     }
 
     #[test]

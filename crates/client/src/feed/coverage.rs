@@ -30,11 +30,8 @@ impl Coverage {
             }
             Ok(())
         })?;
-        if !archive.has_its_first_file() {
-            // Keys come in no order, so files that were deleted may have had changes as late as any in this one.
-            archive.scan_oldest_file(|line| {
-                coverage.was_following &= !matches!(line, Line::Change(it) if it.moment() >= Some(since));
-            })?;
+        if coverage.was_following && !coverage.is_all_whole() {
+            coverage.was_following = !archive.may_be_trimmed_past(since)?;
         }
         Ok(coverage)
     }
@@ -50,7 +47,11 @@ impl Coverage {
 
     /// Whether it has some state of each key that has changed since, but for forgotten deletions.
     pub fn reaches_back(&self) -> bool {
-        self.was_following || self.whole.gaps(&(0..=u128::MAX)).next().is_none()
+        self.was_following || self.is_all_whole()
+    }
+
+    fn is_all_whole(&self) -> bool {
+        self.whole.gaps(&(0..=u128::MAX)).next().is_none()
     }
 
     /// One for each span that may lack deletions.
@@ -64,15 +65,49 @@ impl Coverage {
     }
 }
 
-#[test]
-fn an_old_line_does_not_make_an_archive_old() {
-    use ringkeep_core::{Cursor, Since, Tick};
-    let (folder, before) = (tempfile::tempdir().unwrap(), SystemTime::now());
-    let steps = vec![(Id(0), Since::Tick { tick: Tick(1), recovered_at: 0, era: None })];
-    let cursor = ringkeep_json::cursor_text(&Cursor { lineage: ringkeep_core::Lineage(0), serial: 0, steps });
-    let line = br#"{"key":"k","version":"v","revision":4,"time":"2020-01-01T00:00:00Z","deleted":true}"#;
-    let mut writer = super::archive::Writer::open(folder.path()).unwrap();
-    writer.append(&[&line[..], b"\n"].concat(), &None, &cursor).unwrap();
-    let reaches = |since| Coverage::of(&Reader::open(folder.path()).unwrap(), since).unwrap().reaches_back();
-    assert!(!reaches(before) && reaches(SystemTime::now()));
+#[cfg(test)]
+mod tests {
+    use ringkeep_core::{Cursor, Lineage, Since, Tick};
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::feed::archive::Writer;
+
+    const OLD: &str = r#""2020-01-01T00:00:00Z""#;
+
+    /// Enough lines to fill a file.
+    fn append(folder: &TempDir, time: &str) {
+        let steps = vec![(Id(0), Since::Tick { tick: Tick(1), recovered_at: 0, era: None })];
+        let cursor = ringkeep_json::cursor_text(&Cursor { lineage: Lineage(0), serial: 0, steps });
+        let line = format!(r#"{{"key":"k","version":"v","revision":4,"time":{time},"deleted":true}}"#) + "\n";
+        Writer::open(folder.path()).unwrap().append(line.repeat(10).as_bytes(), &None, &cursor).unwrap();
+    }
+
+    fn reaches(folder: &TempDir, since: SystemTime) -> bool {
+        Coverage::of(&Reader::open(folder.path()).unwrap(), since).unwrap().reaches_back()
+    }
+
+    #[test]
+    fn an_old_line_does_not_make_an_archive_old() {
+        let (folder, before) = (TempDir::new().unwrap(), SystemTime::now());
+        append(&folder, OLD);
+        assert!(!reaches(&folder, before) && reaches(&folder, SystemTime::now()));
+    }
+
+    #[test]
+    fn old_or_undated_lines_do_not_vouch_for_deleted_files() {
+        for time in ["null", OLD] {
+            let folder = TempDir::new().unwrap();
+            append(&folder, time);
+            let since = SystemTime::now();
+            // A file's time is by a coarser clock.
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            (0..2).for_each(|_| append(&folder, time));
+            assert!(reaches(&folder, since));
+            for name in ["changes-000001.jsonl", "changes-000002.jsonl"] {
+                std::fs::remove_file(folder.path().join(name)).unwrap();
+            }
+            assert!(!reaches(&folder, since) && reaches(&folder, SystemTime::now()), "{time}");
+        }
+    }
 }

@@ -34,7 +34,7 @@ pub(super) struct State {
     pub revision: u64,
     /// That of a deletion.
     pub tick: Option<u64>,
-    time: Option<SystemTime>,
+    pub time: Option<SystemTime>,
 }
 
 impl State {

@@ -7,6 +7,7 @@ pub mod follow;
 pub mod history;
 mod index;
 mod moment;
+mod receipts;
 pub mod revert;
 mod source;
 

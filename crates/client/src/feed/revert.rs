@@ -4,6 +4,7 @@
 
 use std::io::{BufWriter, Seek, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
@@ -13,6 +14,7 @@ use ringkeep_json::{Blob, Change, ChangesRequest, cursor_text, parse_cursor};
 use super::archive::Reader;
 use super::cases::{Before, Blame, Cases, Editable};
 use super::coverage::Coverage;
+use super::receipts::{self, Receipt};
 use super::source::Source;
 use super::{Line, Moment, describe_lag};
 use crate::backup::{self, Seen, Trust, prefix_parser};
@@ -161,6 +163,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     })?;
     let mut coverage = Coverage::of(&archive, args.since)?;
     let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
+    let mut earlier = receipts::load(&args.archive, &args.writer, args.since);
+    cases.0.values_mut().for_each(|case| case.receipt = earlier.remove(&case.key.0));
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
     let mut note = |line: &Line, editable, spot| match line {
         Line::Change(change) => cases.note(change, editable, args.blame(change), spot, news.forgotten_until),
@@ -175,6 +179,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 
     let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
     let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
+    let mut receipts = Vec::new();
     let changed = cases.0.values().filter(|case| case.was_ever_blamed).count();
     for case in cases.0.into_values() {
         let key = words::quoted(&case.key.0);
@@ -246,6 +251,16 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             (None, Some(version)) => (backup::Change::Deleted, Seen::Version(version)),
             (Some(_), Some(version)) => (backup::Change::Changed, Seen::Version(version)),
         };
+        if !case.has_gap && !case.may_be_mixed {
+            let (key, writer) = (case.key.clone(), args.writer.clone());
+            receipts.push(Receipt {
+                key,
+                writer,
+                since: args.since,
+                revision: latest.revision,
+                time: latest.time,
+            });
+        }
         let mut line = Vec::new();
         let end = news.end.as_ref().filter(|_| change == backup::Change::Added);
         let place = end.map(|end| end.until_a_recovery(&case.key.0));
@@ -280,10 +295,17 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         patience: args.patience,
         input: InputOptions::default(),
     };
+    let source = import::Source::piped(plan);
+    let tally = Arc::clone(&source.tally);
     let exit = match planned > 0 || json && !args.dry_run {
-        true => import::apply(client, import::Source::piped(plan), job, None, json).await?,
-        false => Exit::Done,
+        true => import::apply(client, source, job, None, json).await,
+        false => Ok(Exit::Done),
     };
+    receipts.retain(|it| tally.reverted.get().is_some_and(|keys| keys.contains(&it.key.0)));
+    if let Err(error) = receipts::save(&args.archive, &receipts) {
+        words::note(&format!("Another run may doubt these keys, as the archive can't note them: {error}"));
+    }
+    let exit = exit?;
     Ok(if exit == Exit::Done && (doubtful + blind_spans > 0 || news.is_lagging) {
         Exit::Problems
     } else {

@@ -1,12 +1,13 @@
 //! Reads the input on its own thread, reports bad lines, and passes records on.
 
+use std::collections::HashSet;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct Tally {
     /// Lines of changes that don't say what they replace.
     pub bare_changes: AtomicU64,
     pub is_incomplete: AtomicBool,
+    /// The keys that a `revert` has written, once it has stopped.
+    pub reverted: OnceLock<HashSet<Bytes>>,
 }
 
 pub struct Source {

@@ -192,6 +192,7 @@ pub async fn apply(
     let (fed, reading) = feed.spawn(import.start.clone());
     let result = import.drive(fed).await;
     import.pump.stop().await;
+    import.tally.reverted.get_or_init(|| std::mem::take(&mut import.pump.reverted));
     import.report_outdated();
     import.progress.finish();
     if !matches!(result, Ok(Exit::Done)) {

@@ -42,6 +42,8 @@ pub struct Pump {
     /// How many lines the ring has turned down for good, and why, until the caller takes them.
     pub bad: Vec<(u64, String)>,
     pub altered: Altered,
+    /// The keys that a `revert` has written.
+    pub reverted: HashSet<Bytes>,
     /// Keys under which this run has stored a line that was in doubt, so their later lines undo no edit.
     settled: HashSet<Bytes>,
     mode: Mode,
@@ -74,6 +76,7 @@ impl Pump {
             outdated: Vec::new(),
             bad: Vec::new(),
             altered: Altered::default(),
+            reverted: HashSet::new(),
             settled: HashSet::new(),
             mode,
             client,
@@ -225,6 +228,9 @@ impl Pump {
             differs && (entry.was_stored || entry.is_in_doubt) && entry.seen != Some(Seen::UNDATED);
         if entry.is_in_doubt && !entry.was_stored && !is_refused && self.mode == Mode::Overwrite {
             self.settled.insert(entry.key.clone());
+        }
+        if self.mode == Mode::Revert && !entry.was_stored && !is_refused && !differs {
+            self.reverted.insert(entry.key.clone());
         }
         // Where lines add up, a later one makes up for none that is missing.
         if is_altered || self.mode != Mode::Collect {

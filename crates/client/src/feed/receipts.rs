@@ -1,0 +1,42 @@
+//! What earlier runs of `revert` have undone. The feed can't say, as it shows a put just as it does an edit.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use ringkeep_json::Blob;
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "reverted.jsonl";
+
+/// The key's next state after that revision and time had none of the writer's work from `since` on.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub key: Blob,
+    pub writer: String,
+    pub since: SystemTime,
+    pub revision: u64,
+    pub time: Option<SystemTime>,
+}
+
+/// Each key's latest. One that can't be read only leaves its key in doubt.
+pub(super) fn load(archive: &Path, writer: &str, since: SystemTime) -> HashMap<Bytes, Receipt> {
+    let bytes = fs::read(archive.join(FILE)).unwrap_or_default();
+    let receipts = bytes.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<Receipt>);
+    receipts.filter(|it| it.writer == writer && it.since <= since).map(|it| (it.key.0.clone(), it)).collect()
+}
+
+pub(super) fn save(archive: &Path, receipts: &[Receipt]) -> io::Result<()> {
+    if receipts.is_empty() {
+        return Ok(());
+    }
+    let mut file = BufWriter::new(File::options().append(true).create(true).open(archive.join(FILE))?);
+    for receipt in receipts {
+        serde_json::to_writer(&mut file, receipt)?;
+        file.write_all(b"\n")?;
+    }
+    file.flush()
+}
