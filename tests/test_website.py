@@ -2,6 +2,7 @@
 
 import importlib
 import io
+import json
 import os
 import signal
 import sys
@@ -81,6 +82,26 @@ def test_the_example_repeats_a_write_while_no_other_key_answers(
 
     archive.send = lose_the_first_answer
     assert archive.patch(key, change) == node.http("PATCH", f"/v1/keys/{key}-twin", change).json
+
+
+def test_an_edit_whose_reply_is_lost_undoes_no_later_correction(
+    catalog: ModuleType, node: Node, key: str
+) -> None:
+    archive, other = catalog.Archive([node.url]), catalog.Archive([node.url])
+    send, losses = archive.send, iter([True])
+
+    def lose_the_reply_that_makes_the_book(
+        method: str, path: str, body: bytes | None, **guards: str
+    ) -> object:
+        reply = send(method, path, body, **guards)
+        if reply and reply.status == 201 and next(losses, False):
+            catalog.edit(other, key, {"title": "Middlemarch"})
+            return None
+        return reply
+
+    archive.send = lose_the_reply_that_makes_the_book
+    catalog.edit(archive, key, {"title": "Midlemarch"})
+    assert json.loads(other.get(key).body) == {"title": "Middlemarch", "revision": 2}
 
 
 def test_the_example_sends_a_write_that_lacked_only_the_clock_again_at_once(
