@@ -84,10 +84,10 @@ fn a_node_that_restarts_on_a_side_that_has_gained_time_begins_no_write_late() ->
     })
 }
 
-#[test]
-fn a_side_that_has_gained_time_begins_no_write_late_at_the_other_sides_newcomers() -> Checked {
+fn gain_time_as_the_other_side_grows(table_capacity: usize) -> Checked {
     gain_time_after(settings(), 6, &[ENTRY, ENTRY + 1], 8, |ring| {
         ring.run_for(60 * SECOND)?;
+        ring.world.settings.table_capacity = table_capacity;
         for (after, host) in [(OWNER, 6), (6, 7)] {
             let newcomer = ring.world.add(ring.world.machines[after].id().next(), host);
             ring.world.start(newcomer);
@@ -95,6 +95,31 @@ fn a_side_that_has_gained_time_begins_no_write_late_at_the_other_sides_newcomers
         }
         Ok(())
     })
+}
+
+#[test]
+fn a_side_that_has_gained_time_begins_no_write_late_at_the_other_sides_newcomers() -> Checked {
+    gain_time_as_the_other_side_grows(100)
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_stranger_with_a_capped_table_begins_a_write_late() {
+    gain_time_as_the_other_side_grows(0).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a write began after its deadline")]
+fn known_issue_a_stranger_of_0_4_0_begins_a_write_late() {
+    gain_time_after(settings(), 6, &[ENTRY, ENTRY + 1], 8, |ring| {
+        (OWNER..6).for_each(|m| ring.world.machines[m].lacks = Features::OUTSETS);
+        (OWNER..6).chain([ENTRY]).try_for_each(|m| {
+            ring.world.crash(m);
+            ring.world.start(m);
+            ring.run_for(15 * SECOND)
+        })
+    })
+    .unwrap();
 }
 
 #[test]
