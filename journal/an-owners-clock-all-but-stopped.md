@@ -8,6 +8,7 @@
 
 **Not chosen.** To refuse that write would let one wild clock refuse them all. To doubt the clock would break the time beside one wild and one dead member.
 
-**Test.** `an_owner_whose_clock_all_but_stops_*`, at 1%, 3% and 10%. It fails without the fix. Real processes were not tried.
+**Test.** `an_owner_whose_clock_all_but_stops_*`, at 1%, 3% and 10%. It fails without the fix. An independent test on real processes lost 20 of 20 puts before it, and none in ten runs with it.
 
 **Cost.** A round trip for writes at an owner that has heard a peer whose time is ahead by more than they have left.
+In that test, puts through such an owner failed in 14 of 24 runs, mostly with 504, and in none of five before. Their rates differed, and the cause was not traced.

@@ -18,6 +18,7 @@ What [the rule on late writes](one-rule-for-late-writes.md) does not mend. Nobod
 | --- | --- | --- |
 | A side of a cut gains time and is paused whole, and its entry node's table is capped. That takes `--table-capacity`, or 262,144 nodes. | Tried: charging for lost successors too. A ring of six then began no late write on its first seed, but refused sound ones, as nothing marks their return. A ring of 40 still began it late. [Sponsors](strangers-hid-a-cut.md) fail, as two capped tables may share no node. Untried: a chain of sponsors along fingers, at a lookup for each write. | `known_issue_a_side_with_capped_tables_*` |
 | The same with whole tables, if a member that the entry node did not know starts between the cut's end and the write's. | Its first table has both sides. The model assumes this away. Untried: a first table could come with its giver's recent returns. | `known_issue_a_stranger_that_starts_as_a_cut_heals_*` |
+| The same, if the members that it did not know have capped tables, or run an earlier release. | An independent test showed both on real processes: 1 to 9 of 40 puts undone, and 40 of 40 beside 0.4.0. Such a member can't say, and is believed. Not attempted: to refuse the write would also refuse sound ones after joins. Untried: asking a sponsor whether it missed them. | `known_issue_a_stranger_with_a_capped_table_*`, `known_issue_a_stranger_of_0_4_0_*` |
 | Members restart onto a lagging time. Every host that is ahead hears of their break, and is paused for the lag before it has told them its time. | [Found by the model](two-rules-refuse-writes-as-a-cut-heals.md#the-model), and now shown in the simulator. Tried in the model: a node takes no gossip of a break from a peer that lags. It fails, as a member that is ahead learns the break from a promise, and passes it on. Untried: a node that is ahead of a broken time makes a second break, which owners must have known before a write's outset. | `known_issue_a_node_that_is_paused_ahead_of_a_broken_time_*` |
 
 ## Mended

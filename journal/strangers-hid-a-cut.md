@@ -33,5 +33,5 @@ A node that started behind a cut refuses writes that arrive before it has listed
 
 In the simulator, no put of 14,040 failed as 57 nodes joined three. As rings of 60 restarted, 1,810 of 17,748 failed, and 1,811 without the rule.
 
-**What is left.** [Capped tables, and a member that starts just as the cut heals](late-writes-that-are-left.md#open). By reading, so are a write that arrives before its node's first table is complete,
-a stranger that 512 others have followed, and members of earlier releases.
+**What is left.** [Capped tables, earlier releases, and a member that starts just as the cut heals](late-writes-that-are-left.md#open). By reading, so are a write that arrives before its node's first table is complete,
+and a stranger that 512 others have followed.

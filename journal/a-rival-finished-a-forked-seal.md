@@ -1,0 +1,22 @@
+# A rival finishes a reverted owner's seal with other contents
+
+This is open.
+
+**Found by** the model's scenario `heard-fork-withdrawn-seal-and-newcomer`, which fails. It fails without the withdrawal too.
+
+**How it shows.** An owner is put back with its memory, and forgets an acknowledged put. It seals the range on its own disk only. A rival finds that seal, recalls the put by descent, and finishes the same roster.
+The owner then takes its stale records for the first state. With hollow members, it proves a get of the old value. By reading, a new owner that hears only those would lose the put.
+
+**Cause.** A seal's nonce is taken to name its contents, and here it names two.
+
+**In the simulator** it takes more than in the model. A real rival acts on its first quorum of promises, and with so few it can't tell which history stands, so it waits. A restarted member makes it gather one more.
+The story has five copies, a seal that seats both a restarted member and a newcomer, and a revert of under 0.1 s. Pulses, the owner's heartbeats and some sweeps are lost, and the script supplies a late handover.
+The stories tried with three copies, or with one change of seats, gave no wrong answer. Real processes were not tried.
+
+**Test.** `known_issue_a_forked_seal_*`, in `crates/sim/tests/open_bugs/forked_seals.rs`.
+
+| fix | verdict |
+| --- | --- |
+| A rival drops a seal if its recall shows that no sealed member has the chosen state. | Tried only in the model, which has one key. The core would have to decide for a whole span, after its catching up. A mistake there gives one epoch two rosters, and no time was left to test it. |
+| The owner seals its own disk second. | By reading: with five copies, a laggard takes the seal. |
+| Hollow members prove no first state. | By reading: that mends gets, and not a new owner's recall. |
