@@ -17,6 +17,6 @@ The stories tried with three copies, or with one change of seats, gave no wrong 
 
 | fix | verdict |
 | --- | --- |
-| A rival drops a seal if its recall shows that no sealed member has the chosen state. | Tried only in the model, which has one key. The core would have to decide for a whole span, after its catching up. A mistake there gives one epoch two rosters, and no time was left to test it. |
+| A rival drops a seal if its recall shows that no sealed member has the chosen state. | Tried only in the model, which has one key. The failing scenario is then safe at 6.5 million states, as are six others. The rule: some sealed reply of the highest ballot differs from the chosen state, and no sealed reply has it. The core would have to decide for a whole span, after its catching up. A mistake there gives one epoch two rosters, and no time was left to test it. |
 | The owner seals its own disk second. | By reading: with five copies, a laggard takes the seal. |
 | Hollow members prove no first state. | By reading: that mends gets, and not a new owner's recall. |
