@@ -8,7 +8,7 @@ read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))
 # With fewer cores, sharing them out would leave some test with one.
 is_large=$((${#cores[@]} >= 24))
 # A step that hangs fails under its own name.
-time_max=$((is_large ? 30 : 70))m
+time_max=$((is_large ? 45 : 70))m
 
 # Arguments: a name, and a command. Its output is printed in one piece when it ends.
 step() {

@@ -143,8 +143,8 @@ start closed --join 203.0.113.11:7402 --listen 0.0.0.0:7602
 eventually "a closed node is told why it may not use relays there" grep "require-version 0.4.0" closed.log
 eventually "it serves as a gateway" carries_large_value closed old2
 sleep 10
-holds_ranges() { http "$1" /v1/status | jq --exit-status '.ranges | length > 0' >/dev/null; }
-if holds_ranges closed; then fail "a node that 0.3.0 can't reach was given a range"; fi
+holds_ranges() { http "$1" /v1/status | jq --exit-status ".ranges | length $2" >/dev/null; }
+holds_ranges closed "== 0" || fail "a node that 0.3.0 can't reach holds no range"
 on old1 "$ringkeep" require-version 0.4.0 --data old1 >/dev/null
 eventually "once the ring requires 0.4.0, it hides" reach_is closed hidden
-eventually "it is given ranges" holds_ranges closed
+eventually "it is given ranges" holds_ranges closed "> 0"
