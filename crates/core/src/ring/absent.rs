@@ -117,6 +117,12 @@ impl Absent {
         self.returned.range((id, then)..=(id, Time::NEVER)).next().map(|(_, since)| *since)
     }
 
+    /// The nodes that have lately come back, each with when it went.
+    pub fn returned_within(&self, span: Span, now: Time, time: Duration) -> impl Iterator<Item = (Id, Time)> {
+        let spells = self.returned.range((span.first, Time(0))..=(span.last, Time::NEVER));
+        spells.filter(move |((_, end), _)| now - *end <= time).map(|((id, _), since)| (*id, *since))
+    }
+
     /// The length of all of a node's spells apart that have lately ended.
     pub fn time_lately_apart(&self, id: Id) -> Duration {
         self.returned.range((id, Time(0))..=(id, Time::NEVER)).map(|((_, end), since)| *end - *since).sum()

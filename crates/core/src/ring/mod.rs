@@ -5,7 +5,7 @@
 //! | part | job |
 //! | --- | --- |
 //! | `chord`, `members`, `table` | Successors, predecessor and fingers; records and deaths; all peers, and those `absent` |
-//! | `weather` | Whether the ring is in a storm, an outage, a cut or a reunion |
+//! | `weather`, `bridges` | Whether the ring is in a storm, an outage, a cut or a reunion; ways across a cut that has begun to heal |
 //! | `view` | Keeps those in step, and answers questions |
 //! | `detector` | Tells a dead node from a slow one or a cut path |
 //! | `lookup`, `broadcast`, `sync`, `identity` | Finding an ID's successor; spreading news, in `brief` where it can; mending the table; this node's record |
@@ -14,6 +14,7 @@
 
 mod absent;
 mod access;
+mod bridges;
 mod brief;
 mod broadcast;
 mod chord;

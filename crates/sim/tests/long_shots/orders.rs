@@ -500,6 +500,31 @@ fn word_of_a_recovery_reaches_old_members_that_return_after_their_owner() -> Che
 }
 
 #[test]
+fn word_of_a_recovery_reaches_old_members_through_one_node_that_never_heard_of_it() -> Checked {
+    const GO_BETWEEN: usize = 10;
+    for seed in 1..=12 {
+        let settings = Settings { replicas: 3, table_capacity: 100, ..Settings::default() };
+        let (mut ring, mut range) = Range::filled_on(seed, settings, 14)?;
+        ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+        ring.run_for(15 * SECOND)?;
+        ring.allow_loss();
+        assert!(ring.recover(0, range.span)?);
+        range.write(&mut ring)?;
+        let far = (0..14).filter(|m| ![1, 2, 3, GO_BETWEEN].contains(m));
+        ring.world.cuts = far.flat_map(|far| (1..4).map(move |old| Cut::Pair(old, far))).collect();
+        let id = ring.world.machines[GO_BETWEEN].id();
+        ring.wait(|ring| ring.world.machines[1].status().unwrap().lost.iter().all(|it| it.peer.id() != id))?;
+        ring.run_for(SECOND)?;
+        for m in [GO_BETWEEN, 1, 2, 3] {
+            let old = ring.range_at(m, &range.keys[0]).filter(|it| it.epoch < 1 << 32).map(|it| it.phase);
+            assert!(old.is_none_or(|it| it == RangePhase::HandingOver), "seed {seed}, machine {m}: {old:?}");
+        }
+        assert_eq!(ring.version(GO_BETWEEN, &range.keys[0])?, range.versions[0]);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_range_that_only_merged_with_a_recovered_one_is_not_set_aside() -> Checked {
     let (mut ring, range) = Range::filled(3, 8)?;
     let next = Span::new(range.span.last.next(), ring.world.machines[4].id());

@@ -4,6 +4,7 @@
 mod bids;
 mod lookout;
 mod misgiving;
+mod reunion;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 use self::bids::Bids;
 use self::lookout::Lookout;
 use self::misgiving::{Misgiving, patience};
+use self::reunion::Reunion;
 use crate::replica::env::Env;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
 use crate::replica::{member, recovery};
@@ -52,6 +54,7 @@ pub(crate) struct Election {
     misgivings: Vec<Misgiving>,
     bids: Bids,
     lookout: Lookout,
+    reunion: Reunion,
     announce_at: Time,
     /// Spans to announce to whichever node a lookup finds.
     lookups: Vec<(u64, Span)>,
@@ -69,6 +72,7 @@ impl Election {
             misgivings: Vec::new(),
             bids: Bids::default(),
             lookout: Lookout::default(),
+            reunion: Reunion::default(),
             announce_at: now,
             lookups: Vec::new(),
             awaited: Vec::new(),
@@ -333,6 +337,7 @@ impl Election {
     pub fn handle_timer(&mut self, env: &mut Env) {
         self.is_stirred = true;
         self.lookout.tell_of_changes(env);
+        self.reunion.ask_for_recoveries(env);
         if env.cx.now >= self.announce_at {
             self.announce_at = env.cx.now + ANNOUNCE_INTERVAL;
             if kept("former-members-announce") {
