@@ -217,6 +217,7 @@ fn drop_the_list(ring: &mut Ring) -> Checked {
 /// Also where only the old disk that is left can give itself away.
 fn assert_pulses_keep_the_put(meanwhile: fn(&mut Ring) -> Checked) {
     assert_the_put_is_kept(meanwhile);
+    assert_the_put_is_kept(|ring| crowd_out_the_old_disks(ring).and_then(|()| meanwhile(ring)));
     assert_the_put_is_kept(|ring| drop_the_list(ring).and_then(|()| meanwhile(ring)));
 }
 
