@@ -15,8 +15,8 @@ No vote or seal changes, so the model does not either.
 **Cost.** Up to three more small batches after a node's last write. A member that missed more than four restarts of most of its fellows sets its records aside, though they may only be stale.
 The list is now field 10 of a roster, with an epoch for each seal. No release had field 9.
 
-**Tests that changed.** The four tests of pulses used to crowd the list out, which now sets records aside by itself. Their heirs play release 0.4.0 instead.
-`a_put_is_set_aside_though_all_the_old_disks_are_gone` passed without its clause, as the destroyed node's last pulse arrived after the cut had healed. It now waits a second.
+**Tests that changed.** The four tests of pulses crowd the list out, which now sets records aside by itself. So they also run with heirs that play release 0.4.0.
+`a_put_is_set_aside_though_all_the_old_disks_are_gone` now waits a second before the cut heals. In a like story, the destroyed node's last pulse was still on its way, and gave it away.
 
 ## What has no fix
 

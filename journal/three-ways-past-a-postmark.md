@@ -20,6 +20,6 @@ The model (`postmarks.rs`) now lets the member sync alone, and gives a stale get
 
 - The snapshot and the restore lie within half a second, which is within the error of the ring's clocks.
 - The request is from an earlier release, which sends no time.
-- No owner that counted a forgotten vote answers within 1 s.
+- No node that counted a forgotten vote answers within 1 s.
 
 Only a get that waits for one member more than a majority would catch those, and it would fail beside a dead member of three.

@@ -269,3 +269,48 @@ fn an_owner_on_a_detour_gives_it_away() -> Checked {
     }
     Ok(())
 }
+
+/// Machine 5 shares no roster with it, and has just started.
+#[test]
+fn an_entry_node_that_has_yet_to_learn_the_rings_time_gives_it_away() -> Checked {
+    for seed in 0..6 {
+        let story = || story_with(seed, Settings::default(), 8);
+        let ((mut ring, keys), snapshot) = (story()?, story()?.0.world.into_snapshot(REVERTED));
+        ring.world.cuts = between(&[2], &[OWNER, REVERTED]);
+        ring.world.screen([2], is!(Member(Accept(_) | Sweep(_))));
+        ring.world.screen([5], is!(Time(_)));
+        assert!(ring.put(OWNER, &keys[0])?.is_ok());
+        ring.world.crash(5);
+        ring.world.start(5);
+        ring.run_for(SECOND)?;
+        ring.world.cuts.extend(between(&[REVERTED], &[3, 4, 6, 7]));
+        ring.world.cuts.push(Cut::Pair(OWNER, 5));
+        ring.world.revert(snapshot, Clocks::GoBack);
+        _ = ring.get(5, &keys[0])?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Machine 5 acknowledges a put on the member's receipt, and the owner never hears its vote.
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn known_issue_a_vote_that_only_an_entry_node_heard_is_forgotten_unseen() {
+    let tell = |seed| {
+        let story = || story_with(seed, Settings::default(), 8);
+        let ((mut ring, keys), snapshot) = (story()?, story()?.0.world.into_snapshot(REVERTED));
+        assert!(ring.get(5, &keys[0])?.is_ok());
+        ring.run_for(SECOND)?;
+        ring.world.cuts = between(&[2], &[OWNER, REVERTED]);
+        ring.world.screen([OWNER, 3, 7], is!(Owner(Accepted { .. }) | Postmark(_) | Pulse(_)));
+        assert!(ring.put(5, &keys[0])?.is_ok());
+        ring.run_for(5 * MS)?;
+        ring.world.lift_snares();
+        ring.world.screen([REVERTED, 2], is!(Member(Accept(_) | Sweep(_))));
+        ring.world.cuts = between(&[OWNER], &[2, 5]);
+        ring.world.revert(snapshot, Clocks::GoBack);
+        _ = ring.get(5, &keys[0])?;
+        ring.finish()
+    };
+    (0..6).try_for_each(tell).unwrap();
+}

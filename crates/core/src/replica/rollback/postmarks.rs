@@ -17,7 +17,7 @@ use crate::replica::env::Env;
 use crate::replica::owner::Owner;
 use crate::ring::Overlay;
 use crate::types::{Contact, Id, Peer, Sender, Span, Time, codec, is_excused, kept, secs};
-use crate::wire::{Challenge, Lead, Message, Postmark, Pulse, RingTime};
+use crate::wire::{Challenge, Lead, Message, Postmark, Pulse, RingTime, ToMember};
 
 /// A ring clock that has only fallen behind is set right by then.
 const INQUIRY_GAP: Duration = secs(2);
@@ -64,6 +64,11 @@ fn may_have_forgotten_votes(disk: &Disk, me: &Peer, from: &Sender) -> bool {
 
 fn ring_time(cx: &Context) -> Option<RingTime> {
     cx.ring_clock.is_set().then(|| cx.ring_clock.at(cx.pace.real_now()))
+}
+
+/// A get does not wait for the ring's time. Until that is learned, a node's own runs from its wall clock.
+fn needs_some_time(message: &Message) -> bool {
+    matches!(message, Message::Member(ToMember::Read(_))) && kept("a-new-node-tells-its-own-time")
 }
 
 impl Rollback {
@@ -131,7 +136,12 @@ impl Rollback {
 impl Replica {
     /// For packets that leave now. A postmark that had waited for the line would show less.
     pub fn add_postmarks(&mut self, cx: &mut Context) {
-        let (time, batches) = (ring_time(cx), self.disk().history.progress().batches);
+        let (time, is_set) = (cx.ring_clock.at(cx.pace.real_now()), cx.ring_clock.is_set());
+        let batches = self.disk().history.progress().batches;
+        let mut postmark_for = |to: &Contact, messages: &[Message]| {
+            let time = (is_set || messages.iter().any(needs_some_time)).then_some(time);
+            self.rollback.postmark_for(to, messages, time, batches)
+        };
         let meters_uplink = cx.links.policy().meters_uplink;
         for ((to, _), messages) in cx.outbox.iter_mut().filter(|((_, is_bulk), _)| !is_bulk) {
             let mut added_len = 0;
@@ -139,13 +149,13 @@ impl Replica {
             for message in messages.iter_mut() {
                 if let Message::Relay { to, message: bytes } = message
                     && let Some(inner) = codec::decode(bytes)
-                    && let Some(postmark) = self.rollback.postmark_for(to, &[inner], time, batches)
+                    && let Some(postmark) = postmark_for(to, &[inner])
                 {
                     added_len += codec::encoded_len(&postmark);
                     bytes.extend(codec::encode(&postmark));
                 }
             }
-            let postmark = self.rollback.postmark_for(to, messages, time, batches);
+            let postmark = postmark_for(to, messages);
             added_len += postmark.as_ref().map_or(0, codec::encoded_len);
             if added_len > 0 {
                 cx.budget.add_to(&messages[0], added_len, meters_uplink);
