@@ -42,6 +42,6 @@ A new owner's listings are [mended](listings-during-a-copy.md) after all. For th
 | A newcomer forgets its seated run | A node keeps its earlier boots for ten minutes after an unanswered offer, though a quorum has shown no seal. | The story passes, and `a_backup_from_the_middle_of_a_copy_revives_no_roster` gets a history that is not linearizable. Keeping them for the offered span alone was not built. |
 | A first member forgets its seated run | The founder's offer is noted like any other. | The story passes, and no story of old or lost disks fails by it. But that offer covers the ring, so any one range without a quorum makes the node keep its boots for ten minutes, which the row above shows to be unsafe. |
 | A wrong backup discredits the right one beside a laggard | Only batches that change a key are progress. In a trace of the story, restarted nodes synced 836 batches that changed only slots, and 120 with a key. | The first 14 seeds pass, where 10 of 20 failed, but the next still fails. An old disk that lacks only a seal or a floor would also pass for true, which buys service with safety. |
+| [A damaged node has no room](no-room-to-salvage.md) | It starts with an empty store, and keeps the damaged one. | The test passes on real processes. But by reading, its status then lists no salvaged records, so `recover` would pass over what may be a last copy. It would first need a status that names an unread store, and a recovery that refuses beside one. |
 
 Other files have the attempts for [the cut-off node](a-cut-off-node-refuses-a-recovered-range.md), [the emptied leaver](leave-misses-roster-behind-cut.md) and [the disk with no reserve](a-full-disk-with-no-reserve.md).
-No change was tried for [a damaged node with no room](no-room-to-salvage.md).
