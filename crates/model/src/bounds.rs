@@ -186,6 +186,7 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("heard-fork-and-move", Bounds { moves: 1, bids: 0, forked_writes: 1, ..HEARD }),
     quick("heard-fork-seal-and-bid", Bounds { puts: 0, moves: 1, forked_writes: 1, ..HEARD }),
     quick("fork-and-seal", Bounds { puts: 0, moves: 1, forked_writes: 1, ..FORKED }),
+    long("heard-fork-seal-and-newcomer", Bounds { moves: 1, spares: 1, forked_writes: 1, ..HEARD }),
     long("heard-fork-and-withdrawn-seal", UNWITHDRAWN),
     long("heard-fork-withdrawn-seal-and-another", Bounds { moves: 2, ..UNWITHDRAWN }),
     long("heard-fork-withdrawn-seal-and-rival", Bounds { bids: 2, ..UNWITHDRAWN }),

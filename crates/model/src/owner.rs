@@ -110,11 +110,16 @@ impl Owner {
 
     pub fn confirmed_seal(&self) -> Option<Chosen> {
         let Phase::Sealing { tip, next, is_own, resolve } = self.phase.clone() else { return None };
-        (self.may_confirm_seal() && resolve.may_install(self.roster.size())).then_some(Chosen::Seal {
-            tip,
-            next,
-            is_own,
-        })
+        (self.may_confirm_seal() && resolve.may_install(self.roster.size()) && !self.awaits_next_roster())
+            .then_some(Chosen::Seal { tip, next, is_own })
+    }
+
+    fn awaits_next_roster(&self) -> bool {
+        let Phase::Sealing { next, resolve, .. } = &self.phase else { return false };
+        let staying = || next.seats.iter().filter_map(|seat| self.roster.seat_of(seat.id()));
+        let enough = staying().count().min(next.seats.len() / 2 + 1);
+        resolve.needs_most_of_the_next_roster()
+            && staying().filter(|seat| self.votes.has(*seat)).count() < enough
     }
 
     pub fn read_own_copy(&mut self, clients: &Clients) -> Option<()> {
@@ -189,10 +194,15 @@ impl Owner {
             }
             Phase::Recalling { electorate, seal, recall } => {
                 let newest = recall.conclude(&self.roster, &electorate, self.ticks.offered().horizon)?;
+                let is_forked = recall.shows_forked_seal(newest);
                 let newest = clients.value_of(newest.content);
                 let tip = clients.trails.fetched(own, newest);
                 self.lead(tip, clients);
-                Some(seal.map(|next| self.seal(clients, tip, next, false)))
+                let proposal = seal.map(|next| self.seal(clients, tip, next, false));
+                if let (Phase::Sealing { resolve, .. }, true) = (&mut self.phase, is_forked) {
+                    *resolve = Resolve::Forked;
+                }
+                Some(proposal)
             }
             _ => None,
         }
@@ -280,7 +290,8 @@ impl Owner {
         };
         let may_be_absent = self.pedigree.as_ref().is_none_or(|it| it.allows(self.seq, None));
         is_own.filter(|tip| proposal.value.map_or(may_be_absent, |value| value == **tip))?;
-        if proposal.stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || self.votes.is_quorum(size) {
+        let is_settled = self.votes.is_quorum(size) && !self.awaits_next_roster();
+        if proposal.stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || is_settled {
             return None;
         }
         self.votes.add(vote);

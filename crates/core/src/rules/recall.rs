@@ -116,6 +116,12 @@ impl Recall {
             && kept("a-former-owners-state-waits-for-the-rest")
     }
 
+    /// Whether the ballot that left the key's state has also sealed another.
+    pub fn shows_forked_seal(&self, tip: &Fetched) -> bool {
+        let mut sealed = self.0.iter().filter(|it| it.is_sealed && it.is_of_use());
+        sealed.any(|it| it.stamp.ballot == tip.stamp.ballot && it.content != tip.content)
+    }
+
     /// The key's state, once the replies are enough. The `horizon` is the highest that the promises showed.
     pub fn conclude(&self, roster: &RosterInfo, electorate: &Electorate, horizon: Tick) -> Option<&Fetched> {
         let [all, others] = self.replies(roster);

@@ -12,6 +12,8 @@ use crate::types::{RosterInfo, Vote, kept};
 pub enum Resolve {
     /// It was found, or drawn so that no history withdraws it. A quorum of answers is enough.
     Firm,
+    /// It was found, and a member has it over records that lack a write, as its drawer was put back with its memory.
+    Forked,
     Tentative,
     /// It was tentative. These members have since said that they have promised no higher ballot.
     Confirming(Votes),
@@ -42,9 +44,15 @@ impl Resolve {
         }
     }
 
+    /// Members that have a forked seal would take their records for the next roster's first state. So a majority of
+    /// that roster must have taken it from this owner, and each of its quorums then has the true one.
+    pub fn needs_most_of_the_next_roster(self) -> bool {
+        self == Resolve::Forked && kept("a-forked-seal-is-mended-before-it-is-installed")
+    }
+
     pub fn may_install(self, size: u8) -> bool {
         match self {
-            Resolve::Firm => true,
+            Resolve::Firm | Resolve::Forked => true,
             Resolve::Tentative => false,
             Resolve::Confirming(votes) => votes.is_quorum(size) || !kept("a-tentative-seal-is-confirmed"),
         }

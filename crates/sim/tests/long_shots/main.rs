@@ -4,6 +4,7 @@ mod abandoned;
 mod caches;
 mod feed;
 mod forgotten_puts;
+mod forked_seals;
 mod idempotency;
 mod intact;
 mod lanes;

@@ -1,6 +1,5 @@
 //! Open bugs, each told as a story that does not hang on its seed. A fix removes the story's `should_panic`.
 
-mod forked_seals;
 mod lines;
 mod one_way_cuts;
 mod repairs;

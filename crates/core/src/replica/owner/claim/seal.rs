@@ -100,6 +100,7 @@ impl Claim {
             || self.followers.iter().filter(|follower| seal.next.seat_of(follower.peer.id()).is_some());
         let enough = majority(seal.next.seats.len()).min(staying().count());
         let chosen_at = *seal.chosen_at.get_or_insert(env.cx.now);
+        let must_wait = must_wait || seal.resolve.needs_most_of_the_next_roster();
         let is_ready = staying().filter(|follower| has_sealed(follower)).count() >= enough
             || env.cx.is_due(chosen_at + patience) && !must_wait;
         is_ready && self.confirm_seal(env)

@@ -17,7 +17,7 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::names::Names;
-use crate::rules::{Cell, Electorate, Fetched};
+use crate::rules::{Cell, Electorate, Fetched, Resolve};
 use crate::types::{Id, PedigreeInfo, Record, Span, Time, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
 
@@ -233,7 +233,14 @@ impl Claim {
         let awaits_rest = fetch.recall.should_hear_the_rest(&self.roster, &self.electorate)
             && env.cx.now - fetch.began < WAIT_FOR_THE_REST;
         let best = fetch.recall.conclude(&self.roster, &self.electorate, self.ticker.ticks.offered().horizon);
-        let Some(tip) = best.filter(|_| !awaits_rest).map(|best| best.record.clone()) else { return };
+        let Some(best) = best.filter(|_| !awaits_rest) else { return };
+        if let Phase::Sealing(seal) = &mut self.phase
+            && seal.drawn_at.is_none()
+            && fetch.recall.shows_forked_seal(best)
+        {
+            seal.resolve = Resolve::Forked;
+        }
+        let tip = best.record.clone();
         self.catch_up.fetches.remove(&id);
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.

@@ -76,7 +76,6 @@ fn finish_a_forked_seal(restart_lead: Micros) -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "a get is stale")]
-fn known_issue_a_forked_seal_that_a_rival_finishes_proves_an_old_value() {
-    (550..=850).step_by(50).for_each(|lead| finish_a_forked_seal(lead * MS).unwrap());
+fn a_forked_seal_that_a_rival_finishes_proves_no_old_value() -> Checked {
+    (550..=850).step_by(50).try_for_each(|lead| finish_a_forked_seal(lead * MS))
 }
