@@ -1,8 +1,6 @@
-# A rival finishes a reverted owner's seal with other contents
+# A rival finished a reverted owner's seal with other contents
 
-This is open.
-
-**Found by** the model's scenario `heard-fork-withdrawn-seal-and-newcomer`, which fails. It fails without the withdrawal too.
+**Found by** the model's scenario `heard-fork-withdrawn-seal-and-newcomer`, when it was first run to its end. It failed without the withdrawal too.
 
 **How it shows.** An owner is put back with its memory, and forgets an acknowledged put. It seals the range on its own disk only. A rival finds that seal, recalls the put by descent, and finishes the same roster.
 The owner then takes its stale records for the first state. With hollow members, it proves a get of the old value. By reading, a new owner that hears only those would lose the put.
@@ -13,9 +11,14 @@ The owner then takes its stale records for the first state. With hollow members,
 The story has five copies, a seal that seats both a restarted member and a newcomer, and a revert of under 0.1 s. Pulses, the owner's heartbeats and some sweeps are lost, and the script supplies a late handover.
 The stories tried with three copies, or with one change of seats, gave no wrong answer. Real processes were not tried.
 
-**Test.** `known_issue_a_forked_seal_*`, in `crates/sim/tests/open_bugs/forked_seals.rs`.
+**Fix.** A rival whose recall shows a sealed state that differs from the chosen one, under the same ballot, installs the seal only once a majority of the next roster has taken it from the rival.
+Each quorum then has the true first state. The rule only waits, so it can't give an epoch two rosters. The model and the core got it together.
 
-| fix | verdict |
+**Cost.** After such a fork, the range waits for that majority. By reading, a second rival that reads none of the stale members would not wait. No scenario with two rivals and a newcomer has been run.
+
+**Tests.** `a_forked_seal_that_a_rival_finishes_*`, which was an expected failure first, and the model's `heard-fork-seal-and-newcomer` (3.3 million states).
+
+| other fix | verdict |
 | --- | --- |
 | A rival drops a seal if its recall shows that no sealed member has the chosen state. | Tried only in the model, which has one key. The failing scenario is then safe at 6.5 million states, as are six others. The rule: some sealed reply of the highest ballot differs from the chosen state, and no sealed reply has it. The core would have to decide for a whole span, after its catching up. A mistake there gives one epoch two rosters, and no time was left to test it. |
 | The owner seals its own disk second. | By reading: with five copies, a laggard takes the seal. |

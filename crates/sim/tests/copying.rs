@@ -125,8 +125,8 @@ fn time_lost_in_a_repair((seed, victim): (u64, usize)) -> Checked<u64> {
 
 #[test]
 fn senders_stay_busy_until_the_last_copy_of_a_repair_has_had_its_turn() -> Checked {
-    // One ring's mean varies by more than the margin.
-    let repairs = Vec::from_iter((1..=4).flat_map(|seed| [0, 3, 5, 7].map(|victim| (seed, victim))));
+    // The mean of four rings varies by more than the margin.
+    let repairs = Vec::from_iter((1..=16).flat_map(|seed| [0, 3, 5, 7].map(|victim| (seed, victim))));
     let lost = repairs.into_par_iter().map(time_lost_in_a_repair).collect::<Checked<Vec<_>>>()?;
     // The dead member keeps its seats for 6 s.
     assert!(lost.iter().sum::<u64>() / (lost.len() as u64) < 8_100 * MS, "{lost:?}");
