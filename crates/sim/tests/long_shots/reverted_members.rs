@@ -164,10 +164,20 @@ fn an_owner_that_has_restarted_does_not_clear_it() -> Checked {
     let restart = |ring: &mut Ring| {
         ring.world.cuts.push(Cut::Apart(vec![REVERTED]));
         ring.world.crash(OWNER);
+        ring.world.lift_snares();
         ring.world.start(OWNER);
         ring.run_for(1_500 * MS)
     };
-    (0..8).try_for_each(|seed| get_a_forgotten_put(|| story(seed, 3), restart))
+    (0..8).try_for_each(|seed| {
+        // The owner then has no word of the member's progress to save.
+        let untold = || {
+            let (mut ring, keys) = story(seed, 3)?;
+            ring.world.screen([OWNER], is!(Postmark(_) | Pulse(_)));
+            Ok((ring, keys))
+        };
+        get_a_forgotten_put(|| story(seed, 3), restart)?;
+        get_a_forgotten_put(untold, restart)
+    })
 }
 
 #[test]

@@ -10,13 +10,16 @@ use crate::rules::{Holding, Slot};
 use crate::types::{
     Ballot, Boot, Id, Lineage, Roster, RosterInfo, Sender, Span, Summary, Vote, ms, secs, test_peer,
 };
-use crate::wire::{Message, Order, Refusal, Reply, SealState, Surveyed, ToElection, ToMember, ToOwner};
+use crate::wire::{
+    Message, Order, Refusal, Reply, RingTime, SealState, Surveyed, ToElection, ToMember, ToOwner,
+};
 
 struct Case {
     bench: Bench,
     owner: Owner,
     /// What has been sent to the second member, and not yet answered.
     sent: Vec<Message>,
+    members_time: RingTime,
 }
 
 fn roster(epoch: u64) -> Roster {
@@ -31,7 +34,12 @@ impl Case {
     }
 
     fn bidding_under(roster: Roster) -> Case {
-        let mut case = Case { bench: Bench::new(), owner: Owner::default(), sent: Vec::new() };
+        let mut case = Case {
+            bench: Bench::new(),
+            owner: Owner::default(),
+            sent: Vec::new(),
+            members_time: RingTime(0),
+        };
         let (env, holding) = (&mut case.bench.env(), Holding::new(roster, false));
         env.cx.ring_clock.open(env.cx.pace.real_now());
         env.archive.join(env.disk, Lineage(1));
@@ -92,7 +100,7 @@ impl Case {
                             vote,
                             seal_states: vec![(order.span, state)],
                             ticks: None,
-                            time: Some(crate::wire::RingTime(0)),
+                            time: Some(self.members_time),
                             timeline: None,
                         },
                     )
@@ -160,6 +168,19 @@ fn surveys_that_overtake_their_promises_decide_nothing() {
     case.sent.retain(|message| matches!(message, Message::Member(ToMember::Survey { .. })));
     case.answer(None);
     assert!(!case.owner.claims[&Id::MIN].catch_up.knows(Id::MIN));
+}
+
+/// Members of 0.4.0 send no postmarks, so nothing else may tell a thawed owner.
+#[test]
+fn a_promise_with_a_later_time_has_the_owner_check_its_clock() {
+    for (lead, is_checked) in [(secs(0), false), (secs(15), true)] {
+        let mut case = Case::bidding();
+        let now = case.bench.cx.pace.real_now();
+        case.members_time = case.bench.cx.ring_clock.at(now + lead);
+        case.bench.cx.ring_clock.wants_check = false;
+        case.answer(None);
+        assert_eq!(case.bench.cx.ring_clock.wants_check, is_checked);
+    }
 }
 
 #[test]
