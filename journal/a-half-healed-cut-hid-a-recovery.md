@@ -6,7 +6,7 @@ That node gave old values, and acknowledged puts that were later set aside, in 7
 **Cause.** Old members hear of a recovery from the nodes that follow their range. They could reach those only through the far node, and nothing made them ask. That node holds no copy, and forgets a roster after 3 s.
 
 **Fix.** An owner that hears directly from a node which was apart announces its range through it, to the next two nodes that went in the same cut (`ring/bridges.rs`). They answer as they do any announcement. No message is new.
-In a large ring owners take turns, so that about 16 use one node in a round.
+In a large ring owners take turns, so that one node relays at most about 320 a second, by calculation.
 
 | attempt | result on real processes |
 | --- | --- |
@@ -19,6 +19,7 @@ The case was run once on the last form. Until the answer comes, old members stil
 
 **Still open.** A gateway, or a node that joined during the cut, is no bridge. An independent test saw old members serve for 25 s beside each, before this fix. Test: `known_issue_a_newcomer_brings_old_members_no_word_*`.
 
-**Cost.** Up to four announcements a second for each range, for about 5 s after a node near it returns.
+**Cost.** Up to four announcements a second for each range, for about 5 s after a node near it returns. An owner with an absent neighbour looks through all absent nodes ten times a second.
+An old owner that gets through while a recovery is under way makes it lapse, as any returning member does.
 
 **Test.** `word_of_a_recovery_reaches_old_members_through_one_node_*`. Its first form failed without the fix. It also objected to an old member that the recovered range had already seated, and now looks only at old rosters.

@@ -13,3 +13,5 @@
 **Cost.** A line for each key. With a folder that can't be written, or after a kill, the second run doubts as before.
 
 **Test.** `test_a_second_revert_doubts_nothing_that_the_first_has_undone`.
+
+**Still open.** Only each key's latest note is read, so a third run doubts the first one's write. An independent test of this fix found that, and [a lost write that was trusted](revert-trusted-a-lost-revert.md).

@@ -186,6 +186,8 @@ impl Cases {
             self.0.range_mut(reread.span.first.0..).take_while(|(id, _)| **id <= reread.span.last.0)
         {
             case.was_reread = true;
+            // A restore or a recovery may have lost the earlier run's write.
+            case.receipt.take_if(|_| case.latest.is_some());
             case.is_reread_blind |= is_blind;
         }
     }
@@ -200,7 +202,7 @@ mod tests {
     const REREAD: (u64, &str, &str) = (0, "", "");
 
     /// Each state is a revision, a writer and a value. A set is `[` and its letters. They come a minute apart from noon on.
-    fn after(states: &[(u64, &str, &str)], forgotten_until: &str) -> Case {
+    fn after(states: &[(u64, &str, &str)], forgotten_until: &str, mut receipt: Option<Receipt>) -> Case {
         let (mut cases, time) = (Cases::default(), |text| humantime::parse_rfc3339(text).unwrap());
         for (minute, &(revision, writer, value)) in states.iter().enumerate() {
             let mut json = serde_json::json!({
@@ -217,6 +219,7 @@ mod tests {
                 let change = &serde_json::from_str(&json.to_string()).unwrap();
                 let blame = if writer == "vandal" { Blame::Writer } else { Blame::Other };
                 cases.open(change, Blame::Writer);
+                cases.0.values_mut().for_each(|case| case.receipt = receipt.take().or(case.receipt.take()));
                 cases.note(change, Editable::of(change), blame, Some(Spot::default()), time(forgotten_until));
             } else {
                 let span = ringkeep_core::Span::ALL.into();
@@ -228,11 +231,11 @@ mod tests {
     }
 
     fn remembering(states: &[(u64, &str, &str)]) -> Case {
-        after(states, "2027-01-01T11:00:00Z")
+        after(states, "2027-01-01T11:00:00Z", None)
     }
 
     fn forgetting(states: &[(u64, &str, &str)]) -> Case {
-        after(states, "2027-01-01T13:00:00Z")
+        after(states, "2027-01-01T13:00:00Z", None)
     }
 
     #[test]
@@ -274,6 +277,30 @@ mod tests {
         let may_be_mixed = |later: &[_]| remembering(&[&[(1, "editor", "1")], later].concat()).may_be_mixed;
         assert!(may_be_mixed(&[(3, "editor", "10"), (4, "editor", "11")]));
         assert!(!may_be_mixed(&[(2, "editor", "2")]) && !may_be_mixed(&[(3, "editor", "text")]));
+    }
+
+    /// An earlier run has undone the state with that revision. Each state before it has the next.
+    fn reverted_at(revision: u64, states: &[(u64, &str, &str)]) -> Case {
+        let since = humantime::parse_rfc3339(NOON).unwrap();
+        let time = Some(since + std::time::Duration::from_secs(60 * (revision - 1)));
+        let receipt = Receipt { key: Blob("k".into()), writer: "vandal".into(), since, revision, time };
+        after(states, "2027-01-01T11:00:00Z", Some(receipt))
+    }
+
+    #[test]
+    fn an_edit_after_a_restore_does_not_pass_for_an_earlier_runs_write() {
+        let (good, spoilt) = ((1, "editor", "5"), (2, "vandal", "105"));
+        assert!(!reverted_at(2, &[good, spoilt, (3, "admin", "5")]).is_mixed);
+        assert!(reverted_at(2, &[good, spoilt]).receipt.is_some());
+        assert!(reverted_at(2, &[good, spoilt, REREAD]).receipt.is_none());
+    }
+
+    #[test]
+    #[should_panic(expected = "the first run's write is doubted")]
+    fn known_issue_a_third_revert_doubts_the_first() {
+        let first = [(1, "editor", "5"), (2, "vandal", "105"), (3, "admin", "5")];
+        let case = reverted_at(4, &[&first[..], &[(4, "vandal", "105"), (5, "admin", "5")]].concat());
+        assert!(!case.is_mixed, "the first run's write is doubted");
     }
 
     #[test]

@@ -485,6 +485,13 @@ fn known_issue_a_stray_line_break_beside_a_stray_delimiter_makes_two_rows() {
 }
 
 #[test]
+#[should_panic(expected = "half a value is stored")]
+fn known_issue_a_stray_line_break_in_padded_rows_under_a_plain_header_makes_two_rows() {
+    let rows = read("a.csv", "key,value\n0,Kim,\n1,The Mill\non the Floss,\n2,Emma,\n");
+    assert!(!rows.iter().any(|row| row == "1=The Mill"), "half a value is stored");
+}
+
+#[test]
 fn a_stray_line_break_in_a_padded_table_or_beside_a_wide_line_cuts_no_value() {
     for (table, pad) in [
         ("1,The Mill\non the Floss", ","),

@@ -10,7 +10,7 @@ use crate::types::{Contact, Id, Span, Time, secs};
 const BRIDGE_LIFE: Duration = secs(5);
 /// Nodes that were missed within this of each other may have gone in one cut.
 const ONE_CUT: Duration = secs(30);
-/// About so many nodes ask each one that is back in a round, however large the ring.
+/// However large the ring, about so many of its nodes draw one bridge when each draws once.
 const ASKERS_MAX: usize = 16;
 const ASKED_MAX: usize = 2;
 
