@@ -17,7 +17,7 @@ A reader failed to refute [the four limits on old disks](four-limits-on-old-disk
 - Three recorded loads at f5f5e600, rough, across an internet and through an upgrade, had no wrong answer in 172,550 tries. Each had failed or late requests, on a busy machine.
 - In one run of `feed-recover` on an overloaded machine, a get through a survivor gave an old member's value 0.5 s after the cut was mended. That may be the stated limit, as nodes were starved for over a second.
 - Of 12,000 seeds from 31000000 at d35f627d, 53 failed by one bug that 8c9ee994 mends. None had a wrong answer. These failed a request or settled late: 31000411, 31004384, 31005680, 31008905, 31009030, 31010074, 31010654 and 31010812.
-- The model's first 31 scenarios were safe at feb3d09b, up to `heard-fork-withdrawn-seal-and-another` with 12.8 million states. The run was stopped in the next.
+- The model's first 31 scenarios were safe at feb3d09b, up to `heard-fork-withdrawn-seal-and-another` with 12.8 million states. The run was stopped in the next. [All have since been run](checking-0.4.1.md).
 - `internet-retries-narrow` failed four runs of five at d4d1bfbb, and one of five with 0.4.0, on an overloaded machine.
 - `internet-join-storm` and `internet-leave-together` failed requests once, at e2ab5e2a, beside several builds. With cores to spare they passed, in two runs and one.
 - `internet-cut-one-way` failed two requests in two runs of five on an overloaded machine, and none in five with cores to spare.
