@@ -37,6 +37,8 @@ To do without the second sync brings a loss back. So does merely syncing both at
 An opening takes the last batch from whichever has it whole. A salvage that finds it only in the witness vouches for no key.
 `tests/slow_disks.rs` in the store spoils the journal's last batch, and the test of repeated power cuts also runs this way.
 
+**Result,** on real processes with one member of three dead and 1 s added to another's syncs: none of 558 puts failed, where 38 of 542 had. Each build was run once.
+
 **Cost.** On such a disk each batch is written twice, with a thread for the second sync. `witness` grows by up to 512 KiB until the next opening. Earlier releases read only its first page.
 
 **What is left.** A batch of over 256 KiB still waits twice, as does a device that can't overlap two syncs. At over 2 s a sync, writes that meet a seal fail, as in 0.4.0 (`known_issue_a_seal_that_needs_a_slow_disk_*`).
