@@ -15,7 +15,7 @@ In a large ring owners take turns, so that one node relays at most about 320 a s
 | Also through any that is heard | Up to 25 s again. The trace showed far nodes listed on hearsay and heard through detours. They were chosen as ways across, and no longer asked. |
 | **Through those heard directly, and ask those just listed too** | 0.2 to 0.8 s, and no old value or lost put through the far node, in four rings |
 
-The case was run once on the last form. Until the answer comes, old members still serve, as [the limit on recovery](../docs/promises.md#recovery) says. An owner of an earlier release does not ask.
+The case was run once on the last form. In an independent test, old values lasted up to 5.3 s. With two dead successors, the far node gave them for 2 s and lost four puts, in one run. Until the answer comes, old members still serve, as [the limit on recovery](../docs/promises.md#recovery) says. An owner of an earlier release does not ask.
 
 **Still open.** A gateway, or a node that joined during the cut, is no bridge. An independent test saw old members serve for 25 s beside each, before this fix. Test: `known_issue_a_newcomer_brings_old_members_no_word_*`.
 

@@ -6,6 +6,7 @@
 | The 96 scripts that showed bugs of 0.4.0 | 0e4d474d | 93 held. A follower in a large ring fell behind on two shared cores, and held on six. Two can't pass as written. |
 | A gateway in a paused virtual machine | 96663eed, 0e4d474d | No late put began. |
 | New seeds from 47000000 | 0e4d474d | It was stopped near 5,000. None had a wrong answer. These failed, untraced: 47000373, 47001284, 47001789, 47002011, 47003185, and 47004905, where a join or a leave left a range with fewer copies. |
+| Four recorded loads, checked independently: rough, across an internet, and through both upgrades | 0e4d474d | No wrong answer in 243,827 tries. The last three had 44 failed or late requests, untraced. |
 | 198 older scripts | 96663eed | All held but known issues and those below |
 
 | older script | why it failed | state |

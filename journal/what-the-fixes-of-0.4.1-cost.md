@@ -18,4 +18,13 @@ It ran again on a88b19e0, on a quiet host.
 | `fixed`: p99 | 20, 23, 22 | 23, 24, 30 |
 | `fixed`: µs of processor time a request | 47, 47, 47 | 46, 45, 47 |
 
+And on e6ea4b65, with every fix.
+
+| | 0.4.0 | 0.4.1 |
+| --- | --- | --- |
+| `r3`: thousands of requests a second | 200, 200, 238 | 200, 168, 200 |
+| `fixed`: median wait in ms | 9.4, 8.5, 9.6 | 11.4, 10.9, 10.0 |
+| `fixed`: p99 | 20, 17, 20 | 25, 24, 23 |
+| `fixed`: µs of processor time a request | 46, 46, 46 | 45, 46, 46 |
+
 The second sync of each batch has not been timed on a real disk, where it should cost most. Nor have waits across an internet.
