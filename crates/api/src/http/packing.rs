@@ -10,7 +10,7 @@ use super::receipts::PlainCrc;
 
 /// A shorter reply fits one packet as it is.
 const LEN_MIN: usize = 1 << 10;
-/// The port's other clients wait meanwhile. journal/listings.md compares the levels.
+/// The port's other clients wait meanwhile. journal/decisions/listings.md compares the levels.
 const LEVEL: i32 = 1;
 
 pub(super) fn json(request: &HeaderMap, reply: &impl Serialize) -> Response {

@@ -2,7 +2,7 @@
 //!
 //! An upload to a far server needs many seconds to fill that room, and behind a managed queue it gives way to a rate that
 //! creeps up, with no delay to show for it. So the rate is held flat, and then let go all at once. If what gets through
-//! is then well below the line's best, someone else is there. See `journal/making-room.md`.
+//! is then well below the line's best, someone else is there. See `journal/decisions/making-room.md`.
 
 use super::Seconds;
 use super::strain::Strain;

@@ -1,0 +1,87 @@
+# A ring of hidden nodes on slow lines may not recover from a crush
+
+**Found by** the simulator. This is open, and is now the largest group of failing seeds.
+
+Seeds 1,000 to 9,000 ran at `cdd74738`, with debug assertions. No history was wrong, and 16 failed. They replay only there.
+
+| seeds | failure | outcome |
+| --- | --- | --- |
+| 1576, 1947, 3447, 3838, 4972, 5651 | Overloaded, unavailable or unknown, after a crush, with most nodes hidden | Open |
+| 3450, 3543, 4643 | `cannot_tell` just after a recovery | [The judge was wrong](a-judge-that-forgot-recoveries.md) |
+| 8066 | `cannot_tell` in a storm of joins and leaves | By its trace, [notes that left with their members](notes-left-with-their-members.md) |
+| 7385, 8068, 8512 | A range was not in its best place | [Mended in part](the-upload-cap-counted-too-much.md) |
+| 3947, 5508 | A write began after its deadline | The judge was wrong. An heir began each put within 2 s, and a copy of its first attempt reached the former owner late. [That is mended](../decisions/one-rule-for-late-writes.md#two-seeds-that-were-the-judges-fault). |
+| 4384 | Wrong neighbours, with hidden nodes | Not traced |
+
+**How it shows.** Three open nodes relay for up to 13 hidden ones, each with a quarter of a line that may be 0.5 Mbit/s. That is about 100 datagrams a second.
+In three of the six seeds the relays still shed 250 to 1,500 messages a second, 15 s after the excess had gone. Reads are retried, and also sent by detours that pass the same relays twice. In the other three the relays shed next to nothing, and the cause is not known.
+
+**What was tried.** Each row is `campaign --seeds 0..150 --calm --hidden 1`, in a build that crushes every seed that can be.
+
+| change | failures |
+| --- | --- |
+| None | 12 |
+| No detour through a hidden node, and none begun from a full line | 6 |
+| The mends to the upload cap, and other changes of that day | 7 |
+| Those, and no detour through a hidden node for requests or lookups | 7 |
+| Those, and none begun from a full line | 6 |
+
+The rules for detours showed no gain beside the others, so they were not kept. Of the first 12 seeds, 5 still failed when relays gave half of their line, and 3 failed with no excess at all.
+So in some the usual load may be more than the relays can carry. The simulator's load and judge are unchanged.
+
+**To try next.** Nodes hear that a relay is busy, but only change relays for it. Admission and retries could slow down too. By reading, a relay's own gauge also leaves out what it forwards.
+
+**Test.** Since 5c2d6d20, seed 145 shows it: in a ring of hidden nodes, an owner still puts writes off over 20 s after a crush began. The first 300 seeds excuse just that failure. Whether that commit's stricter count of the uplink plays a part was not traced. The seed passed for a while, and its excuse was dropped. A later change brought the failure back, and the excuse with it. `known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush` crushes rings of hidden nodes until one shows it.
+In seed 145, the owner that puts writes off is one of three relays. It still sends about 150 packets a second of its own, and nine ranges are still moving.
+
+Seeds 200,000 to 203,000 ran at e920cad5, and four failed. 201168 and 202464 were overloaded after a crush, with hidden nodes. The others were [news of a break](a-break-dated-by-the-broken-clock.md) and [the simulator's own fault](the-simulator-took-a-stale-try-for-new.md).
+
+## A second attempt
+
+Traces of some 25 failing or slow crushes, with each node's bytes by kind, showed five things that feed each other.
+
+| what | detail |
+| --- | --- |
+| The excess outlives the crush | Its requests are retried until their deadlines, 10 s of the 15. By reading, every range seems stuck, so they pass the window by the rooms for stuck ranges. |
+| Detours | They are up to a third of all messages. |
+| Elections | Lost beats start them on many ranges at once. Each probe carries a roster, and each rival surveys and fetches. A node that may send 32 KB/s then offers 20 to 60 KB/s of ballots, and puts writes off. This also happens where relays shed next to nothing. |
+| The relays' quarter | A relay on 0.5 Mbit/s passes 15 KB/s once it has measured its line, and is offered 40 to 100. When it forgets that limit it forwards 100 KB/s, and overflows the line, as its gauge counts only its own messages. |
+| False limits | Pings that relays drop hold hidden nodes with 50 Mbit/s to the least rate. |
+
+So nodes were given a *jam*: 10 s or more of thrift, in rings with hidden nodes. Each row is `campaign --seeds 0..250 --calm --hidden 1 --margin 3`, in a build that crushes
+every seed that can be and has seven nodes, after 1 s of load.
+
+| change | failures |
+| --- | --- |
+| None | 12 |
+| Many late gets begin a jam. In it: no detour to a node that has just answered, the least window, 32 requests for a stuck range, retries only as successes pay for them, and a bare quorum with open members first | 7 |
+| Also fewer lookups, probes a second apart, and more patience with an owner that is heard | 6 |
+| Much the same, but begun only by the node's own shedding, and owners put writes off from 400 ms | 9 |
+
+Late gets are an unsafe sign: a lossy line or a relay's death would begin a jam, and the thrift would then fail requests. The last row's gain is within chance, and more of its
+writes ended in doubt where they had been refused. So none of it was kept.
+
+Seed 145 passes again, only because its story has changed. The first 300 seeds now excuse nothing.
+
+**To try next.** Let a takeover on a slow line finish before a rival outbids it, leave the roster out of repeated probes, and count forwarded bytes in the gauge.
+The judge also never shows that the usual load fitted these lines before the crush, as it slows them only then. Promise 11 says "as before".
+
+## Other failures among 12,000 seeds
+
+Seeds 31,000,000 to 31,012,000 ran at d35f627d, and replay only there. No answer was wrong and no write late. 53 were nodes that stopped for no reason,
+and the 13 of those that were traced had [one cause](a-delayed-pulse-passed-for-lost-time.md). Those below that are open and not behind relays have no test yet.
+
+| seeds | failure | outcome |
+| --- | --- | --- |
+| 31000411, 31010654 | A crush behind relays | Open |
+| 31008905 | A write in doubt after a crush, with nobody hidden. Elections were still going on. | Open |
+| 31009030 | `cannot_tell` for a fresh key after a crush, with nobody hidden | Open; cause not found |
+| 31005680 | A node stayed off the ring | [Mended](an-opened-port-was-called-through-old-relays.md) |
+| 31004384 | A leave was a few seconds late: 22 s until it asked for clearance, and 6 s for that | Open; cause not found |
+| 31010074 | Three ranges had not come to rest 11 s after their last roster, whose first seats were in part hidden | Open; cause not found |
+| 31010812 | An owner in a healed ring refused a prompt write as expired, after several breaks of the ring clock | Open; cause not found |
+
+## Also open: a run ends for nothing
+
+In one seed, an owner ended its run as if it had been restored from a snapshot. It had ordered one part of a span under a roster, and `Logbooks::tidy` had, by reading, dropped that ballot's logbook once the part moved on.
+The same roster was then installed for another part, and it took the same ballot with an empty logbook. A member still named a point of the old one. That costs a restart and no data. Keeping a closed logbook's head should mend it.
