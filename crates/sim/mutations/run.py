@@ -15,8 +15,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 # What caught each clause when this last ran with --record. A script that is named there is tried first.
 CATCHES = Path(__file__).with_name("catches.md")
-# These run no scripts, or take too long.
-UNSCRIPTED = {"seeds", "long_runs"}
+# These run no scripts, have no replicas in them, or take too long.
+UNSCRIPTED = re.compile("^(seeds|long_runs|ring)::|known_issue_|::every_story_")
 # A script that strays from its story shows nothing, and nor does a known issue that stops showing.
 STRAYED = re.compile(r'kind: "(a snare never fired|a script)| - should panic ')
 FIRST_SEEDS = 256
@@ -100,19 +100,10 @@ def build(profile: str) -> Simulator:
     built = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
     made = [it for it in map(json.loads, built.stdout.splitlines()) if it.get("executable")]
     (program,) = (it["executable"] for it in made if not it["profile"]["test"])
-    tests = [
-        it["executable"] for it in made if it["profile"]["test"] and it["target"]["name"] not in UNSCRIPTED
-    ]
-    tests.sort(key=lambda it: "/clauses-" not in it)
+    tests = [it["executable"] for it in made if it["profile"]["test"]]
     listed = ((re.findall(r"^(\S+): test$", run([it, "--list"]).stdout, re.M), it) for it in tests)
-    # The ring's own tests have no replicas in them.
-    scripts = {
-        name: it
-        for names, it in listed
-        for name in names
-        if not re.search("^ring::|known_issue_|^every_story_", name)
-    }
-    return Simulator(program, scripts)
+    scripts = [(name, it) for names, it in listed for name in names if not UNSCRIPTED.search(name)]
+    return Simulator(program, dict(sorted(scripts, key=lambda it: not it[0].startswith("clauses::"))))
 
 
 def main() -> int:
@@ -135,7 +126,11 @@ def main() -> int:
     def attempts(clause: str) -> Iterator[Catch]:
         """The cheapest first. The model checker's own tests remove the clauses that it names."""
         few, recorded = min(args.seeds, FIRST_SEEDS), rows.get(clause, "")
-        named = [it for it in simulator.scripts if f"`{it}`" in recorded]
+        named = [
+            it
+            for it in simulator.scripts
+            if f"`{it}`" in recorded or f"`{it.partition('::')[2]}`" in recorded
+        ]
         for reshuffle in range(RESHUFFLES):
             yield from simulator.failed_scripts(clause, named, reshuffle)
         is_modelled = f'"{clause}"' in modelled

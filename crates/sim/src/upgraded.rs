@@ -10,6 +10,9 @@ pub(crate) static IS_DEFAULT: LazyLock<bool> = LazyLock::new(|| std::env::var_os
 /// Runs the calling program's tests again, with no trails by default. The caller's name must have `without_trails`.
 pub fn tell_every_story_again() {
     let mut tests = Command::new(std::env::current_exe().expect("a program has a path"));
-    let told = tests.args(["--skip", "without_trails"]).env(VARIABLE, "1").output().expect("it runs again");
+    let caller = std::thread::current();
+    let module = caller.name().and_then(|name| name.split_inclusive("::").next()).expect("a test has a name");
+    let told =
+        tests.args([module, "--skip", "without_trails"]).env(VARIABLE, "1").output().expect("it runs again");
     assert!(told.status.success(), "{}", String::from_utf8_lossy(&told.stdout));
 }

@@ -2,7 +2,7 @@
 
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
 
-use crate::assert_behaves;
+use super::assert_behaves;
 
 const NODES: usize = 8;
 const MIB: usize = 1 << 20;

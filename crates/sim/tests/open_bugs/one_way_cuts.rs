@@ -6,7 +6,7 @@ use ringkeep_core::census::Census;
 use ringkeep_core::{Id, RangePhase, Tuning};
 use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, is};
 
-use crate::assert_behaves;
+use super::assert_behaves;
 
 /// Machines 1, 2 and 3 change to 1, 2 and a newcomer. Machine 2 hears the seal, and nothing gets back from it or from 3.
 /// Each side then has a quorum of one of the two rosters.

@@ -3,7 +3,7 @@
 use ringkeep_core::{Table, Tuning};
 use ringkeep_sim::{Checked, MS, Micros, Ring, SECOND, Settings};
 
-use crate::assert_behaves;
+use super::assert_behaves;
 
 /// How long it takes until every record has seven copies again, once two nodes of twelve are gone.
 fn time_to_repair(seed: u64, tuning: Tuning) -> Checked<Micros> {
