@@ -9,6 +9,7 @@ A superseded entry says so under its title, as `> Superseded by [title](path).`
 
 Each design: its problem, the options that were tried, and why one was chosen.
 
+- 2027-01-09 [Releases in stages](decisions/releases-in-stages.md)
 - 2027-01-09 [One rule for late writes](decisions/one-rule-for-late-writes.md)
 - 2027-01-09 [Four limits on old disks and clocks, looked at again](decisions/four-limits-on-old-disks-looked-at-again.md)
 - 2027-01-09 [Collecting by the rules of puts](decisions/collecting-by-the-rules-of-puts.md)
@@ -56,7 +57,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-08 [A central member orders a range's writes](decisions/a-central-orderer.md)
 - 2027-01-08 [A cache that counts for nothing](decisions/a-cache-that-counts-for-nothing.md)
 - 2027-01-07 [A stand-in keeps a range](decisions/stand-in-keeps-range.md)
-- 2027-01-06 [Unattended upgrades](decisions/unattended-upgrades.md)
+- 2027-01-06 [Unattended upgrades](decisions/unattended-upgrades.md) ([superseded in part](decisions/releases-in-stages.md))
 - 2027-01-06 [The strict quorum rule, and members that are long dead](decisions/strict-quorums.md)
 - 2027-01-06 [The core's layout](decisions/core-layout.md)
 - 2027-01-06 [Stopping a vandal](decisions/stopping-a-vandal.md)

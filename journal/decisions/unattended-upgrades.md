@@ -1,5 +1,7 @@
 # Unattended upgrades
 
+> Superseded in part by [Releases in stages](releases-in-stages.md).
+
 The upgrade stopped at dpkg's prompt because `node.toml` was a conffile that every volunteer edits. Freezing the shipped text would spare the prompt only for those who began
 with that very text, and `ucf` asks the same question. A package that no longer lists the file leaves it in place, so it is now written once by `postinst`.
 

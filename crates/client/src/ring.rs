@@ -60,7 +60,8 @@ fn describe(ring: &Ring) -> Vec<String> {
     if ring.hidden_nodes > 0 {
         row("hidden", format!("{} called through relays", count(ring.hidden_nodes, "node")));
     }
-    for (place, LostNode { node, seconds_ago, shut_down }) in ring.lost.iter().take(SHOWN_MAX).enumerate() {
+    for (place, LostNode { node, seconds_ago, shut_down, .. }) in ring.lost.iter().take(SHOWN_MAX).enumerate()
+    {
         let how = if *shut_down { "shut down" } else { "fell silent" };
         let ago = HumanDuration(Duration::from_secs(*seconds_ago));
         row(if place == 0 { "lost" } else { "" }, format!("{}, which {how} {ago} ago", words::peer(node)));

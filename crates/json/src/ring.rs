@@ -81,6 +81,9 @@ pub struct LostNode {
     pub seconds_ago: u64,
     /// Whether it said that it was going.
     pub shut_down: bool,
+    /// The release that it ran.
+    #[serde(default)]
+    pub version: String,
 }
 
 /// As counted by the owners that were written to. The counts may be too low, but not too high.

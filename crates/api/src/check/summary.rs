@@ -84,6 +84,7 @@ fn list_lost(ring: &mut Ring, walk: &Walk) {
         node: (&lost.peer).into(),
         seconds_ago: lost.seconds_ago.into(),
         shut_down: lost.has_shut_down,
+        version: lost.peer.release().to_string(),
     };
     ring.lost = lost.into_iter().take(LISTED_MAX).map(describe).collect();
 }
