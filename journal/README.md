@@ -113,6 +113,7 @@ Measurements and campaigns of tests, as they stood on their day.
 
 - 2027-01-09 [What the fixes of 0.4.1 cost](figures/what-the-fixes-of-0.4.1-cost.md)
 - 2027-01-09 [What seeds never drew](figures/what-seeds-never-drew.md)
+- 2027-01-09 [What releases up to 0.4.1 changed](figures/what-releases-up-to-0.4.1-changed.md)
 - 2027-01-09 [Suspicions from reading that did not show](figures/suspicions-about-shared-room.md)
 - 2027-01-09 [Seeds that fail in 0.4.1](figures/seeds-that-fail-in-0.4.1.md)
 - 2027-01-09 [Checking 0.4.1](figures/checking-0.4.1.md)
