@@ -44,12 +44,8 @@ pub struct Bounds {
     pub old_disks_run_on: bool,
     /// How many writes it may take meanwhile. With any, the rosters keep trails.
     pub forked_writes: u8,
-    /// Whether they keep pedigrees in their place.
-    pub has_pedigrees: bool,
     /// Whether it is heard instead, and goes on as the same run. Those that lag must then be no quorum with it.
     pub is_fork_heard: bool,
-    /// Whether every member answers before a new owner's wait for the rest is over.
-    pub all_answer_in_time: bool,
     /// Restarts under another node's host label.
     pub relabellings: u8,
     /// Gets that hear from one member at a time. Gets that take no time are made in every state.
@@ -102,9 +98,7 @@ const ONE_PUT: Bounds = Bounds {
     old_disks: 0,
     old_disks_run_on: false,
     forked_writes: 0,
-    has_pedigrees: false,
     is_fork_heard: false,
-    all_answer_in_time: false,
     relabellings: 0,
     slow_gets: 0,
     own_reads: 0,
@@ -127,9 +121,6 @@ const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..R
 const FORKED: Bounds = Bounds { forked_writes: 3, restarts: 1, bids_come_last: true, ..REVERTED };
 const HEARD: Bounds = Bounds { is_fork_heard: true, forked_writes: 2, restarts: 0, ..FORKED };
 const UNWITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, forked_writes: 1, ..HEARD };
-const TRACED: Bounds = Bounds { has_pedigrees: true, deletes: 1, forked_writes: 1, ..FORKED };
-const TRACED_AND_HEARD: Bounds = Bounds { has_pedigrees: true, deletes: 1, forked_writes: 1, ..HEARD };
-const UNFORKED: Bounds = Bounds { has_pedigrees: true, deletes: 1, sweeps: 1, wipes: 0, ..OLD_AND_BLANK };
 
 const PAIR: Bounds = Bounds { first_seats: Some(2), ..ONE_PUT };
 const LONE_DISK: Bounds =
@@ -198,25 +189,6 @@ pub const SCENARIOS: &[Scenario] = &[
     long("heard-fork-and-sweep", Bounds { sweeps: 1, restarts: 1, forked_writes: 1, ..HEARD }),
     long("heard-fork-and-moves", Bounds { moves: 2, forked_writes: 1, ..HEARD }),
     long("heard-fork-of-five", Bounds { replicas: 5, forked_writes: 1, ..HEARD }),
-    long("pedigree-fork", TRACED),
-    quick("pedigree-heard-fork", Bounds { forked_writes: 2, bids: 0, ..TRACED_AND_HEARD }),
-    quick("pedigree-heard-sweep", Bounds { sweeps: 1, bids: 0, forked_writes: 0, ..TRACED_AND_HEARD }),
-    long("pedigree-heard-fork-and-bid", Bounds { restarts: 1, ..TRACED_AND_HEARD }),
-    long("pedigree-heard-sweeps", Bounds { sweeps: 2, bids: 0, forked_writes: 0, ..TRACED_AND_HEARD }),
-    long(
-        "pedigree-heard-sweeps-and-bid",
-        Bounds { sweeps: 2, bids: 1, forked_writes: 0, ..TRACED_AND_HEARD },
-    ),
-    long(
-        "pedigree-heard-sweep-and-move",
-        Bounds { sweeps: 1, moves: 1, bids: 0, forked_writes: 0, ..TRACED_AND_HEARD },
-    ),
-    long("pedigree-heard-fork-and-move", Bounds { moves: 1, ..TRACED_AND_HEARD }),
-    long("pedigree-heard-fork-of-five", Bounds { replicas: 5, forked_writes: 0, ..TRACED_AND_HEARD }),
-    long("pedigree-fork-and-sweep", Bounds { sweeps: 1, ..TRACED }),
-    long("pedigree-fork-and-move", Bounds { moves: 1, forked_writes: 0, ..TRACED }),
-    long("pedigrees-and-old-disk", UNFORKED),
-    long("pedigrees-and-rivals", Bounds { bids: 2, old_disks: 0, ..UNFORKED }),
     quick("resends", Bounds { has_early_births: true, trims: 1, ..RESENT }),
     quick("resend-and-bid", Bounds { attempts: 2, bids: 1, ..RESENT }),
     quick("purge-and-bid", PURGED_AND_BID),
@@ -252,7 +224,7 @@ pub const SCENARIOS: &[Scenario] = &[
     long("reverted-owner-and-move", Bounds { moves: 1, ..REVERTED }),
     long("reverted-owner-and-rival", Bounds { bids: 2, ..REVERTED }),
     long("reverted-owner-of-five", REVERTED_OF_FIVE),
-    long("reverted-owner-and-restart", Bounds { restarts: 1, all_answer_in_time: true, ..REVERTED_OF_FIVE }),
+    long("reverted-owner-and-restart", Bounds { restarts: 1, forked_writes: 1, ..REVERTED_OF_FIVE }),
     long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
     long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
     long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),

@@ -52,10 +52,6 @@ impl Clients {
         Some(value).filter(|_| self.deleted != Some(value))
     }
 
-    pub fn version_of(&self, value: Value) -> Option<Version> {
-        self.stored(value).map(|value| value.record().version)
-    }
-
     pub fn value_of(&mut self, content: Content) -> Value {
         match (content, self.deleted) {
             (Content::Present { version, .. }, _) => Value(version.serial as u8),

@@ -115,7 +115,7 @@ impl World {
             tip = clients.purge(tip, &ticks)?;
         }
         clients.show(tip);
-        let mut members = Vec::from_iter((0..SEATS).map(|index| Member::new(index, false)));
+        let mut members = Vec::from_iter((0..SEATS).map(Member::new));
         let seats = members.iter().map(|member| member.me.clone()).collect();
         let roster = Roster::new(RosterInfo::first(seats).with_ticks(Some(bounds)));
         for member in &mut members {
@@ -212,7 +212,7 @@ impl World {
             Kind::Write => 0,
         };
         self.owner.latest = Some((self.sent.len(), Votes::default(), Votes::default()));
-        let proposal = Proposal { pedigree: None, absences: None, stamp: Stamp { ballot, seq }, value, kind };
+        let proposal = Proposal { stamp: Stamp { ballot, seq }, value, kind };
         self.sent.push(Sent { proposal, tick: ticks.now(), print });
         Some(())
     }

@@ -3,12 +3,10 @@
 use std::hash::{Hash, Hasher};
 
 use ringkeep_core::rules::descent::Verdict;
-use ringkeep_core::rules::pedigrees::Account;
 use ringkeep_core::rules::{self, Cell, Fetched, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState, SealedState};
 use ringkeep_core::{
-    Absences, Ballot, Boot, Contact, Features, Id, NodeKey, Pedigree, Peer, PeerInfo, Profile, Record,
-    Roster, Stamp, TickBounds, Vote,
+    Ballot, Boot, Contact, NodeKey, Peer, PeerInfo, Profile, Record, Roster, Stamp, TickBounds, Vote,
 };
 
 use crate::clients::Value;
@@ -19,8 +17,6 @@ pub struct Disk {
     pub slot: Option<Slot>,
     pub stamp: Stamp,
     pub value: Option<Value>,
-    /// That of the record or the tombstone.
-    pub pedigree: Option<Pedigree>,
     pub boots: Vec<Boot>,
 }
 
@@ -30,9 +26,6 @@ pub struct Proposal {
     pub stamp: Stamp,
     pub value: Option<Value>,
     pub kind: Kind,
-    pub pedigree: Option<Pedigree>,
-    /// For a sweep.
-    pub absences: Option<Absences>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,14 +50,10 @@ impl Hash for Member {
 
 impl Member {
     /// On a host of its own, with an empty disk.
-    pub fn new(index: u8, has_pedigrees: bool) -> Member {
+    pub fn new(index: u8) -> Member {
         let contact = Contact { key: NodeKey([index; 32]), addr: ([127, 0, 0, 1], index.into()).into() };
         let boot = Boot(100 * u64::from(index + 1));
-        let features = Features::all_of(&[
-            Features::TRAILS,
-            if has_pedigrees { Features::PEDIGREES } else { Features(0) },
-        ]);
-        let profile = Some(Profile { features, ..Profile::default() });
+        let profile = Some(Profile::default());
         let me = PeerInfo { incarnation: 0, profile, ..PeerInfo::new(contact, boot, index.to_string()) };
         Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() }, withdrawn: None }
     }
@@ -104,14 +93,7 @@ impl Member {
     }
 
     fn cell(&self) -> Cell {
-        Cell {
-            stamp: self.disk.stamp,
-            record: self.disk.value.map(|value| value.record().with_pedigree(self.disk.pedigree.clone())),
-        }
-    }
-
-    pub fn pedigree(&self) -> Option<Pedigree> {
-        self.holding()?.pedigree_of(&self.cell(), self.disk.pedigree.as_ref())
+        Cell { stamp: self.disk.stamp, record: self.disk.value.map(Value::record) }
     }
 
     /// Changes the holding, if it lets the ballot in.
@@ -135,19 +117,11 @@ impl Member {
 
     pub fn fetched(&mut self, ballot: Ballot, roster: &Roster, trails: &Trails) -> Option<Fetched> {
         let (vote, (stamp, content)) = self.fetch(ballot, roster.nonce)?;
-        let value = self.disk.value.filter(|_| content != Content::Unknown && roster.follows_descent());
+        let value = self.disk.value.filter(|_| content != Content::Unknown && roster.keeps_trails());
         let record = value.and_then(|value| trails.record(value));
         let is_sealed = vote.is_some() && self.holding()?.seal_state.seal.is_some();
         let horizon = if content == Content::Absent { self.holding()?.horizon() } else { Default::default() };
-        Some(Fetched {
-            vote,
-            stamp,
-            content,
-            record,
-            is_sealed,
-            pedigree: vote.and(self.pedigree()),
-            horizon,
-        })
+        Some(Fetched { vote, stamp, content, record, is_sealed, horizon })
     }
 
     fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {
@@ -161,19 +135,15 @@ impl Member {
 
     /// The real owner ends its run when it is told of a fork. This one runs on, which only allows it more.
     pub fn objects_to(&self, proposal: &Proposal, trails: &Trails) -> bool {
-        let Proposal { stamp, value, kind, pedigree, absences } = proposal;
+        let Proposal { stamp, value, kind } = proposal;
         let Some(holding) = self.holding() else { return false };
         let [record, next] = [self.disk.value, *value].map(|value| trails.record(value?));
         let own = Cell { stamp: self.disk.stamp, record };
-        let next = next.map(|record| record.with_pedigree(pedigree.clone()));
-        let judge = |horizon, account| holding.judge(&own, *stamp, next.as_ref(), horizon, account);
+        let judge = |horizon| holding.judge(&own, *stamp, next.as_ref(), horizon);
         match kind {
-            Kind::Write => judge(None, pedigree.as_ref().map(Account::Write)) != Verdict::Sound,
+            Kind::Write => judge(None) != Verdict::Sound,
             Kind::Sweep { seal, ticks } => {
-                let verdict = judge(
-                    ticks.map(|bounds| bounds.horizon),
-                    absences.as_ref().map(|it| it.account_for(Id::MIN)),
-                );
+                let verdict = judge(ticks.map(|bounds| bounds.horizon));
                 holding.is_at_odds_with(*stamp, seal.as_ref())
                     || seal.is_some() && holding.outlives_seal(&own, *stamp, next.as_ref().map(Record::name))
                     || verdict == Verdict::Forked
@@ -181,13 +151,7 @@ impl Member {
         }
     }
 
-    pub fn take(&mut self, Proposal { stamp, value, kind, pedigree, absences }: &Proposal) -> Option<Vote> {
-        let tombstone = self.disk.pedigree.clone().filter(|_| self.disk.value.is_none());
-        let is_news = |it: &&Absences| {
-            self.disk.value.is_some() || !it.match_those_of(*stamp, tombstone.iter().map(|it| (Id::MIN, it)))
-        };
-        let tombstone =
-            absences.as_ref().filter(is_news).and_then(|it| it.deleted.get(&Id::MIN).cloned()).or(tombstone);
+    pub fn take(&mut self, Proposal { stamp, value, kind }: &Proposal) -> Option<Vote> {
         let own = self.disk.stamp;
         let (vote, is_taken) = self.under(stamp.ballot, |holding| {
             let is_taken = holding.takes(*stamp, own);
@@ -195,20 +159,12 @@ impl Member {
                 Kind::Write => holding.note_write(stamp.ballot),
                 Kind::Sweep { seal, ticks } => {
                     holding.note_ticks(*stamp, *ticks);
-                    holding.note_absences(*stamp, absences.as_ref());
                     holding.sweep(*stamp, seal.clone())
                 }
             }
             is_taken
         })?;
         if is_taken {
-            self.disk.pedigree = match kind {
-                Kind::Sweep { .. } if value.is_none() => {
-                    tombstone.filter(|it| self.holding().is_some_and(|held| held.needs_tombstone(Some(it))))
-                }
-                Kind::Sweep { .. } if *value == self.disk.value => self.disk.pedigree.take(),
-                _ => pedigree.clone(),
-            };
             // What a sweep brings has no stamp but the floor.
             (self.disk.stamp, self.disk.value) =
                 (if *kind == Kind::Write { *stamp } else { Stamp::default() }, *value);
@@ -233,7 +189,7 @@ impl Member {
 
     pub fn retire(&mut self, roster: &Roster) -> Option<()> {
         self.disk.slot = Some(rules::retire(self.holding()?, roster, &self.me)?);
-        (self.disk.stamp, self.disk.value, self.disk.pedigree) = Default::default();
+        (self.disk.stamp, self.disk.value) = Default::default();
         Some(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::descent::Unchosen;
 use ringkeep_core::rules::{self, Electorate, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
-use ringkeep_core::{Absences, Ballot, Id, Pedigree, PedigreeInfo, Roster, RosterInfo, Span, Stamp, Vote};
+use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
 use crate::member::{Kind, Member, Proposal};
@@ -22,10 +22,6 @@ pub struct Owner {
     /// The sequence number of its latest proposal that has a quorum. An epoch's first state counts as zero.
     chosen: Option<u64>,
     unchosen: Unchosen,
-    /// That of its tip, where the roster keeps them.
-    pedigree: Option<Pedigree>,
-    /// There, the sequence number of its latest sweep that has a quorum.
-    settled: u64,
     phase: Phase,
     read: Option<OwnRead>,
     /// A seal that this run took back before it bid.
@@ -57,19 +53,9 @@ pub enum Chosen {
 
 impl Owner {
     /// For the run that drew the roster up.
-    pub fn inaugurate(roster: Roster, tip: Value, clients: &Clients) -> Owner {
+    pub fn inaugurate(roster: Roster, tip: Value) -> Owner {
         let ballot = Ballot::first(roster.epoch);
-        let mut owner = Owner { chosen: Some(0), ..Owner::bid(roster, ballot, None) };
-        owner.lead(tip, clients);
-        owner
-    }
-
-    fn lead(&mut self, tip: Value, clients: &Clients) {
-        self.phase = Phase::Leading(tip);
-        self.pedigree = self
-            .roster
-            .keeps_pedigrees()
-            .then(|| PedigreeInfo::steady(self.ballot, 0, clients.version_of(tip)));
+        Owner { chosen: Some(0), phase: Phase::Leading(tip), ..Owner::bid(roster, ballot, None) }
     }
 
     pub fn bid(roster: Roster, ballot: Ballot, withdrawn: Option<Withdrawal>) -> Owner {
@@ -83,8 +69,6 @@ impl Owner {
             votes: Votes::default(),
             chosen: None,
             unchosen: Unchosen::default(),
-            pedigree: None,
-            settled: 0,
             phase,
             read: None,
             withdrawn,
@@ -174,16 +158,6 @@ impl Owner {
         Some(())
     }
 
-    pub fn should_hear_the_rest(&self) -> bool {
-        match &self.phase {
-            Phase::Preparing(promises) => promises.should_hear_the_rest(&self.roster),
-            Phase::Recalling { electorate, recall, .. } => {
-                recall.should_hear_the_rest(&self.roster, electorate)
-            }
-            Phase::Leading(_) | Phase::Sealing { .. } => false,
-        }
-    }
-
     /// Acts on the replies so far, if they are enough. An owner that has found a seal proposes it again.
     pub fn conclude(&mut self, clients: &mut Clients, own: Option<Value>) -> Option<Option<Proposal>> {
         match self.phase.clone() {
@@ -197,7 +171,7 @@ impl Owner {
                 let is_forked = recall.shows_forked_seal(newest);
                 let newest = clients.value_of(newest.content);
                 let tip = clients.trails.fetched(own, newest);
-                self.lead(tip, clients);
+                self.phase = Phase::Leading(tip);
                 let proposal = seal.map(|next| self.seal(clients, tip, next, false));
                 if let (Phase::Sealing { resolve, .. }, true) = (&mut self.phase, is_forked) {
                     *resolve = Resolve::Forked;
@@ -211,22 +185,7 @@ impl Owner {
     pub fn propose(&mut self, clients: &Clients, tip: Value, kind: Kind) -> Proposal {
         (self.seq, self.votes, self.phase) = (self.seq + 1, Votes::default(), Phase::Leading(tip));
         let stamp = Stamp { ballot: self.ballot, seq: self.seq };
-        if let (Some(pedigree), Kind::Write) = (&mut self.pedigree, &kind) {
-            *pedigree = pedigree.followed_by(
-                self.seq,
-                clients.version_of(tip),
-                self.unchosen.extend_without_trail(self.seq),
-            );
-        }
-        let (value, pedigree) = (clients.stored(tip), self.pedigree.clone());
-        let tombstone = pedigree.as_ref().filter(|_| value.is_none());
-        let absences = pedigree
-            .is_some()
-            .then(|| Absences::of(stamp, self.settled, tombstone.into_iter().map(|it| (Id::MIN, it)), true));
-        if kind != Kind::Write && tombstone.is_some_and(|it| it.changed_at() <= self.settled) {
-            self.pedigree = Some(PedigreeInfo::steady(self.ballot, self.settled, None));
-        }
-        Proposal { stamp, value, kind, pedigree, absences }
+        Proposal { stamp, value: clients.stored(tip), kind }
     }
 
     /// One that is sent once.
@@ -288,19 +247,13 @@ impl Owner {
             (Phase::Leading(tip), Kind::Write | Kind::Sweep { seal: None, .. }) => Some(tip),
             _ => None,
         };
-        let may_be_absent = self.pedigree.as_ref().is_none_or(|it| it.allows(self.seq, None));
-        is_own.filter(|tip| proposal.value.map_or(may_be_absent, |value| value == **tip))?;
+        is_own.filter(|tip| proposal.value.is_none_or(|value| value == **tip))?;
         let is_settled = self.votes.is_quorum(size) && !self.awaits_next_roster();
         if proposal.stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || is_settled {
             return None;
         }
         self.votes.add(vote);
         if self.votes.is_quorum(size) {
-            // As at a real owner, these answers confirm no write. A member with a later state gives one too.
-            if matches!(proposal.kind, Kind::Sweep { seal: None, .. }) && self.pedigree.is_some() {
-                self.settled = self.seq;
-                return None;
-            }
             self.chosen = Some(self.seq);
             self.unchosen.note_chosen(self.seq);
             if let Kind::Sweep { ticks: Some(bounds), .. } = proposal.kind {

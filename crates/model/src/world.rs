@@ -115,12 +115,10 @@ impl World {
     /// The key has a value, and node 0 owns it.
     pub fn new(bounds: Bounds) -> World {
         let size = bounds.first_seats.unwrap_or(bounds.replicas);
-        let mut members: Vec<Member> =
-            (0..size + bounds.spares).map(|index| Member::new(index, bounds.has_pedigrees)).collect();
+        let mut members: Vec<Member> = (0..size + bounds.spares).map(Member::new).collect();
         let size = size.into();
         let seats = members.iter().take(size).map(|member| member.me.clone()).collect();
-        let ticks = (!bounds.resent.is_empty() || bounds.forked_writes > 0 && !bounds.has_pedigrees)
-            .then(TickBounds::default);
+        let ticks = (!bounds.resent.is_empty() || bounds.forked_writes > 0).then(TickBounds::default);
         let first = RosterInfo::first(seats).with_ticks(ticks);
         let roster = Roster::new(first);
         for member in &mut members[..size] {
@@ -128,7 +126,7 @@ impl World {
             member.disk.value = Some(Value::default());
         }
         let mut owners = vec![None; members.len()];
-        owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default(), &Clients::default()));
+        owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default()));
         let (proposals, installed) = (Vec::new(), vec![roster]);
         World {
             left: bounds,
@@ -233,7 +231,6 @@ impl World {
             }
             Event::Conclude(node) => {
                 let owner = self.owners[node].as_mut()?;
-                (!self.left.all_answer_in_time || !owner.should_hear_the_rest()).then_some(())?;
                 let proposal = owner.conclude(&mut self.clients, self.members[node].disk.value)?;
                 proposal.into_iter().for_each(|proposal| self.send(proposal));
             }
@@ -382,8 +379,7 @@ impl World {
         member.disk = disk;
         owner.run_on();
         for _ in 0..writes {
-            let is_delete = self.left.has_pedigrees && spend(&mut self.left.deletes).is_some();
-            member.take(&owner.write(&mut self.clients, is_delete)?)?;
+            member.take(&owner.write(&mut self.clients, false)?)?;
         }
         member.take(&owner.sweep(&self.clients, owner.tip()?, seals.then_some(next)))?;
         self.restart(node, node);
@@ -489,7 +485,7 @@ impl World {
             Chosen::Value(value) => self.clients.show(value),
             Chosen::Seal { tip, next, is_own } => {
                 self.clients.show(tip);
-                self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip, &self.clients));
+                self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip));
                 self.install(next);
             }
         }

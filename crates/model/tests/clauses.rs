@@ -102,26 +102,7 @@ const NEEDED: &[(&str, &[&str])] = &[
 
 #[test]
 fn a_promise_breaks_without_any_one_clause() {
-    assert_each_is_needed(NEEDED);
-}
-
-#[test]
-fn a_pedigree_protects_too_little_without_any_one_clause() {
-    assert_each_is_needed(&[
-        ("pedigree-fork", &["a-fetch-follows-descent"]),
-        ("pedigrees-and-old-disk", &["an-unsettled-deletion-keeps-its-tombstone"]),
-        ("pedigree-heard-fork", &["a-pedigree-has-the-state-replaced", "a-pedigree-reaches-a-chosen-state"]),
-    ]);
-}
-
-/// A sweep names each unsettled deletion, so the first must settle one before the second can pass over it.
-#[test]
-fn a_second_sweep_drops_a_forgotten_creation_without_its_clause() {
-    assert_each_is_needed(&[("pedigree-heard-sweeps", &["a-sweep-drops-only-settled-records"])]);
-}
-
-fn assert_each_is_needed(needed: &'static [(&str, &[&str])]) {
-    for (name, clauses) in needed {
+    for (name, clauses) in NEEDED {
         let scenario = SCENARIOS.iter().find(|scenario| scenario.name == *name).expect("a scenario");
         for clause in *clauses {
             let finding = explore(scenario.bounds, 1, || remove_clause(Some(clause)));

@@ -1,7 +1,7 @@
-//! Rings that have yet to reach three copies: a lone node, and those that 0.3.0 stored with one or two.
+//! Rings that have yet to reach three copies or trails: a lone node, and those that 0.3.0 stored.
 
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, Table, codec};
+use ringkeep_core::{Features, Id, Peer, PeerInfo, Record, Roster, RosterInfo, Stamp, Table, codec};
 
 use crate::disk::holding_in;
 use crate::{Checked, Disk, Micros, Ring, Rows};
@@ -21,12 +21,38 @@ fn thinned(holding: Holding, copies: u8, me: Id) -> Slot {
     }
 }
 
+fn without_ticks(holding: Holding) -> Slot {
+    let roster = Roster::new(RosterInfo::clone(&holding.roster).with_ticks(None));
+    Slot::Held(Holding { roster, ticks: None, ..holding })
+}
+
 impl Ring {
+    /// Stops a settled ring, and leaves its disks as 0.3.0 would have: with no trails, graves or ticks.
+    pub fn store_without_trails(&mut self) {
+        for m in self.present() {
+            self.world.crash(m);
+            let mut rows = self.world.machines[m].disk.copy();
+            rows.retain(|row, value| {
+                if let Some((span, holding)) = holding_in(row, value) {
+                    *value = codec::encode(&(span.last, without_ticks(holding))).into();
+                } else if row.table == Table::Records {
+                    let (record, stamp, generation): (Record, Stamp, u32) =
+                        codec::decode(value).expect("a record");
+                    let Some(record) = record.for_readers() else { return false };
+                    *value = codec::encode(&(record, stamp, generation)).into();
+                }
+                !matches!(row.table, Table::Buckets | Table::Cache | Table::Notes)
+            });
+            self.world.machines[m].disk = Disk::holding(rows);
+        }
+        self.world.begin_ledger_anew();
+    }
+
     /// Stops a settled ring of three copies, and leaves its disks as 0.3.0 would have with fewer.
     pub fn store_with_copies(&mut self, copies: u8) {
         (self.world.first_replicas, self.world.signed_replicas) = (copies, Some(copies));
+        self.store_without_trails();
         for m in self.present() {
-            self.world.crash(m);
             let machine = &mut self.world.machines[m];
             let mut rows = machine.disk.copy();
             for (row, value) in &mut rows {
@@ -35,9 +61,8 @@ impl Ring {
                 }
             }
             let held = Disk::holding(rows.clone()).holdings();
-            rows.retain(|row, _| match row.table {
-                Table::Records => held.iter().any(|(span, _)| span.contains(row.id)),
-                table => table != Table::Buckets,
+            rows.retain(|row, _| {
+                row.table != Table::Records || held.iter().any(|(span, _)| span.contains(row.id))
             });
             machine.disk = Disk::holding(rows);
         }

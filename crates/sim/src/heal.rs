@@ -311,7 +311,6 @@ impl Ring {
         if lost.is_empty() {
             return Ok(false);
         }
-        self.upgrade_all()?;
         let entry = self.random_entry()?;
         // A recovery that loses nothing may finish a change of members, and leave a range that needs another.
         let is_recovered = self.recover_up_to(entry, &lost, Risk::AllRecords)?

@@ -30,7 +30,6 @@ mod script;
 mod stream;
 mod tuning;
 mod twist;
-pub mod upgraded;
 mod uplink;
 mod violation;
 mod world;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ringkeep_core::relays::Switchboard;
 use ringkeep_core::{
-    Boot, Contact, Features, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
+    Boot, Contact, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
 };
 use rustc_hash::FxHashMap;
 
@@ -29,8 +29,6 @@ pub struct Machine {
     pub gateway: bool,
     /// What its next run says that it is.
     pub release: Release,
-    /// The features that its next run doesn't claim.
-    pub lacks: Features,
     pub disk: Disk,
     pub fate: Fate,
     /// No sync ends before this.
@@ -68,7 +66,6 @@ impl Machine {
             is_unlabelled: false,
             gateway: false,
             release: Release::CURRENT,
-            lacks: Features(0),
             disk: Disk::default(),
             fate: Fate::Present,
             stalled_until: 0,

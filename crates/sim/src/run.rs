@@ -170,7 +170,6 @@ impl Story {
             ring.send_rare_requests();
         }
         ring.sets_doubts_aside = plan.twist == Some(Twist::Doubts);
-        ring.world.adds_old_releases = plan.twist == Some(Twist::OldRelease);
         if plan.has_edits {
             ring.begin_edits();
         }
@@ -201,9 +200,6 @@ impl Story {
             self.form_and_suffer(&mut ring, Some(fault)).expect("a seed replays exactly");
             ring.world
         };
-        if let Some(wait) = plan.trails_after {
-            ring.world.settings.trails_from = Some(ring.world.now + wait);
-        }
         plan.followers.iter().for_each(|habits| _ = ring.start_follower(habits.clone()));
         let mut faults = Faults::new(ring, plan, &replay);
         faults.run(halt_at)?;

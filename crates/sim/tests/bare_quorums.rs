@@ -164,11 +164,10 @@ fn a_copy_goes_on_while_a_new_owner_lists_every_key() -> Checked {
 }
 
 #[test]
-fn no_listing_for_a_new_owner_grows_with_the_tombstones() -> Checked {
+fn no_listing_for_a_new_owner_grows_with_the_graves() -> Checked {
     for has_hollow_member in [false, true] {
         let tuning = Tuning { bucket_records_max: 8, ..Tuning::default() };
-        // Where trails are kept, a delete leaves a grave instead.
-        let settings = Settings { tuning, trails_from: None, ..Settings::default() };
+        let settings = Settings { tuning, ..Settings::default() };
         let (mut ring, key) = match has_hollow_member {
             true => in_a_copy_with(3, settings)?,
             false => filled(3, 10, settings)?,

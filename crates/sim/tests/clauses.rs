@@ -155,9 +155,6 @@ fn a_deposed_owner_shows_no_page() -> Checked {
     for seed in 0..4 {
         let (mut ring, key, _) = ring_and_key(seed, 4)?;
         isolate(&mut ring, &[1]);
-        if ring.world.settings.trails_from.is_none() {
-            let _may_be_unknown = ring.put(2, &key)?;
-        }
         assert!(ring.put(2, &key)?.is_ok());
         let _unavailable = ring.ask(1, scan_of(&key))?;
         ring.finish()?;
@@ -191,9 +188,7 @@ fn a_late_sweep_does_not_undo_a_put() -> Checked {
 
 #[test]
 fn a_late_sweep_does_not_undo_a_delete() -> Checked {
-    // Where trails are kept, a delete leaves no tombstone, and no sweep is owed for it.
-    let (mut ring, key, start) =
-        with_key(Ring::formed(1, Settings { trails_from: None, ..Settings::default() }, 0..4)?)?;
+    let (mut ring, key, start) = with_key(Ring::formed(1, Settings::default(), 0..4)?)?;
     assert!(ring.delete(1, &key)?.is_ok());
     ring.world.snare([2], sweep_from(start));
     let sweep = ring.await_snared(2)?;
@@ -458,23 +453,14 @@ fn one_refused_write_ends_a_whole_claim() -> Checked {
     ring.finish()
 }
 
-/// With trails, the record would know the put again.
 #[test]
 fn an_owner_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() -> Checked {
-    for (seed, is_from_0_4_0) in (1..=4).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let settings = Settings { trails_from: None, ..Settings::default() };
+    for seed in 1..=4 {
+        let settings = Settings::default();
         let (mut ring, key, _) = with_key(Ring::formed(seed, settings, 0..4)?)?;
         ring.world.snare([1], is!(Owner(Submit(_))));
         let put = ring.begin_write(0, &key, true);
-        let mut copies = ring.await_snared(1)?;
-        for copy in copies.iter_mut().filter(|_| is_from_0_4_0) {
-            use ringkeep_core::wire::{Expiry, Message, ToOwner};
-            if let Message::Owner(ToOwner::Submit(submit)) = copy.message_mut()
-                && let Some(Expiry::At { date: Some(date), .. }) = &mut submit.expiry
-            {
-                (date.outset, date.way_ms_max) = (None, None);
-            }
-        }
+        let copies = ring.await_snared(1)?;
         ring.world.deliver(copies.clone());
         assert!(ring.wait_for(&[put])?[0].is_ok() && ring.put(2, &key)?.is_ok());
         ring.world.crash(1);
@@ -486,9 +472,4 @@ fn an_owner_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() 
         ring.finish()?;
     }
     Ok(())
-}
-
-#[test]
-fn every_story_holds_without_trails() {
-    ringkeep_sim::upgraded::tell_every_story_again();
 }

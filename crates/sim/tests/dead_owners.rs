@@ -35,19 +35,6 @@ fn puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next() -> Checke
     Ok(())
 }
 
-#[test]
-fn without_trails_writes_that_go_to_a_dead_owner_keep_every_other_promise() -> Checked {
-    let failures = write_to_a_dead_owner(Settings { trails_from: None, ..Settings::default() })?;
-    assert!(failures.iter().all(|failure| *failure == Failure::OutcomeUnknown), "{failures:?}");
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "OutcomeUnknown")]
-fn known_issue_without_trails_a_write_that_goes_to_a_dead_owner_ends_unknown() {
-    assert_eq!(write_to_a_dead_owner(Settings { trails_from: None, ..Settings::default() }).unwrap(), []);
-}
-
 fn write_to_a_dead_owner(settings: Settings) -> Checked<Vec<Failure>> {
     let mut failures = Vec::new();
     for seed in 0..5 {
@@ -105,11 +92,8 @@ fn a_write_that_was_applied_and_deleted_unheard_gets_its_answer_whatever_the_clo
 #[test]
 fn a_write_that_the_next_owner_cannot_know_of_ends_unknown_and_is_not_applied_again() -> Checked {
     let trails = TrailTuning { dropped_max: 0, notes_max: 4, ..TrailTuning::default() };
-    for settings in
-        [Settings { trails, ..Settings::default() }, Settings { trails_from: None, ..Settings::default() }]
-    {
-        assert_eq!(put_unheard(0, settings, 4)?, Err(Failure::OutcomeUnknown));
-    }
+    let settings = Settings { trails, ..Settings::default() };
+    assert_eq!(put_unheard(0, settings, 4)?, Err(Failure::OutcomeUnknown));
     Ok(())
 }
 
@@ -303,8 +287,8 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
 }
 
 /// Gives a conditional put's tag, and its first attempt, which is held back while the owner hands over.
-fn put_beside_a_leaver(trails_from: Option<u64>) -> Checked<(Ring, u64, Vec<Snared>)> {
-    let (mut ring, key) = ring(0, Settings { trails_from, ..Settings::default() })?;
+fn put_beside_a_leaver() -> Checked<(Ring, u64, Vec<Snared>)> {
+    let (mut ring, key) = ring(0, Settings::default())?;
     ring.world.snare([OWNER], is!(Owner(Submit(_))));
     ring.world.leave(OWNER);
     let put = ring.begin_put_if_absent(ENTRY, &key);
@@ -316,8 +300,8 @@ fn put_beside_a_leaver(trails_from: Option<u64>) -> Checked<(Ring, u64, Vec<Snar
 #[test]
 fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checked {
     let ways = [(0, false), (1_500 * MS, false), (1_500 * MS, true), (0, true)];
-    for ((delay, is_lost), trails_from) in ways.into_iter().flat_map(|way| [(way, Some(0)), (way, None)]) {
-        let (mut ring, put, attempt) = put_beside_a_leaver(trails_from)?;
+    for (delay, is_lost) in ways {
+        let (mut ring, put, attempt) = put_beside_a_leaver()?;
         ring.forbid_failures(true);
         ring.world.screen([OWNER], is!(Owner(Submit(_))));
         ring.world.screen([ENTRY], is!(Entry(Outcome { .. } | Receipt { .. })));
@@ -424,25 +408,4 @@ fn a_write_that_a_recovery_brings_back_was_not_told_that_its_condition_failed() 
     assert!(ring.version(ENTRY, &key)?.is_some_and(|version| Some(version) != rivals));
     assert_eq!(answer, Err(Failure::OutcomeUnknown));
     Ok(())
-}
-
-/// The entry node expects trails before the range has them, and hears nothing until it has, and its owner is dead.
-#[test]
-fn a_write_that_meets_the_start_of_trails_takes_effect_once() -> Checked {
-    let (mut ring, key) = ring(0, Settings { trails_from: None, ..Settings::default() })?;
-    // Machines come to require trails a second apart, and the entry node is among the first.
-    ring.world.settings.trails_from = Some(ring.world.now);
-    assert!(ring.get(ENTRY, "other")?.is_ok());
-    ring.world.cuts.push(Cut::Deaf(vec![ENTRY]));
-    let put = ring.begin_write(ENTRY, &key, true);
-    ring.run_for(200 * MS)?;
-    ring.version(1, &key)?;
-    assert!(ring.delete(1, &key)?.is_ok());
-    ring.run_for(4 * SECOND)?;
-    ring.world.destroy(OWNER);
-    ring.run_for(100 * MS)?;
-    ring.world.cuts.clear();
-    assert!(ring.wait_for(&[put])?[0].is_ok());
-    ring.version(1, &key)?;
-    ring.finish()
 }

@@ -6,7 +6,7 @@ use ringkeep_core::{Failure, Id, Roster, RosterInfo, Row, Span, Table, codec};
 use ringkeep_sim::{Checked, Cut, Disk, Latency, MS, Ring, Rows, SECOND, Settings, Violation, is};
 
 const KEYS: usize = 30;
-/// From this seed on, a lone node keeps trails.
+/// From this seed on, a lone node keeps trails from its start.
 const WITH_TRAILS: u64 = 600;
 
 fn on_seeds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
@@ -16,13 +16,7 @@ fn on_seeds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
 
 fn settings(seed: u64, replicas: u8) -> Settings {
     let latency = Latency::Flat([100, 20 * MS, 80 * MS][seed as usize % 3]);
-    Settings {
-        replicas,
-        latency,
-        sync: [MS, 30 * MS][seed as usize / 3 % 2],
-        trails_from: None,
-        ..Settings::default()
-    }
+    Settings { replicas, latency, sync: [MS, 30 * MS][seed as usize / 3 % 2], ..Settings::default() }
 }
 
 /// Without trails, as 0.3.0 founded a lone node, and with them, as this release does.
@@ -31,9 +25,13 @@ fn on_both_kinds(seeds: u64, story: impl Fn(u64) -> Checked + Sync) -> Checked {
 }
 
 fn lone_node(seed: u64) -> Checked<Ring> {
-    let trails_from = (seed >= WITH_TRAILS).then_some(0);
-    let mut ring = Ring::formed(seed % WITH_TRAILS, Settings { trails_from, ..settings(seed, 1) }, [0])?;
+    let mut ring = Ring::formed(seed % WITH_TRAILS, settings(seed, 1), [0])?;
     ring.fill(KEYS)?;
+    if seed < WITH_TRAILS {
+        ring.store_without_trails();
+        ring.world.start(0);
+        ring.settle()?;
+    }
     Ok(ring)
 }
 

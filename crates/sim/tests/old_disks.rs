@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ringkeep_core::{Boot, Failure, Features, Id, RangeStatus, Response, Row, Span, Table, decode_set_aside};
+use ringkeep_core::{Boot, Failure, Id, RangeStatus, Response, Row, Span, Table, decode_set_aside};
 use ringkeep_sim::{Checked, Cut, FaultKind, MS, Options, Plight, Ring, Rows, SECOND, Settings, is};
 
 const SITE: Range<usize> = 0..5;
@@ -202,23 +202,10 @@ fn crowd_out_the_old_disks(ring: &mut Ring) -> Checked {
     })
 }
 
-/// The heirs go back to release 0.4.0, which draws rosters up with no list of restarts.
-fn drop_the_list(ring: &mut Ring) -> Checked {
-    (6..10).for_each(|m| ring.world.crash(m));
-    (6..10).for_each(|m| ring.world.machines[m].lacks = Features::OUTSETS);
-    // Or it would draw the next roster up.
-    ring.world.pause(1);
-    (6..10).for_each(|m| ring.world.start(m));
-    ring.run_for(20 * SECOND)?;
-    ring.world.resume(1);
-    ring.run_for(20 * SECOND)
-}
-
 /// Also where only the old disk that is left can give itself away.
 fn assert_pulses_keep_the_put(meanwhile: fn(&mut Ring) -> Checked) {
     assert_the_put_is_kept(meanwhile);
     assert_the_put_is_kept(|ring| crowd_out_the_old_disks(ring).and_then(|()| meanwhile(ring)));
-    assert_the_put_is_kept(|ring| drop_the_list(ring).and_then(|()| meanwhile(ring)));
 }
 
 #[test]
@@ -309,8 +296,10 @@ fn a_put_is_set_aside_though_it_was_the_last_before_its_member_restarted() {
 /// The member then hears just what it would if their disks had been true.
 #[test]
 #[should_panic(expected = "a put is lost")]
-fn stated_limit_old_disks_that_are_gone_and_that_an_earlier_release_has_not_listed() {
-    assert_the_put_is_kept(|ring| drop_the_list(ring).and_then(|()| destroy_the_last_old_disk(ring)));
+fn stated_limit_old_disks_that_are_gone_and_that_no_roster_lists() {
+    assert_the_put_is_kept(|ring| {
+        crowd_out_the_old_disks(ring).and_then(|()| destroy_the_last_old_disk(ring))
+    });
 }
 
 /// A power cut that came before the four had synced the put would leave every disk the same.
@@ -466,11 +455,7 @@ fn a_roster_that_has_ended_does_not_leap_over_a_recruits_fence() -> Checked {
 /// The range of machines 1 to 3 moves on without them, and machine 7 is left with a fence at the live epoch. The three
 /// return on old or emptied disks, reach only machine 7, and recruit it. Returns whether their ended roster overtakes the live one.
 fn old_disks_recruit_a_former_member(seed: u64, is_upgraded_since: bool, old_disks: usize) -> Checked<bool> {
-    let mut ring = Ring::formed(
-        seed,
-        Settings { trails_from: (!is_upgraded_since).then_some(0), ..Settings::default() },
-        0..8,
-    )?;
+    let mut ring = Ring::formed(seed, Settings::default(), 0..8)?;
     let key = ring.keys_of(1).next().unwrap();
     let backups =
         [1, 2, 3].map(|m| (m, if m <= old_disks { ring.world.machines[m].disk.copy() } else { Rows::new() }));
@@ -601,9 +586,4 @@ fn a_recovery_that_looks_intact_sets_a_blank_members_last_copy_aside() -> Checke
     let mut options = Options::default();
     options.faults.retain(|kind| mix.contains(kind));
     ringkeep_sim::run(6845, &options).verdict
-}
-
-#[test]
-fn every_story_holds_without_trails() {
-    ringkeep_sim::upgraded::tell_every_story_again();
 }

@@ -7,12 +7,11 @@ const KEYS: usize = 24;
 #[test]
 fn the_rest_serve_its_keys_until_it_is_upgraded() -> Checked {
     for (seed, replicas) in [(1, 3), (2, 3), (3, 7), (4, 7)] {
-        let mut ring =
-            Ring::formed(seed, Settings { replicas, trails_from: None, ..Settings::default() }, 0..8)?;
+        let mut ring = Ring::formed(seed, Settings { replicas, ..Settings::default() }, 0..8)?;
         ring.fill(KEYS)?;
         ring.start_clients(KEYS);
         let key = ring.keys_of(3).nth(KEYS).unwrap();
-        for (release, is_refused) in [("0.2.0", true), ("0.3.0", false)] {
+        for (release, is_refused) in [("0.4.0", true), ("0.4.1", false)] {
             ring.world.crash(3);
             ring.world.machines[3].release = release.parse().unwrap();
             ring.world.start(3);

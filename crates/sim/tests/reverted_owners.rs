@@ -4,14 +4,14 @@
 use ringkeep_core::{Id, Response, Version};
 use ringkeep_sim::{Checked, Clocks, Cut, MS, Ring, SECOND, Settings, is};
 
-fn settings(replicas: u8, has_trails: bool) -> Settings {
-    Settings { replicas, trails_from: has_trails.then_some(0), ..Settings::default() }
+fn settings(replicas: u8) -> Settings {
+    Settings { replicas, ..Settings::default() }
 }
 
 type Forked = (Ring, String, Option<Version>);
 
 fn forked(laggards: &[usize], rewrites_key: bool) -> Checked<Forked> {
-    forked_in(settings(7, false), laggards, (10, rewrites_key))
+    forked_in(settings(7), laggards, (10, rewrites_key))
 }
 
 /// Returns a ring of three with machine 0 down, a key of that machine, and the put's version. `laggards` miss the put.
@@ -58,25 +58,21 @@ fn bring_it_back(ring: &mut Ring) -> Checked {
 #[test]
 fn a_reverted_owner_does_not_outrank_a_quorum_of_the_others() -> Checked {
     for (laggards, rewrites_key) in [(&[][..], true), (&[2], true), (&[], false), (&[2], false)] {
-        for has_trails in [false, true] {
-            let (mut ring, key, version) = forked_in(settings(7, has_trails), laggards, (10, rewrites_key))?;
-            bring_it_back(&mut ring)?;
-            assert_eq!(ring.version(1, &key)?, version, "{laggards:?} behind");
-            ring.finish()?;
-        }
+        let (mut ring, key, version) = forked_in(settings(7), laggards, (10, rewrites_key))?;
+        bring_it_back(&mut ring)?;
+        assert_eq!(ring.version(1, &key)?, version, "{laggards:?} behind");
+        ring.finish()?;
     }
     Ok(())
 }
 
 #[test]
 fn a_reverted_owner_and_a_laggard_prove_no_stale_value() -> Checked {
-    [(false, true), (false, false), (true, true), (true, false)]
-        .into_iter()
-        .try_for_each(read_beside_a_laggard)
+    [true, false].into_iter().try_for_each(read_beside_a_laggard)
 }
 
-fn read_beside_a_laggard((has_trails, rewrites_key): (bool, bool)) -> Checked {
-    let (mut ring, key, version) = forked_in(settings(7, has_trails), &[2], (10, rewrites_key))?;
+fn read_beside_a_laggard(rewrites_key: bool) -> Checked {
+    let (mut ring, key, version) = forked_in(settings(7), &[2], (10, rewrites_key))?;
     ring.world.snare([0, 1, 2], is!(Member(Prepare { .. })));
     ring.world.start(0);
     ring.world.cuts.clear();
@@ -107,7 +103,7 @@ fn a_reverted_owner_that_the_quorum_needs_sweeps_no_write_away() -> Checked {
 fn a_reverted_owner_that_the_quorum_needs_undoes_no_write_to_a_key_that_it_took() -> Checked {
     for laggards in [&[][..], &[2]] {
         for writes in [(10, true), (40, true), (10, false)] {
-            return_beside_a_restarted_member(forked_in(settings(7, true), laggards, writes)?)?;
+            return_beside_a_restarted_member(forked_in(settings(7), laggards, writes)?)?;
         }
     }
     Ok(())
@@ -116,8 +112,8 @@ fn a_reverted_owner_that_the_quorum_needs_undoes_no_write_to_a_key_that_it_took(
 const HOSTS: usize = 14;
 
 /// A settled ring in which machine 0 owns a stored key, and that key's other members.
-fn with_a_key(seed: u64, replicas: u8, has_trails: bool) -> Checked<(Ring, String, Vec<usize>)> {
-    let mut ring = Ring::formed(seed, settings(replicas, has_trails), 0..HOSTS)?;
+fn with_a_key(seed: u64, replicas: u8) -> Checked<(Ring, String, Vec<usize>)> {
+    let mut ring = Ring::formed(seed, settings(replicas), 0..HOSTS)?;
     let key = ring.keys_of(0).next().unwrap();
     assert!(ring.put(0, &key)?.is_ok());
     ring.run_for(40 * SECOND)?;
@@ -145,9 +141,8 @@ fn version_after_restarts(ring: &mut Ring, key: &str, restarted: &[usize]) -> Ch
 #[test]
 fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
     for (seed, restarts) in (1..=36).zip([1, 2, 6].into_iter().cycle()) {
-        let has_trails = seed > 24;
-        let (mut ring, key, others) = with_a_key(seed, 7, has_trails)?;
-        let snapshot = with_a_key(seed, 7, has_trails)?.0.world.into_snapshot(0);
+        let (mut ring, key, others) = with_a_key(seed, 7)?;
+        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         ring.world.cuts = vec![Cut::Apart(vec![0])];
@@ -162,23 +157,9 @@ fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
 /// Its writes carry the ballot that the members have promised, and rising serials, so only their trails are amiss.
 #[test]
 fn a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_no_write() -> Checked {
-    hear_a_reverted_owner(true)
-}
-
-#[test]
-fn without_trails_a_reverted_owner_that_is_heard_undoes_no_write() -> Checked {
-    hear_a_reverted_owner(false)
-}
-
-#[test]
-fn without_trails_a_reverted_owner_that_the_quorum_needs_undoes_no_write() -> Checked {
-    return_beside_a_restarted_member(forked(&[], true)?)
-}
-
-fn hear_a_reverted_owner(has_trails: bool) -> Checked {
     for seed in 1..=24 {
-        let (mut ring, key, _) = with_a_key(seed, 7, has_trails)?;
-        let snapshot = with_a_key(seed, 7, has_trails)?.0.world.into_snapshot(0);
+        let (mut ring, key, _) = with_a_key(seed, 7)?;
+        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         ring.world.revert(snapshot, Clocks::GoBack);
@@ -190,10 +171,15 @@ fn hear_a_reverted_owner(has_trails: bool) -> Checked {
     Ok(())
 }
 
+#[test]
+fn a_reverted_owner_that_the_quorum_needs_undoes_no_write() -> Checked {
+    return_beside_a_restarted_member(forked(&[], true)?)
+}
+
 /// Machine 0 goes back to before so many puts of its key, which `laggards` of the other six miss. No pulse reaches it.
 fn put_back(seed: u64, puts: usize, laggards: usize) -> Checked<(Forked, Vec<usize>)> {
-    let (mut ring, key, others) = with_a_key(seed, 7, true)?;
-    let snapshot = with_a_key(seed, 7, true)?.0.world.into_snapshot(0);
+    let (mut ring, key, others) = with_a_key(seed, 7)?;
+    let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
     ring.world.screen(others[..laggards].to_vec(), is!(Member(Accept(_))));
     // Its own would have the versions that it will give out again.
     for _ in 0..puts {
@@ -279,9 +265,8 @@ fn a_reverted_owner_and_a_quorum_of_laggards_leave_one_history() -> Checked {
 #[test]
 fn a_reverted_owner_undoes_no_write_under_a_seal_that_it_forgot() -> Checked {
     for (seed, restarts) in (1..=36).zip([1, 2, 6].into_iter().cycle()) {
-        let has_trails = seed > 24;
-        let (mut ring, key, others) = with_a_key(seed, 7, has_trails)?;
-        let snapshot = with_a_key(seed, 7, has_trails)?.0.world.into_snapshot(0);
+        let (mut ring, key, others) = with_a_key(seed, 7)?;
+        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         // The others take the seal that seats a restarted member again, and never hear that it is installed.
@@ -306,7 +291,7 @@ fn a_reverted_owner_undoes_no_write_under_a_seal_that_it_forgot() -> Checked {
 #[test]
 fn a_power_cut_while_only_the_owner_has_a_put_stops_no_range() -> Checked {
     for (seed, (replicas, dead)) in (1..=20).zip([(3, 0), (7, 0), (7, 1), (7, 2)].into_iter().cycle()) {
-        let (mut ring, key, others) = with_a_key(seed, replicas, seed > 12)?;
+        let (mut ring, key, others) = with_a_key(seed, replicas)?;
         ring.world.cuts = vec![Cut::Apart(vec![0])];
         ring.begin_write(0, &key, true);
         ring.run_for(100 * MS)?;

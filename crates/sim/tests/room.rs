@@ -156,8 +156,7 @@ fn a_seat_that_is_spent_by_the_decision_adopts_its_draft_once_it_has_room() -> C
 fn a_full_ring_takes_only_so_many_deletes_of_absent_keys_until_their_graves_go() -> Checked {
     for seed in 0..8 {
         let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };
-        let mut ring =
-            Ring::formed(seed, Settings { tuning, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+        let mut ring = Ring::formed(seed, Settings { tuning, ..Settings::default() }, 0..3)?;
         ring.fill(10)?;
         (0..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
         for round in 0..2 {

@@ -142,12 +142,8 @@ fn an_old_disk_and_a_member_that_missed_the_write_cannot_deny_it() -> Checked {
 }
 
 #[test]
-fn a_delete_outlasts_its_tombstone_and_a_disk_from_before_it() -> Checked {
-    [None, Some(0)].into_iter().try_for_each(delete_beside_an_absent_disk)
-}
-
-fn delete_beside_an_absent_disk(trails_from: Option<u64>) -> Checked {
-    let mut ring = Ring::formed(1, Settings { trails_from, ..settings(3) }, 0..4)?;
+fn a_delete_outlasts_its_grave_and_a_disk_from_before_it() -> Checked {
+    let mut ring = Ring::formed(1, settings(3), 0..4)?;
     let key = ring.keys_of(1).next().unwrap();
     assert!(ring.put(0, &key)?.is_ok());
     ring.run_for(SECOND)?;
@@ -216,9 +212,4 @@ fn a_disk_that_fills_at_once_fails_no_put_while_another_host_has_room() -> Check
         ring.finish()?;
     }
     Ok(())
-}
-
-#[test]
-fn every_story_holds_without_trails() {
-    ringkeep_sim::upgraded::tell_every_story_again();
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Features, RangePhase, Tuning};
+use ringkeep_core::{RangePhase, Tuning};
 use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -169,13 +169,9 @@ fn a_disk_that_stalled_once_does_not_put_off_a_lost_sweep() -> Checked {
     ring.finish()
 }
 
-/// Of three members one is dead, one runs 0.3.0, and one syncs slowly. There are 20 writes and 20 gets a second.
-fn puts_that_fail_beside_an_old_member(old: usize, slow: usize, sync_time: u64) -> Checked<usize> {
-    let mut ring = Ring::formed(1, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
-    ring.world.crash(old);
-    ring.world.machines[old].lacks = Features::PEDIGREES;
-    ring.world.start(old);
-    ring.settle()?;
+/// Of three members one is dead, and one syncs slowly. There are 20 writes and 20 gets a second.
+fn puts_that_fail_beside_a_slow_disk(slow: usize, sync_time: u64) -> Checked<usize> {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
     ring.world.crash(2);
     ring.run_for(10 * SECOND)?;
     ring.world.machines[slow].sync_extra = sync_time;
@@ -191,19 +187,16 @@ fn puts_that_fail_beside_an_old_member(old: usize, slow: usize, sync_time: u64) 
 }
 
 #[test]
-fn a_quorum_that_needs_a_slow_disk_takes_writes_beside_an_old_member() {
-    let failed = |sync_time| {
-        [(1, 0), (1, 1), (0, 1), (2, 1)]
-            .map(|(old, slow)| puts_that_fail_beside_an_old_member(old, slow, sync_time).unwrap())
-    };
-    assert_eq!(failed(0), [0; 4], "the control");
-    assert_eq!(failed(1_500 * MS), [0; 4], "a quorum that needs a slow disk refuses writes");
+fn a_quorum_that_needs_a_slow_disk_takes_writes() {
+    let failed = |sync_time| [0, 1].map(|slow| puts_that_fail_beside_a_slow_disk(slow, sync_time).unwrap());
+    assert_eq!(failed(0), [0; 2], "the control");
+    assert_eq!(failed(1_500 * MS), [0; 2], "a quorum that needs a slow disk refuses writes");
 }
 
 /// A simulated batch is one sync, and a real one is two.
 #[test]
 #[should_panic(expected = "writes that met the seal have failed")]
 fn known_issue_a_seal_that_needs_a_slow_disk_fails_the_writes_that_meet_it() {
-    let failed = puts_that_fail_beside_an_old_member(2, 1, 2_500 * MS).unwrap();
+    let failed = puts_that_fail_beside_a_slow_disk(1, 2_500 * MS).unwrap();
     assert_eq!(failed, 0, "writes that met the seal have failed");
 }

@@ -46,7 +46,7 @@ fn a_laggard_that_has_seen_a_nodes_future_gives_it_away_before_they_make_a_quoru
 
 #[test]
 fn a_laggard_whose_clock_has_run_on_gives_away_a_node_whose_clock_has_not() -> Checked {
-    // Release 0.4.0 sends no postmarks.
+    // Postmarks may be lost.
     [true, false].into_iter().try_for_each(revert_beside_a_paused_laggard)
 }
 
@@ -178,10 +178,9 @@ fn put_back_unnoticed(ring: &mut Ring, snapshot: Snapshot) {
 
 #[test]
 fn a_write_through_a_reverted_node_is_not_taken_for_one_that_it_forgot() -> Checked {
-    for (has_trails, is_same_key) in [(true, true), (true, false), (false, true), (false, false)] {
+    for is_same_key in [true, false] {
         let story = || {
-            let settings = Settings { trails_from: has_trails.then_some(0), ..Settings::default() };
-            let mut ring = Ring::formed(1, settings, 0..3)?;
+            let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
             ring.run_for(40 * SECOND)?;
             Checked::Ok(ring)
         };

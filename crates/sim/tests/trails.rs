@@ -1,10 +1,10 @@
-//! Rings whose records keep trails: the switch, old nodes, graves and ticks.
+//! Rings whose records keep trails: their start, graves and ticks.
 
 use std::time::Duration;
 
 use ringkeep_core::rules::Holding;
 use ringkeep_core::{
-    Failure, Features, Id, Intake, Record, Row, Span, Table, Tick, TickBounds, TrailTuning, decode_set_aside,
+    Failure, Id, Intake, Record, Row, Span, Table, Tick, TickBounds, TrailTuning, decode_set_aside,
 };
 use ringkeep_sim::{Checked, Ring, SECOND, Settings};
 
@@ -17,14 +17,13 @@ fn on_some_seeds(story: impl Fn(u64) -> Checked) -> Checked {
 fn settings(grave_life: Duration) -> Settings {
     Settings {
         trails: TrailTuning { grave_life, ..TrailTuning::default() },
-        trails_from: None,
         cold_reads: true,
         ..Settings::default()
     }
 }
 
 fn with_trails(seed: u64, nodes: usize, grave_life: Duration) -> Checked<Ring> {
-    Ring::formed(seed, Settings { trails_from: Some(0), ..settings(grave_life) }, 0..nodes)
+    Ring::formed(seed, settings(grave_life), 0..nodes)
 }
 
 fn stored(ring: &Ring, m: usize, key: &str) -> Option<Record> {
@@ -41,9 +40,8 @@ fn rows_of_records(ring: &Ring) -> Vec<usize> {
     ring.world.machines.iter().map(|machine| machine.disk.ids(Table::Records).len()).collect()
 }
 
-fn restart_lacking(ring: &mut Ring, m: usize, features: Features) {
+fn restart(ring: &mut Ring, m: usize) {
     ring.world.crash(m);
-    ring.world.machines[m].lacks = features;
     ring.world.start(m);
     ring.introduce(m);
 }
@@ -93,64 +91,42 @@ fn full_disks_take_deletes_and_soon_drop_their_graves() -> Checked {
 }
 
 #[test]
-fn the_switch_waits_for_the_last_old_seat_and_rewrites_no_record() -> Checked {
+fn ranges_that_were_stored_without_trails_begin_them_and_rewrite_no_record() -> Checked {
     on_some_seeds(|seed| {
-        let mut ring = Ring::formed(seed, settings(LIFE), 0..3)?;
-        restart_lacking(&mut ring, 2, Features::TRAILS);
-        ring.settle()?;
-        ring.world.settings.trails_from = Some(0);
+        let mut ring = with_trails(seed, 3, LIFE)?;
         ring.fill(30)?;
-        ring.run_for(30 * SECOND)?;
-        assert!(holdings(&ring).all(|held| !held.roster.keeps_trails() && held.ticks.is_none()));
+        ring.settle()?;
+        ring.store_without_trails();
         let rows = |ring: &Ring| {
             let all = ring.world.machines[0].disk.copy().into_iter();
             Vec::from_iter(all.filter(|(row, _)| row.table == Table::Records))
         };
-        let range =
-            |ring: &mut Ring| ring.range_at(0, "k0").map(|it| (it.start, it.end, it.phase, it.digest));
+        let before = rows(&ring);
+        (0..3).for_each(|m| ring.world.start(m));
+        assert!(holdings(&ring).all(|held| !held.roster.keeps_trails()));
+        let put = ring.begin_write(1, "k30", true);
+        assert!(ring.wait_for(&[put])?[0].is_ok());
         ring.settle()?;
-        let before = (rows(&ring), range(&mut ring));
-        restart_lacking(&mut ring, 2, Features(0));
-        ring.run_for(30 * SECOND)?;
         assert!(holdings(&ring).all(|held| held.roster.keeps_trails()));
-        assert!(rows(&ring) == before.0);
-        assert_eq!(range(&mut ring), before.1);
+        assert!(stored(&ring, 0, "k30").unwrap().trail.is_some());
+        assert!(before.len() == 30 && before.iter().all(|row| rows(&ring).contains(row)));
         ring.finish()
     })
 }
 
 #[test]
-fn after_the_switch_an_old_node_gets_no_seat_and_no_record() -> Checked {
-    on_some_seeds(|seed| {
-        let mut ring = with_trails(seed, 3, LIFE)?;
-        ring.fill(30)?;
-        let old = ring.join();
-        restart_lacking(&mut ring, old, Features::TRAILS);
-        ring.run_for(30 * SECOND)?;
-        ring.world.crash(2);
-        ring.run_for(40 * SECOND)?;
-        assert!(ring.delete(old, "k0")?.is_ok());
-        assert!(ring.version(old, "k0")?.is_none() && ring.version(old, "k1")?.is_some());
-        assert!(ring.world.machines[old].disk.holdings().is_empty() && rows_of_records(&ring)[old] == 0);
-        restart_lacking(&mut ring, old, Features(0));
-        ring.finish()
-    })
-}
-
-#[test]
-fn a_disk_from_before_the_switch_takes_the_graves_that_it_missed() -> Checked {
+fn a_disk_from_before_trails_takes_the_graves_that_it_missed() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = Ring::formed(seed, settings(TrailTuning::default().grave_life), 0..3)?;
         ring.fill(10)?;
         ring.run_for(SECOND)?;
+        ring.store_without_trails();
         let backup = ring.world.machines[1].disk.copy();
-        ring.world.settings.trails_from = Some(0);
+        (0..3).for_each(|m| ring.world.start(m));
         ring.run_for(20 * SECOND)?;
         delete_all(&mut ring, 10)?;
         ring.world.crash(1);
-        ring.world.replace_disk(1, backup);
-        ring.world.settings.trails_from = None;
-        ring.world.start(1);
+        ring.start_on_backup(1, backup);
         ring.settle()?;
         assert!((0..10).all(|n| stored(&ring, 1, &format!("k{n}")).unwrap().is_grave()));
         assert!(holdings(&ring).all(|held| held.roster.keeps_trails()));
@@ -168,7 +144,7 @@ fn a_busy_keys_notes_go_once_it_rests_though_the_member_restart() -> Checked {
         ring.run_for(200 * SECOND)?;
         let busy = stored(&ring, 1, "k0").unwrap();
         assert_eq!(busy.notes().count(), 16);
-        restart_lacking(&mut ring, 1, Features(0));
+        restart(&mut ring, 1);
         ring.run_for(1200 * SECOND)?;
         assert!((0..3).all(|m| stored(&ring, m, "k0") == Some(busy.without_notes())));
         ring.finish()
@@ -216,8 +192,9 @@ fn the_bounds_outlast_an_owner_a_merge_and_a_split() -> Checked {
 fn an_owner_whose_clock_is_years_ahead_goes_by_its_members() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = Ring::formed(seed, settings(LIFE), 0..3)?;
+        ring.store_without_trails();
         ring.world.set_wall_clock(1, 100_000_000 * SECOND);
-        ring.world.settings.trails_from = Some(0);
+        (0..3).for_each(|m| ring.world.start(m));
         ring.run_for(20 * SECOND)?;
         let key = ring.keys_of(1).next().unwrap();
         assert!(put_anew(&mut ring, 1, &key)?.0.0.abs_diff(ring.world.now) < 2 * SECOND);
@@ -230,7 +207,7 @@ fn ten_changes_of_owner_put_the_ticks_little_further_ahead_than_one() -> Checked
     on_some_seeds(|seed| {
         let mut ring = with_trails(seed, 3, LIFE)?;
         for _ in 0..10 {
-            restart_lacking(&mut ring, 1, Features(0));
+            restart(&mut ring, 1);
             ring.settle()?;
         }
         let key = ring.keys_of(1).next().unwrap();
@@ -265,7 +242,7 @@ fn a_range_that_is_recovered_with_no_roster_left_keeps_trails_from_its_start() -
 fn a_grave_that_is_ahead_of_a_recovered_ranges_ticks_goes_in_time() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = with_trails(seed, 3, LIFE)?;
-        restart_lacking(&mut ring, 1, Features(0));
+        restart(&mut ring, 1);
         ring.settle()?;
         let key = ring.keys_of(1).next().unwrap();
         assert!(put_anew(&mut ring, 1, &key)?.0.0 > ring.world.now + 300 * SECOND);

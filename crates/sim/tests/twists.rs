@@ -1,9 +1,8 @@
 //! Seeds with what plain ones never draw. `ringkeep-sim run SEED --twist TWIST` replays one.
 
-use ringkeep_core::Features;
 use ringkeep_sim::campaign::campaign;
-use ringkeep_sim::luck::{Measured, assert_every_seed};
-use ringkeep_sim::{Checked, FaultKind, Options, Plight, Ring, SECOND, Settings, Twist, is, run};
+use ringkeep_sim::luck::Measured;
+use ringkeep_sim::{Checked, Options, Plight, Ring, SECOND, Settings, Twist, is};
 
 const SEEDS: u64 = 30;
 
@@ -42,11 +41,6 @@ fn rare_requests_keep_every_promise() {
 }
 
 #[test]
-fn rings_with_nodes_of_0_3_0_keep_every_promise() {
-    keep_every_promise(Twist::OldRelease, Measured { misses: 5, seeds: 120 }, &[]);
-}
-
-#[test]
 fn rings_that_grow_from_one_or_two_copies_keep_every_promise() {
     keep_every_promise(Twist::FewCopies, Measured { misses: 0, seeds: 300 }, &[Plight::TooFewHosts]);
 }
@@ -60,14 +54,10 @@ fn recoveries_that_set_doubts_aside_keep_every_promise() {
 #[test]
 fn a_restart_during_the_seal_that_ends_an_upgrade_stops_no_range() -> Checked {
     for (seed, restarted) in (0..12).zip((0..3).cycle()) {
-        let mut ring = Ring::formed(seed, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
-        ring.world.crash(2);
-        ring.world.machines[2].lacks = Features::PEDIGREES;
-        ring.world.start(2);
-        ring.settle()?;
+        let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
         ring.fill(10)?;
-        (0..3).for_each(|m| ring.world.crash(m));
-        ring.world.machines[2].lacks = Features(0);
+        ring.settle()?;
+        ring.store_without_trails();
         ring.world.snare([restarted], is!(Member(Sweep(ringkeep_core::wire::Sweep { seal: Some(_), .. }))));
         (0..3).for_each(|m| ring.world.start(m));
         ring.await_snared(restarted)?;
@@ -76,15 +66,4 @@ fn a_restart_during_the_seal_that_ends_an_upgrade_stops_no_range() -> Checked {
         ring.finish()?;
     }
     Ok(())
-}
-
-/// With a partial table, an upgraded entry node keeps asking an old owner and its members for their clocks.
-#[test]
-#[should_panic(expected = "misses its figures")]
-fn known_issue_a_ring_with_nodes_of_0_3_0_fails_a_request_amid_joins() {
-    let faults = vec![FaultKind::Join, FaultKind::Storm];
-    let options = Options { twist: Some(Twist::OldRelease), faults, ..Options::default() };
-    assert_every_seed(500, |seed| {
-        Ok(!run(seed, &options).verdict.is_err_and(|it| it.kind.contains("(Unavailable)")))
-    });
 }

@@ -33,9 +33,7 @@ const SETTING_LEAP: Duration = secs(3600);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Due {
     by: RealTime,
-    /// No later than it reached this machine.
-    pub arrived: RealTime,
-    /// From then until `by`, though it arrived before this run began.
+    /// From when it reached this machine until `by`, though that was before this run began.
     time_allowed: Duration,
     /// `None` for what only reads.
     key: Option<Id>,
@@ -441,8 +439,7 @@ impl RingClock {
 
     /// For a write that had `waited` for so long by `now`.
     pub fn due_after(&self, waited: Duration, now: RealTime, time: RealTime) -> Due {
-        let arrived = (now + self.missed).as_micros().saturating_sub(waited.as_micros() as u64);
-        Due { arrived: RealTime::from_micros(arrived), time_allowed: waited + (time - now), ..self.due(time) }
+        Due { time_allowed: waited + (time - now), ..self.due(time) }
     }
 
     /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.

@@ -3,7 +3,7 @@
 //! Plain majorities assume that an acceptor remembers what it acknowledged. A home server may come back with
 //! last week's disk or with none, so a vote says how far its memory can be trusted.
 
-use crate::types::{Ballot, RosterInfo, Vote, is_excused, kept, majority};
+use crate::types::{Ballot, RosterInfo, Vote, kept, majority};
 
 /// Rule 21: whether a member has restarted, and shows what it did under a ballot of its own. An old disk only lacks
 /// things, but an owner that was put back with its memory may have gone on stamping them, above writes that it forgot.
@@ -46,14 +46,6 @@ impl Votes {
 
     pub fn includes(self, others: Votes) -> bool {
         self.answered & others.answered == others.answered
-    }
-
-    /// Whether they could become a quorum with the seats that are missing from `heard`.
-    pub fn may_become_quorum(self, roster: &RosterInfo, heard: Votes) -> bool {
-        let missing = (0..).zip(&roster.seats).filter(|(seat, peer)| !heard.has(*seat) && !is_excused(peer));
-        let mut all = self;
-        missing.filter_map(|(_, peer)| roster.vote_of(peer)).for_each(|vote| all.add(vote));
-        all != self && all.is_quorum(roster.size())
     }
 
     /// Whether some of them remember each write, if no disk is old.

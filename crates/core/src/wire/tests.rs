@@ -162,7 +162,6 @@ fn a_seal() {
     let next = RosterInfo { epoch: 4, nonce: 8, anchor: ID, recovered_at: 2, ..RosterInfo::first(seats) };
     let sweep = Sweep {
         print: None,
-        absences: None,
         ticks: None,
         order: order(),
         contents: Contents::Digest(Summary::default()),

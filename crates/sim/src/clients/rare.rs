@@ -11,8 +11,6 @@ use crate::{Checked, Ring, World};
 #[derive(Default)]
 pub(super) struct Rare {
     pub are_sent: bool,
-    /// Sets, restores and writers' names need trails.
-    has_trails: bool,
     /// By key, the feed's latest changes.
     shown: FxHashMap<usize, Vec<Shown>>,
     /// For each put that needs its key to have been absent since a tick, that tick.
@@ -30,7 +28,7 @@ struct Shown {
 
 impl Rare {
     pub fn has_sets(&self) -> bool {
-        self.has_trails
+        self.are_sent
     }
 
     pub fn is_set(&self, value: Value) -> bool {
@@ -61,7 +59,7 @@ impl Clients {
         if is_put && self.rare.is_set(tag) {
             write.change = Change::PutSet(Members(self.value(tag)));
         }
-        let shown = self.rare.shown.get(&key).filter(|_| self.rare.has_trails && !self.keys[key].forfeit);
+        let shown = self.rare.shown.get(&key).filter(|_| !self.keys[key].forfeit);
         if write.wants_previous && world.rng.bool() {
             let as_read = latest.map_or(Condition::Absent, |(_, it)| Condition::VersionIn(vec![it]));
             write.conditions.insert(0, as_read);
@@ -77,7 +75,7 @@ impl Clients {
     }
 
     pub(super) fn name_writer(&self) -> Option<Box<str>> {
-        self.rare.has_trails.then(|| format!("w{};", self.calls.len()).into())
+        self.rare.are_sent.then(|| format!("w{};", self.calls.len()).into())
     }
 
     /// Takes a put that is known to have taken effect. It is a change since any tick that it named.
@@ -94,6 +92,5 @@ impl Ring {
     /// The workload makes these writes too, gives swaps idempotency keys, and filters scans. Call it before any put.
     pub fn send_rare_requests(&mut self) {
         self.clients.rare.are_sent = true;
-        self.clients.rare.has_trails = self.world.settings.trails_from == Some(0);
     }
 }

@@ -5,7 +5,7 @@ mod limits;
 mod members;
 mod network;
 
-use ringkeep_core::{Features, Intake};
+use ringkeep_core::Intake;
 
 use self::disks::Backup;
 use self::limits::Limits;
@@ -130,13 +130,7 @@ impl<'a> Faults<'a> {
                 world.resume(m);
                 self.starve(m, end);
             }
-            Undo::Stop(m) => {
-                if world.adds_old_releases && !world.machines[m].is_running() && world.rng.u8(..3) == 0 {
-                    trace!(world, "{:?} UPGRADED", world.machines[m].id());
-                    world.machines[m].lacks = Features(0);
-                }
-                self.ring.restart_if_stopped(m)
-            }
+            Undo::Stop(m) => self.ring.restart_if_stopped(m),
             Undo::OfflineStart(m, left) => self.start_offline(m, left),
             Undo::SlowDisk(m) => {
                 trace!(world, "{:?} DISK WELL", world.machines[m].id());

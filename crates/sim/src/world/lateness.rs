@@ -6,12 +6,11 @@
 //! A write is known by its writer, if it has one of its own. Of the others, only puts that travel whole are judged.
 
 use bytes::Bytes;
-use ringkeep_core::wire::{Command, Expiry, Letter, Reply, Submit, ToMember, ToOwner, ToParcels};
-use ringkeep_core::{Ballot, Boot, Features, Message, Request, Row, Sender, Table, Version, Write};
+use ringkeep_core::wire::{Command, Submit, ToMember, ToOwner, ToParcels};
+use ringkeep_core::{Ballot, Boot, Message, Request, Row, Table, Version, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{World, trace};
-use crate::machine::Machine;
 use crate::{Micros, SECOND};
 
 /// The ports begin no write in its last second, which covers what ring clocks differ by. The simulator has no ports.
@@ -77,33 +76,6 @@ impl World {
             if write.tag.is_some() {
                 *sent_at = self.now;
             }
-        }
-    }
-
-    /// A node of 0.3.0 neither sends nor reads a date, and its promises tell no time.
-    pub(super) fn strip_ring_time(&self, from: &Sender, to: usize, message: &mut Message) {
-        let is_old = |machine: &Machine| machine.lacks.includes(Features::RING_CLOCK);
-        let is_from_old = || self.machines.iter().any(|it| is_old(it) && it.id() == from.id());
-        match message {
-            Message::Relayed { from, message } if self.machines.iter().any(is_old) => {
-                if let Some(mut inner) = ringkeep_core::codec::decode(message) {
-                    let len = ringkeep_core::codec::encoded_len(&inner);
-                    self.strip_ring_time(from, to, &mut inner);
-                    message.splice(..len, ringkeep_core::codec::encode(&inner));
-                }
-            }
-            Message::Owner(ToOwner::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. })) => {
-                date.take_if(|_| is_old(&self.machines[to]) || is_from_old());
-            }
-            Message::Parcel(ToParcels::Cover { letter, .. }) => {
-                if let Letter::Submit(Submit { expiry: Some(Expiry::At { date, .. }), .. }) = &mut **letter {
-                    date.take_if(|_| is_old(&self.machines[to]) || is_from_old());
-                }
-            }
-            Message::Owner(ToOwner::Reply { reply: Reply::Promised { time, .. }, .. }) => {
-                time.take_if(|_| is_from_old());
-            }
-            _ => {}
         }
     }
 

@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Boot, Config, Contact, Failure, Features, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position,
-    Profile, Request, SharedRing, Table, Time, TrailTuning, Tuning,
+    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position, Profile,
+    Request, SharedRing, Table, Time, TrailTuning, Tuning,
 };
 use ringkeep_wan::Wan;
 use rustc_hash::FxHashMap;
@@ -35,7 +35,6 @@ pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::{WAN, address, region_of, serial_of};
 use crate::queue::Queue;
-use crate::twist::NEWER_THAN_0_3;
 use crate::uplink::Uplink;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
@@ -81,9 +80,6 @@ pub struct Settings {
     pub hidden_share: f64,
     /// How often a node starts with a made-up position.
     pub wrong_position_percent: u8,
-    /// When the first node hears that ranges are to keep trails. The rest do within 3 s. At zero, the ring is
-    /// founded with them.
-    pub trails_from: Option<Micros>,
 }
 
 impl Default for Settings {
@@ -107,7 +103,6 @@ impl Default for Settings {
             hidden_share: 0.0,
             wrong_position_percent: 0,
             trails: TrailTuning::default(),
-            trails_from: (!*crate::upgraded::IS_DEFAULT).then_some(0),
         }
     }
 }
@@ -123,8 +118,6 @@ pub struct World {
     pub noise: Noise,
     pub cuts: Vec<Cut>,
     pub machines: Vec<Machine>,
-    /// Whether half of the new ones run as 0.3.0.
-    pub(crate) adds_old_releases: bool,
     /// Once it is known, every invitation carries it.
     pub lineage: Option<Lineage>,
     pub trace_from: Micros,
@@ -180,7 +173,6 @@ impl World {
             trace_from: Micros::MAX,
             trace_only: None,
             shared_ring: None,
-            adds_old_releases: false,
             tripwire: None,
             tripped: None,
             totals: Totals::default(),
@@ -237,8 +229,7 @@ impl World {
         self.addresses.insert(contact.addr, self.machines.len());
         let uplink = self.settings.uplink_mbit_s.map(Uplink::new);
         let nat = self.draw_nat();
-        let lacks = if self.adds_old_releases && self.rng.bool() { NEWER_THAN_0_3 } else { Features(0) };
-        self.machines.push(Machine { uplink, nat, lacks, ..Machine::new(contact, host) });
+        self.machines.push(Machine { uplink, nat, ..Machine::new(contact, host) });
         self.machines.len() - 1
     }
 
@@ -256,7 +247,6 @@ impl World {
             profile: Some(Profile {
                 release: machine.release,
                 machine: is_labelled.then_some(machine.host as u64),
-                features: Features(Features::CURRENT.0 & !machine.lacks.0),
                 ..Profile::default()
             }),
         };
@@ -283,7 +273,7 @@ impl World {
             deadline: settings.deadline,
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
-            begins_trails: settings.trails_from == Some(0),
+            begins_trails: true,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
     }

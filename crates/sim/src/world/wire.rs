@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use ringkeep_core::wire::{Cargo, Envelope, Pass, Reply, ToOwner};
-use ringkeep_core::{Contact, Features, Kind, Message, Packet, Sender, Time, Transmit, codec};
+use ringkeep_core::wire::{Cargo, Envelope, Pass};
+use ringkeep_core::{Contact, Kind, Message, Packet, Sender, Time, Transmit, codec};
 
 use super::drive::Happening;
 use super::nat::{ENVELOPE_LEN, Wrapping};
@@ -51,16 +51,7 @@ impl Flight {
 }
 
 impl World {
-    pub(super) fn transmit(
-        &mut self,
-        source: usize,
-        from: Sender,
-        Transmit { to, mut packet, bulk }: Transmit,
-    ) {
-        let is_old = |m: &usize| self.machines[*m].lacks.includes(Features::PEDIGREES);
-        if is_old(&source) || self.addresses.get(&to.addr).is_some_and(is_old) {
-            packet.messages.iter_mut().for_each(drop_sightings);
-        }
+    pub(super) fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, bulk }: Transmit) {
         let sent = self.now;
         let flight = |packet| Flight { source, sent, from, to, packet, flow: None, wrapping: None };
         if self.machines[source].uplink.is_some() {
@@ -260,13 +251,6 @@ impl World {
                 trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {via}{fate}{}", describe(message));
             }
         }
-    }
-}
-
-/// Release 0.3.0 can't say what it was sent, and does not read what others say.
-fn drop_sightings(message: &mut Message) {
-    if let Message::Owner(ToOwner::Reply { reply: Reply::Alive { seen, .. }, .. }) = message {
-        *seen = None;
     }
 }
 

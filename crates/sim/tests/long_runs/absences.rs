@@ -352,14 +352,8 @@ fn packets_a_second_at_rest(ring: &mut Ring) -> Checked<f64> {
 }
 
 #[test]
-fn a_ring_at_rest_sends_as_little_with_trails() {
-    let each_second = packets_a_second_at_rest(&mut ring_of(0, Latency::Flat(80 * MS), 18).unwrap()).unwrap();
-    assert!(each_second < 4.5, "it sends too much: {each_second}");
-}
-
-#[test]
 fn a_ring_at_rest_sends_little_and_still_replaces_an_owner_that_comes_back_empty() -> Checked {
-    let settings = Settings { latency: Latency::Flat(80 * MS), trails_from: None, ..Settings::default() };
+    let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = ring_with(0, settings, 18)?;
     let each_second = packets_a_second_at_rest(&mut ring)?;
     assert!(each_second < 4.5, "{each_second}");

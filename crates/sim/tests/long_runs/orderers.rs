@@ -29,22 +29,26 @@ fn mean_wait(ring: &mut Ring, time: Micros) -> Checked<Micros> {
 }
 
 #[test]
-fn a_live_ring_passes_to_central_orderers_with_its_trails_fails_no_write_and_then_rests() -> Checked {
+fn a_live_ring_passes_to_central_orderers_fails_no_write_and_then_rests() -> Checked {
     // One ring's gain depends on where its nodes happen to be.
-    let waits = (1..=6).into_par_iter().map(waits_before_and_with_trails).collect::<Checked<Vec<_>>>()?;
+    let waits = (1..=6).into_par_iter().map(waits_before_and_after).collect::<Checked<Vec<_>>>()?;
     let [before, after] = [0, 1].map(|which| waits.iter().map(|it| it[which]).sum::<Micros>());
     assert!(after < before * 95 / 100, "{waits:?}");
     assert!(waits.iter().filter(|[before, after]| *after < before * 95 / 100).count() >= 4, "{waits:?}");
     Ok(())
 }
 
-fn waits_before_and_with_trails(seed: u64) -> Checked<[Micros; 2]> {
-    let mut ring = ring(seed, Settings { trails_from: None, table_capacity: 100, ..Settings::default() })?;
+fn waits_before_and_after(seed: u64) -> Checked<[Micros; 2]> {
+    let mut ring = Ring::formed(
+        seed,
+        Settings { replicas: 7, latency: Latency::Wan, table_capacity: 100, ..Settings::default() },
+        0..NODES,
+    )?;
+    // Positions are yet to be learned.
     ring.forbid_failures(true);
     let before = mean_wait(&mut ring, 20 * SECOND)?;
     assert_eq!(relieved(&mut ring), [0; 0]);
-    ring.world.settings.trails_from = Some(ring.world.now);
-    mean_wait(&mut ring, 40 * SECOND)?;
+    mean_wait(&mut ring, 160 * SECOND)?;
     ring.settle()?;
     let earlier = ring.world.totals().claims;
     let after = mean_wait(&mut ring, 20 * SECOND)?;

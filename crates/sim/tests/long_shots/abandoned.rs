@@ -22,12 +22,7 @@ struct Outage {
 impl Outage {
     /// Of the range that `owner` succeeds.
     fn of(replicas: u8, owner: usize) -> Checked<Outage> {
-        Outage::with_trails_from(Some(0), replicas, owner)
-    }
-
-    fn with_trails_from(trails_from: Option<Micros>, replicas: u8, owner: usize) -> Checked<Outage> {
-        let settings =
-            Settings { replicas, latency: Latency::Flat(40 * MS), trails_from, ..Settings::default() };
+        let settings = Settings { replicas, latency: Latency::Flat(40 * MS), ..Settings::default() };
         let mut ring = Ring::formed(1, settings, 0..replicas.into())?;
         let (keys, stale): (Vec<String>, _) =
             (ring.keys_of(owner).take(4).collect(), usize::from(replicas) - 2);
@@ -315,8 +310,7 @@ fn a_late_request_to_stand_still_stops_no_range() -> Checked {
 
 /// Release 0.3.0 recovered by sealing the survivors, its agent last. Here it got as far as the second, and both are off.
 fn half_recovered_by_0_3(replicas: u8, owner: usize) -> Checked<Outage> {
-    // That release has no seat where trails are kept.
-    let mut it = Outage::with_trails_from(None, replicas, owner)?;
+    let mut it = Outage::of(replicas, owner)?;
     let survivors = [it.stale, it.stale + 1];
     let seats = survivors.map(|m| it.ring.world.machines[m].status().unwrap().me).to_vec();
     let next = RosterInfo {

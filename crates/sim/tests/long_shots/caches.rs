@@ -12,7 +12,7 @@ const FORMER: usize = 4;
 const HOUR: Micros = 3_600 * SECOND;
 
 fn settings() -> Settings {
-    let mut settings = Settings { trails_from: Some(0), ..Settings::default() };
+    let mut settings = Settings::default();
     (settings.trails.grave_life, settings.trails.note_life) =
         (Duration::from_secs(20), Duration::from_secs(10));
     settings
@@ -167,12 +167,5 @@ fn a_cache_goes_when_room_is_short_or_its_node_leaves() -> Checked {
         ring.run_for(3 * SECOND)?;
         assert_eq!(rows(&ring, Table::Cache), 0);
     }
-    Ok(())
-}
-
-#[test]
-fn a_disk_that_an_earlier_release_could_open_keeps_no_cache() -> Checked {
-    let (ring, ..) = after_an_absence(Settings { trails_from: None, ..settings() })?;
-    assert_eq!([Table::Records, Table::Cache].map(|table| rows(&ring, table)), [0, 0]);
     Ok(())
 }

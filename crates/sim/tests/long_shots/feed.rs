@@ -13,7 +13,7 @@ use ringkeep_core::{
 use ringkeep_sim::{Checked, Cut, Habits, MS, Ring, SECOND, Settings, is};
 
 fn settings() -> Settings {
-    Settings { trails_from: Some(0), table_capacity: 1000, cold_reads: true, ..Settings::default() }
+    Settings { table_capacity: 1000, cold_reads: true, ..Settings::default() }
 }
 
 fn on_some_seeds(nodes: usize, settings: Settings, story: impl Fn(&mut Ring) -> Checked) -> Checked {
@@ -362,10 +362,8 @@ fn little_is_read_ahead_for_a_follower_that_is_slow() -> Checked {
 }
 
 #[test]
-fn a_ring_with_no_trails_and_a_cursor_that_is_not_its_own_are_refused() -> Checked {
-    let mut ring = Ring::formed(0, Settings { trails_from: None, ..Settings::default() }, 0..3)?;
-    assert_eq!(try_to_follow(&mut ring, 0, FeedStart::Now)?, Err(FeedRefusal::NoTrails));
-    ring.world.settings.trails_from = Some(0);
+fn a_cursor_that_is_not_the_rings_own_is_refused() -> Checked {
+    let mut ring = Ring::formed(0, Settings::default(), 0..3)?;
     ring.run_for(SECOND)?;
     let cursor = follow(&mut ring, 0, None)?.cursor;
     let foreign = Cursor { lineage: Lineage(!cursor.lineage.0), ..cursor.clone() };

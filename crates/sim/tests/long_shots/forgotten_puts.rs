@@ -12,8 +12,7 @@ fn with_snapshot(seed: u64) -> Checked<(Ring, Snapshot, [String; 2])> {
     let story = || {
         // As beside a full disk.
         let trails = TrailTuning { grave_life: Duration::from_secs(60), ..TrailTuning::default() };
-        let mut ring =
-            Ring::formed(seed, Settings { trails, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+        let mut ring = Ring::formed(seed, Settings { trails, ..Settings::default() }, 0..3)?;
         let keys = [0, 1].map(|n| ring.keys_of(0).nth(n).unwrap());
         assert!(ring.put(1, &keys[1])?.is_ok());
         ring.run_for(40 * SECOND)?;

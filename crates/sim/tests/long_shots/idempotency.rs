@@ -7,7 +7,7 @@ use ringkeep_core::{
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 fn ring(seed: u64, nodes: usize) -> Checked<Ring> {
-    Ring::formed(seed, Settings { trails_from: Some(0), ..Settings::default() }, 0..nodes)
+    Ring::formed(seed, Settings::default(), 0..nodes)
 }
 
 /// Puts under fresh keys through node 0, one after another. Each must be applied.
@@ -259,7 +259,7 @@ fn a_hot_key_takes_them_as_all_its_members_leave_together_and_the_new_ones_resta
 
 #[test]
 fn a_hot_key_takes_them_as_a_distant_node_joins_and_comes_to_order_it() -> Checked {
-    let settings = Settings { latency: Latency::Flat(200 * MS), trails_from: Some(0), ..Settings::default() };
+    let settings = Settings { latency: Latency::Flat(200 * MS), ..Settings::default() };
     let mut ring = Ring::formed(0, settings, 0..4)?;
     let key = ring.keys_of(1).next().unwrap();
     pour(&mut ring, &key, 50, 300)?;
@@ -272,7 +272,7 @@ fn a_hot_key_takes_them_as_a_distant_node_joins_and_comes_to_order_it() -> Check
 #[test]
 fn a_key_takes_them_after_plain_writes_to_others_have_pushed_out_its_notes() -> Checked {
     let trails = TrailTuning { dropped_max: 200, ..TrailTuning::default() };
-    let mut ring = Ring::formed(0, Settings { trails, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+    let mut ring = Ring::formed(0, Settings { trails, ..Settings::default() }, 0..3)?;
     for put in 0..600 {
         assert!(ring.put(0, &format!("k{}", put / 20))?.is_ok());
     }
@@ -282,7 +282,7 @@ fn a_key_takes_them_after_plain_writes_to_others_have_pushed_out_its_notes() -> 
 #[test]
 fn a_quiet_key_takes_them_under_the_longest_deadline() -> Checked {
     let deadline = std::time::Duration::from_secs(600);
-    let mut ring = Ring::formed(0, Settings { deadline, trails_from: Some(0), ..Settings::default() }, 0..3)?;
+    let mut ring = Ring::formed(0, Settings { deadline, ..Settings::default() }, 0..3)?;
     let [quiet, busy] = [0, 1].map(|n| ring.keys_of(1).nth(n).unwrap());
     for _ in 0..40 {
         put_for(&mut ring, &quiet, 1, SECOND)?;

@@ -289,12 +289,12 @@ fn a_row_that_salvage_lacks_is_taken_from_a_stale_member_whether_it_was_lost_or_
 /// Machine 1 misses the deletion of each of `deleted`, and is full when it returns. `holder` has salvaged what `harm`
 /// leaves of a disk that ran for a `time` more. Returns whether each key is there after a recovery.
 fn recover_from_salvaged_deletions(
-    (trails_from, holder): (Option<Micros>, usize),
+    holder: usize,
     (deleted, time): (usize, Micros),
     harm: impl Fn(&mut Rows, &[Id]),
 ) -> Checked<Vec<bool>> {
     let trails = TrailTuning { grave_life: Duration::from_secs(30), ..TrailTuning::default() };
-    let (mut ring, span, keys) = filled_with(Settings { trails_from, trails, ..Settings::default() })?;
+    let (mut ring, span, keys) = filled_with(Settings { trails, ..Settings::default() })?;
     ring.world.crash(1);
     if holder != 3 {
         ring.world.crash(holder);
@@ -329,12 +329,12 @@ fn all_but_the_first(deleted: usize) -> Vec<bool> {
     (0..20).map(|key| key >= deleted).collect()
 }
 
-/// As a tombstone or a grave, and once those are gone.
+/// As a grave, and once that is gone.
 #[test]
 fn a_key_that_only_a_salvaged_copy_saw_deleted_stays_deleted() -> Checked {
-    for (trails, time) in [None, Some(0)].into_iter().flat_map(|it| [0, 8, 120].map(|time| (it, time))) {
-        let found = recover_from_salvaged_deletions((trails, 3), (5, time * SECOND), |_, _| ())?;
-        assert_eq!(found, all_but_the_first(5), "after {time} s, with trails from {trails:?}");
+    for time in [0, 8, 120] {
+        let found = recover_from_salvaged_deletions(3, (5, time * SECOND), |_, _| ())?;
+        assert_eq!(found, all_but_the_first(5), "after {time} s");
     }
     Ok(())
 }
@@ -342,20 +342,17 @@ fn a_key_that_only_a_salvaged_copy_saw_deleted_stays_deleted() -> Checked {
 #[test]
 fn a_salvaged_copy_that_was_made_after_the_deletions_shows_them_even_if_it_has_no_record() -> Checked {
     for deleted in [5, 20] {
-        let found = recover_from_salvaged_deletions((None, 4), (deleted, 8 * SECOND), |_, _| ())?;
+        let found = recover_from_salvaged_deletions(4, (deleted, 120 * SECOND), |_, _| ())?;
         assert_eq!(found, all_but_the_first(deleted));
     }
     Ok(())
 }
 
 #[test]
-fn a_tombstone_or_a_grave_shows_its_deletion_though_every_other_row_is_lost() -> Checked {
-    for trails in [None, Some(0)] {
-        let harm = |rows: &mut Rows, keys: &[Id]| {
-            rows.retain(|row, _| row.table == Table::Meta || row.id == keys[0])
-        };
-        assert_eq!(recover_from_salvaged_deletions((trails, 3), (1, 0), harm)?, all_but_the_first(1));
-    }
+fn a_grave_shows_its_deletion_though_every_other_row_is_lost() -> Checked {
+    let harm =
+        |rows: &mut Rows, keys: &[Id]| rows.retain(|row, _| row.table == Table::Meta || row.id == keys[0]);
+    assert_eq!(recover_from_salvaged_deletions(3, (1, 0), harm)?, all_but_the_first(1));
     Ok(())
 }
 
@@ -363,7 +360,7 @@ fn a_tombstone_or_a_grave_shows_its_deletion_though_every_other_row_is_lost() ->
 #[test]
 fn a_digest_that_misses_a_row_denies_no_key_of_its_bucket_and_leaves_the_others_their_say() -> Checked {
     let harm = |rows: &mut Rows, keys: &[Id]| rows.retain(|row, _| row.id != keys[19]);
-    let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm)?;
+    let found = recover_from_salvaged_deletions(3, (10, 120 * SECOND), harm)?;
     assert!(found[10..].iter().all(|it| *it) && found[..10].contains(&false), "{found:?}");
     Ok(())
 }
@@ -373,7 +370,7 @@ fn a_digest_that_misses_a_row_denies_no_key_of_its_bucket_and_leaves_the_others_
 fn no_deleted_key_comes_back_beside_a_lost_row_that_another_copy_has() {
     for lost in 10..20 {
         let harm = |rows: &mut Rows, keys: &[Id]| rows.retain(|row, _| row.id != keys[lost]);
-        let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm).unwrap();
+        let found = recover_from_salvaged_deletions(3, (10, 120 * SECOND), harm).unwrap();
         assert!(found[10..].iter().all(|it| *it), "a live key is lost");
         assert!(!found[..10].contains(&true), "a deleted key is back");
     }
@@ -391,7 +388,7 @@ fn a_deleted_key_stays_deleted_if_the_bad_pages_could_not_have_held_it() -> Chec
             _ => vec![0..=u128::MAX],
         })]);
     };
-    let found = recover_from_salvaged_deletions((None, 3), (10, 8 * SECOND), harm)?;
+    let found = recover_from_salvaged_deletions(3, (10, 120 * SECOND), harm)?;
     assert!(found[0] && found[1..] == all_but_the_first(10)[1..], "{found:?}");
     Ok(())
 }
@@ -482,7 +479,7 @@ fn keys_in_doubt_can_be_set_aside_at_every_seat() -> Checked {
 /// A page of the journal had a grave and a new key, so the count of live keys is right. The grave's key has its old row.
 #[test]
 fn a_key_whose_grave_was_lost_with_a_batch_is_named_though_its_old_row_is_unharmed() -> Checked {
-    let settings = Settings { tuning: Tuning::default(), trails_from: Some(0), ..Settings::default() };
+    let settings = Settings { tuning: Tuning::default(), ..Settings::default() };
     let (mut ring, span, keys) = filled_with(settings)?;
     let (before, new) = (ring.world.machines[3].disk.salvage(), ring.keys_of(1).nth(keys.len()).unwrap());
     assert!(ring.delete(0, &keys[0])?.is_ok());
@@ -510,7 +507,7 @@ fn a_key_whose_grave_was_lost_with_a_batch_is_named_though_its_old_row_is_unharm
 /// A table has lost its digests and its first records. An older table has both, and they match.
 #[test]
 fn a_key_whose_deletion_was_lost_together_with_its_digest_is_named() -> Checked {
-    let settings = Settings { tuning: Tuning::default(), trails_from: Some(0), ..Settings::default() };
+    let settings = Settings { tuning: Tuning::default(), ..Settings::default() };
     let (mut ring, span, keys) = filled_with(settings)?;
     let (mut rows, id) = (ring.world.machines[3].disk.salvage(), Id::of_key(keys[0].as_bytes()));
     assert!(ring.delete(0, &keys[0])?.is_ok());

@@ -3,6 +3,7 @@
 mod abandoned;
 mod caches;
 mod feed;
+mod forgetful_owners;
 mod forgotten_puts;
 mod forked_seals;
 mod idempotency;
@@ -10,9 +11,7 @@ mod intact;
 mod lanes;
 mod last_copies;
 mod leaving;
-mod mixed_rosters;
 mod orders;
-mod pedigrees;
 mod recovery;
 mod restarts;
 mod reverted_members;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::wire::ToRecovery;
 use ringkeep_core::{
-    Failure, Features, Id, Intake, RangePhase, RecoveryOrder, Risk, Span, Table, Version, decode_set_aside,
+    Failure, Id, Intake, RangePhase, RecoveryOrder, Risk, Span, Table, Version, decode_set_aside,
 };
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, Rows, SECOND, Settings, World, is};
 
@@ -312,17 +312,13 @@ fn members_that_return_behind_a_cut_yield_when_it_heals_and_set_their_writes_asi
 /// The only survivor has the first attempt at a put, which was never chosen. The history's checks know its version.
 #[test]
 fn a_recovery_brings_back_no_second_version_of_a_write() {
-    [None, Some(0)].into_iter().for_each(recover_from_the_owner_of_a_first_attempt);
-}
-
-fn recover_from_the_owner_of_a_first_attempt(trails_from: Option<u64>) {
-    let (mut ring, range) = Range::filled_with(Settings { trails_from, ..far_apart() }, 7).unwrap();
+    let (mut ring, range) = Range::filled_with(far_apart(), 7).unwrap();
     ring.world.snare([1], is!(Owner(Submit(_))));
     let put = ring.begin_write(0, &range.keys[0], true);
     let attempt = ring.await_snared(1).unwrap();
     ring.world.cuts = vec![Cut::Apart(vec![1])];
     ring.world.deliver(attempt);
-    assert_eq!(ring.wait_for(&[put]).unwrap()[0].is_ok(), trails_from.is_some());
+    assert!(ring.wait_for(&[put]).unwrap()[0].is_ok());
     ring.world.crash(1);
     (2..4).for_each(|m| ring.world.destroy(m));
     ring.stop_faults();
@@ -409,38 +405,6 @@ fn full_newcomers_that_lack_nothing_are_seated() -> Checked {
     assert_eq!((orders[0].plan.members.len(), orders[0].plan.others.len()), (1, 0));
     assert!(ring.carry_out(0, &orders)?);
     range.assert_whole(&mut ring)
-}
-
-#[test]
-fn a_successor_of_an_earlier_release_with_no_copy_holds_up_no_recovery() -> Checked {
-    let (mut ring, range) = Range::filled(3, 8)?;
-    (1..4).for_each(|m| ring.world.destroy(m));
-    ring.world.crash(4);
-    ring.world.machines[4].lacks = Features::DRAFTS;
-    ring.world.start(4);
-    ring.run_for(10 * SECOND)?;
-    ring.allow_loss();
-    assert!(ring.recover(0, range.span)?);
-    assert_eq!(range.service(&mut ring)?, Service::Served);
-    Ok(())
-}
-
-#[test]
-fn a_range_whose_members_of_an_earlier_release_return_after_the_order_is_left_alone() -> Checked {
-    let (mut ring, range) = Range::filled(3, 6)?;
-    run_an_earlier_release(&mut ring)?;
-    return_after_the_order(&mut ring, &range)
-}
-
-fn run_an_earlier_release(ring: &mut Ring) -> Checked {
-    for m in 1..4 {
-        ring.world.crash(m);
-        ring.world.machines[m].lacks = Features::DRAFTS;
-        ring.world.start(m);
-        ring.run_for(10 * SECOND)?;
-    }
-    ring.world.screen(1..4, is!(Recovery(_)));
-    Ok(())
 }
 
 #[test]
@@ -565,7 +529,7 @@ fn a_range_that_only_merged_with_a_recovered_one_is_not_set_aside() -> Checked {
 
 #[test]
 fn a_delete_that_old_members_took_behind_a_cut_is_set_aside() -> Checked {
-    let (mut ring, range) = Range::filled_with(Settings { trails_from: Some(0), ..Settings::default() }, 7)?;
+    let (mut ring, range) = Range::filled_with(Settings::default(), 7)?;
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
     ring.run_for(30 * SECOND)?;
     ring.allow_loss();
@@ -582,15 +546,12 @@ fn a_delete_that_old_members_took_behind_a_cut_is_set_aside() -> Checked {
 /// Whatever comes of it, all nodes must soon answer alike.
 #[test]
 fn members_of_any_kind_return_at_any_step_of_a_recovery() -> Checked {
-    for kind in [Some(Intake::Open), Some(Intake::Full), Some(Intake::Closed), None] {
+    for kind in [Intake::Open, Intake::Full, Intake::Closed] {
         let mut outcomes = BTreeSet::new();
         for step in 0..8 {
             let (mut ring, range) = Range::filled_with(far_apart(), 6)?;
-            if kind.is_none() {
-                run_an_earlier_release(&mut ring)?;
-            }
             ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
-            kind.into_iter().for_each(|intake| (1..4).for_each(|m| ring.world.set_intake(m, intake)));
+            (1..4).for_each(|m| ring.world.set_intake(m, kind));
             outcomes.insert(return_during_a_recovery(
                 &mut ring,
                 &range,
@@ -634,13 +595,7 @@ fn members_of_mixed_kinds_return_at_random_moments_of_a_recovery() -> Checked {
         let (mut ring, range) = Range::filled_on(seed, settings, random.usize(6..16))?;
         for m in 1..4 {
             match random.u8(..4) {
-                0 => {
-                    ring.world.crash(m);
-                    ring.world.machines[m].lacks = Features::DRAFTS;
-                    ring.world.start(m);
-                    ring.world.screen([m], is!(Recovery(_)));
-                }
-                1 => {}
+                0 | 1 => {}
                 _ => {
                     ring.world.set_hidden(m, true);
                     ring.world.tell_of_port(m);

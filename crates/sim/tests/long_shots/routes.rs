@@ -196,7 +196,7 @@ fn start_gateway(ring: &mut Ring) -> Checked<usize> {
 /// the gateway, and each range's key in turn.
 fn astride_a_cut(is_served: impl Fn(&mut Ring, usize, &str) -> Checked<bool>) -> Checked {
     for (seed, latency) in (0..6).zip([Latency::Flat(200), Latency::Wan].into_iter().cycle()) {
-        let settings = Settings { latency, table_capacity: 100, trails_from: Some(0), ..Settings::default() };
+        let settings = Settings { latency, table_capacity: 100, ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..6)?;
         let keys = Vec::from_iter((0..6).map(|m| ring.keys_of(m).next().unwrap()));
         let gateway = start_gateway(&mut ring)?;

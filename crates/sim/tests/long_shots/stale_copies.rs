@@ -15,19 +15,12 @@ enum Read {
     Poll,
 }
 
-/// Each with whether the ring keeps trails.
-const READS: [(Read, bool); 5] = [
-    (Read::Batch, true),
-    (Read::Batch, false),
-    (Read::Listing, true),
-    (Read::Listing, false),
-    (Read::Poll, true),
-];
+const READS: [Read; 3] = [Read::Batch, Read::Listing, Read::Poll];
 
 /// Every get is a batch, and the key is on machine 0 and the next two.
-fn with_a_key(has_trails: bool) -> Checked<(Ring, String)> {
+fn with_a_key() -> Checked<(Ring, String)> {
     let tuning = Tuning { near: Duration::from_secs(1), batch_gets_min: 1, ..Tuning::default() };
-    let settings = Settings { tuning, trails_from: has_trails.then_some(0), ..Settings::default() };
+    let settings = Settings { tuning, ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..4)?;
     let key = ring.keys_of(0).next().unwrap();
     assert!(ring.put(ENTRY, &key)?.is_ok());
@@ -67,21 +60,21 @@ fn shown(ring: &mut Ring, read: Read, key: &str) -> Checked<Option<Version>> {
 }
 
 /// Returns the version that machine 0 forgets. No pulse gives it away.
-fn put_and_revert(ring: &mut Ring, key: &str, has_trails: bool) -> Checked<Version> {
+fn put_and_revert(ring: &mut Ring, key: &str) -> Checked<Version> {
     let version = put(ring, key)?;
     ring.run_for(20 * MS)?;
     ring.world.screen([0], is!(Pulse(_)));
-    ring.world.revert(with_a_key(has_trails)?.0.world.into_snapshot(0), Clocks::GoBack);
+    ring.world.revert(with_a_key()?.0.world.into_snapshot(0), Clocks::GoBack);
     Ok(version)
 }
 
 /// Writes to another key carry its numbers past the put's, and are the last that its members have taken.
 #[test]
 fn a_reverted_owner_shows_no_copy_that_lacks_a_put() -> Checked {
-    for (read, has_trails) in READS {
+    for read in READS {
         for writes in [0, 1, 10] {
-            let (mut ring, key) = with_a_key(has_trails)?;
-            let version = put_and_revert(&mut ring, &key, has_trails)?;
+            let (mut ring, key) = with_a_key()?;
+            let version = put_and_revert(&mut ring, &key)?;
             let other = ring.keys_of(0).nth(1).unwrap();
             for _ in 0..writes {
                 let _may_be_found_out = ring.put(ENTRY, &other)?;
@@ -96,7 +89,7 @@ fn a_reverted_owner_shows_no_copy_that_lacks_a_put() -> Checked {
 /// They can't say what they were sent before, and no sweep reaches them, so the owner takes a new ballot.
 #[test]
 fn a_listing_is_served_though_restarted_members_are_not_seated_again() -> Checked {
-    let (mut ring, key) = with_a_key(true)?;
+    let (mut ring, key) = with_a_key()?;
     let id = Id::of_key(key.as_bytes());
     ring.world.snare([1], is!(Election(Beat { order, .. }) if order.span.contains(id)));
     let &Message::Election(ToElection::Beat { order, .. }) = ring.await_snared(1)?[0].message() else {

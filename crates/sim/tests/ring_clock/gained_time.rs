@@ -109,20 +109,6 @@ fn known_issue_a_stranger_with_a_capped_table_begins_a_write_late() {
 }
 
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_stranger_of_0_4_0_begins_a_write_late() {
-    gain_time_after(settings(), 6, &[ENTRY, ENTRY + 1], 8, |ring| {
-        (OWNER..6).for_each(|m| ring.world.machines[m].lacks = Features::OUTSETS);
-        (OWNER..6).chain([ENTRY]).try_for_each(|m| {
-            ring.world.crash(m);
-            ring.world.start(m);
-            ring.run_for(15 * SECOND)
-        })
-    })
-    .unwrap();
-}
-
-#[test]
 fn an_owner_that_has_gained_time_and_kept_its_seat_begins_no_gateways_write_late() -> Checked {
     gain_time_behind_a_cut(settings(), 3, &[3, OWNER])
 }

@@ -2,14 +2,12 @@
 
 mod gained_time;
 mod healing;
-mod mixed_releases;
 mod pauses;
 mod restarts;
 mod wrong_rates;
 
-use ringkeep_core::wire::ring::OverlayMessage::{Part, Pulled};
 use ringkeep_core::wire::{self, Reply, ToOwner};
-use ringkeep_core::{Change, Edit, Failure, Features, Message, Request, TAG_LIFE, Tag, Write, reserved_key};
+use ringkeep_core::{Change, Edit, Failure, Message, Request, TAG_LIFE, Tag, Write, reserved_key};
 use ringkeep_sim::{Checked, Clocks, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ENTRY: usize = 0;
@@ -35,11 +33,6 @@ fn settings_with_lanes() -> Settings {
 /// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
 fn ring(seed: u64, hosts: impl IntoIterator<Item = usize>) -> Checked<(Ring, String)> {
     ring_with(seed, hosts, settings())
-}
-
-/// Release 0.3.0 has no seat where trails are kept.
-fn ring_for_0_3_0(seed: u64) -> Checked<(Ring, String)> {
-    ring_with(seed, 0..6, Settings { trails_from: None, ..settings() })
 }
 
 fn ring_with(
@@ -73,9 +66,6 @@ fn win_back_and_write(mut ring: Ring, key: &str, seed: u64) -> Checked {
     assert!(ring.put(ENTRY, key)?.is_ok());
     let newer = ring.version(ENTRY, key)?;
     ring.world.screen([OWNER], is!(Time(_)));
-    if ring.world.machines[ENTRY].lacks == Features::RING_CLOCK {
-        ring.world.screen([OWNER], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })));
-    }
     ring.world.resume(OWNER);
     // It can't tell these from writes that a proxy has held.
     for _ in 0..15 {
@@ -103,15 +93,5 @@ fn freeze_with_a_put(ring: &mut Ring, frozen: &[usize], key: &str) -> Checked {
     ring.begin_write(frozen[0], key, true);
     ring.run_for(15 * SECOND)?;
     frozen.iter().for_each(|&m| ring.world.resume(m));
-    Ok(())
-}
-
-fn go_back_to_0_3_0(ring: &mut Ring, machines: impl Iterator<Item = usize>) -> Checked {
-    for m in machines {
-        ring.world.crash(m);
-        ring.world.machines[m].lacks = Features::RING_CLOCK;
-        ring.world.start(m);
-        ring.run_for(5 * SECOND)?;
-    }
     Ok(())
 }

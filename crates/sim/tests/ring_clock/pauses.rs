@@ -57,8 +57,7 @@ fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
 fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
     for seed in 0..4 {
         let story = || {
-            let (mut ring, key) = ring_for_0_3_0(seed)?;
-            go_back_to_0_3_0(&mut ring, OWNER..OWNER + 1)?;
+            let (mut ring, key) = ring(seed, 0..6)?;
             let gateway = add_gateway(&mut ring);
             ring.run_for(30 * SECOND)?;
             ring.begin_write(gateway, &key, true);

@@ -2,11 +2,10 @@
 
 use super::*;
 
-/// Where trails are kept, owners refuse a write with no date in any case.
 #[test]
 fn a_write_that_waited_before_a_clock_was_set_is_refused() -> Checked {
-    for (seed, keeps_trails) in (0..24).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let (mut ring, key) = if keeps_trails { ring(seed, 0..6)? } else { ring_for_0_3_0(seed)? };
+    for seed in 0..24 {
+        let (mut ring, key) = ring(seed, 0..6)?;
         let gateway = add_gateway(&mut ring);
         ring.world.screen([gateway], is!(Time(_)));
         ring.run_for(3 * SECOND)?;

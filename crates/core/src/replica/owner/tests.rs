@@ -20,11 +20,18 @@ struct Case {
     /// What has been sent to the second member, and not yet answered.
     sent: Vec<Message>,
     members_time: RingTime,
+    members_vote: Vote,
 }
 
 fn roster(epoch: u64) -> Roster {
     let seats = vec![test_peer(1, "a"), test_peer(2, "b"), test_peer(3, "c")];
-    Roster::new(RosterInfo { epoch, nonce: epoch, ..RosterInfo::first(seats) })
+    Roster::new(
+        RosterInfo { epoch, nonce: epoch, ..RosterInfo::first(seats) }.with_ticks(Some(Default::default())),
+    )
+}
+
+fn vote_of(seat: u8) -> Vote {
+    Vote { keeps_trails: true, ..Vote::fresh(seat) }
 }
 
 impl Case {
@@ -39,6 +46,7 @@ impl Case {
             owner: Owner::default(),
             sent: Vec::new(),
             members_time: RingTime(0),
+            members_vote: vote_of(1),
         };
         let (env, holding) = (&mut case.bench.env(), Holding::new(roster, false));
         env.cx.ring_clock.open(env.cx.pace.real_now());
@@ -71,7 +79,7 @@ impl Case {
                 Some(Message::Member(message)) => member::handle(env, &me.contact, message),
                 Some(Message::Owner(message)) => self.owner.handle(env, &me, message),
                 Some(Message::Election(ToElection::Beat { order, .. })) => {
-                    let vote = Vote::fresh(0);
+                    let vote = vote_of(0);
                     self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None, seen: None }));
                 }
                 Some(_) => {}
@@ -89,7 +97,7 @@ impl Case {
 
     /// The second member answers all that it has been sent. Its promise shows `seal`.
     fn answer(&mut self, seal: Option<Roster>) {
-        let vote = Vote::fresh(1);
+        let vote = self.members_vote;
         for message in std::mem::take(&mut self.sent) {
             let (order, reply): (Order, Reply) = match message {
                 Message::Member(ToMember::Prepare { order, .. }) => {
@@ -202,13 +210,10 @@ fn a_seal_that_a_promise_shows_is_read_again_seen_through_and_followed_by_a_new_
     assert!(matches!(claim.phase, Phase::Preparing(_)) && claim.roster == roster(2));
 }
 
-fn with_trails(epoch: u64) -> RosterInfo {
-    (*roster(epoch)).clone().with_ticks(Some(Default::default()))
-}
-
 #[test]
-fn where_trails_are_kept_a_member_that_went_back_to_0_3_has_no_say() {
-    let mut case = Case::bidding_under(Roster::new(with_trails(1)));
+fn a_member_whose_disk_has_lost_its_trails_has_no_say() {
+    let mut case = Case::bidding();
+    case.members_vote.keeps_trails = false;
     case.answer(None);
     assert!(matches!(case.phase(), Some(Phase::Preparing(_))));
 }
@@ -216,8 +221,8 @@ fn where_trails_are_kept_a_member_that_went_back_to_0_3_has_no_say() {
 #[test]
 fn a_seal_that_such_a_member_passes_on_gets_its_ticks_back() {
     let mut case = Case::bidding();
-    case.answer(Some(Roster::new(RosterInfo { ticks: None, ..with_trails(2) })));
-    assert_eq!(case.owner.claims[&Id::MIN].sealed_into(), Some(&Roster::new(with_trails(2))));
+    case.answer(Some(Roster::new(RosterInfo { ticks: None, ..(*roster(2)).clone() })));
+    assert_eq!(case.owner.claims[&Id::MIN].sealed_into(), Some(&roster(2)));
 }
 
 #[test]
@@ -250,23 +255,27 @@ fn an_owner_that_hears_no_quorum_makes_way() {
 }
 
 #[test]
-fn a_write_is_refused_from_a_read_only_node_with_no_deadline_or_with_a_birth_and_no_trails() {
+fn a_write_is_refused_from_a_read_only_node_or_with_no_deadline() {
     use crate::types::{Change, Write};
-    use crate::wire::{Command, Outcome, Resend, Submit, ToEntry};
+    use crate::wire::{Command, Outcome, Submit, ToEntry};
 
     let in_time = Some(crate::wire::Expiry::At { owners_clock: u64::MAX / 2, date: None });
-    let born = Some(Resend { after: 0, birth: Default::default(), silent: None });
-    for (is_read_only, expiry, resend, refusal) in [
-        (true, in_time.clone(), None, Some(Outcome::Refused(None))),
-        (false, None, None, Some(Outcome::Refused(None))),
-        (false, in_time.clone(), born, Some(Outcome::Misborn { due: None, clock: None })),
-        (false, in_time, None, None),
+    for (is_read_only, expiry, refusal) in [
+        (true, in_time.clone(), Some(Outcome::Refused(None))),
+        (false, None, Some(Outcome::Refused(None))),
+        (false, in_time, None),
     ] {
         let mut case = Case::leading();
         let write = Write::new("k".into(), Change::Delete, Vec::new());
         let (me, command) = (&case.bench.cx.me, Command::Write(write));
-        let submit =
-            Submit { serial: 1, open_from: 1, owner: (me.boot, me.incarnation), command, resend, expiry };
+        let submit = Submit {
+            serial: 1,
+            open_from: 1,
+            owner: (me.boot, me.incarnation),
+            command,
+            resend: None,
+            expiry,
+        };
         let from = Sender { is_read_only, ..Sender::new(Bench::contact(2), Boot(1)) };
         case.owner.handle(&mut case.bench.env(), &from, ToOwner::Submit(submit));
         case.run();
@@ -283,14 +292,9 @@ fn a_write_is_refused_from_a_read_only_node_with_no_deadline_or_with_a_birth_and
 fn a_write_that_another_run_of_a_member_acknowledged_is_followed_by_a_pass() {
     for fresh in [true, false] {
         let mut case = Case::leading();
-        case.hear(ToOwner::Accepted { seq: 1, vote: Vote { fresh, ..Vote::fresh(1) }, salt: None });
-        let mut is_swept = false;
-        for _ in 0..60 {
-            case.wait(ms(100));
-            is_swept |= case.sent.iter().any(|sent| matches!(sent, Message::Member(ToMember::Sweep(_))));
-            case.answer(None);
-        }
-        assert_eq!(is_swept, !fresh);
+        case.hear(ToOwner::Accepted { seq: 1, vote: Vote { fresh, ..vote_of(1) }, salt: None });
+        let is_owed = case.owner.claims[&Id::MIN].pass_at <= case.bench.cx.now + secs(6);
+        assert_eq!(is_owed, !fresh);
     }
 }
 
@@ -340,15 +344,14 @@ fn a_fetch_that_ends_after_a_write_to_its_key_stores_nothing() {
     claim.catch_up.want(env, id);
     let tag = claim.catch_up.fetches[&id].tag;
     let write = claim.order(Span::ALL, env.cx.next_serial());
-    member::store_cell(env, &Bench::contact(1), write, (id, None, None), None).unwrap();
+    member::store_cell(env, &Bench::contact(1), write, (id, None), None).unwrap();
     for seat in 1..=2 {
         let reply = Fetched {
-            vote: Some(Vote::fresh(seat)),
+            vote: Some(vote_of(seat)),
             stamp: Stamp::first(1),
             content: Content::Absent,
             record: None,
             is_sealed: false,
-            pedigree: None,
             horizon: Default::default(),
         };
         claim.handle_fetched(env, (id, tag), reply);

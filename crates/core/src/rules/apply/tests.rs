@@ -219,14 +219,12 @@ fn a_change_leaves_a_trimmed_trails_floor_where_it_was() {
 }
 
 #[test]
-fn release_0_3_reads_no_grave_and_writes_the_same_bytes() {
+fn a_record_that_release_0_3_stored_keeps_its_bytes_and_its_name() {
     #[derive(Debug, minicbor::Encode, minicbor::Decode)]
     struct Released(#[n(0)] minicbor::bytes::ByteVec, #[n(1)] minicbor::bytes::ByteVec, #[n(2)] Version);
 
-    let (grave, _) = history(&[put(), write(Change::Delete, &[])]);
-    assert!(codec::decode::<Released>(&codec::encode(&grave)).is_none());
-    let plain = apply_without_trail(&put(), id(1), Some(grave)).0.unwrap();
     let released = Released(b"k".to_vec().into(), b"v".to_vec().into(), id(1));
+    let plain: Record = codec::decode(&codec::encode(&released)).unwrap();
     assert_eq!((codec::encode(&plain), plain.name()), (codec::encode(&released), id(1)));
 }
 
@@ -244,7 +242,7 @@ fn one_edit_of_two_values_makes_two_versions() {
     let write = Write::new("k".into(), Change::Edit(crate::types::Edit::Increment(1)), Vec::new());
     let after = |old: u64| {
         let tip = Record::new("k".into(), old.to_string().into(), version(old));
-        apply_without_trail(&write, version(9), Some(tip)).1.version
+        apply(&write, origin(9), Some(tip), turn(9)).unwrap().1.version
     };
     assert_ne!(after(1), after(2));
 }

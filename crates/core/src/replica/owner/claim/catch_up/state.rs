@@ -45,7 +45,6 @@ pub struct Survey {
 pub struct Fetch {
     pub tag: u64,
     pub recall: Recall,
-    pub began: Time,
     pub resend_at: Time,
     pub tries: u32,
 }
@@ -84,13 +83,8 @@ impl CatchUp {
 
     /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
     pub fn want(&mut self, env: &mut Env, id: Id) {
-        let new = || Fetch {
-            tag: env.cx.next_serial(),
-            recall: Recall::default(),
-            began: env.cx.now,
-            resend_at: Time(0),
-            tries: 0,
-        };
+        let new =
+            || Fetch { tag: env.cx.next_serial(), recall: Recall::default(), resend_at: Time(0), tries: 0 };
         self.fetches.entry(id).or_insert_with(new);
     }
 }

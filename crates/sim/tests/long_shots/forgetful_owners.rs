@@ -1,7 +1,6 @@
-//! On a ring without trails, an owner goes back to a snapshot of its memory, from before a key was created, replaced or
-//! deleted.
+//! An owner goes back to a snapshot of its memory, from before a key was created, replaced or deleted.
 
-use ringkeep_core::{Features, Version};
+use ringkeep_core::Version;
 use ringkeep_sim::{Checked, Clocks, Cut, MS, Ring, SECOND, Settings, is};
 
 /// Whether the key had a value before the forgotten write, and whether it has one after.
@@ -16,8 +15,7 @@ struct Story {
 }
 
 fn story(seed: u64, hosts: usize, has_value: bool) -> Checked<Story> {
-    let mut ring =
-        Ring::formed(seed, Settings { replicas: 7, trails_from: None, ..Settings::default() }, 0..hosts)?;
+    let mut ring = Ring::formed(seed, Settings { replicas: 7, ..Settings::default() }, 0..hosts)?;
     let mut other_keys = Vec::from_iter(ring.keys_of(0).take(OTHER_KEYS + 1));
     let key = other_keys.remove(0);
     for key in other_keys.iter().chain(has_value.then_some(&key)) {
@@ -114,32 +112,26 @@ fn laggards_that_follow_it_undo_nothing() -> Checked {
 /// Its record is later than the last whole pass, so a sweep's word is not enough.
 #[test]
 fn a_member_that_missed_deletions_is_repaired_and_no_run_ends() -> Checked {
-    for lacks in [Features(0), Features::PEDIGREES] {
-        let Story { mut ring, other_keys, .. } = story(1, 3, false)?;
-        ring.world.crash(1);
-        ring.world.machines[1].lacks = lacks;
-        ring.world.start(1);
-        ring.settle()?;
-        for key in &other_keys {
-            assert!(ring.put(1, key)?.is_ok());
-        }
-        let epoch = ring.range_at(0, &other_keys[0]).unwrap().epoch;
-        ring.world.screen([2], is!(Member(Accept(_))));
-        for key in &other_keys {
-            assert!(ring.delete(1, key)?.is_ok());
-        }
-        ring.run_for(4 * SECOND)?;
-        ring.world.lift_snares();
-        ring.run_for(20 * SECOND)?;
-        for m in 0..3 {
-            let range = ring.range_at(m, &other_keys[0]).unwrap();
-            assert_eq!((range.keys, range.tombstones, range.epoch), (0, 0, epoch));
-        }
+    let Story { mut ring, other_keys, .. } = story(1, 3, false)?;
+    for key in &other_keys {
+        assert!(ring.put(1, key)?.is_ok());
+    }
+    let epoch = ring.range_at(0, &other_keys[0]).unwrap().epoch;
+    ring.world.screen([2], is!(Member(Accept(_))));
+    for key in &other_keys {
+        assert!(ring.delete(1, key)?.is_ok());
+    }
+    ring.run_for(4 * SECOND)?;
+    ring.world.lift_snares();
+    ring.run_for(20 * SECOND)?;
+    for m in 0..3 {
+        let range = ring.range_at(m, &other_keys[0]).unwrap();
+        assert_eq!((range.keys, range.tombstones, range.epoch), (0, 0, epoch));
     }
     Ok(())
 }
 
-/// Their digests match the owner's, so only the other key's tombstone shows that they have missed anything.
+/// Their digests match the owner's, so only the other key's grave shows that they have missed anything.
 #[test]
 fn laggards_that_missed_a_put_and_its_delete_too_undo_no_creation() -> Checked {
     let before_the_creation = || {
