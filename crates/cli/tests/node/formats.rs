@@ -12,6 +12,28 @@ fn a_folder_of_disk_format_2_keeps_its_records_versions_and_notices() {
     check_fixture("format-2");
 }
 
+#[test]
+fn a_killed_ring_of_0_4_1_keeps_its_records_versions_sets_and_notices() {
+    let place = Place::unpacked("ring-of-0.4.1");
+    let parse = |export: String| -> Vec<serde_json::Value> {
+        export.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+    let records = parse(place.read("export.jsonl"));
+    assert_eq!(records.len(), 302);
+    drop(place.ring(4));
+    let mut ring = place.ring(4);
+    assert_eq!(parse(place.ok(&format!("export {}", place.at(0)))), records);
+    place.fails(&place.node_line(4, 4).replace("--invite invite", "--invite revoked"), "revoked");
+
+    ring.push(place.node(4));
+    place.settle(0..5);
+    drop(ring.remove(0));
+    assert_eq!(parse(place.ok(&format!("export {}", place.at(4)))), records);
+    assert_eq!(place.ok(&format!("get --json key2 {}", place.at(4))), place.read("key2.json"));
+    assert!(place.exchange(4, "PATCH /v1/keys/counter", r#"{"increment": 1}"#).contains(r#""value":42"#));
+    assert!(place.exchange(4, "PATCH /v1/keys/set", r#"{"add": ["c"]}"#).contains(r#""count":3"#));
+}
+
 /// Release 0.3.0 reads formats up to 2.
 #[test]
 fn a_lone_node_can_go_back_to_an_earlier_release_only_until_it_is_raised() {

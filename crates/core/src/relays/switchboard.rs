@@ -5,16 +5,14 @@
 //! fallen silent is tried through the next, and is pinged by every way. So a relay's death costs one timeout, and is never
 //! taken for its tenant's. To send it more by every way would feed the congestion that may be why it is silent.
 
-use std::hash::BuildHasher;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use rustc_hash::FxBuildHasher;
 use smallvec::{SmallVec, smallvec};
 
 use super::RELAYS;
 use super::toll::Toll;
-use crate::types::{Contact, Id, Peer, Recent, Time, ms, secs};
+use crate::types::{Contact, Id, Peer, Recent, Time, mix, ms, secs};
 use crate::wire::{Cargo, Envelope, Onward, Pass, Passed};
 
 /// How long a silent NAT is sure to keep a way open.
@@ -139,6 +137,18 @@ pub(super) fn name_of(peer: &Contact) -> u64 {
     (peer.id().0 >> 64) as u64
 }
 
+/// Both nodes of a pair reckon the same rank, and each pair its own, or all would settle on one relay.
+pub(super) fn rank_of(relay: SocketAddr, pair: u64) -> u64 {
+    let port = relay.port().into();
+    match relay.ip() {
+        IpAddr::V4(ip) => mix([1, 0, ip.to_bits().swap_bytes().into(), port, pair]),
+        IpAddr::V6(ip) => {
+            let ip = ip.to_bits().swap_bytes();
+            mix([1, 1, ip as u64, (ip >> 64) as u64, port, 0, 0, pair])
+        }
+    }
+}
+
 impl Switchboard {
     /// If so, every path is direct, and nothing need be noted.
     pub fn is_idle(&self) -> bool {
@@ -200,9 +210,8 @@ impl Switchboard {
             Some((last, passed)) => {
                 self.duties.is_needed = true;
                 let leg = Leg { relay: Some(passed.first_relay.unwrap_or(last)), to: from.addr };
-                // Both nodes reckon the same rank, and each pair its own, or all would settle on one relay.
                 let pair = self.duties.name ^ name_of(from);
-                let rank = |leg: Leg, is_busy: bool| (is_busy, FxBuildHasher.hash_one((leg.relay, pair)));
+                let rank = |leg: Leg, is_busy: bool| (is_busy, leg.relay.map(|relay| rank_of(relay, pair)));
                 let way = self.way(from);
                 let is_crossing = |(old, at): (Leg, Time)| {
                     let is_rival = now - at < CROSSING && old.relay.is_some() && old.relay != leg.relay;

@@ -208,3 +208,12 @@ fn a_tunnelled_node_calls_only_its_own_relays_and_is_answered_through_them() {
     callee.note_heard(&open(8).contact, Some((second, &passed)), Time(1));
     assert_eq!(callee.paths(&open(8).contact, Cargo::Short, Time(2))[0].relay.unwrap().0, first);
 }
+
+#[test]
+fn a_relay_has_the_rank_that_release_0_4_1_gives_it() {
+    let rank = |relay: &str| super::switchboard::rank_of(relay.parse().unwrap(), 0x1122_3344_5566_7788);
+    assert_eq!(
+        ["192.0.2.1:7402", "[2001:db8::1]:7402"].map(rank),
+        [17_510_404_167_082_385_918, 10_373_914_582_714_774_108]
+    );
+}

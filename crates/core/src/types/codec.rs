@@ -170,3 +170,12 @@ pub mod marked {
         d.decode()
     }
 }
+
+/// Decodes bytes that a release wrote, given in hex, and asserts that they are encoded the same again.
+#[cfg(test)]
+#[track_caller]
+pub(crate) fn assert_keeps<T: Encode<()> + for<'b> Decode<'b, ()>>(frozen: &str) -> T {
+    let value: T = minicbor::decode(&hex::decode(frozen).unwrap()).expect(frozen);
+    assert_eq!(hex::encode(encode(&value)), frozen);
+    value
+}

@@ -1,13 +1,12 @@
 //! The peer table's shards: the records whose IDs share a first byte. They are immutable, so tables can share them.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::types::{Id, Peer};
+use crate::types::{Id, Peer, mix};
 
 pub(crate) const SHARDS: usize = 256;
 
@@ -17,7 +16,7 @@ pub(crate) fn shard_of(id: Id) -> u8 {
 
 /// A record changes only together with its incarnation or its boot.
 pub(crate) fn record_hash(peer: &Peer) -> u64 {
-    xxh3_64_with_seed(&peer.contact.key.0, FxBuildHasher.hash_one((peer.boot, peer.incarnation)))
+    xxh3_64_with_seed(&peer.contact.key.0, mix([peer.boot.0, peer.incarnation]))
 }
 
 fn mark_of(id: Id) -> u16 {
@@ -109,5 +108,23 @@ impl SharedRing {
             by_sum.insert(sum, Arc::downgrade(&shard));
             shard
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{Boot, PeerInfo, test_peer};
+
+    /// Nodes compare these sums, and would pull each other's tables for ever.
+    #[test]
+    fn a_shard_has_the_sum_that_release_0_4_1_gives_it() {
+        let peer = |last: u8, boot, incarnation| {
+            let mut peer = PeerInfo { boot: Boot(boot), incarnation, ..(*test_peer(7, "host")).clone() };
+            peer.contact.key.0[15] = last;
+            Peer::new(peer)
+        };
+        let peers = vec![peer(1, 1, 1), peer(2, u64::MAX, 1 << 40), peer(3, 0x1122_3344_5566_7788, 9)];
+        assert_eq!(Shard::all_of(peers)[7].sum, 8_867_569_957_398_153_128);
     }
 }

@@ -223,3 +223,15 @@ fn a_question_to_a_hub_and_its_refusal_mean_the_same_to_release_0_3() {
     assert_eq!(decode(&encode(&Earlier::Ask(7, ID, None, true, want))), Some(ask));
     assert_eq!(encode(&full), encode(&Earlier::HubFull(Some(7))));
 }
+
+/// Each line has a kind of message, and one as that release encodes it. Never record them again.
+#[test]
+fn the_messages_of_release_0_4_1_are_read_as_their_kinds_and_lose_nothing() {
+    for line in include_str!("messages-of-0.4.1.txt").lines() {
+        let (kind, frozen) = line.split_once(' ').unwrap();
+        let message: Message = crate::types::codec::assert_keeps(frozen);
+        let shown = format!("{message:?}");
+        let names = shown.split(['(', ')', ' ']);
+        assert!(kind.split('.').zip(names).all(|(kind, name)| kind == name), "{kind} is read as {shown}");
+    }
+}
