@@ -5,16 +5,13 @@ use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use ringkeep_core::Contact;
 use ringkeep_core::wire::{Envelope, Pass};
-use ringkeep_core::{Contact, Release};
 
 use super::udp::Route;
 use super::{Shared, State};
 use crate::session::{PEERS_MAX, Parked, Recent, Tick, Unwrapped, introduced_by, sender_of, unwrap};
 use crate::wire::Control;
-
-/// It costs a round trip for each new caller, so it waits for the operator's step.
-const CHECKED_SINCE: Release = Release(4 << 8 | 1);
 
 pub struct Callers {
     /// By address: who was last heard from there, if anyone, and when that was or it was last asked.
@@ -30,9 +27,9 @@ impl Default for Callers {
 }
 
 impl State {
+    /// It costs a round trip for each new caller, so it waits until someone has been put out.
     fn checks_callers(&self) -> bool {
-        let membership = &self.sessions.membership;
-        membership.demands_credentials() && membership.identity().release_min() >= Some(CHECKED_SINCE)
+        self.sessions.membership.demands_credentials()
     }
 
     pub fn may_forward_for(&self, source: SocketAddr) -> bool {

@@ -196,23 +196,19 @@ async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_cre
     assert_eq!(scene.show_credential(), [(from, packet(write))]);
 }
 
-/// Makes the node a relay, in a ring that may require this release. Returns its tenant, and a pass to that.
-fn take_tenant(scene: &Scene, is_required: bool) -> (Contact, UdpSocket, Pass) {
+/// Makes the node a relay. Returns its tenant, and a pass to that.
+fn take_tenant(scene: &Scene) -> (Contact, UdpSocket, Pass) {
     let home = socket();
     let tenant = Contact { key: crate::keys::Candidate::new().key(), addr: home.local_addr().unwrap() };
     scene.node.set_duties(Duties::of_relay(vec![tenant], 1 << 20));
-    let required = Decree::RequireRelease(ringkeep_core::Release::CURRENT);
-    if is_required {
-        scene.node.publish(scene.authority.sign_decree(required)).unwrap();
-    }
     let to = name_of(&tenant.key);
     (tenant, home, Pass { to, cargo: Cargo::Value, open_port: None, onward: None, origin: None })
 }
 
 /// Whether a relay passes a caller's datagram on to its tenant, before and after the caller is shut out.
-fn is_forwarded(is_required: bool, disguise: fn(&mut [u8])) -> [bool; 2] {
+fn is_forwarded(disguise: fn(&mut [u8])) -> [bool; 2] {
     let mut scene = Scene::new(Authority::invite);
-    let (_, _home, pass) = take_tenant(&scene, is_required);
+    let (_, _home, pass) = take_tenant(&scene);
     scene.show_credential();
     [(); 2].map(|()| {
         let (mut datagram, before) =
@@ -230,7 +226,7 @@ fn is_forwarded(is_required: bool, disguise: fn(&mut [u8])) -> [bool; 2] {
 async fn after_a_shut_out_a_relay_keeps_a_strangers_datagram_until_it_has_met_the_caller() {
     for is_first_relay in [false, true] {
         let mut scene = Scene::new(Authority::invite);
-        let (tenant, home, pass) = take_tenant(&scene, true);
+        let (tenant, home, pass) = take_tenant(&scene);
         scene.node.publish(scene.authority.sign_decree(Decree::ShutOut(Subject::Node(Id(1))))).unwrap();
         scene.caller.prepare(&tenant, DATAGRAM_LEN_MAX, LATER).unwrap();
         let datagram = scene.caller.draft(&tenant, None, &[frame::PACKET], &[], LATER).unwrap().seal();
@@ -244,18 +240,12 @@ async fn after_a_shut_out_a_relay_keeps_a_strangers_datagram_until_it_has_met_th
 
 #[tokio::test]
 async fn a_relay_forwards_nothing_in_the_name_of_a_node_that_is_shut_out() {
-    assert_eq!([false, true].map(|is_required| is_forwarded(is_required, |_| {})), [[true, false]; 2]);
+    assert_eq!(is_forwarded(|_| {}), [true, false]);
 }
 
 #[tokio::test]
 async fn a_node_that_is_shut_out_spends_no_relays_budget_under_a_false_name() {
-    assert_eq!(is_forwarded(true, rename), [true, false]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "it was forwarded")]
-async fn known_issue_a_false_name_spends_a_relays_budget_until_this_release_is_required() {
-    assert!(!is_forwarded(false, rename)[1], "it was forwarded");
+    assert_eq!(is_forwarded(rename), [true, false]);
 }
 
 /// A datagram's sender comes after its form and its counter.
