@@ -42,7 +42,10 @@ pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
         _ => None,
     });
     let required = required.fold(release, Release::max);
-    ensure!(release == required, "the ring requires {required}, and that cannot be lowered");
+    if release < required {
+        say!("The ring already requires {required} or later, and that cannot be lowered.");
+        return Ok(());
+    }
 
     let ring = survey(&signer).await?;
     let (older, nodes) = (count_older(&ring, release), ring.nodes);

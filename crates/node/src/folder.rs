@@ -22,6 +22,8 @@ use crate::storage::{self, Engine, to_core};
 const FORMAT: u32 = 2;
 /// The same files, with rows that release 0.3.0 would misread. Until it has one, a node can go back to that.
 const FORMAT_WITH_TRAILS: u32 = 3;
+/// The node has heard that its ring requires 0.5.0, so it may have rows that 0.4.1 would misread.
+const FORMAT_PAST_SWITCH: u32 = 4;
 const STATE_FILE: &str = "state.json";
 const STATE_DRAFT: &str = "state.json.new";
 const REMOVALS_A_BATCH: usize = 10_000;
@@ -102,7 +104,7 @@ impl Folder {
         Identity::found(&folder.identity_path(), &authority)?;
         folder
             .save(|state| {
-                (state.stage, state.format, state.is_founder) = (Stage::Founding, FORMAT_WITH_TRAILS, true)
+                (state.stage, state.format, state.is_founder) = (Stage::Founding, FORMAT_PAST_SWITCH, true)
             })
             .map_err(Error::at(path))?;
         if let Err(error) = Folder::permit_founding(path) {
@@ -266,6 +268,15 @@ impl Folder {
         self.raise_format(FORMAT_WITH_TRAILS)
     }
 
+    /// Call it before the core is told so, and before the store takes a row that 0.4.1 would misread.
+    pub(crate) fn pass_switch(&mut self) -> Result<(), StoreError> {
+        self.raise_format(FORMAT_PAST_SWITCH)
+    }
+
+    pub(crate) fn is_past_switch(&self) -> bool {
+        self.state.format >= FORMAT_PAST_SWITCH
+    }
+
     fn raise_format(&mut self, format: u32) -> Result<(), StoreError> {
         if self.state.format >= format {
             return Ok(());
@@ -369,8 +380,8 @@ fn read_state_in(folder: &Path, given: &Path) -> Result<Option<State>, Error> {
         Error::at(&path)(io::Error::other(format!("damaged ({error}); join again with an empty folder")))
     };
     match serde_json::from_slice::<Header>(&bytes).map_err(damaged)?.format {
-        1..=FORMAT_WITH_TRAILS => serde_json::from_slice(&bytes).map_err(damaged),
-        found => Err(Error::Format { path: given.into(), found, known: FORMAT_WITH_TRAILS }),
+        1..=FORMAT_PAST_SWITCH => serde_json::from_slice(&bytes).map_err(damaged),
+        found => Err(Error::Format { path: given.into(), found, known: FORMAT_PAST_SWITCH }),
     }
 }
 

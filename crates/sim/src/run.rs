@@ -200,6 +200,9 @@ impl Story {
             self.form_and_suffer(&mut ring, Some(fault)).expect("a seed replays exactly");
             ring.world
         };
+        if let Some(wait) = plan.switch_after {
+            ring.world.settings.switch_from = Some(ring.world.now + wait);
+        }
         plan.followers.iter().for_each(|habits| _ = ring.start_follower(habits.clone()));
         let mut faults = Faults::new(ring, plan, &replay);
         faults.run(halt_at)?;

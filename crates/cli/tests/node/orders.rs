@@ -122,7 +122,7 @@ fn a_version_is_not_required_while_over_a_third_of_the_nodes_are_unseen() {
     place.fails(&require, "may be older");
     assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));
     place.ok(&format!("{require} --now"));
-    place.fails(&require.replace("0.4.0", "0.3.0 --now"), "requires 0.4.0, and that cannot be lowered");
+    assert!(place.ok(&require.replace("0.4.0", "0.3.0")).contains("already requires 0.4.0"));
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn a_new_rings_first_roster_keeps_trails() {
     place.until("it is up", || place.status(0).is_some_and(|status| !status.ranges.is_empty()));
     let status = place.status(0).unwrap();
     assert_eq!((status.ranges[0].epoch, status.trails), (1, Some(true)));
-    assert!(place.read("node0/state.json").contains(r#""format": 3"#));
+    assert!(place.read("node0/state.json").contains(r#""format": 4"#));
 }
 
 #[test]

@@ -32,6 +32,9 @@ pub struct Config {
     pub read_only: bool,
     /// Whether the ranges that it owns begin to keep trails, once all their members can. That is never undone.
     pub begins_trails: bool,
+    /// Whether the ring has shut out the releases before 0.5.0, which is never undone. Until then the node begins no
+    /// message or row that they would misread. It takes both forms at all times, as nodes hear of this one by one.
+    pub requires_0_5: bool,
     pub relay_terms: RelayTerms,
     /// For a hidden node of a `shared_ring`, whose record names them.
     pub first_relays: Vec<Peer>,
@@ -72,6 +75,7 @@ impl Config {
             was_member: false,
             read_only: false,
             begins_trails: false,
+            requires_0_5: false,
             relay_terms: RelayTerms::default(),
             first_relays: Vec::new(),
             copy_rate: Some(1_000_000),

@@ -76,6 +76,8 @@ impl Release {
     pub const TRAILS: Release = Release(4 << 8);
     /// In a ring that requires this one, a member may hide behind relays.
     pub const RELAYS: Release = Release(4 << 8);
+    /// See [`crate::Config::requires_0_5`].
+    pub const SWITCH: Release = Release(5 << 8);
     pub const CURRENT: Release = Release(
         number(env!("CARGO_PKG_VERSION_MAJOR")) << 16
             | number(env!("CARGO_PKG_VERSION_MINOR")) << 8

@@ -57,7 +57,9 @@ impl Identity {
         let mut identity = Identity::draft(path, &invitation, Candidate::new());
         identity.ring_secret = Some(Secret::random());
         // No signature covers the count in an invitation or in this file, so the ring keeps a signed one.
-        for decree in [Decree::RaiseReplicas(replicas), Decree::RequireRelease(Release::TRAILS)] {
+        let count = Decree::RaiseReplicas(replicas);
+        for decree in [count, Decree::RequireRelease(Release::SWITCH), Decree::ShutOutBefore(Release::SWITCH)]
+        {
             identity
                 .ledger
                 .insert(authority.sign_decree(decree))
@@ -146,6 +148,11 @@ impl Identity {
     /// The earliest release that may hold ranges, if the ring has named one.
     pub fn release_min(&self) -> Option<Release> {
         self.ledger.release_min()
+    }
+
+    /// Whether the ring has shut out the releases before [`Release::SWITCH`].
+    pub fn is_past_switch(&self) -> bool {
+        self.ledger.shuts_out_before() >= Some(Release::SWITCH)
     }
 
     pub fn notices(&self) -> &[Notice] {

@@ -34,6 +34,7 @@ pub struct Ledger {
     has_shut_out: bool,
     replicas: u8,
     release_min: Option<Release>,
+    shuts_out_before: Option<Release>,
     /// Of the first so many notices, from none to all.
     digests: Vec<u32>,
 }
@@ -51,6 +52,7 @@ impl Ledger {
             has_shut_out: false,
             replicas: 0,
             release_min: None,
+            shuts_out_before: None,
             digests: vec![0],
         }
     }
@@ -98,6 +100,9 @@ impl Ledger {
             Some(Decree::ShutOut(_)) => self.has_shut_out = true,
             Some(Decree::RaiseReplicas(count)) => self.replicas = self.replicas.max(count.min(REPLICAS_MAX)),
             Some(Decree::RequireRelease(release)) => self.release_min = self.release_min.max(Some(release)),
+            Some(Decree::ShutOutBefore(release)) => {
+                self.shuts_out_before = self.shuts_out_before.max(Some(release))
+            }
             Some(Decree::AddAuthority(key)) if !self.authorities.contains(&key) => self.authorities.push(key),
             Some(Decree::RetireAuthority(key)) => {
                 let kept: FxHashSet<NoticeId> = notice.kept().collect();
@@ -151,6 +156,10 @@ impl Ledger {
 
     pub fn release_min(&self) -> Option<Release> {
         self.release_min
+    }
+
+    pub fn shuts_out_before(&self) -> Option<Release> {
+        self.shuts_out_before
     }
 
     pub fn authorities(&self) -> &[AuthorityId] {

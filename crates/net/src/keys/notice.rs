@@ -41,6 +41,9 @@ pub enum Decree {
     /// Nodes of earlier releases hand their ranges over, and take none.
     #[n(6)]
     RequireRelease(#[n(0)] Release),
+    /// Nobody talks to nodes of earlier releases any more. Those before 0.5.0 pass it on unread.
+    #[n(7)]
+    ShutOutBefore(#[n(0)] Release),
 }
 
 impl Decree {

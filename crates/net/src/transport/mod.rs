@@ -526,6 +526,10 @@ impl Transport {
         self.shared.state.lock().sessions.membership.identity().release_min()
     }
 
+    pub fn is_past_switch(&self) -> bool {
+        self.shared.state.lock().sessions.membership.identity().is_past_switch()
+    }
+
     /// The ring's count of copies, which its welcome may have raised above the invitation's.
     pub fn replicas(&self) -> u8 {
         self.shared.state.lock().sessions.membership.identity().replicas()

@@ -145,7 +145,7 @@ async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     let all: Vec<&Node> = nodes.iter().collect();
     let got = run_until(&all, || {
         nodes.windows(2).for_each(|pair| pair[0].tell(pair[1].contact(), &packet(1)));
-        nodes.iter().all(|node| node.notices().len() == 73)
+        nodes.iter().all(|node| node.notices().len() == 74)
     });
     for (got, node) in got.await.iter().zip(&nodes) {
         assert_eq!(got.iter().filter(|incoming| **incoming == Incoming::ReplicasRaised(9)).count(), 1);
@@ -524,7 +524,7 @@ async fn in_a_ring_with_no_log_a_member_confirms_no_notice_that_it_failed_to_sav
     let path = member.path.clone();
     let [founder, member] = [&ring.founder.path, &path].map(|path| {
         let mut key = serde_json::to_value(Identity::load(path).unwrap()).unwrap();
-        key["ledger"]["notices"].as_array_mut().unwrap().pop();
+        key["ledger"]["notices"].as_array_mut().unwrap().truncate(1);
         // It has lost its path too, so no save succeeds.
         let config = TransportConfig::new(serde_json::from_value(key).unwrap(), ([127, 0, 0, 1], 0).into());
         Node { transport: Transport::bind(config).unwrap(), path: path.clone() }

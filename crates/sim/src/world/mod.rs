@@ -80,6 +80,14 @@ pub struct Settings {
     pub hidden_share: f64,
     /// How often a node starts with a made-up position.
     pub wrong_position_percent: u8,
+    /// When the first node hears that the ring requires 0.5.0. The rest do within 3 s. At zero, it is founded so.
+    pub switch_from: Option<Micros>,
+}
+
+impl Settings {
+    fn has_heard_of_switch(&self, m: usize, now: Micros) -> bool {
+        self.switch_from.is_some_and(|from| now >= from + from.min(m as u64 % 4 * crate::SECOND))
+    }
 }
 
 impl Default for Settings {
@@ -103,6 +111,7 @@ impl Default for Settings {
             hidden_share: 0.0,
             wrong_position_percent: 0,
             trails: TrailTuning::default(),
+            switch_from: Some(0),
         }
     }
 }
@@ -273,6 +282,7 @@ impl World {
             deadline: settings.deadline,
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
+            requires_0_5: settings.has_heard_of_switch(m, self.now),
             begins_trails: true,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
