@@ -1,5 +1,7 @@
 # A cut made one machine's guests three hosts again
 
+> Superseded by [Private addresses part no hosts](../decisions/private-addresses-part-no-hosts.md).
+
 **Found by** an independent test of [the rule for LAN addresses](guests-of-one-machine-stayed-apart.md), on real processes. No release has it.
 
 **How it showed.** Three guests and an outsider counted as two hosts. The guests' machine was cut off, unseated the outsider, acknowledged 100 puts and died with them.

@@ -1,5 +1,7 @@
 # A guest that moved away was no outsider
 
+> Superseded by [Private addresses part no hosts](../decisions/private-addresses-part-no-hosts.md).
+
 **Found by** an independent test of the rule for LAN addresses, on real processes. No release has it.
 
 **How it showed.** Four unlabelled guests of one machine founded a ring, and one was moved to another site. Puts were rightly refused. When the first machine was then cut off, it acknowledged 100 of 100 alone.

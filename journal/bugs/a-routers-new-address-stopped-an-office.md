@@ -1,5 +1,7 @@
 # A router's new address stopped an office
 
+> Superseded by [Private addresses part no hosts](../decisions/private-addresses-part-no-hosts.md).
+
 **Found by** an independent test of [the rule for LAN addresses](guests-of-one-machine-stayed-apart.md), on real processes. No release has it.
 
 **How it showed.** One of three unlabelled machines was dead when their router got a new public address. The other two refused every write from then on.

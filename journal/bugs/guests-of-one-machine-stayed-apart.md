@@ -1,5 +1,7 @@
 # One machine's guests stayed three hosts
 
+> Superseded by [Private addresses part no hosts](../decisions/private-addresses-part-no-hosts.md).
+
 **Found by** an independent test of the fix for [a visitor to an office](a-visitor-made-an-office-one-host.md), on real processes. No release has it.
 
 **How it showed.** A ring began as three unlabelled guests on one machine's bridge, and three other machines joined. `check` passed. The

@@ -43,6 +43,7 @@ pub fn init(args: &InitArgs) -> anyhow::Result<()> {
     say!("Back up {}: without it nobody new can be invited.", args.data.join(Authority::FILE).display());
     if args.replicas >= REPLICAS_MIN {
         say!("The ring takes writes once it has nodes on three hosts.");
+        say!("On a LAN or VPN, give each node --host with its machine's name.");
     } else {
         say!("This node serves alone. It admits no other member until `ringkeep raise-replicas 3`.");
     }

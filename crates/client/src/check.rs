@@ -87,7 +87,8 @@ fn describe(check: &Check) -> Vec<String> {
     }
     lines.extend(describe_losses(&check.worst_losses).filter(|_| check.no_quorum.is_empty()));
     lines.push(if check.no_quorum.is_empty() && check.replicas >= 3 && check.hosts < 3 {
-        "The ring needs three hosts. Add nodes on other hosts, or bring back those that are down.".into()
+        "The ring needs three hosts. Add nodes on other hosts, or bring back those that are down. \
+         The machines of a LAN or VPN count as one until each node has --host with its machine's name.".into()
     } else if check.no_quorum.is_empty() {
         "The ring mends what joins, leaves and crashes cause. See whether this lasts: `ringkeep check --wait 120`.".into()
     } else {

@@ -410,6 +410,21 @@ const AWAITS_A_NEIGHBOUR: &str = "The only copy of a range serves after a restar
 pub const LACKS_HEIRS: &str = "This node can't finish leaving, while too few other hosts are up and have room. \
     If that lasts, add nodes on other hosts.";
 
+pub const NEEDS_LABELS: &str = "Nodes count as one host if they are at private addresses or behind one router, as they may be \
+    one machine's guests. Restart each with --host and the name of the physical machine that it runs on.";
+
+/// Whether labels could part hosts that the ring lacks, or give this node the seats that it lacks.
+fn needs_labels(status: &core::Status, is_short_of_hosts: bool) -> bool {
+    let nodes = || status.successors.iter().chain([&status.me]);
+    let is_in_doubt =
+        |one: &core::Peer| nodes().any(|other| one.may_share_host(other) && !one.shares_machine(other));
+    let is_member = status.predecessor.is_some();
+    is_short_of_hosts && nodes().any(is_in_doubt)
+        || is_member
+            && status.me.host_precision() == core::HostPrecision::PrivateAddress
+            && is_in_doubt(&status.me)
+}
+
 impl Phase {
     /// What a range that doesn't serve yet is waiting for, and what to do about it.
     pub fn founding_awaits(status: &core::Status) -> &'static str {
@@ -448,12 +463,11 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     let awaits_a_host = |range: &core::RangeStatus| {
         range.phase == RangePhase::Moving && !range.standing.lacks_hosts && is_short_of_hosts(range)
     };
+    let lacks_hosts = status.ranges.iter().any(|range| range.standing.lacks_hosts);
     [
         (founding, unfounded.as_str()),
-        (
-            status.ranges.iter().any(|range| range.standing.lacks_hosts),
-            "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts.",
-        ),
+        (lacks_hosts, "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts."),
+        (needs_labels(status, founding || lacks_hosts), NEEDS_LABELS),
         (!status.ready && !founding && !status.leaving, NOT_READY),
         (is_alone && status.ranges.iter().any(is_stopped_sole_copy), AWAITS_A_NEIGHBOUR),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),

@@ -176,7 +176,7 @@ for number in 1 2 3 4; do
 done
 eventually "they find each other by the seed's name" carries_records moved2 moved4
 
-# Arguments: the machine, and its port. The node has no label, and a machine ID of its own.
+# Arguments: the machine, and its port. The node has a machine ID of its own, and no label unless the flags give one.
 start_unlabelled() {
     echo "$1" >"$1.id"
     # shellcheck disable=SC2016
@@ -191,10 +191,29 @@ for number in 1 2 3; do
     # The third has no forward, so no visitor tells it the router's address.
     home "desk$number" "5$number" "$((number < 3 ? 7450 + number : 7459))"
 done
-start_unlabelled desk1 7451
-start_unlabelled desk2 7452 --join 192.168.1.51:7451
-start_unlabelled desk3 7453 --join 192.168.1.51:7451 --advertise 192.168.1.53:7453
-eventually "an office's machines form a ring" carries_records desk1 desk3
+# Its argument says whether they have labels.
+opens_desks() {
+    running=()
+    for number in 1 2 3; do
+        local flags=(--join 192.168.1.51:7451)
+        ((number > 1)) || flags=()
+        ((number < 3)) || flags+=(--advertise 192.168.1.53:7453)
+        ! "$1" || flags+=(--host "desk$number")
+        start_unlabelled "desk$number" "745$number" "${flags[@]}"
+        running+=($!)
+    done
+}
+asks_for_labels() { http "$1" /v1/status | grep -F "Restart each with --host"; }
+opens_desks false
+for number in 1 2 3; do
+    eventually "machine $number of an office without labels asks for them" asks_for_labels "desk$number"
+done
+! carries_records desk1 desk3 >last.log 2>&1 || fail "machines that may be one host's guests took a write"
+kill "${running[@]}"
+wait "${running[@]}" 2>/dev/null || true
+opens_desks true
+eventually "with labels, an office's machines form a ring" carries_records desk1 desk3
+! asks_for_labels desk1 >last.log || fail "a labelled office is asked for labels"
 eventually "it is whole" on desk1 "$ringkeep" check
 server visitor 203.0.113.50/24
 start_unlabelled visitor 7402 --gateway --join 203.0.113.100:7451

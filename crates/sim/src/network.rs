@@ -16,6 +16,11 @@ pub(crate) fn address(serial: u32, region: usize) -> SocketAddr {
     (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region as u16).into()
 }
 
+/// The same, for a node that only a public address tells from others.
+pub(crate) fn public_address(serial: u32, region: usize) -> SocketAddr {
+    address((1 << 24) + serial, region)
+}
+
 pub(crate) fn region_of(addr: SocketAddr) -> usize {
     usize::from(addr.port() - PORT_FIRST)
 }

@@ -1,6 +1,6 @@
 //! Sorting nodes into hosts.
 //!
-//! A node may [share a host](crate::PeerInfo::shares_host) with two that share none, as one without a label does
+//! A node may [share a host](crate::PeerInfo::may_share_host) with two that share none, as one without a label does
 //! beside two labels. It then gives way to them, so that its arrival takes no host from the ring.
 
 use std::cmp::Reverse;
@@ -9,64 +9,28 @@ use std::net::IpAddr;
 
 use rustc_hash::FxHashMap;
 
-use super::{Candidates, provider_network};
-use crate::types::{HostSign, Peer, PeerInfo, RosterInfo};
-
-/// Whether these nodes have several public addresses. LAN addresses tell hosts apart only while they don't.
-pub fn spans_sites<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> bool {
-    let mut public =
-        nodes.into_iter().map(|it| it.contact.addr.ip()).filter(|ip| provider_network(*ip).is_some());
-    public.next().is_some_and(|first| public.any(|ip| ip != first))
-}
-
-/// Whether a node with a LAN address sits beside one that joined from elsewhere, or beside a housemate that did.
-///
-/// It says so in its record from then on, and so in later rosters. A cut that hid the outsider would otherwise make one
-/// machine's guests several hosts again. Housemates that learn their router's new address one by one are no outsiders.
-pub fn has_met_outsider(me: &PeerInfo, roster: &RosterInfo) -> bool {
-    let ip = |node: &PeerInfo| node.contact.addr.ip();
-    let site =
-        || roster.seats.iter().filter(|seat| seat.lan_ip().is_some()).map(|seat| ip(seat)).chain([ip(me)]);
-    let is_outsider = |seat: &Peer| provider_network(ip(seat)).is_some() && site().all(|it| it != ip(seat));
-    roster.seats.iter().any(|seat| is_outsider(seat) || seat.has_met_outsider())
-}
+use super::Candidates;
+use crate::types::{HostPrecision, HostSign, Peer, PeerInfo, RosterInfo, is_public};
 
 /// The first node of each host, for up to `count` hosts.
 pub(super) fn first_of_each<'a>(peers: impl IntoIterator<Item = &'a Peer>, count: usize) -> Candidates<'a> {
-    let (mut all, mut peers) = (Candidates::new(), peers.into_iter().fuse());
-    let chosen = first_by(PeerInfo::shares_host, peers.by_ref().inspect(|peer| all.push(peer)), count);
-    if all.iter().all(|peer| peer.lan_ip().is_none()) || are_surely_apart(&chosen) {
-        return chosen;
-    }
-    all.extend(peers);
-    if spans_sites(all.iter().copied()) { first_by(PeerInfo::may_share_host, all, count) } else { chosen }
-}
-
-/// Whether each is a host of its own, in any company.
-pub(crate) fn are_surely_apart(nodes: &[&Peer]) -> bool {
-    (0..nodes.len()).all(|at| nodes[..at].iter().all(|other| !other.may_share_host(nodes[at])))
-}
-
-fn first_by<'a>(
-    is_one_host: impl Fn(&PeerInfo, &PeerInfo) -> bool,
-    peers: impl IntoIterator<Item = &'a Peer>,
-    count: usize,
-) -> Candidates<'a> {
     let (mut chosen, mut seen, mut peers) = (Candidates::new(), Candidates::new(), peers.into_iter());
     let seat = |chosen: &mut Candidates<'a>, peer: &'a Peer| {
-        let rival = chosen.iter().copied().find(|other| is_one_host(other, peer));
+        let rival = chosen.iter().copied().find(|other| other.may_share_host(peer));
         if rival.is_none() && chosen.len() < count {
             chosen.push(peer);
         }
         rival
     };
+    let gives_way = |vague: &Peer, to: &Peer| is_vaguer(vague, to) && vague.may_share_host(to);
     while chosen.len() < count
         && let Some(peer) = peers.next()
     {
         seen.push(peer);
         let Some(rival) = seat(&mut chosen, peer).filter(|rival| is_vaguer(rival, peer)) else { continue };
-        if seen.iter().any(|it| is_one_host(it, rival) && is_vaguer(rival, it) && !is_one_host(it, peer)) {
-            seen.retain(|it| it.id() != rival.id());
+        if let Some(other) = seen.iter().copied().find(|it| gives_way(rival, it) && !it.may_share_host(peer))
+        {
+            seen.retain(|it| !(gives_way(it, peer) && gives_way(it, other)));
             chosen.clear();
             seen.iter().for_each(|it| _ = seat(&mut chosen, it));
         }
@@ -74,9 +38,14 @@ fn first_by<'a>(
     chosen
 }
 
+/// Whether each is a host of its own.
+pub(crate) fn are_apart(nodes: &[&Peer]) -> bool {
+    (0..nodes.len()).all(|at| nodes[..at].iter().all(|other| !other.may_share_host(nodes[at])))
+}
+
 /// Whether a node makes a later one on its host of no use to placement.
 pub(crate) fn stands_for(earlier: &PeerInfo, later: &PeerInfo) -> bool {
-    earlier.shares_host(later) && !is_vaguer(earlier, later)
+    earlier.may_share_host(later) && !is_vaguer(earlier, later)
 }
 
 fn is_vaguer(one: &PeerInfo, other: &PeerInfo) -> bool {
@@ -88,14 +57,16 @@ pub fn by_host<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> Vec<Vec<&'a Pee
     let mut nodes = Vec::from_iter(nodes);
     nodes.sort_by_key(|node| Reverse(node.host_precision()));
     let (mut hosts, mut index) = (Vec::<Vec<&Peer>>::new(), FxHashMap::<HostSign, Vec<usize>>::default());
-    let is_one_host =
-        if spans_sites(nodes.iter().copied()) { PeerInfo::may_share_host } else { PeerInfo::shares_host };
     for node in nodes {
         // Labelled nodes come first, and only a label joins two of them.
         let signs =
             node.host_signs().filter(|sign| !node.is_labelled() || matches!(sign, HostSign::Label(_)));
         let alike = signs.filter_map(|sign| index.get(&sign)).flatten().copied();
-        let shared = BTreeSet::from_iter(alike.filter(|host| is_one_host(hosts[*host][0], node)));
+        let mut shared = BTreeSet::from_iter(alike.filter(|host| hosts[*host][0].may_share_host(node)));
+        // It could be on any, and is listed with the first.
+        if shared.is_empty() && !hosts.is_empty() && node.host_precision() == HostPrecision::PrivateAddress {
+            shared.insert(0);
+        }
         shared.iter().for_each(|host| hosts[*host].push(node));
         if shared.is_empty() {
             node.host_signs().for_each(|sign| index.entry(sign).or_default().push(hosts.len()));
@@ -107,14 +78,13 @@ pub fn by_host<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> Vec<Vec<&'a Pee
 
 /// The [LAN address](crate::types::Profile::lan_ip) of a node that moves to `ip` while it has seats in these rosters.
 ///
-/// It keeps its private address only if a roster counts it as a host beside another private one. So a home's nodes
-/// that fell back to their LAN while their line was down stay one host.
+/// It keeps its private address if a roster seats it there beside another machine, whose router may have no hairpin.
 pub fn lan_ip_after_move<'a>(
     me: &PeerInfo,
     ip: IpAddr,
     rosters: impl IntoIterator<Item = &'a RosterInfo>,
 ) -> Option<IpAddr> {
-    let is_private = |ip: &IpAddr| provider_network(*ip).is_none() && !ip.is_unspecified();
+    let is_private = |ip: &IpAddr| !is_public(*ip) && !ip.is_unspecified();
     let private_ip = |node: &PeerInfo| node.lan_ip().or(Some(node.contact.addr.ip()).filter(is_private));
     let seated_at = |roster: &RosterInfo| {
         let on_lan = || roster.seats.iter().filter(|seat| private_ip(seat).is_some());
@@ -172,27 +142,31 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn an_offices_machines_stay_apart_as_they_learn_their_routers_address_and_when_another_joins() {
+    fn private_addresses_part_no_hosts_before_or_after_the_routers_is_learned() {
         let (mut nodes, roster) = (office(), RosterInfo::first(office()));
         for at in 0..7 {
+            assert_eq!(hosts(&nodes), 1);
             nodes[at] = behind_router(&nodes[at], &roster);
-            assert_eq!(hosts(&nodes), 7);
+            assert!(nodes[at].lan_ip().is_some());
         }
-        nodes.insert(0, node(8, None, 8, ROUTER));
-        assert_eq!(hosts(&nodes), 7);
-    }
-
-    #[test]
-    fn lan_addresses_part_no_hosts_beside_a_node_elsewhere_however_far_along_it_is() {
-        let roster = RosterInfo::first(office());
-        let mut nodes = Vec::from_iter(office().iter().map(|node| behind_router(node, &roster)));
         nodes.push(node(8, None, 8, [198, 51, 100, 1]));
-        assert_eq!((hosts(&nodes), first_of_each(&nodes, 3).len()), (2, 2));
+        assert_eq!(hosts(&nodes), 2);
     }
 
     #[test]
-    fn machines_that_were_seated_at_a_public_address_are_one_host_when_they_are_back_at_it() {
-        let roster = |n: u8| RosterInfo::first(vec![node(n, None, n.into(), ROUTER), office()[6].clone()]);
-        assert_eq!(hosts(&[1, 2].map(|n| behind_router(&office()[usize::from(n) - 1], &roster(n)))), 1);
+    fn any_number_of_nodes_at_private_addresses_give_way_to_two_hosts() {
+        let mut nodes = office();
+        nodes.extend([node(8, Some("a"), 8, [192, 168, 1, 8]), node(9, None, 9, ROUTER)]);
+        assert_eq!(first_of_each(&nodes, 16).to_vec(), [&nodes[7], &nodes[8]]);
+    }
+
+    #[test]
+    fn the_ipv6_addresses_of_one_lan_part_no_hosts() {
+        let at = |key, lan| {
+            let mut node = PeerInfo::clone(&node(key, None, key.into(), ROUTER));
+            node.contact.addr.set_ip([0x2001, 0xdb8, 0, lan, 0, 0, 0, key.into()].into());
+            Peer::new(node)
+        };
+        assert_eq!(hosts(&[at(1, 1), at(2, 1), at(3, 1), at(4, 2)]), 2);
     }
 }

@@ -38,20 +38,16 @@ impl Facts {
 }
 
 /// The rule as docs/internals/placement.md words it, with none of the product's code.
-fn are_one_host(a: Facts, b: Facts, row: &[Facts]) -> bool {
-    let sites = PUBLIC.iter().filter(|ip| row.iter().any(|it| it.ip == **ip)).count();
-    let shares_address = match (a.lan, b.lan) {
-        (Some(one), Some(other)) => one == other || sites > 1,
-        _ => a.ip == b.ip || a.lan == Some(b.ip) || b.lan == Some(a.ip),
-    };
+fn are_one_host(a: Facts, b: Facts) -> bool {
+    let is_anywhere = |it: Facts| it.label.is_none() && LAN.contains(&it.ip);
     match (a.label, b.label) {
         (Some(one), Some(other)) => one == other,
-        _ => a.machine == b.machine || shares_address,
+        _ => a.machine == b.machine || a.ip == b.ip || is_anywhere(a) || is_anywhere(b),
     }
 }
 
 fn are_all_apart(row: &[Facts]) -> bool {
-    (0..row.len()).all(|at| row[..at].iter().all(|other| !are_one_host(*other, row[at], row)))
+    (0..row.len()).all(|at| row[..at].iter().all(|other| !are_one_host(*other, row[at])))
 }
 
 /// Labels and machines are numbered as they first appear, since their names don't matter.
@@ -83,7 +79,7 @@ fn placement_seats_no_host_twice_and_leaves_out_no_node_that_is_a_host_by_itself
     extend(&[], &[], &mut |row, ring| {
         let seats = replicas(ring, NODES_MAX, |_| true);
         for (at, record) in ring.iter().enumerate() {
-            let mut mates = (0..row.len()).filter(|it| *it != at && are_one_host(row[*it], row[at], row));
+            let mut mates = (0..row.len()).filter(|it| *it != at && are_one_host(row[*it], row[at]));
             match seats.contains(record) {
                 true => assert!(mates.all(|mate| !seats.contains(&ring[mate])), "{row:?}"),
                 false => assert!(mates.next().is_some(), "{row:?}"),

@@ -17,8 +17,8 @@ mod zones;
 use smallvec::SmallVec;
 
 pub use self::fit::{Sample, better_position, fit_position};
-pub(crate) use self::hosts::{are_surely_apart, stands_for};
-pub use self::hosts::{by_host, has_met_outsider, lan_ip_after_move, spans_sites};
+pub(crate) use self::hosts::{are_apart, stands_for};
+pub use self::hosts::{by_host, lan_ip_after_move};
 pub use self::interim::interim;
 pub(crate) use self::orderers::{may_be_central, relief, seated_orderers};
 pub use self::orderers::{orderers, orderers_if_well};

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::HOSTS_MAX;
 use super::set::Set;
-use crate::types::{Peer, Position, majority};
+use crate::types::{Peer, Position, is_public, majority};
 
 /// Nodes with less between them are in one place.
 pub const ONE_PLACE_MS: u32 = 25;
@@ -25,18 +25,16 @@ const NEIGHBOURS: (u32, u32) = (40, 8_000);
 
 /// The block that a public address is from, with its length in bits. Providers are given blocks of about this size.
 pub fn provider_network(address: IpAddr) -> Option<(IpAddr, u8)> {
-    match address.to_canonical() {
+    is_public(address).then(|| match address.to_canonical() {
         IpAddr::V4(address) => {
             let [first, second, ..] = address.octets();
-            let is_shared_nat = first == 100 && second & 0xc0 == 64;
-            let is_local = address.is_private() || address.is_loopback() || address.is_link_local();
-            (!is_local && !is_shared_nat && first != 0).then(|| ([first, second, 0, 0].into(), 16))
+            ([first, second, 0, 0].into(), 16)
         }
         IpAddr::V6(address) => {
             let [first, second, ..] = address.segments();
-            (first & 0xe000 == 0x2000).then(|| ([first, second, 0, 0, 0, 0, 0, 0].into(), 32))
+            ([first, second, 0, 0, 0, 0, 0, 0].into(), 32)
         }
-    }
+    })
 }
 
 pub(super) struct Zones {

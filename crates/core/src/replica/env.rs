@@ -10,7 +10,6 @@ use crate::replica::dropped::DroppedNotes;
 use crate::replica::lags::Lags;
 use crate::replica::line::LineJudge;
 use crate::replica::logbooks::Logbooks;
-use crate::replica::outsiders::Outsiders;
 use crate::replica::rollback::old_runs::OldRuns;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
@@ -28,7 +27,6 @@ pub(crate) struct Holdings {
     /// The routes that holders have announced to this node.
     pub announced: Routes,
     old_runs: OldRuns,
-    outsiders: Outsiders,
     pacer: Pacer,
     line: LineJudge,
     pub logbooks: Logbooks,
@@ -45,7 +43,6 @@ pub(crate) struct Env<'a> {
     pub dropped: &'a mut DroppedNotes,
     pub announced: &'a mut Routes,
     pub old_runs: &'a mut OldRuns,
-    pub outsiders: &'a mut Outsiders,
     pub pacer: &'a mut Pacer,
     pub line: &'a mut LineJudge,
     pub logbooks: &'a mut Logbooks,
@@ -59,7 +56,6 @@ impl Holdings {
         Holdings {
             dropped: DroppedNotes::load(cx, &mut disk),
             old_runs: OldRuns::load(&mut disk),
-            outsiders: Outsiders::load(cx, &mut disk),
             logbooks: Logbooks::open(&disk),
             disk,
             archive,
@@ -72,34 +68,9 @@ impl Holdings {
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings {
-            disk,
-            archive,
-            dropped,
-            announced,
-            old_runs,
-            outsiders,
-            pacer,
-            line,
-            logbooks,
-            lags,
-            withheld,
-        } = self;
-        Env {
-            cx,
-            ring,
-            disk,
-            archive,
-            dropped,
-            announced,
-            old_runs,
-            outsiders,
-            pacer,
-            line,
-            logbooks,
-            lags,
-            withheld,
-        }
+        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, logbooks, lags, withheld } =
+            self;
+        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, logbooks, lags, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

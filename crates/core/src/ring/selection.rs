@@ -51,8 +51,9 @@ impl Selection {
         let is_open = |peer: &Peer| peer.intake == Intake::Open;
         let host_is_new =
             !self.peers.iter().any(|listed| is_open(listed) && placement::stands_for(listed, peer));
-        let adds_host =
-            is_open(peer) && !self.peers.iter().any(|listed| is_open(listed) && listed.may_share_host(peer));
+        let adds_host = is_open(peer)
+            && host_is_new
+            && !self.peers.iter().any(|listed| is_open(listed) && listed.shares_host(peer));
         let has_room = self.peers.len() - self.open_hosts < UNOPEN_MAX;
         if adds_host || (host_is_new && has_room) || self.peers.len() < self.unbroken {
             self.peers.push(peer.clone());

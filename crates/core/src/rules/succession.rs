@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::placement::{HOSTS_MAX, are_surely_apart, by_host};
+use crate::placement::{HOSTS_MAX, are_apart, by_host};
 use crate::types::{Id, Peer, RosterInfo, hosts_min, kept, majority};
 
 /// Why a roster may not follow another.
@@ -30,8 +30,7 @@ pub enum Breach {
 pub fn count_hosts<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> usize {
     let nodes: SmallVec<[&Peer; HOSTS_MAX]> = nodes.into_iter().collect();
     // Every write asks this of its roster.
-    let are_apart = nodes.len() <= HOSTS_MAX && are_surely_apart(&nodes);
-    if are_apart { nodes.len() } else { by_host(nodes).len() }
+    if nodes.len() <= HOSTS_MAX && are_apart(&nodes) { nodes.len() } else { by_host(nodes).len() }
 }
 
 /// Rule 19: with three replicas or more, a range takes writes only while its members are on three hosts. One
@@ -100,7 +99,7 @@ mod tests {
             let (mut nodes, mut hosts) = (Vec::from_iter((0..6).map(node)), Vec::<&Peer>::new());
             nodes.sort_by_key(|node| !node.is_labelled());
             for node in &nodes {
-                if !hosts.iter().any(|other| other.shares_host(node)) {
+                if !hosts.iter().any(|other| other.may_share_host(node)) {
                     hosts.push(node);
                 }
             }

@@ -1,36 +1,53 @@
-//! The rule for "one host". Seats, quorums, witnesses and `check` all go by it.
+//! The rule for "one host".
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 
 use crate::types::{Contact, PeerInfo};
 
-/// Something that two nodes must have in common to be one host. A whole ring is indexed by these.
+/// Something that two nodes may have in common as one host. A whole ring is indexed by these.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum HostSign<'a> {
     Label(&'a str),
     Machine(u64),
-    Address(IpAddr),
+    Site(IpAddr),
 }
 
 /// How well a record tells its host from others. Of one that says less, several hosts may each be the same.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HostPrecision {
-    Address,
-    LanAddress,
+    /// One machine's guests, and a VPN's members, look just like an office's machines.
+    PrivateAddress,
+    PublicAddress,
     Label,
 }
 
+/// Whether an address means the same everywhere on the internet.
+pub fn is_public(address: IpAddr) -> bool {
+    match address.to_canonical() {
+        IpAddr::V4(address) => {
+            let [first, second, ..] = address.octets();
+            let is_shared_nat = first == 100 && second & 0xc0 == 64;
+            let is_local = address.is_private() || address.is_loopback() || address.is_link_local();
+            !is_local && !is_shared_nat && first != 0
+        }
+        IpAddr::V6(address) => address.segments()[0] & 0xe000 == 0x2000,
+    }
+}
+
 impl PeerInfo {
-    /// Whether one failure could take both nodes.
-    pub fn shares_host(&self, other: &PeerInfo) -> bool {
+    /// Whether one failure could take both nodes, for all that their records show. Seats, quorums and `check` go by this.
+    pub fn may_share_host(&self, other: &PeerInfo) -> bool {
         self.shares_machine(other)
-            || !(self.is_labelled() && other.is_labelled()) && self.shares_address(other)
+            || match self.host_precision().min(other.host_precision()) {
+                HostPrecision::PrivateAddress => true,
+                HostPrecision::PublicAddress => self.site() == other.site(),
+                HostPrecision::Label => false,
+            }
     }
 
-    /// The same, whatever their LAN addresses, which may be those of one machine's guests. This is the rule among
-    /// nodes that [span sites](crate::placement::spans_sites).
-    pub fn may_share_host(&self, other: &PeerInfo) -> bool {
-        self.shares_host(other)
+    /// Whether their records show as much. Witnesses go by this, as a gateway on a LAN would otherwise find none.
+    pub fn shares_host(&self, other: &PeerInfo) -> bool {
+        self.shares_machine(other)
             || !(self.is_labelled() && other.is_labelled())
                 && self.contact.addr.ip() == other.contact.addr.ip()
     }
@@ -44,12 +61,11 @@ impl PeerInfo {
         }
     }
 
-    fn shares_address(&self, other: &PeerInfo) -> bool {
-        match (self.lan_ip(), other.lan_ip()) {
-            (Some(mine), Some(theirs)) if !self.has_met_outsider() && !other.has_met_outsider() => {
-                (mine, self.contact.addr.ip()) == (theirs, other.contact.addr.ip())
-            }
-            _ => self.addresses().any(|mine| other.addresses().any(|theirs| mine == theirs)),
+    /// A LAN has one IPv4 address, or the first half of its IPv6 addresses, in common.
+    fn site(&self) -> IpAddr {
+        match self.contact.addr.ip().to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
         }
     }
 
@@ -66,33 +82,28 @@ impl PeerInfo {
         self.profile.as_ref()?.lan_ip
     }
 
-    pub fn has_met_outsider(&self) -> bool {
-        self.profile.as_ref().is_some_and(|profile| profile.has_met_outsider == Some(true))
-    }
-
     pub fn lan_contact(&self) -> Option<Contact> {
         Some(Contact { addr: (self.lan_ip()?, self.contact.addr.port()).into(), ..self.contact })
     }
 
     pub fn set_lan_ip(&mut self, ip: Option<IpAddr>) {
-        self.profile.iter_mut().for_each(|profile| profile.lan_ip = ip);
-    }
-
-    fn addresses(&self) -> impl Iterator<Item = IpAddr> {
-        std::iter::once(self.contact.addr.ip()).chain(self.lan_ip())
+        let is_lan_no_host = (ip.is_some() && !self.is_labelled()).then_some(true);
+        self.profile.iter_mut().for_each(|it| (it.lan_ip, it.is_lan_no_host) = (ip, is_lan_no_host));
     }
 
     pub fn host_signs(&self) -> impl Iterator<Item = HostSign<'_>> {
-        std::iter::once(HostSign::Label(&self.host))
+        [HostSign::Label(&self.host), HostSign::Site(self.site())]
+            .into_iter()
             .chain(self.machine_id().map(HostSign::Machine))
-            .chain(self.addresses().map(HostSign::Address))
     }
 
     pub fn host_precision(&self) -> HostPrecision {
-        match self.lan_ip() {
-            _ if self.is_labelled() => HostPrecision::Label,
-            Some(_) => HostPrecision::LanAddress,
-            None => HostPrecision::Address,
+        if self.is_labelled() {
+            HostPrecision::Label
+        } else if is_public(self.contact.addr.ip()) {
+            HostPrecision::PublicAddress
+        } else {
+            HostPrecision::PrivateAddress
         }
     }
 }

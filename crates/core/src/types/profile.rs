@@ -134,12 +134,12 @@ pub struct Profile {
     /// The machine ID of a node whose host was named. Earlier releases take one in the record itself for no name.
     #[n(5)]
     pub machine: Option<u64>,
-    /// The private address at which it counted as a host, before it learned its router's.
+    /// The private address at which its LAN called it, before it learned its router's.
     #[n(6)]
     pub lan_ip: Option<IpAddr>,
-    /// Once it [has](crate::placement::has_met_outsider), that address tells it from no other node.
+    /// Without this, an owner of release 0.4.1 would tell hosts apart by that address.
     #[n(7)]
-    pub has_met_outsider: Option<bool>,
+    pub is_lan_no_host: Option<bool>,
 }
 
 impl Default for Profile {
@@ -152,7 +152,7 @@ impl Default for Profile {
             relays: None,
             machine: None,
             lan_ip: None,
-            has_met_outsider: None,
+            is_lan_no_host: None,
         }
     }
 }

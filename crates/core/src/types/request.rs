@@ -292,8 +292,8 @@ pub enum Failure {
     #[error("this node has not joined the ring yet; try again, or use another node")]
     NotJoined,
     #[error(
-        "the ring takes no such request until its records are on three hosts; add nodes on other hosts, or run a \
-         lone node, with --replicas 1 and no --join"
+        "the ring takes no such request until its records are on three hosts; add nodes on other hosts, give \
+         --host to each machine of a LAN or VPN, or run a lone node, with --replicas 1 and no --join"
     )]
     TooFewHosts,
     #[error("too many requests are in flight; slow down and try again")]

@@ -33,7 +33,7 @@ use self::snares::Snare;
 pub use self::snares::Snared;
 pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
-use crate::network::{WAN, address, region_of, serial_of};
+use crate::network::{WAN, address, public_address, region_of, serial_of};
 use crate::queue::Queue;
 use crate::uplink::Uplink;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
@@ -227,7 +227,12 @@ impl World {
 
     pub fn new_address(&mut self) -> SocketAddr {
         self.addresses_drawn += 1;
-        address(self.addresses_drawn * self.shards + self.shard, self.settings.wan.region(self.rng.f64()))
+        let region = self.settings.wan.region(self.rng.f64());
+        self.address(self.addresses_drawn * self.shards + self.shard, region)
+    }
+
+    fn address(&self, serial: u32, region: usize) -> SocketAddr {
+        if self.settings.names_hosts { address(serial, region) } else { public_address(serial, region) }
     }
 
     /// Adds a machine with an empty disk, and doesn't start it.
@@ -422,7 +427,7 @@ impl World {
     /// Moves a node to a free port at another's IP address, if there is one.
     pub fn share_address(&mut self, m: usize, other: usize) {
         let serial = serial_of(self.machines[other].contact.addr);
-        let mut ports = (0..self.settings.wan.share.len()).map(|region| address(serial, region));
+        let mut ports = (0..self.settings.wan.share.len()).map(|region| self.address(serial, region));
         if let Some(addr) = ports.find(|addr| !self.addresses.contains_key(addr)) {
             self.move_to(m, addr);
         }

@@ -62,7 +62,7 @@ impl Situation<'_> {
         // Of two members on one host, the one that has the records keeps its seat. A roster of three may have
         // grown from a pair on purpose, to move to the other.
         let gives_way = |member: &Member| {
-            let is_whole_twin = |it: &Member| it.is_ready && it.peer.shares_host(&member.peer);
+            let is_whole_twin = |it: &Member| it.is_ready && it.peer.may_share_host(&member.peer);
             self.members.len() > 3 && !member.is_ready && self.members.iter().filter(stays).any(is_whole_twin)
         };
         let members = self.members.iter().filter(stays).filter(|member| !gives_way(member));
@@ -137,18 +137,7 @@ impl Situation<'_> {
         for member in surplus {
             let trial = without(&seats, member);
             // Writes wait while a host has two seats, so one of them goes before its replacement has the records.
-            let is_doubled = trial.iter().any(|seat| seat.shares_host(&member.peer));
-            let is_housemate = !is_doubled && trial.iter().any(|seat| seat.may_share_host(&member.peer));
-            // One that only its LAN address tells from another stays until the rest are on hosts enough without that.
-            let is_spread = || placement::spans_sites(&trial) && may_write(&trial, self.replicas);
-            if is_housemate
-                && !member.is_broken
-                && !member.peer.intake.is_closed()
-                && seats.len() <= self.replicas.into()
-                && !is_spread()
-            {
-                continue;
-            }
+            let is_doubled = trial.iter().any(|seat| seat.may_share_host(&member.peer));
             // On too few hosts they would be refused all the same, so that would only cost a copy.
             // A member that has yet to answer may have moved too, so its last address proves no host.
             let known = trial.iter().filter(|seat| self.member(seat).is_none_or(|it| it.is_ready));

@@ -5,14 +5,12 @@ use std::time::Duration;
 use super::plan::{Goals, Member, Situation, Volunteer};
 use super::sweeps::state::Pulling;
 use super::{Claim, Follower};
-use crate::placement::{are_surely_apart, spans_sites};
 use crate::replica::env::Env;
 use crate::replica::owner::candidates::Candidates;
 use crate::rules::lateness::lead_over;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Fitness, Id, Intake, Neighbourhood, Peer, PeerInfo, Roster, RosterInfo, Time, hosts_min, is_excused,
-    kept, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, secs,
 };
 use crate::wire::Priority;
 
@@ -78,33 +76,16 @@ impl Claim {
         !succession::may_write(members(), env.cx.config.replicas)
             && (!is_migrating || count_hosts(members()) < self.followers.len())
             && (self.followers.len() < hosts_min(env.cx.config.replicas) || !self.shares_only_old_addresses())
-            || self.has_yet_to_leave_its_site(env)
-    }
-
-    /// Whether only LAN addresses tell the members apart, in a ring that has a member elsewhere and so no longer goes by them.
-    fn has_yet_to_leave_its_site(&self, env: &Env) -> bool {
-        self.voters().any(|member| member.lan_ip().is_some())
-            && !spans_sites(self.voters())
-            && (spans_sites(self.voters().chain(&env.ring.successors()))
-                || env.outsiders.awaits_a_housemate())
-            && !are_surely_apart(&Vec::from_iter(self.voters()))
-    }
-
-    fn voters(&self) -> impl Iterator<Item = &Peer> {
-        let members = self.followers.iter().zip(&self.roster.seats);
-        members.filter(|(_, seat)| !is_excused(seat)).map(|(follower, _)| &follower.peer)
     }
 
     /// Whether the members are on distinct hosts but for the last address of an excused one, which may have gone to
     /// another machine since, or have been the whole site's. It has no vote, so no write rests on where it is.
     fn shares_only_old_addresses(&self) -> bool {
         let members = || self.followers.iter().map(|follower| &follower.peer).zip(&self.roster.seats);
-        let is_one_host =
-            if spans_sites(self.voters()) { PeerInfo::may_share_host } else { PeerInfo::shares_host };
         members().enumerate().all(|(at, (one, seat))| {
             members().take(at).all(|(other, other_seat)| match is_excused(seat) || is_excused(other_seat) {
                 true => !one.shares_machine(other),
-                false => !is_one_host(one, other),
+                false => !one.may_share_host(other),
             })
         })
     }
@@ -234,7 +215,7 @@ impl Claim {
 
         // Copies outlast a change of owner, so they need not wait for it.
         // An heir would count a missing member's grace from the start, so that is seen to first.
-        let can_replace = situation.newcomers(&due).iter().any(|peer| !peer.shares_host(&env.cx.me));
+        let can_replace = situation.newcomers(&due).iter().any(|peer| !peer.may_share_host(&env.cx.me));
         let is_pending = |(member, follower): (&Member, &Follower)| {
             follower.is_missing(env) && (!member.is_broken || can_replace)
         };
