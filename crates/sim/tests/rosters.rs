@@ -65,6 +65,36 @@ fn a_range_survives_a_newcomer_and_a_minority_of_its_members() -> Checked {
     Ok(())
 }
 
+/// The newcomer is seated without a key that was made after its copy, so the new roster has one copy of it less than the old.
+#[test]
+fn a_key_that_is_made_during_a_copy_survives_as_many_losses_once_the_newcomer_is_seated() -> Checked {
+    for replicas in [3, 7] {
+        let (size, nodes) = (usize::from(replicas), usize::from(replicas) + 2);
+        let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..nodes)?;
+        let key = ring.keys_of(1).next().unwrap();
+        let id = Id::of_key(key.as_bytes());
+        ring.world.snare([1], is!(Owner(Reply { reply: Filling { is_done: true, .. }, .. })));
+        let newcomer = ring.join_at(ring.world.machines[size].id().previous(), nodes);
+        let copied = ring.await_snared(1)?;
+        assert!(ring.put(0, &key)?.is_ok());
+        let version = ring.version(0, &key)?;
+        ring.world.lift_snares();
+        ring.world.screen([newcomer], is!(Member(Sweep(_))));
+        ring.world.screen([newcomer], is!(Transfer(Chunk(_))));
+        ring.world.deliver(copied);
+        ring.wait(|ring| ring.range_at(newcomer, &key).is_some())?;
+        ring.run_for(45 * SECOND)?;
+        let holders = ring.world.select(|it| it.disk.ids(Table::Records).contains(&id));
+        assert_eq!(holders, Vec::from_iter(1..=size), "the member that made way keeps its copy");
+        (1..=size / 2).for_each(|m| ring.world.destroy(m));
+        ring.world.lift_snares();
+        ring.run_for(10 * SECOND)?;
+        assert_eq!(ring.version(0, &key)?, version);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_join_does_not_put_off_the_replacement_of_a_dead_member() -> Checked {
     let (mut ring, _) = ring_with_a_newcomer_copying(3)?;

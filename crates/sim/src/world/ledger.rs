@@ -96,6 +96,20 @@ impl World {
         }
     }
 
+    /// Clients may delete a watched key after all. Once a member purges its grave it is gone, and a later write makes a
+    /// new key, which a copy that is under way may miss like any other.
+    pub(super) fn unwatch_purged(&mut self, m: usize, batch: &Batch) {
+        let machine = &self.machines[m];
+        let Some(Ledger { watched, newest, .. }) = &mut self.ledger else { return };
+        watched.retain(|&id| {
+            let row = Row { table: Table::Records, id };
+            let is_grave = |row: &[u8]| decode_set_aside(row).is_ok_and(|(_, it)| it.is_grave());
+            !(batch.iter().any(|(written, value)| *written == row && value.is_none())
+                && machine.disk.synced(row).is_some_and(|it| is_grave(&it))
+                && newest.get(&id).is_some_and(|roster| roster.seat_of(machine.id()).is_some()))
+        });
+    }
+
     fn check_copies_kept(&mut self, span: Span, next: &Roster) {
         let loses_a_copy = |&&id: &&Id| {
             let row = Row { table: Table::Records, id };
@@ -103,17 +117,8 @@ impl World {
                 let members = self.machines.iter().filter(|it| roster.seat_of(it.id()).is_some());
                 Vec::from_iter(members.filter_map(|it| it.disk.synced(row)))
             };
-            // Clients may delete the key after all. A grave that a majority has purged is then only a laggard's.
-            let is_purged = |roster: &Roster| {
-                2 * copies(roster).len() < roster.seats.len()
-                    && copies(roster)
-                        .iter()
-                        .all(|row| decode_set_aside(row).is_ok_and(|(_, it)| it.is_grave()))
-            };
             let last = self.newest_roster(id).filter(|last| span.contains(id) && last.epoch < next.epoch);
-            last.is_some_and(|last| {
-                copies(next).len() < copies(last).len().min(next.seats.len()) && !is_purged(last)
-            })
+            last.is_some_and(|last| copies(next).len() < copies(last).len().min(next.seats.len()))
         };
         if let Some(id) = self.ledger.iter().flat_map(|ledger| &ledger.watched).find(loses_a_copy) {
             let detail = format!("{id:?}, from {:?} to {next:?}", self.newest_roster(*id));
