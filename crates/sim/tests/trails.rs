@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ringkeep_core::rules::Holding;
 use ringkeep_core::{
-    Failure, Id, Intake, Record, Row, Span, Table, Tick, TickBounds, TrailTuning, decode_set_aside,
+    Change, Failure, Id, Intake, RESERVED_KEYS, Record, Request, Response, Row, Span, Table, Tick,
+    TickBounds, TrailTuning, Write, decode_set_aside, reserved_key,
 };
 use ringkeep_sim::{Checked, Ring, SECOND, Settings};
 
@@ -50,6 +51,26 @@ fn delete_all(ring: &mut Ring, keys: usize) -> Checked {
     let tags = Vec::from_iter((0..keys).map(|n| ring.begin_write(0, &format!("k{n}"), false)));
     assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
     ring.run_for(10 * SECOND)
+}
+
+/// An outage's alarm is such a record, and is deleted when the outage ends.
+#[test]
+fn a_record_of_the_rings_own_changes_no_count_before_or_after_its_deletion() -> Checked {
+    let mut ring = with_trails(0, 3, LIFE)?;
+    ring.fill(100)?;
+    let totals = |ring: &mut Ring| -> Checked<(u64, u64)> {
+        ring.run_for(5 * SECOND)?;
+        let Ok(Response::Status(status)) = ring.ask(1, Request::Inspect(None))? else { panic!("no status") };
+        Ok(status.ranges.iter().fold((0, 0), |(keys, bytes), it| (keys + it.keys, bytes + it.bytes)))
+    };
+    let before = totals(&mut ring)?;
+    assert_eq!(before.0, 100);
+    for change in [Change::Put("raised".into()), Change::Delete] {
+        let write = Write::new(reserved_key(RESERVED_KEYS - 1), change, Vec::new());
+        ring.ask(0, Request::Write(write))?.unwrap();
+        assert_eq!(totals(&mut ring)?, before);
+    }
+    Ok(())
 }
 
 #[test]

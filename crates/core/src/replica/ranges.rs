@@ -61,8 +61,8 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let range = RangeStatus {
             start: span.first.previous(),
             end: span.last,
-            keys: summary.live().saturating_sub(reserved.count),
-            bytes: summary.bytes.saturating_sub(summary.grave_bytes + reserved.bytes),
+            keys: summary.live().saturating_sub(reserved.live()),
+            bytes: summary.live_bytes().saturating_sub(reserved.live_bytes()),
             tombstones: env.disk.tombstones(span).count() as u64,
             digest: summary.digest,
             settled: phase == RangePhase::Settled,

@@ -84,6 +84,10 @@ impl Summary {
         self.count.saturating_sub(self.graves)
     }
 
+    pub(crate) fn live_bytes(self) -> u64 {
+        self.bytes.saturating_sub(self.grave_bytes)
+    }
+
     /// How many buckets of `records_max` these records would fill.
     pub(crate) fn buckets(self, records_max: u64) -> u64 {
         self.count.div_ceil(records_max).max(self.bytes.div_ceil(BUCKET_LEN_MAX).min(self.count))
