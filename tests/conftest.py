@@ -1,4 +1,5 @@
 import importlib
+import os
 import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -8,6 +9,9 @@ from types import ModuleType
 import pytest
 from harness import READ_TOKEN, ROOT, WRITE_TOKEN, Node, Ring, dev_ring, wait_for
 from lab import Lab
+
+# For the examples, when they run as programs.
+os.environ["PYTHONPATH"] = str(ROOT / "clients/python")
 
 
 @pytest.fixture(scope="session")

@@ -1,8 +1,6 @@
 """Idempotency keys as docs/api.md gives them."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
-from types import ModuleType
 
 import pytest
 from harness import Node, Ring
@@ -83,18 +81,3 @@ def test_a_refusal_speaks_for_one_try_only_to_a_client_that_tracks_them(node: No
         "overdue",
     )
     assert write(node, "PUT", key, "a", b"v", **{"Ringkeep-First-Try": "0"})[0] == 400
-
-
-def test_the_example_sends_no_write_again_after_a_sleep(
-    catalog: ModuleType, node: Node, key: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    archive, woke_at = catalog.Archive([node.url]), time.time() + 3600
-
-    def sleep_through_it(*_: object, **__: object) -> None:
-        monkeypatch.setattr(time, "time", lambda: woke_at)
-        del archive.send
-
-    archive.send = sleep_through_it
-    with pytest.raises(catalog.UnavailableError):
-        archive.patch(key, {"increment": 1})
-    assert node.http("GET", f"/v1/keys/{key}").status == 404

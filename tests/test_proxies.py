@@ -1,4 +1,4 @@
-"""Receipts and checksums as docs/api.md gives them, and the commands and the example behind a real nginx."""
+"""Receipts and checksums as docs/api.md gives them, and the commands and the client behind a real nginx."""
 
 import re
 import socket
@@ -13,6 +13,7 @@ from types import ModuleType
 
 import pytest
 from harness import RINGKEEP, Node, Ring, free_ports, run, running, wait_for
+from ringkeep import Client, RefusedError, UnavailableError
 
 
 @contextmanager
@@ -89,60 +90,49 @@ def test_commands_work_through_a_pool_that_compresses(ring: Ring, key: str, tmp_
         assert run(RINGKEEP, "get", key, f"--node={proxy.url}") == b"a" * 500
 
 
-def test_a_page_with_status_200_is_no_answer(catalog: ModuleType, tmp_path: Path) -> None:
+def test_a_page_with_status_200_is_no_answer(tmp_path: Path) -> None:
     with nginx(tmp_path, [Node(free_ports(1))], "error_page 502 = /down;") as proxy:
         assert proxy.http("PUT", "/v1/keys/k", b"v").status == 200
         for line in ["get k", "put k v", "delete k", "status --json", "check", "leave"]:
             assert exit_code(proxy, *line.split()) == 2
-        archive = catalog.Archive([proxy.url])
-        assert (archive.send("GET", "keys/k"), archive.send("PUT", "keys/k", b"v")) == (None, None)
+        client = Client(proxy.url, patience=0)
+        with pytest.raises(UnavailableError, match="receipt"):
+            client.get("k")
+        with pytest.raises(UnavailableError, match="receipt"):
+            client.put("k", "v")
 
 
-def test_a_forced_cache_is_no_answer(catalog: ModuleType, node: Node, key: str, tmp_path: Path) -> None:
+def test_a_forced_cache_is_no_answer(node: Node, key: str, tmp_path: Path) -> None:
     settings = "proxy_cache cache; proxy_ignore_headers Cache-Control; proxy_cache_valid any 1h;"
     with nginx(tmp_path, [node], settings) as proxy:
         lines = [["get", key], ["put", key, "v"], ["get", key]]
         assert [exit_code(proxy, *line) for line in lines] == [1, 0, 2]
-        assert catalog.Archive([proxy.url]).send("GET", catalog.path_of(key)) is None
+        with pytest.raises(UnavailableError, match="receipt"):
+            Client(proxy.url, patience=0).get(key)
 
 
-def test_the_example_edits_no_other_key_if_its_path_is_rewritten(
-    catalog: ModuleType, node: Node, key: str, tmp_path: Path
-) -> None:
-    with nginx(tmp_path, [node], "rewrite ^(.*)-draft$ $1 break;") as proxy:
-        assert catalog.Archive([proxy.url]).send("PUT", catalog.path_of(f"{key}-draft"), b"Emma") is None
+def test_the_client_edits_no_other_key_if_its_path_is_rewritten(node: Node, key: str, tmp_path: Path) -> None:
+    with (
+        nginx(tmp_path, [node], "rewrite ^(.*)-draft$ $1 break;") as proxy,
+        pytest.raises(RefusedError, match="other_key"),
+    ):
+        Client(proxy.url).put(f"{key}-draft", b"Emma")
     assert node.http("GET", f"/v1/keys/{key}").status == 404
 
 
-def test_the_example_voids_a_write_that_a_proxy_holds_back(catalog: ModuleType, node: Node, key: str) -> None:
-    held: list[tuple[str, bytes, dict[str, str]]] = []
-
-    class Holds(BaseHTTPRequestHandler):
-        def do_PATCH(self) -> None:
-            held.append((self.path, self.rfile.read(int(self.headers["Content-Length"])), dict(self.headers)))
-
-    with HTTPServer(("127.0.0.1", 0), Holds) as proxy:
-        Thread(target=proxy.handle_request, daemon=True).start()
-        archive = catalog.Archive([node.url, f"http://127.0.0.1:{proxy.server_port}"])
-        assert archive.patch(key, {"increment": 1}) == {"value": 1}
-        archive.current = 1
-        assert archive.patch(key, {"increment": 1}) == {"value": 2}
-    wait_for(lambda: node.http("PATCH", *held[0]).json.get("code") == "overdue", "the try to be void", 10)
-
-
-def test_the_example_counts_through_a_pool(catalog: ModuleType, ring: Ring, key: str, tmp_path: Path) -> None:
+def test_the_client_counts_through_a_pool(ring: Ring, key: str, tmp_path: Path) -> None:
     with nginx(tmp_path, ring.nodes[:3]) as proxy:
-        archive = catalog.Archive([proxy.url])
-        assert [archive.patch(key, {"increment": 1})["value"] for _ in range(4)] == [1, 2, 3, 4]
+        client = Client(proxy.url)
+        assert [client.increment(key) for _ in range(4)] == [1, 2, 3, 4]
 
 
 def test_the_example_writes_nothing_if_its_condition_is_dropped(
     catalog: ModuleType, node: Node, key: str, tmp_path: Path
 ) -> None:
     with nginx(tmp_path, [node], 'proxy_set_header If-Match "";') as proxy:
-        archive = catalog.Archive([proxy.url])
+        archive = Client(proxy.url)
         book = catalog.edit(archive, key, {"title": "Emma"})
-        with pytest.raises(ValueError, match="changed on its way"):
+        with pytest.raises(RefusedError, match="changed on its way"):
             catalog.edit(archive, key, {"title": "Persuasion"})
         assert catalog.look_up(archive, key) == book
 

@@ -2,18 +2,22 @@
 
 import importlib
 import io
-import json
+import itertools
 import os
 import signal
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from types import ModuleType
-from unittest.mock import Mock
+from typing import Any
 
 import pytest
 from harness import ROOT, Node, dev_ring, free_ports, run, running, wait_for
+from relay import Passing, Relay
+from ringkeep import Client
 
 
 def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_path: Path) -> None:
@@ -53,77 +57,106 @@ def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_pat
             assert site.http("GET", "/isbn/2").json == book
             assert site.http("GET", "/books/1?from=mail").json == book
             assert site.http("GET", "/books/caf%E9").status == 400
-
-
-@pytest.mark.parametrize("was_sent_twice", [False, True])
-@pytest.mark.parametrize("first_takes_keys", [False, True])
-def test_the_example_does_not_repeat_an_unanswered_edit_through_a_node_that_takes_no_keys(
-    catalog: ModuleType, was_sent_twice: bool, first_takes_keys: bool
-) -> None:
-    answer = catalog.Reply(412, "", b"", False) if was_sent_twice else None
-    archive = catalog.Archive([])
-    later = [catalog.Reply(200, "b", b"{}", False), catalog.Reply(204, "c", b"", False)]
-    archive.send = Mock(side_effect=[catalog.Reply(404, "", b"", first_takes_keys), answer, *later])
-    with pytest.raises(catalog.UnavailableError):
-        catalog.edit(archive, "/books/1", {"title": "Emma"})
-    assert [call.args[0] for call in archive.send.call_args_list].count("PUT") == 1
-
-
-@pytest.mark.parametrize("change", [{"increment": 1}, {"add": ["a"]}])
-def test_the_example_repeats_a_write_while_no_other_key_answers(
-    catalog: ModuleType, node: Node, key: str, change: dict[str, object]
-) -> None:
-    archive = catalog.Archive([node.url])
-    send, losses = archive.send, iter([None])
-
-    def lose_the_first_answer(method: str, path: str, body: bytes | None, **guards: str) -> object:
-        reply = send(method, path, body, **guards) if path.endswith(catalog.path_of(key, "")) else None
-        return reply and next(losses, reply)
-
-    archive.send = lose_the_first_answer
-    assert archive.patch(key, change) == node.http("PATCH", f"/v1/keys/{key}-twin", change).json
+            assert site.http("POST", "/merge/2", {"into": "/books/1"}).json["isbn_13"] == ["2", "3"]
+            assert site.http("GET", "/isbn/3").json == site.http("GET", "/books/2").json
+            assert site.http("GET", "/books/2").json["revision"] == 63
 
 
 def test_an_edit_whose_reply_is_lost_undoes_no_later_correction(
     catalog: ModuleType, node: Node, key: str
 ) -> None:
-    archive, other = catalog.Archive([node.url]), catalog.Archive([node.url])
-    send, losses = archive.send, iter([True])
+    other = Client(node.url)
 
-    def lose_the_reply_that_makes_the_book(
-        method: str, path: str, body: bytes | None, **guards: str
-    ) -> object:
-        reply = send(method, path, body, **guards)
-        if reply and reply.status == 201 and next(losses, False):
+    def lose_the_reply_that_makes_the_book(request: Passing) -> Any:
+        reply = request.forward()
+        if reply.status == 201 and not catalog.look_up(other, key).revision > 1:
             catalog.edit(other, key, {"title": "Middlemarch"})
             return None
         return reply
 
-    archive.send = lose_the_reply_that_makes_the_book
-    catalog.edit(archive, key, {"title": "Midlemarch"})
-    assert json.loads(other.get(key).body) == {"title": "Middlemarch", "revision": 2}
+    with Relay(node, lose_the_reply_that_makes_the_book) as relay:
+        catalog.edit(Client(relay.url), key, {"title": "Midlemarch"})
+    assert catalog.look_up(other, key).fields == {"title": "Middlemarch", "revision": 2}
 
 
-def test_the_example_sends_a_write_that_lacked_only_the_clock_again_at_once(
-    catalog: ModuleType, node: Node, key: str
+class Interrupted:
+    """A client that lets `rival` run before its call of that number."""
+
+    def __init__(self, client: Client, number: int, rival: Callable[[], object]) -> None:
+        self.client, self.calls_left, self.rival = client, number, rival
+
+    def __getattr__(self, name: str) -> Any:
+        if self.calls_left == 0:
+            self.rival()
+        self.calls_left -= 1
+        return getattr(self.client, name)
+
+
+class CrashError(Exception):
+    pass
+
+
+def crash() -> None:
+    raise CrashError
+
+
+Job = Callable[[Any, Any, str], object]
+JOBS: dict[str, Job] = {
+    "swap the ISBN": lambda app, ring, at: app.edit(ring, f"{at}a", {"isbn_13": [f"{at}new"]}),
+    "bring it back": lambda app, ring, at: app.edit(ring, f"{at}a", {"isbn_13": [f"{at}a", f"{at}stale"]}),
+    "tidy": lambda app, ring, at: app.tidy(ring, f"{at}stale"),
+    "a into b": lambda app, ring, at: app.merge(ring, f"{at}a", f"{at}b"),
+    "b into a": lambda app, ring, at: app.merge(ring, f"{at}b", f"{at}a"),
+    "c into a": lambda app, ring, at: app.merge(ring, f"{at}c", f"{at}a"),
+    "crash": lambda *_: crash(),
+}
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("tidy", "bring it back"),
+        ("bring it back", "tidy"),
+        ("swap the ISBN", "bring it back"),
+        ("swap the ISBN", "crash"),
+        ("a into b", "b into a"),
+        ("a into b", "c into a"),
+        ("c into a", "a into b"),
+        ("a into b", "bring it back"),
+        ("a into b", "crash"),
+    ],
+)
+def test_no_book_is_lost_from_the_index_whichever_step_a_rival_or_a_crash_follows(
+    catalog: ModuleType, node: Node, key: str, first: str, second: str
 ) -> None:
-    archive = catalog.Archive([node.url])
-    archive.send = Mock(wraps=archive.send)
-    assert archive.patch(key, {"increment": 1}) == {"value": 1}
-    assert [call.args[0] for call in archive.send.call_args_list] == ["PATCH", "PATCH"]
+    ring = Client(node.url)
+    for step in itertools.count():
+        at = f"/books/{key}-{step}-"
+        for name in "abc":
+            catalog.edit(ring, at + name, {"isbn_13": [at + name]})
+        ring.edit_set(f"isbn/{at}stale", add=[f"{at}a"])
+        interrupted = Interrupted(ring, step, partial(JOBS[second], catalog, ring, at))
+        with suppress(CrashError):
+            JOBS[first](catalog, interrupted, at)
+            if interrupted.calls_left >= 0:
+                break
+        held = set().union(*(catalog.look_up(ring, at + name).isbns for name in "abc"))
+        found = {at + it for it in [*"abc", "new", "stale"] if catalog.look_up_isbn(ring, at + it)}
+        assert found == held
+        assert f"{at}c" in held
+        # An edit that follows the redirect sets the winner's ISBNs.
+        assert f"{at}b" in held or (first, second) == ("a into b", "bring it back")
+        assert f"{at}a" in held or first == "swap the ISBN"
+        if "bring it back" in (first, second) and first != "swap the ISBN":
+            assert f"{at}stale" in held
+    assert step >= 3
 
 
-def test_the_example_takes_no_404_of_a_wrong_path_for_an_answer(catalog: ModuleType, node: Node) -> None:
-    archive = catalog.Archive([f"{node.url}/elsewhere"])
-    assert (archive.send("GET", "keys/key"), archive.send("PUT", "keys/key", b"value")) == (None, None)
-
-
-def test_the_example_keeps_up_an_index_entry_that_is_text(catalog: ModuleType, node: Node, key: str) -> None:
-    archive = catalog.Archive([node.url])
-    node.http("PUT", f"/v1/keys/isbn/{key}", b"/books/lost")
-    book = catalog.edit(archive, key, {"isbn_13": [key]})
-    assert catalog.look_up_isbn(archive, key) == book
-    assert archive.get(f"isbn/{key}").body.decode().split() == ["/books/lost", key]
+def test_tidying_leaves_only_the_entries_that_hold(catalog: ModuleType, node: Node, key: str) -> None:
+    ring, book = Client(node.url), f"/books/{key}"
+    for isbn in [f"{key}x", f"{key}y", f"{key}x"]:
+        catalog.edit(ring, book, {"isbn_13": [isbn]})
+    assert [ring.members(f"isbn/{key}{it}") for it in "xy"] == [{f"3 {book}".encode()}, set()]
 
 
 def test_a_generated_client_puts_and_gets_any_bytes(
