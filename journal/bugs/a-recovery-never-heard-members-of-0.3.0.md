@@ -1,5 +1,7 @@
 # A recovery never heard members of 0.3.0
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 An independent test of the operator's tools cut off a range's three members of 0.3.0, ran `recover`, and healed the cut. The range served and acknowledged puts, and was then emptied.
 
 That release answers no call. The agent looked for such nodes only among the seats of rosters that it had been shown, and with no survivor it has none.

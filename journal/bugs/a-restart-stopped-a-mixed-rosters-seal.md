@@ -1,5 +1,7 @@
 # A restart stopped a mixed roster's seal
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** the first [seeds with nodes of 0.3.0](../figures/what-seeds-never-drew.md). One had no fault but restarts in good order.
 
 **How it showed.** A range was still `Moving` 30 s after the last fault, and its owner sent nothing but beats. No answer was wrong.

@@ -1,5 +1,7 @@
 # Nobody asked a reverted owner of 0.3.0
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** a review of the limits, and shown in the simulator. The limit excuses such an owner only beside a quorum of its own release.
 
 **How it showed.** An owner of 0.3.0 was put back with its memory. Its two upgraded members let it create a key again, and confirmed a listing without that key.

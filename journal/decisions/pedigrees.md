@@ -1,5 +1,7 @@
 # Pedigrees: rule 22 without trails
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 ## The problem
 
 [Rule 22](a-state-replaces-only-its-ancestors.md) stops an owner that was put back with its memory from undoing a write. It rests on trails, and an upgraded ring has none until an operator requires 0.4.0.

@@ -16,7 +16,7 @@ ROOT = Path(__file__).resolve().parents[3]
 # What caught each clause when this last ran with --record. A script that is named there is tried first.
 CATCHES = Path(__file__).with_name("catches.md")
 # These run no scripts, have no replicas in them, or take too long.
-UNSCRIPTED = re.compile("^(seeds|long_runs|ring)::|known_issue_|::every_story_")
+UNSCRIPTED = re.compile("^(seeds|long_runs|ring)::|known_issue_")
 # A script that strays from its story shows nothing, and nor does a known issue that stops showing.
 STRAYED = re.compile(r'kind: "(a snare never fired|a script)| - should panic ')
 FIRST_SEEDS = 256

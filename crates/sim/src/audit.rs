@@ -196,9 +196,9 @@ impl Audit {
         }
         let orderers: Vec<Id> = held.iter().filter(|(_, range)| range.owning).map(|(id, _)| *id).collect();
         let best = placement::replicas(self.clockwise(place), self.replicas, |_| true);
-        let rightful = placement::orderers_if_well(&best, first.standing.keeps_trails)[0].id();
+        let rightful = placement::orderers_if_well(&best)[0].id();
         // An orderer may then stay on, to hand over only once. `check_placement` never gets this excuse.
-        let awaits_better_place = first.standing.keeps_trails && ids(&best) != holders;
+        let awaits_better_place = ids(&best) != holders;
         demand!(
             orderers == [rightful] || orderers.len() == 1 && awaits_better_place,
             "promise 8: a range has the wrong orderers",

@@ -1,7 +1,7 @@
 //! Rings that have yet to reach three copies or trails: a lone node, and those that 0.3.0 stored.
 
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Features, Id, Peer, PeerInfo, Record, Roster, RosterInfo, Stamp, Table, codec};
+use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, Table, codec, decode_set_aside};
 
 use crate::disk::holding_in;
 use crate::{Checked, Disk, Micros, Ring, Rows};
@@ -36,10 +36,9 @@ impl Ring {
                 if let Some((span, holding)) = holding_in(row, value) {
                     *value = codec::encode(&(span.last, without_ticks(holding))).into();
                 } else if row.table == Table::Records {
-                    let (record, stamp, generation): (Record, Stamp, u32) =
-                        codec::decode(value).expect("a record");
+                    let ((_, stamp), record) = decode_set_aside(value).expect("a record");
                     let Some(record) = record.for_readers() else { return false };
-                    *value = codec::encode(&(record, stamp, generation)).into();
+                    *value = codec::encode(&(record, stamp, 0u32)).into();
                 }
                 !matches!(row.table, Table::Buckets | Table::Cache | Table::Notes)
             });

@@ -50,7 +50,7 @@ impl Settings {
         }
     }
 
-    pub(crate) fn one_way(&self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
+    pub fn one_way(&self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
         match self.latency {
             Latency::Flat(round_trip) => (round_trip + rng.u64(..=round_trip / 20)) / 2,
             Latency::Wan => self.wan.one_way(region_of(from), region_of(to), rng.f64()).as_micros() as Micros,

@@ -176,12 +176,15 @@ fn no_listing_for_a_new_owner_grows_with_the_graves() -> Checked {
         ring.world.screen(0..4, is!(Member(Sweep(_))));
         let tags: Vec<u64> = absent.iter().map(|key| ring.begin_write(0, key, false)).collect();
         ring.wait_for(&tags)?;
+        // A hollow member's graves all differ, as records would, so it lists the eight buckets of a sketch.
+        let listed_max = if has_hollow_member { 8 * 8 } else { 16 };
         // The members must differ, or no key is listed.
         ring.world.snare([1], is!(Member(Accept(_))));
         assert!(ring.put(0, &key)?.is_ok());
         ring.world.crash(0);
         ring.world.lift_snares();
-        ring.world.screen(0..4, is!(Owner(Reply { reply: Surveyed(it), .. }) if it.listing.len() > 16));
+        ring.world
+            .screen(0..4, is!(Owner(Reply { reply: Surveyed(it), .. }) if it.listing.len() > listed_max));
         ring.world.start(0);
         ring.run_for(20 * SECOND)?;
         assert_eq!(ring.world.lift_snares().len(), 0, "with a hollow member: {has_hollow_member}");

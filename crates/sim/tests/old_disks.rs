@@ -293,15 +293,6 @@ fn a_put_is_set_aside_though_it_was_the_last_before_its_member_restarted() {
     assert_the_put_is_kept_in(|seed| range_handed_on_after(seed, true, one_put), destroy_the_last_old_disk);
 }
 
-/// The member then hears just what it would if their disks had been true.
-#[test]
-#[should_panic(expected = "a put is lost")]
-fn stated_limit_old_disks_that_are_gone_and_that_no_roster_lists() {
-    assert_the_put_is_kept(|ring| {
-        crowd_out_the_old_disks(ring).and_then(|()| destroy_the_last_old_disk(ring))
-    });
-}
-
 /// A power cut that came before the four had synced the put would leave every disk the same.
 #[test]
 #[should_panic(expected = "a put is lost")]
@@ -490,7 +481,11 @@ fn old_disks_recruit_a_former_member(seed: u64, is_upgraded_since: bool, old_dis
 }
 
 fn count_leaps(is_upgraded_since: bool, old_disks: usize) -> Checked<usize> {
-    let leaps = |seed| old_disks_recruit_a_former_member(seed, is_upgraded_since, old_disks).map(usize::from);
+    let leaps = |seed| match old_disks_recruit_a_former_member(seed, is_upgraded_since, old_disks) {
+        // The judge of rosters sees a leap before a get can.
+        Err(violation) if violation.kind.ends_with("lowers their bounds") => Ok(1),
+        outcome => outcome.map(usize::from),
+    };
     (0..8).map(leaps).sum()
 }
 

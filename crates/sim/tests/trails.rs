@@ -7,7 +7,7 @@ use ringkeep_core::{
     Change, Failure, Id, Intake, RESERVED_KEYS, Record, Request, Response, Row, Span, Table, Tick,
     TickBounds, TrailTuning, Write, decode_set_aside, reserved_key,
 };
-use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Ring, SECOND, Settings, is};
 
 const LIFE: Duration = Duration::from_secs(60);
 
@@ -124,8 +124,13 @@ fn ranges_that_were_stored_without_trails_begin_them_and_rewrite_no_record() -> 
         };
         let before = rows(&ring);
         (0..3).for_each(|m| ring.world.start(m));
-        assert!(holdings(&ring).all(|held| !held.roster.keeps_trails()));
+        ring.world.screen(0..3, is!(Member(Sweep(sweep)) if sweep.seal.is_some()));
+        ring.wait(|ring| ring.world.machines[1].is_ready())?;
         let put = ring.begin_write(1, "k30", true);
+        ring.run_for(SECOND)?;
+        assert!(holdings(&ring).all(|held| !held.roster.keeps_trails()));
+        assert!((0..3).all(|m| stored(&ring, m, "k30").is_none()));
+        ring.world.lift_snares();
         assert!(ring.wait_for(&[put])?[0].is_ok());
         ring.settle()?;
         assert!(holdings(&ring).all(|held| held.roster.keeps_trails()));

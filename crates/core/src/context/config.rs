@@ -30,8 +30,6 @@ pub struct Config {
     pub was_member: bool,
     /// Its clients' writes are refused at once. Owners would refuse them anyway.
     pub read_only: bool,
-    /// Whether the ranges that it owns begin to keep trails, once all their members can. That is never undone.
-    pub begins_trails: bool,
     /// Whether the ring has shut out the releases before 0.5.0, which is never undone. Until then the node begins no
     /// message or row that they would misread. It takes both forms at all times, as nodes hear of this one by one.
     pub requires_0_5: bool,
@@ -74,7 +72,6 @@ impl Config {
             is_founder: false,
             was_member: false,
             read_only: false,
-            begins_trails: false,
             requires_0_5: false,
             relay_terms: RelayTerms::default(),
             first_relays: Vec::new(),

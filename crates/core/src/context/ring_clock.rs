@@ -335,7 +335,7 @@ impl RingClock {
         }
     }
 
-    /// The same for a promise of 0.3.0, or of a member whose clock is not yet proven.
+    /// The same for a promise of a member whose clock is not yet proven.
     pub fn hear_no_time(&mut self, now: RealTime) {
         if kept("an-untimed-promise-waits-for-a-poll") {
             self.raise_doubt(now);

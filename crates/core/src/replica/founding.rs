@@ -54,7 +54,7 @@ pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedR
     let mut disk = Disk::open(Box::new(EmptyStore), config);
     lineage.iter().for_each(|lineage| disk.set_meta(Meta::Lineage, lineage));
     for PlacedRange { span, members, records } in ranges {
-        disk.slots.set(*span, first_slot(config, members, lineage.is_some()));
+        disk.slots.set(*span, first_slot(members, lineage.is_some()));
         for record in *records {
             disk.replace_record(Id::of_key(&record.key), None, Some((Stamp::default(), record.clone())));
         }
@@ -62,13 +62,14 @@ pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedR
     disk.take_batch().unwrap_or_default()
 }
 
-fn first_slot(config: &Config, members: &[Peer], serving: bool) -> Slot {
+fn first_slot(members: &[Peer], serving: bool) -> Slot {
     let (seats, anchor) = (members.to_vec(), members[0].id());
-    let ticks = config.begins_trails.then(TickBounds::default);
-    let orderer = placement::orderers(members, config.begins_trails)[0];
+    let orderer = placement::orderers(members)[0];
     let lead = members.iter().position(|member| member == orderer).unwrap_or(0) as u8;
-    let roster =
-        Roster::new(RosterInfo { anchor, serving, lead, ..RosterInfo::first(seats) }.with_ticks(ticks));
+    let roster = Roster::new(
+        RosterInfo { anchor, serving, lead, ..RosterInfo::first(seats) }
+            .with_ticks(Some(TickBounds::default())),
+    );
     Slot::Held(Holding::new(roster, false))
 }
 
@@ -77,6 +78,6 @@ fn first_slot(config: &Config, members: &[Peer], serving: bool) -> Slot {
 pub(crate) fn regain_first_roster(config: &Config, disk: &mut Disk) {
     let has_lineage = config.lineage.or_else(|| disk.meta(Meta::Lineage)).is_some();
     if config.is_founder && config.replicas >= REPLICAS_MIN && !has_lineage && !disk.slots.holds_any() {
-        disk.slots.set(Span::ALL, first_slot(config, &[Peer::new(config.me.clone())], false));
+        disk.slots.set(Span::ALL, first_slot(&[Peer::new(config.me.clone())], false));
     }
 }

@@ -22,8 +22,6 @@ pub enum Breach {
     ServingChanged,
     /// A write without a trail would make the key forget the earlier ones, and not say so.
     TrailsEnded,
-    /// A node of 0.3.0 drops trails, and can't read a grave.
-    SeatLacksTrails,
 }
 
 /// How many of these nodes can fail apart from one another.
@@ -78,7 +76,6 @@ pub fn check(
     )?;
     demand(size >= least.min(old.seats.len()) || !kept("three-copies-stay-three"), Breach::TooFewSeats)?;
     demand(next.keeps_trails() || !old.keeps_trails(), Breach::TrailsEnded)?;
-    demand(next.seats.iter().all(|seat| next.admits(seat)), Breach::SeatLacksTrails)?;
     demand(if next.serving { may_serve } else { !old.serving }, Breach::ServingChanged)
 }
 
@@ -138,11 +135,10 @@ mod tests {
     }
 
     #[test]
-    fn trails_begin_only_among_new_nodes_and_never_end() {
+    fn trails_begin_and_never_end() {
         let with_trails = |epoch| roster(epoch, "abc").with_ticks(Some(Default::default()));
         let follow = |old, next| check(&old, &next, 3, |_| true);
         assert_eq!(follow(roster(1, "abc"), with_trails(2)), Ok(()));
-        assert_eq!(follow(roster(1, "abc"), with_old_seat(with_trails(2))), Err(Breach::SeatLacksTrails));
         assert_eq!(follow(with_trails(1), roster(2, "abc")), Err(Breach::TrailsEnded));
     }
 

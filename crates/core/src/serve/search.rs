@@ -80,10 +80,7 @@ pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
 }
 
 pub(super) fn likely_orderers(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
-    placement::orderers(&likely_members(env, around), env.cx.config.begins_trails)
-        .into_iter()
-        .cloned()
-        .collect()
+    placement::orderers(&likely_members(env, around)).into_iter().cloned().collect()
 }
 
 /// The nodes from one ID clockwise to another that have gone and are not back, each with when.

@@ -13,51 +13,19 @@ use crate::types::Position;
 pub struct Features(#[n(0)] pub u64);
 
 impl Features {
-    /// Every node has these, but release 0.3.0 still looks for them.
-    const SINCE_0_3: Features = Features(1 << 12 | 1 << 13 | 1 << 16 | 1 << 20);
-    /// It keeps the ring's clock, and reads a write's date on it.
-    pub const RING_CLOCK: Features = Features(1 << 24);
-    /// It takes part in a recovery that drafts before it decides.
-    pub const DRAFTS: Features = Features(1 << 25);
     /// Seated alone, it grows its range as soon as there are hosts, whatever count of copies is signed.
     pub const GROWS_TO_THREE: Features = Features(1 << 26);
-    /// It heeds a write's birth.
-    pub const RESENDS: Features = Features(1 << 27);
-    /// It may have a seat in a roster that keeps trails.
+    /// A seat that was stored without it has never been in a roster that keeps trails.
     pub const TRAILS: Features = Features(1 << 28);
-    /// It relays for nodes whose port is closed, and reaches them through their relays.
-    pub const RELAYS: Features = Features(1 << 35);
-    /// It lets a central member order its ranges, and tells that one when its own neighbours change.
-    pub const CENTRAL: Features = Features(1 << 38);
-    /// It sends a page of a scan for its owner.
-    pub const SENDS_PAGES: Features = Features(1 << 47);
-    /// It keeps the pedigrees of records that have no trail.
-    pub const PEDIGREES: Features = Features(1 << 48);
-    /// It fills in what an accept leaves out, and passes one on when asked.
-    pub const OMISSIONS: Features = Features(1 << 49);
-    /// It checks a write's outset against the breaks of the ring's time.
-    pub const OUTSETS: Features = Features(1 << 53);
 
-    /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[
-        Features::CENTRAL,
-        Features::DRAFTS,
-        Features::GROWS_TO_THREE,
-        Features::OMISSIONS,
-        Features::OUTSETS,
-        Features::PEDIGREES,
-        Features::RELAYS,
-        Features::RESENDS,
-        Features::RING_CLOCK,
-        Features::SENDS_PAGES,
-        Features::SINCE_0_3,
-        Features::TRAILS,
-    ]);
+    /// All that this version has. Release 0.4.1 looks for each of these bits, and takes a node that lacks one for older.
+    pub const CURRENT: Features =
+        Features::of_bits(&[12, 13, 16, 20, 24, 25, 26, 27, 28, 35, 38, 47, 48, 49, 53]);
 
-    pub const fn all_of(list: &[Features]) -> Features {
-        match list {
+    const fn of_bits(bits: &[u8]) -> Features {
+        match bits {
             [] => Features(0),
-            [first, rest @ ..] => Features(first.0 | Features::all_of(rest).0),
+            [first, rest @ ..] => Features(1 << *first | Features::of_bits(rest).0),
         }
     }
 

@@ -141,13 +141,6 @@ impl Write {
         !self.conditions.is_empty() || self.unwritten_since.is_some()
     }
 
-    /// Release 0.3.0 knows no tags, sets or edits, and holds no range that keeps trails.
-    pub fn needs_trails(&self) -> bool {
-        self.tag.is_some()
-            || matches!(self.change, Change::PutSet(_) | Change::Edit(_))
-            || self.absent_since().is_some()
-    }
-
     /// The tick above which its key must have had no change.
     pub fn absent_since(&self) -> Option<Tick> {
         let tick = |it: &Condition| if let Condition::AbsentSince(tick) = it { Some(*tick) } else { None };

@@ -111,23 +111,15 @@ impl RosterInfo {
         RosterInfo { nonce, ticks, ..self }
     }
 
-    /// Whether its writes leave trails, and its deletes graves.
+    /// Only a stored roster may lack them. It takes no write, and its first seal begins them.
     pub fn keeps_trails(&self) -> bool {
         self.ticks.is_some()
     }
 
-    pub fn could_keep_trails(&self) -> bool {
-        self.seats.iter().all(|seat| seat.supports(Features::TRAILS))
-    }
-
-    /// Whether a node may be given a seat, or the records.
-    pub fn admits(&self, node: &PeerInfo) -> bool {
-        !self.keeps_trails() || node.supports(Features::TRAILS)
-    }
-
     /// Whether it has come by way of a node of 0.3.0. One that such a node drew up has any nonce, but seats it too.
     pub fn has_lost_its_ticks(&self) -> bool {
-        self.nonce & HAS_TICKS != 0 && !self.keeps_trails() && self.could_keep_trails()
+        let could_keep_trails = self.seats.iter().all(|seat| seat.supports(Features::TRAILS));
+        self.nonce & HAS_TICKS != 0 && !self.keeps_trails() && could_keep_trails
     }
 
     pub fn size(&self) -> u8 {

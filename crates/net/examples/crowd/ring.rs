@@ -129,7 +129,7 @@ impl Ring {
         if !self.members.contains_key(&id) {
             let config = Config::new((**me).clone(), REPLICAS, fastrand::u64(..));
             let shared_ring = Some(self.shared.clone());
-            let config = Config { shared_ring, table_capacity: usize::MAX, begins_trails: true, ..config };
+            let config = Config { shared_ring, table_capacity: usize::MAX, ..config };
             let (sender, rows) = (Sender::new(me.contact, me.boot), self.first_rows(&config));
             let mut node = Node::new(config, Box::new(rows.clone()), now).ok()?;
             node.set_wall_clock(now, UNIX_EPOCH.elapsed().ok()?);

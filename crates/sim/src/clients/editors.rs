@@ -76,9 +76,6 @@ impl Clients {
             return false;
         }
         let key = world.rng.u8(COUNTER..=SET);
-        if !world.newest_roster(Id::of_key(&reserved_key(key))).is_some_and(|roster| roster.keeps_trails()) {
-            return false;
-        }
         for _ in 0..world.rng.usize(1..=burst_max) {
             let (entry, is_read) = (crate::pick(&mut world.rng, entries), world.rng.u8(..4) == 0);
             self.edit_or_read(world, entry, key, is_read);

@@ -75,10 +75,6 @@ impl Clients {
         if !std::mem::take(&mut self.tries.is_next_keyed) {
             return write;
         }
-        let roster = world.newest_roster(ringkeep_core::Id::of_key(&write.key));
-        if self.must_succeed && !roster.is_some_and(|roster| roster.keeps_trails()) {
-            return write;
-        }
         let wants_previous = write.wants_previous && self.rare.are_sent;
         let (tag, write) = (self.calls.len() as u64, Write { wants_previous, ..write });
         let (first_at, says_first_try) = (world.now, self.tries.percent > 0 && world.rng.bool());

@@ -288,7 +288,6 @@ impl World {
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
             requires_0_5: settings.has_heard_of_switch(m, self.now),
-            begins_trails: true,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
     }

@@ -24,7 +24,7 @@ fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream, Cast)> {
     let holders =
         statuses.iter().map(|it| it.me.clone()).filter(|me| members.iter().any(|it| it.id() == me.id()));
     let holders = Vec::from_iter(holders);
-    let (line, mut cast) = (placement::orderers(&holders, true), Cast::from_iter(0..NODES));
+    let (line, mut cast) = (placement::orderers(&holders), Cast::from_iter(0..NODES));
     cast.sort_by_key(|m| line.iter().position(|it| it.id() == statuses[*m].me.id()).unwrap_or(NODES));
     cast[3..].sort_by_key(|m| statuses[*m].ranges.iter().any(|range| range.owning));
     assert!(ring.range_at(cast[0], &keys[0]).unwrap().owning);

@@ -22,10 +22,10 @@ fn relieved(ring: &mut Ring) -> Vec<usize> {
     (0..NODES).filter(is_relieved).collect()
 }
 
-fn mean_wait(ring: &mut Ring, time: Micros) -> Checked<Micros> {
+fn write_for(ring: &mut Ring, time: Micros) -> Checked {
     let keys = Vec::from_iter((0..500).map(|n| format!("k{n}")));
     let tags = ring.stream(&Stream::of_puts(&Vec::from_iter(0..NODES), &keys, 20 * MS), time)?;
-    Ok(ring.waits(&tags)?.0.iter().sum::<Micros>() / tags.len() as Micros)
+    ring.waits(&tags).map(drop)
 }
 
 #[test]
@@ -38,23 +38,44 @@ fn a_live_ring_passes_to_central_orderers_fails_no_write_and_then_rests() -> Che
     Ok(())
 }
 
+/// The network's share of the wait for a put, summed over all ranges and entry nodes. `orderer` picks from a range's members.
+fn network_time(ring: &mut Ring, orderer: impl Fn(&mut Ring, &str, &[usize]) -> usize) -> Micros {
+    let mut total = 0;
+    for successor in 0..NODES {
+        let key = ring.keys_of(successor).next().unwrap();
+        let clockwise = (successor..NODES).chain(0..successor);
+        let members = Vec::from_iter(clockwise.filter(|m| ring.range_at(*m, &key).is_some()));
+        let (orderer, world) = (orderer(ring, &key, &members), &ring.world);
+        let way = |from: usize, to: usize| {
+            let [from, to] = [from, to].map(|m| world.machines[m].contact.addr);
+            world.settings.one_way(&mut fastrand::Rng::with_seed(0), from, to)
+        };
+        for entry in 0..NODES {
+            let mut receipts = Vec::from_iter(members.iter().map(|m| way(orderer, *m) + way(*m, entry)));
+            receipts.sort();
+            total += way(entry, orderer) + receipts[members.len() / 2];
+        }
+    }
+    total
+}
+
+/// Were each range ordered by its successor, and as it is.
 fn waits_before_and_after(seed: u64) -> Checked<[Micros; 2]> {
-    let mut ring = Ring::formed(
-        seed,
-        Settings { replicas: 7, latency: Latency::Wan, table_capacity: 100, ..Settings::default() },
-        0..NODES,
-    )?;
-    // Positions are yet to be learned.
+    let settings =
+        Settings { replicas: 7, latency: Latency::Wan, table_capacity: 100, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..NODES)?;
     ring.forbid_failures(true);
-    let before = mean_wait(&mut ring, 20 * SECOND)?;
-    assert_eq!(relieved(&mut ring), [0; 0]);
-    mean_wait(&mut ring, 160 * SECOND)?;
+    // Positions are learned meanwhile.
+    write_for(&mut ring, 120 * SECOND)?;
     ring.settle()?;
     let earlier = ring.world.totals().claims;
-    let after = mean_wait(&mut ring, 20 * SECOND)?;
-    assert_ne!(relieved(&mut ring), [0; 0]);
+    write_for(&mut ring, 20 * SECOND)?;
     // A node may yet revise its position.
     assert!(ring.world.totals().claims - earlier < NODES as u64 / 2);
+    let before = network_time(&mut ring, |_, _, members| members[0]);
+    let after = network_time(&mut ring, |ring, key, members| {
+        *members.iter().find(|m| ring.range_at(**m, key).unwrap().owning).unwrap()
+    });
     ring.finish().map(|()| [before, after])
 }
 

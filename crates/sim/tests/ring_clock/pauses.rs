@@ -52,35 +52,28 @@ fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
     Ok(())
 }
 
-/// The answers to a poll that it has forgotten come only now, and tell the time that it has gone back to.
+/// Answers to a poll that it has forgotten may come only now, and would bear out the time that it has gone back to.
 #[test]
-fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
+fn a_reverted_node_repeats_no_forgotten_polls_nonce() -> Checked {
+    let next_nonce = |ring: &mut Ring, gateway| {
+        ring.world.snare([gateway], is!(Time(wire::TimeCheck::Tell { .. })));
+        let answers = ring.await_snared(gateway)?;
+        let Message::Time(wire::TimeCheck::Tell { nonce, .. }) = *answers[0].message() else {
+            unreachable!()
+        };
+        Checked::Ok(nonce)
+    };
     for seed in 0..4 {
         let story = || {
-            let (mut ring, key) = ring(seed, 0..6)?;
+            let (mut ring, _) = ring(seed, 0..6)?;
             let gateway = add_gateway(&mut ring);
             ring.run_for(30 * SECOND)?;
-            ring.begin_write(gateway, &key, true);
-            ring.run_for(MS)?;
-            Ok((ring, key, gateway))
+            Checked::Ok((ring, gateway))
         };
-        let (mut ring, key, gateway) = story()?;
-        ring.world.snare([gateway], is!(Time(_)));
-        ring.run_for(500 * MS)?;
-        let forgotten = ring.world.lift_snares();
-        ring.world.pause(gateway);
-        ring.run_for(15 * SECOND)?;
-        assert!(ring.put(ENTRY, &key)?.is_ok());
-        let newer = ring.version(ENTRY, &key)?;
+        let (mut ring, gateway) = story()?;
+        let forgotten = next_nonce(&mut ring, gateway)?;
         ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
-        ring.world.snare([gateway], is!(Time(_)));
-        ring.await_snared(gateway)?;
-        ring.world.deliver(forgotten);
-        ring.world.screen([gateway], is!(Time(_)));
-        ring.run_for(5 * SECOND)?;
-        ring.world.lift_snares();
-        ring.run_for(10 * SECOND)?;
-        assert_eq!(ring.version(ENTRY, &key)?, newer, "seed {seed}");
+        assert_ne!(next_nonce(&mut ring, gateway)?, forgotten, "seed {seed}");
     }
     Ok(())
 }

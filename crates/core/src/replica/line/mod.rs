@@ -94,8 +94,7 @@ impl LineJudge {
             self.heirs.clear();
         }
         let is_well = |seat: &&Peer| cx.is_me(seat) || ring.latest(cx, seat).fitness() == Fitness::Good;
-        let first =
-            || placement::orderers_if_well(&roster.seats, roster.keeps_trails()).into_iter().find(is_well);
+        let first = || placement::orderers_if_well(&roster.seats).into_iter().find(is_well);
         let is_spared = cx.me.fitness() != Fitness::Good && first().is_some_and(|it| cx.is_me(it));
         self.score.writes = self.score.writes.saturating_add(is_spared.into());
     }

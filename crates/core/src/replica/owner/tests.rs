@@ -19,7 +19,7 @@ struct Case {
     owner: Owner,
     /// What has been sent to the second member, and not yet answered.
     sent: Vec<Message>,
-    members_time: RingTime,
+    members_time: Option<RingTime>,
     members_vote: Vote,
 }
 
@@ -45,7 +45,7 @@ impl Case {
             bench: Bench::new(),
             owner: Owner::default(),
             sent: Vec::new(),
-            members_time: RingTime(0),
+            members_time: Some(RingTime(0)),
             members_vote: vote_of(1),
         };
         let (env, holding) = (&mut case.bench.env(), Holding::new(roster, false));
@@ -108,7 +108,7 @@ impl Case {
                             vote,
                             seal_states: vec![(order.span, state)],
                             ticks: None,
-                            time: Some(self.members_time),
+                            time: self.members_time,
                             timeline: None,
                         },
                     )
@@ -178,13 +178,13 @@ fn surveys_that_overtake_their_promises_decide_nothing() {
     assert!(!case.owner.claims[&Id::MIN].catch_up.knows(Id::MIN));
 }
 
-/// Members of 0.4.0 send no postmarks, so nothing else may tell a thawed owner.
+/// Postmarks may be lost, so nothing else may tell a thawed owner.
 #[test]
 fn a_promise_with_a_later_time_has_the_owner_check_its_clock() {
     for (lead, is_checked) in [(secs(0), false), (secs(15), true)] {
         let mut case = Case::bidding();
         let now = case.bench.cx.pace.real_now();
-        case.members_time = case.bench.cx.ring_clock.at(now + lead);
+        case.members_time = Some(case.bench.cx.ring_clock.at(now + lead));
         case.bench.cx.ring_clock.wants_check = false;
         case.answer(None);
         assert_eq!(case.bench.cx.ring_clock.wants_check, is_checked);
@@ -208,6 +208,16 @@ fn a_seal_that_a_promise_shows_is_read_again_seen_through_and_followed_by_a_new_
     case.wait(secs(1));
     let claim = &case.owner.claims[&Id::MIN];
     assert!(matches!(claim.phase, Phase::Preparing(_)) && claim.roster == roster(2));
+}
+
+#[test]
+fn a_promise_that_tells_no_time_puts_the_clock_in_doubt() {
+    for time in [Some(RingTime(0)), None] {
+        let mut case = Case::bidding();
+        case.members_time = time;
+        case.answer(None);
+        assert_eq!(case.bench.cx.ring_clock.doubt().is_some(), time.is_none());
+    }
 }
 
 #[test]

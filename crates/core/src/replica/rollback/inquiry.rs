@@ -10,7 +10,7 @@ use crate::rules::{Holding, Votes};
 use crate::types::{Contact, Id, Peer, Sender, Span, Time, Vote, kept, majority, secs};
 use crate::wire::{Message, Pulse, Route, ToElection};
 
-/// Peers that are down, or of an earlier version, never answer.
+/// Peers that are down never answer.
 pub(super) const INQUIRY_TIME_MAX: Duration = secs(1);
 
 pub(super) struct Inquiry {

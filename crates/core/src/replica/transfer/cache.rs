@@ -28,9 +28,8 @@ pub(super) struct Cache {
     offers: Vec<(Span, Offer<(Id, Record)>)>,
 }
 
-/// Release 0.3.0 would never delete a cache. It opens no disk that has trails.
 fn may_keep(env: &Env) -> bool {
-    env.cx.me.intake == Intake::Open && !env.disk.room.is_short && env.disk.has_trails()
+    env.cx.me.intake == Intake::Open && !env.disk.room.is_short
 }
 
 pub(super) fn len_of(offer: &Offer<(Id, Record)>) -> usize {

@@ -115,9 +115,6 @@ impl Feed {
         match &follow.start {
             FeedStart::At(cursor) if !cursor.is_well_formed() => return refusal(FeedRefusal::DamagedCursor),
             FeedStart::At(cursor) if cursor.lineage != lineage => return refusal(FeedRefusal::ForeignCursor),
-            // The cursor shows that the ring has trails, which this node is about to hear.
-            FeedStart::At(_) if !env.cx.config.begins_trails => return Some(Err(Failure::Unavailable)),
-            _ if !env.cx.config.begins_trails => return refusal(FeedRefusal::NoTrails),
             _ => {}
         }
         let (now, lap) = (env.cx.now, self.lap(env));

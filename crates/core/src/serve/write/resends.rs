@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::target::Target;
 use crate::serve::Env;
 use crate::types::{Birth, Id, Tick, kept, secs};
 
@@ -35,14 +34,13 @@ impl Resends {
     }
 
     /// The birth for another attempt, if it is to have one. `is_alone` if every earlier attempt was refused.
-    pub fn birth_for(&mut self, env: &Env, owner: &Target, key: Id, is_alone: bool) -> Option<Birth> {
-        let is_traced = owner.leaves_trails(env, key);
+    pub fn birth_for(&mut self, env: &Env, key: Id, is_alone: bool) -> Option<Birth> {
         if is_alone || !kept("open-attempts-share-a-birth") {
             let recovered_at = env.likely_route(key).map_or(0, |route| route.roster.recovered_at);
             let at = Tick(env.cx.mark().0.saturating_add_signed(env.cx.birth_skew));
-            self.birth = self.due.take().unwrap_or(Some(Birth { at, recovered_at })).filter(|_| is_traced);
+            self.birth = self.due.take().unwrap_or(Some(Birth { at, recovered_at }));
         }
-        self.birth.filter(|_| is_traced)
+        self.birth
     }
 
     /// Takes in an owner's word on what birth would do. Returns whether the present one will, in time.

@@ -22,14 +22,10 @@ impl Claim {
         (due, best): (&[Peer], &[Peer]),
         awaits_reboot: bool,
     ) -> Vec<Peer> {
-        let has_trails = self.roster.keeps_trails();
-        let mut line = Vec::from_iter(placement::orderers(due, has_trails).into_iter().cloned());
-        if !placement::may_be_central(due, has_trails) {
-            return line;
-        }
+        let mut line = Vec::from_iter(placement::orderers(due).into_iter().cloned());
         let is_eligible = |peer: &Peer| !peer.intake.is_closed() && !peer.is_outdated();
         let holders = placement::replicas(&around.successors, env.cx.config.replicas.into(), is_eligible);
-        let expected = placement::orderers(&holders, has_trails);
+        let expected = placement::orderers(&holders);
         expected.first().into_iter().for_each(|first| self.show_route_to(env, first));
         // One handover will do once that one is seated. And an heir would not know to wait for a reboot.
         let stays_on =

@@ -168,7 +168,7 @@ impl Claim {
         let staying = members.iter().filter(|member| !member.is_broken).count();
         let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying);
         let is_available = |peer: &Peer| {
-            self.fills.is_willing(peer) && self.roster.admits(peer) && !candidates.is_shunned(peer.id())
+            self.fills.is_willing(peer) && !peer.is_outdated() && !candidates.is_shunned(peer.id())
         };
         let has_copy = |peer: &Peer| self.witnesses.iter().any(|witness| witness.id() == peer.id());
         let goals = |nodes: &[Peer]| situation.goals(self.span.first, nodes, is_available, has_copy);
@@ -236,7 +236,8 @@ impl Claim {
         let is_whole = is_placed && members.iter().all(|member| member.is_ready);
         let anchor = around.successors[0].id();
         let is_outdated = self.has_stale_seat(env, incarnation_due)
-            || (anchor != self.roster.anchor || self.should_begin_trails(env)) && is_whole;
+            || !self.roster.keeps_trails()
+            || anchor != self.roster.anchor && is_whole;
         let same_seats = || members.iter().map(|member| member.peer.clone()).collect();
         let next_seats = match serving == self.roster.serving {
             true => situation.next_seats(wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
@@ -312,7 +313,7 @@ impl Claim {
         if is_at_leisure && progress.is_some_and(|progress| !progress.is_done) {
             return None;
         }
-        let peer = candidates.volunteer(env, peer).filter(|peer| self.roster.admits(peer))?;
+        let peer = candidates.volunteer(env, peer).filter(|peer| !peer.is_outdated())?;
         let progress = progress.filter(|progress| progress.boot == peer.boot && !peer.intake.is_closed())?;
         Some(Volunteer { peer, is_filled: progress.is_done })
     }

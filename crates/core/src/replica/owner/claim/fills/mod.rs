@@ -33,7 +33,7 @@ impl Claim {
 
     /// Keeps a node pulling the span's records, and returns its latest word. Call it for as long as that is wanted.
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
-        if !self.roster.admits(peer) {
+        if peer.is_outdated() {
             return None;
         }
         let now = env.cx.now;
