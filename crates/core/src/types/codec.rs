@@ -172,10 +172,13 @@ pub mod marked {
 }
 
 /// Decodes bytes that a release wrote, given in hex, and asserts that they are encoded the same again.
+///
+/// Where a field has since been dropped on purpose, a space and the bytes without it follow.
 #[cfg(test)]
 #[track_caller]
 pub(crate) fn assert_keeps<T: Encode<()> + for<'b> Decode<'b, ()>>(frozen: &str) -> T {
+    let (frozen, kept) = frozen.split_once(' ').unwrap_or((frozen, frozen));
     let value: T = minicbor::decode(&hex::decode(frozen).unwrap()).expect(frozen);
-    assert_eq!(hex::encode(encode(&value)), frozen);
+    assert_eq!(hex::encode(encode(&value)), kept);
     value
 }
