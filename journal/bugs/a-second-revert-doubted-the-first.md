@@ -14,4 +14,4 @@
 
 **Test.** `test_a_second_revert_doubts_nothing_that_the_first_has_undone`.
 
-**Still open.** Only each key's latest note is read, so a third run doubts the first one's write. An independent test of this fix found that, and [a lost write that was trusted](revert-trusted-a-lost-revert.md).
+An independent test of this fix found [a third run that doubted the first](a-third-revert-doubted-the-first.md), and [a lost write that was trusted](revert-trusted-a-lost-revert.md).

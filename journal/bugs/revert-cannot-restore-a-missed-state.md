@@ -17,4 +17,4 @@ In both cases `revert` names the key and exits 4.
 No newer node or command can tell, short of sending every page whole and refusing every undo file. Its gateways drop the era and refuse the field.
 For followers through those, an orderer could fold the era into the history's name. That was not built: such a gateway joins no steps with different names, so above 1,024 ranges one power cut would spoil its cursors for good. Upgrading the node ends both.
 
-**Tests.** `test_revert_restores_a_value_that_the_archive_missed` is expected to fail, and so is `known_issue_a_cursor_with_no_era_*`. Also `test_revert_undoes_a_vandal_and_no_other_edit`, `test_revert_keeps_a_member_that_another_writer_added`.
+**Tests.** `test_revert_names_a_key_whose_value_it_never_saw` holds the limit. Also `test_revert_undoes_a_vandal_and_no_other_edit`, `test_revert_keeps_a_member_that_another_writer_added`.

@@ -70,13 +70,20 @@ pub(super) struct Case {
     pub was_reread: bool,
     /// A reread since the latest state may lack one of the writer's deletions.
     is_reread_blind: bool,
-    pub receipt: Option<Receipt>,
+    /// Of the runs whose writes the lines have yet to reach.
+    pub receipts: Vec<Receipt>,
+    /// Those that a reread has put in doubt, until their states are seen to come after it.
+    voided: Vec<Receipt>,
 }
 
 impl Case {
     /// At the first state after one that an earlier run has undone: how many states lie between it and that run's write.
     fn take_receipt(&mut self, state: &State) -> Option<u64> {
-        let receipt = self.receipt.take_if(|it| (state.time, state.revision) > (it.time, it.revision))?;
+        let (order, now) = (|it: &Receipt| (it.time, it.revision), (state.time, state.revision));
+        if !self.was_reread {
+            self.receipts.extend(self.voided.extract_if(.., |it| order(it) == now));
+        }
+        let receipt = self.receipts.extract_if(.., |it| order(it) < now).max_by_key(order)?;
         (state.revision > receipt.revision && !self.was_reread)
             .then(|| (state.revision - receipt.revision).saturating_sub(2))
     }
@@ -187,7 +194,9 @@ impl Cases {
         {
             case.was_reread = true;
             // A restore or a recovery may have lost the earlier run's write.
-            case.receipt.take_if(|_| case.latest.is_some());
+            if case.latest.is_some() {
+                case.voided.append(&mut case.receipts);
+            }
             case.is_reread_blind |= is_blind;
         }
     }
@@ -202,7 +211,7 @@ mod tests {
     const REREAD: (u64, &str, &str) = (0, "", "");
 
     /// Each state is a revision, a writer and a value. A set is `[` and its letters. They come a minute apart from noon on.
-    fn after(states: &[(u64, &str, &str)], forgotten_until: &str, mut receipt: Option<Receipt>) -> Case {
+    fn after(states: &[(u64, &str, &str)], forgotten_until: &str, mut receipts: Vec<Receipt>) -> Case {
         let (mut cases, time) = (Cases::default(), |text| humantime::parse_rfc3339(text).unwrap());
         for (minute, &(revision, writer, value)) in states.iter().enumerate() {
             let mut json = serde_json::json!({
@@ -219,7 +228,7 @@ mod tests {
                 let change = &serde_json::from_str(&json.to_string()).unwrap();
                 let blame = if writer == "vandal" { Blame::Writer } else { Blame::Other };
                 cases.open(change, Blame::Writer);
-                cases.0.values_mut().for_each(|case| case.receipt = receipt.take().or(case.receipt.take()));
+                cases.0.values_mut().for_each(|case| case.receipts.append(&mut receipts));
                 cases.note(change, Editable::of(change), blame, Some(Spot::default()), time(forgotten_until));
             } else {
                 let span = ringkeep_core::Span::ALL.into();
@@ -231,11 +240,11 @@ mod tests {
     }
 
     fn remembering(states: &[(u64, &str, &str)]) -> Case {
-        after(states, "2027-01-01T11:00:00Z", None)
+        after(states, "2027-01-01T11:00:00Z", Vec::new())
     }
 
     fn forgetting(states: &[(u64, &str, &str)]) -> Case {
-        after(states, "2027-01-01T13:00:00Z", None)
+        after(states, "2027-01-01T13:00:00Z", Vec::new())
     }
 
     #[test]
@@ -279,28 +288,38 @@ mod tests {
         assert!(!may_be_mixed(&[(2, "editor", "2")]) && !may_be_mixed(&[(3, "editor", "text")]));
     }
 
-    /// An earlier run has undone the state with that revision. Each state before it has the next.
-    fn reverted_at(revision: u64, states: &[(u64, &str, &str)]) -> Case {
+    /// Earlier runs have undone the states at those places.
+    fn reverted_at(places: &[usize], states: &[(u64, &str, &str)]) -> Case {
         let since = humantime::parse_rfc3339(NOON).unwrap();
-        let time = Some(since + std::time::Duration::from_secs(60 * (revision - 1)));
-        let receipt = Receipt { key: Blob("k".into()), writer: "vandal".into(), since, revision, time };
-        after(states, "2027-01-01T11:00:00Z", Some(receipt))
+        let receipt = |&place: &usize| {
+            let (revision, time) =
+                (states[place].0, Some(since + std::time::Duration::from_mins(place as u64)));
+            Receipt { key: Blob("k".into()), writer: "vandal".into(), since, revision, time }
+        };
+        after(states, "2027-01-01T11:00:00Z", places.iter().map(receipt).collect())
     }
 
     #[test]
     fn an_edit_after_a_restore_does_not_pass_for_an_earlier_runs_write() {
-        let (good, spoilt) = ((1, "editor", "5"), (2, "vandal", "105"));
-        assert!(!reverted_at(2, &[good, spoilt, (3, "admin", "5")]).is_mixed);
-        assert!(reverted_at(2, &[good, spoilt]).receipt.is_some());
-        assert!(reverted_at(2, &[good, spoilt, REREAD]).receipt.is_none());
+        let (good, spoilt, edit) = ((1, "editor", "5"), (2, "vandal", "105"), (3, "admin", "5"));
+        assert!(!reverted_at(&[1], &[good, spoilt, edit]).is_mixed);
+        assert!(reverted_at(&[1], &[good, spoilt, REREAD, edit]).is_mixed);
+        assert!(reverted_at(&[1], &[good, spoilt, REREAD]).receipts.is_empty());
     }
 
     #[test]
-    #[should_panic(expected = "the first run's write is doubted")]
-    fn known_issue_a_third_revert_doubts_the_first() {
+    fn a_reread_before_the_writer_came_casts_no_doubt_on_a_run() {
+        let [good, spoilt, undone] = [(1, "editor", "5"), (3, "vandal", "105"), (4, "admin", "5")];
+        assert!(!reverted_at(&[3], &[good, REREAD, (2, "editor", "5"), spoilt, undone]).is_mixed);
+        assert!(reverted_at(&[2], &[good, REREAD, spoilt, undone]).is_mixed);
+    }
+
+    #[test]
+    fn a_third_revert_doubts_neither_of_the_others() {
         let first = [(1, "editor", "5"), (2, "vandal", "105"), (3, "admin", "5")];
-        let case = reverted_at(4, &[&first[..], &[(4, "vandal", "105"), (5, "admin", "5")]].concat());
-        assert!(!case.is_mixed, "the first run's write is doubted");
+        let states = [&first[..], &[(4, "vandal", "105"), (5, "admin", "5")]].concat();
+        assert!(!reverted_at(&[1, 3], &states).is_mixed);
+        assert!(reverted_at(&[3], &states).is_mixed);
     }
 
     #[test]

@@ -22,11 +22,15 @@ pub(super) struct Receipt {
     pub time: Option<SystemTime>,
 }
 
-/// Each key's latest. One that can't be read only leaves its key in doubt.
-pub(super) fn load(archive: &Path, writer: &str, since: SystemTime) -> HashMap<Bytes, Receipt> {
+/// All of each key's. One that can't be read only leaves its key in doubt.
+pub(super) fn load(archive: &Path, writer: &str, since: SystemTime) -> HashMap<Bytes, Vec<Receipt>> {
     let bytes = fs::read(archive.join(FILE)).unwrap_or_default();
     let receipts = bytes.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<Receipt>);
-    receipts.filter(|it| it.writer == writer && it.since <= since).map(|it| (it.key.0.clone(), it)).collect()
+    let mut by_key = HashMap::<_, Vec<_>>::new();
+    for receipt in receipts.filter(|it| it.writer == writer && it.since <= since) {
+        by_key.entry(receipt.key.0.clone()).or_default().push(receipt);
+    }
+    by_key
 }
 
 pub(super) fn save(archive: &Path, receipts: &[Receipt]) -> io::Result<()> {

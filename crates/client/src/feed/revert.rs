@@ -164,7 +164,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let mut coverage = Coverage::of(&archive, args.since)?;
     let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
     let mut earlier = receipts::load(&args.archive, &args.writer, args.since);
-    cases.0.values_mut().for_each(|case| case.receipt = earlier.remove(&case.key.0));
+    cases.0.values_mut().for_each(|case| case.receipts = earlier.remove(&case.key.0).unwrap_or_default());
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
     let mut note = |line: &Line, editable, spot| match line {
         Line::Change(change) => cases.note(change, editable, args.blame(change), spot, news.forgotten_until),
