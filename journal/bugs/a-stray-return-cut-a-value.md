@@ -1,5 +1,7 @@
 # A stray carriage return cut a value
 
+> Superseded by [Which rows a stray line break costs](../decisions/which-rows-a-stray-line-break-costs.md).
+
 **Found by** an independent test of file formats.
 
 **How it showed.** A lone CR in a row's last cell, in a file with LF, stored the text before it. Only the rest was named as bad.

@@ -29,7 +29,7 @@ pub struct Table {
     first_line: u64,
     /// No quote before this line can close a cell that was left open.
     searched: u64,
-    /// The fewest cells that a whole row has had, with its empty ones at the end.
+    /// How many cells its rows have, with their empty ones at the end: the most in its top, until a whole row has fewer.
     padded_width: usize,
     above: Option<Piece>,
     likeness: Likeness,
@@ -84,8 +84,8 @@ impl Table {
             table.refuse_rivals(lines, &mut seen, likely, options)?;
         }
         lines.put_back(seen);
-        if let Some(table) = table.as_mut().filter(|table| options.no_header && table.value.is_none()) {
-            table.spare_empty_columns(lines)?;
+        if let Some(table) = &mut table {
+            table.measure_top(lines)?;
         }
         Ok(table)
     }
@@ -133,15 +133,22 @@ impl Table {
         Ok(())
     }
 
-    fn spare_empty_columns(&mut self, lines: &mut Lines) -> io::Result<()> {
+    /// A header need not have the empty columns that its rows end in, and the first row may be the cut one.
+    fn measure_top(&mut self, lines: &mut Lines) -> io::Result<()> {
         let (mut seen, mut filled) = (Vec::new(), self.key + 1);
         let mut top = copy_of_top(lines, &mut seen)?;
         while let Some(line) = top.next()? {
-            filled = filled.max(filled_len(&self.dialect.split(&line.text, &mut top)?.cells));
+            let cells = self.dialect.split(&line.text, &mut top)?.cells;
+            filled = filled.max(filled_len(&cells));
+            if line.number > self.first_line && self.fits(&cells) && filled_len(&cells) > 0 {
+                self.padded_width = self.padded_width.max(cells.len());
+            }
         }
         lines.put_back(seen);
-        self.spare = self.width.saturating_sub(filled);
-        self.width -= self.spare;
+        if self.names.is_empty() && self.value.is_none() {
+            self.spare = self.width.saturating_sub(filled);
+            self.width -= self.spare;
+        }
         Ok(())
     }
 
@@ -382,7 +389,8 @@ impl Table {
             matches!(first.flaw.map(Fault::Flaw).or(row.fault), Some(Fault::Flaw(Flaw::TooLong)));
         let is_empty = row.fault.is_none() && filled_len(&row.cells) == 0;
         let is_misfit = !self.fits(&row.cells) || row.cells.len() < self.padded_width;
-        (!is_too_long && !is_empty).then(|| Piece::new(first.number, &row.cells, self.dialect, is_misfit))
+        (!is_too_long && !is_empty && !self.is_header(&row.cells))
+            .then(|| Piece::new(first.number, &row.cells, self.dialect, is_misfit))
     }
 
     fn fits(&self, cells: &[String]) -> bool {

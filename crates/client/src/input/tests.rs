@@ -478,17 +478,29 @@ fn a_short_line_costs_the_rows_beside_it_and_no_others() {
 }
 
 #[test]
-#[should_panic(expected = "half a value is stored")]
-fn known_issue_a_stray_line_break_beside_a_stray_delimiter_makes_two_rows() {
+fn a_table_that_is_valid_as_other_rows_is_read_as_those() {
     let rows = read("a.csv", "key,value\n1,The Mill\non the Floss, 1860\n");
-    assert_eq!(rows, ["2 bad", "3 bad"], "half a value is stored");
+    assert_eq!(rows, ["1=The Mill", "on the Floss= 1860"]);
 }
 
 #[test]
-#[should_panic(expected = "half a value is stored")]
-fn known_issue_a_stray_line_break_in_padded_rows_under_a_plain_header_makes_two_rows() {
-    let rows = read("a.csv", "key,value\n0,Kim,\n1,The Mill\non the Floss,\n2,Emma,\n");
-    assert!(!rows.iter().any(|row| row == "1=The Mill"), "half a value is stored");
+fn a_stray_line_break_in_padded_rows_cuts_no_value_whatever_the_header_has() {
+    for (header, pad) in ["key,value\n", "key,value,\n", ""].iter().flat_map(|it| [(it, ",\n"), (it, ",,\n")])
+    {
+        let options = InputOptions { no_header: header.is_empty(), ..InputOptions::default() };
+        for place in [0, 1, 20, 39] {
+            let mut rows = Vec::from_iter((0..40).map(|key| format!("{key},Kim{pad}")));
+            rows[place] = format!("{place},The Mill\non the Floss{pad}");
+            let seen = try_read("a.csv", format!("{header}{}", rows.concat()), &options).unwrap();
+            let whole = seen.iter().filter(|it| it.ends_with("=Kim")).count();
+            let is_right = |it: &String| it.ends_with("=Kim") || it.ends_with(" bad");
+            assert!(
+                whole >= 38 && seen.iter().all(is_right),
+                "{header:?}, {pad:?} and {place} gave {seen:?}"
+            );
+        }
+    }
+    assert_eq!(read("a.csv", "key,value\n1,,\n2,b,\nkey,value\n3,,\n"), ["1=", "2=b", "4 skipped", "3="]);
 }
 
 #[test]
