@@ -1,5 +1,7 @@
 # Backups that passed for whole
 
+> Superseded by [An export has a mark at each end](../decisions/an-export-has-a-mark-at-each-end.md).
+
 **Found by** reading.
 
 | how it showed | cause | fix | cost |

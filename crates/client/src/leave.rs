@@ -26,11 +26,6 @@ pub struct Args {
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     ensure!(client.node_count() == 1, "name the one node that is to leave with --node");
-    let before = client.status().await?;
-    // A node of an earlier release would not refuse.
-    if let Some(reason) = before.reason_to_stay() {
-        anyhow::bail!(reason);
-    }
     let first: Status = client.send(&Request::new(Method::POST, "/v1/leave")).await?.json()?;
     let (id, name) = (first.id, words::short(first.id));
     words::note(&format!(

@@ -95,7 +95,7 @@ If it is interrupted, the same command carries on where it stopped.")]
     #[command(after_help = "Examples:
   ringkeep export --out backup.jsonl.gz
   ringkeep export --out tuesday.jsonl.gz --since backup.jsonl.gz
-  ringkeep export --part 3/64 --out backup-3.jsonl.gz
+  ringkeep export --part 3/64 --name 2027-01-08 --out backup-3.jsonl.gz
   ringkeep export --keys-only | wc -l
 
 If it is interrupted, the same command with --out carries on where it stopped.")]

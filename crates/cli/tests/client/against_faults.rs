@@ -3,7 +3,7 @@ use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Id;
 
-use crate::shell::{Ran, Shell, records, sorted, wait_until};
+use crate::shell::{Ran, Shell, records, sorted, unmarked, wait_until};
 use crate::stand_in::{FORGOTTEN, StandIn};
 
 #[test]
@@ -42,7 +42,7 @@ fn a_notice_for_a_node_of_0_2_0_is_not_reported_as_done() {
     shell.run("init --data key").exits(0);
     for flags in ["", " --shut-out-nodes --now", " --drain-nodes"] {
         let line = format!("revoke invitation 0123456789abcdef --unseen --data key{flags}");
-        shell.run(&line).exits(2).says("upgrade it to 0.3.0 first");
+        shell.run(&line).exits(2).says("upgrade it first");
     }
 }
 
@@ -227,7 +227,8 @@ fn a_failed_export_leaves_no_backup_and_carries_on_later() {
     // As if a crash had torn the last write.
     shell.write("all.gz.partial", [fs::read(shell.path("all.gz.partial")).unwrap(), b"torn".into()].concat());
     shell.run("export --out all.gz").exits(0).says("Carrying on after 2,");
-    assert_eq!(shell.run("import --dry-run all.gz").exits(0).text(), whole);
+    fs::remove_file(shell.path("all.gz.manifest")).unwrap();
+    assert_eq!(shell.run("import --dry-run all.gz").exits(0).text(), unmarked(&whole));
 }
 
 #[test]
@@ -320,9 +321,9 @@ fn the_parts_of_an_export_add_up_to_the_whole() {
     shell.run_with_input("import", records("k", 3000)).exits(0);
     let parts = (1..=7).map(|part| {
         shell.run(&format!("export --part {part}/7 --out part")).exits(0);
-        shell.read("part")
+        unmarked(&shell.read("part"))
     });
-    assert_eq!(parts.collect::<String>(), shell.run("export").exits(0).text());
+    assert_eq!(parts.collect::<String>(), shell.run("export").exits(0).records());
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub fn line(key: &str, value: &str) -> String {
 }
 
 pub fn export(shell: &Shell) -> String {
-    shell.run("export").exits(0).text()
+    shell.run("export").exits(0).records()
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn a_chain_of_changes_leads_to_the_ring_whatever_changed() {
         shell.run(&format!("diff {day}.zst")).exits(0);
     }
     let now = export(&shell);
-    assert_eq!(shell.run("export --reuse 3.zst").exits(0).text(), now);
+    assert_eq!(shell.run("export --reuse 3.zst").exits(0).records(), now);
     node.world().records.clear();
     (0..=5).for_each(|day| drop(shell.run(&format!("import {day}.zst")).exits(0)));
     assert_eq!(export(&shell), now);

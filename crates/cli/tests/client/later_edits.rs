@@ -224,14 +224,3 @@ fn an_earlier_releases_undo_file_brings_records_back_only_if_told_to() {
     assert_eq!(node.value("k"), "old");
     shell.run("import undo").exits(0);
 }
-
-#[test]
-fn an_undo_file_is_dated_by_any_node_that_has_the_feed() {
-    let ((old, mut shell), (_new, other)) = (StandIn::start(), StandIn::start());
-    old.world().has_no_feed = true;
-    shell.run_with_input("import", records("k", 1)).exits(0);
-    shell.run("export --out all").exits(0);
-    old.world().records.clear();
-    shell.node += &format!(",{}", other.node);
-    shell.run("diff all --undo").exits(0).says("\"if_absent_since\":1,");
-}

@@ -90,10 +90,10 @@ fn a_first_value_may_be_empty() {
 }
 
 #[test]
-fn an_export_with_no_manifest_that_is_cut_between_lines_is_named() {
+fn an_earlier_releases_export_with_no_manifest_that_is_cut_between_lines_is_named() {
     let (node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 400)).exits(0);
-    let export = shell.run("export").exits(0).text();
+    let export = shell.run("export").exits(0).records();
     run_piped(&shell, "import", &export).exits(0);
     for lines in [20, 200, 360] {
         node.world().records.clear();
@@ -117,26 +117,81 @@ fn what_a_failed_export_printed_does_not_pass_for_whole() {
     }
 }
 
-/// So no `import` can take the one and refuse the other.
 #[test]
-fn an_export_that_is_cut_between_lines_is_a_smaller_rings_whole_export() {
-    let (node, shell) = StandIn::start();
-    for command in ["export", "export --part 2/2"] {
-        shell.run_with_input("import", records("k", 40)).exits(0);
-        let cut = String::from_iter(shell.run(command).exits(0).text().split_inclusive('\n').take(5));
-        node.world().records.clear();
-        shell.run_with_input("import", &cut).exits(0);
-        assert_eq!(shell.run(command).exits(0).text(), cut);
+fn an_export_with_no_manifest_is_named_wherever_it_is_cut() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import --no-header", "a,1\nb,2\nc,3\n").exits(0);
+    let export = shell.run("export").exits(0).text();
+    assert_eq!(export.lines().flat_map(serde_json::from_str::<serde_json::Value>).count(), 3);
+    for len in 0..=export.len() {
+        shell.write("cut", &export[..len]);
+        let is_whole = len >= export.len() - 1;
+        shell.run("import --dry-run cut").exits(if is_whole { 0 } else { 4 });
+        shell.run("diff cut").exits(if is_whole { 0 } else { 2 });
     }
+    let (first, rest) = export.split_at(export.find('\n').unwrap() + 1);
+    run_piped(&shell, "import", first).exits(4).says("cut short");
+    run_piped(&shell, "import", rest).exits(4).says("first lines are missing");
+    run_piped(&shell, "import --ignore-manifest", first).exits(0);
+    run_piped(&shell, "import", format!("{rest}{first}").replace('\n', "\r\n")).exits(0);
+    shell.write("cut", first);
+    shell.run("export --since cut --out changes").exits(2).says("cut short");
+    assert_eq!(shell.run("export --reuse cut --ignore-manifest").exits(0).text(), export);
 }
 
 #[test]
-#[should_panic(expected = "Imported 1 record")]
-fn known_issue_an_export_with_no_manifest_that_loses_its_last_few_lines_passes_for_whole() {
+fn a_compressed_export_with_no_manifest_that_is_cut_between_its_streams_is_named() {
     let (_node, shell) = StandIn::start();
-    shell.run_with_input("import", records("k", 2)).exits(0);
-    let export = shell.run("export").exits(0).text();
-    run_piped(&shell, "import", export.split_inclusive('\n').next().unwrap()).exits(4);
+    shell.run_with_input("import", records("k", 10)).exits(0);
+    shell.run("export --out all.gz").exits(0);
+    let whole = std::fs::read(shell.path("all.gz")).unwrap();
+    let starts = Vec::from_iter((0..whole.len()).filter(|&at| whole[at..].starts_with(&whole[..8])));
+    assert!(starts.len() >= 3);
+    for len in starts {
+        shell.write("cut.gz", &whole[..len]);
+        shell.run("import cut.gz").exits(4).says("cut short");
+    }
+    shell.write("copy.gz", whole);
+    shell.run("import copy.gz").exits(0).says("10 records");
+}
+
+#[test]
+fn white_space_in_an_ordinary_file_is_no_mark() {
+    let shell = Shell::new("127.0.0.1:1".into());
+    let [first, second] = ["a", "b"].map(|key| records(key, 1).replace('\n', ""));
+    for (before, after) in [(" ", "\n"), ("\t", "\r"), ("", " \n"), ("", "\t\n"), ("\n \n", "\n\t")] {
+        shell.run_with_input("import --dry-run", format!("{before}{first}\n{second}{after}")).exits(0);
+    }
+    run_piped(&shell, "import --dry-run", "").exits(0);
+}
+
+#[test]
+fn an_export_that_an_earlier_release_began_starts_over() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 3)).exits(0);
+    shell.write("all.partial", records("k", 1));
+    shell.write(
+        "all.progress",
+        r#"{"version":1,"state":{"job":"records of ring 0, part 1/1","position":{}}}"#,
+    );
+    shell.run("export --out all").exits(0).says("earlier release");
+    assert_eq!(shell.read("all"), shell.run("export").text());
+}
+
+#[test]
+fn parts_of_two_names_are_no_backup_however_close_in_time() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 20)).exits(0);
+    for (run, name) in [("a", " --name noon"), ("b", " --name one"), ("c", "")] {
+        (1..=2)
+            .for_each(|it| drop(shell.run(&format!("export --part {it}/2 --out {run}{it}{name}")).exits(0)));
+    }
+    shell.run("verify a1 a2").exits(0);
+    shell.run("verify a1 a2 b1 b2").exits(0);
+    shell.run("verify c1 c2").exits(0).says("may be of several runs");
+    shell.run("verify a1 b2 --ignore-times").exits(4).says(r#"part 1 has "noon", and part 2 has "one""#);
+    shell.run("verify a1 c2").exits(4).says("different backups");
+    shell.run("verify a1 b1 a2 c2").exits(4).says("different backups");
 }
 
 #[test]
@@ -190,12 +245,19 @@ fn changes_that_are_joined_to_an_export_pass_for_no_restore() {
 }
 
 #[test]
-#[should_panic(expected = "Imported 50 records")]
-fn known_issue_a_later_part_with_no_manifest_passes_for_whole_when_cut() {
-    let (_node, shell) = StandIn::start();
+fn a_later_part_with_no_manifest_is_named_when_cut_alone_or_among_joined_ones() {
+    let (node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 400)).exits(0);
-    let part = shell.run("export --part 2/2").exits(0).text();
-    run_piped(&shell, "import", String::from_iter(part.split_inclusive('\n').take(50))).exits(4);
+    let [one, two, three] = [1, 2, 3].map(|it| shell.run(&format!("export --part {it}/3")).exits(0).text());
+    let cut = String::from_iter(two.split_inclusive('\n').take(50));
+    run_piped(&shell, "import", &two).exits(0);
+    for input in [&cut, &format!("{one}{cut}{three}"), &format!("{one}{two}"), &format!("{one}{two}\t")] {
+        run_piped(&shell, "import", input).exits(4).says("cut short");
+    }
+    node.world().records.clear();
+    shell.write("joined", [one, two, three].concat());
+    shell.run("import joined").exits(0).says("400 records");
+    shell.run("diff joined").exits(0);
 }
 
 fn long_table(key_prefix: &str) -> String {
@@ -231,15 +293,10 @@ fn an_empty_file_with_a_mark_at_a_pipes_end_costs_no_row() {
 }
 
 #[test]
-fn a_page_of_the_rings_log_that_0_3_0_lists_is_neither_exported_nor_a_bad_line() {
+fn a_page_of_the_rings_log_that_0_3_0_exported_is_no_bad_line() {
     let (node, shell) = StandIn::start();
     let key = ringkeep_core::reserved_key(0);
     let page = serde_json::json!({"key": ringkeep_json::Blob(key.clone()), "value": "notices"});
     shell.run_with_input("import", format!("{}{page}\n", records("k", 2))).exits(0);
     assert_eq!(node.world().records.len(), 2);
-    node.world()
-        .records
-        .insert(ringkeep_core::Id::of_key(&key), serde_json::from_str(&page.to_string()).unwrap());
-    let export = shell.run("export").exits(0).text();
-    assert_eq!(export.matches("\"key\"").count(), 2, "{export}");
 }

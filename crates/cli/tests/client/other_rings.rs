@@ -101,7 +101,7 @@ fn a_ring_of_0_2_0_that_takes_over_an_address_between_batches_gets_no_write() {
         switch.lead_to(&elsewhere.node);
         io::Write::write_all(&mut pipe, records("late", 1).as_bytes()).unwrap();
         drop(pipe);
-        import.join().unwrap().exits(3).says("upgrade it to 0.3.0 first");
+        import.join().unwrap().exits(3).says("upgrade it first");
     });
     assert_eq!(stranger.world().puts, 0);
 }
@@ -119,7 +119,7 @@ fn a_ring_of_0_2_0_that_takes_over_an_address_is_not_believed() {
             ask(&nodes[usize::from(*has_switched)], request)
         });
         let ran = shell.run_with_input(&format!("{line} --node {address}"), records("k", 1));
-        ran.exits(code).says("upgrade it to 0.3.0 first");
+        ran.exits(code).says("upgrade it first");
     }
     assert!(!shell.path("all").exists());
 }

@@ -24,31 +24,25 @@ fn without(header: &str, message: &str) -> String {
 #[derive(Clone)]
 struct Upstream {
     address: String,
-    gives_receipts: bool,
+    takes_keys: bool,
 }
 
 impl Upstream {
     fn ask(&self, request: &str) -> String {
-        if self.gives_receipts {
-            return ask(&self.address, request);
-        }
-        // Release 0.3.0 judges a fence on `/healthz` too.
-        let request = request.replace("GET /healthz", "GET /v1/status");
-        let reply =
-            ask(&self.address, &without("ringkeep-checksum", &without("ringkeep-request-id", &request)));
-        without("ringkeep-idempotency", &reply)
+        let reply = ask(&self.address, request);
+        if self.takes_keys { reply } else { without("ringkeep-idempotency", &reply) }
     }
 }
 
 struct Trial<'a> {
     ring: &'a Ring,
     key: String,
-    gives_receipts: bool,
+    takes_keys: bool,
 }
 
 impl Trial<'_> {
     fn node(&self, index: usize) -> Upstream {
-        Upstream { address: self.ring.http(index), gives_receipts: self.gives_receipts }
+        Upstream { address: self.ring.http(index), takes_keys: self.takes_keys }
     }
 
     fn run(&self, line: &str, address: &str) -> Ran {
@@ -72,14 +66,14 @@ impl Trial<'_> {
     }
 }
 
-/// Tries each case with its own key: on today's nodes, and on ones that know no receipts and no idempotency keys, as those of 0.3.0.
+/// Tries each case with its own key: on nodes that take idempotency keys, and on ones that offer none.
 fn try_each<T: Copy + Send>(cases: &[T], test: impl Fn(Trial, T) + Sync) {
     let (ring, test) = (&Ring::start(3), &test);
     thread::scope(|scope| {
         for (number, &case) in cases.iter().enumerate() {
-            for gives_receipts in [true, false] {
-                let key = format!("k{number}{gives_receipts}");
-                scope.spawn(move || test(Trial { ring, key, gives_receipts }, case));
+            for takes_keys in [true, false] {
+                let key = format!("k{number}{takes_keys}");
+                scope.spawn(move || test(Trial { ring, key, takes_keys }, case));
             }
         }
     });
@@ -102,7 +96,7 @@ fn a_put_that_a_proxy_gives_to_a_second_node_undoes_no_edit() {
         });
         let put = trial.run("put KEY draft --timeout 10", &address);
         assert_eq!(trial.value(), "edited");
-        put.exits(if trial.gives_receipts && takes_turns { 0 } else { 3 });
+        put.exits(if trial.takes_keys && takes_turns { 0 } else { 3 });
     });
 }
 
@@ -206,9 +200,6 @@ fn a_write_has_its_fence_though_the_proxy_answers_for_the_nodes_health() {
 fn nothing_is_written_through_a_proxy_that_drops_a_safeguard() {
     let headers = ["ringkeep-", "ringkeep-clock", "ringkeep-until", "ringkeep-write-id", "if-none-match"];
     try_each(&headers, |trial, header| {
-        if !trial.gives_receipts && headers[3..].contains(&header) {
-            return;
-        }
         let node = trial.node(0);
         let address = balancer(move |request| without(header, &node.ask(&without(header, request))));
         trial.store("kept");
@@ -293,7 +284,7 @@ fn a_node_of_0_2_0_gets_no_write_and_its_upgrade_is_named() {
     node.world().is_outdated = true;
     shell.run("init --data key").exits(0);
     for line in ["status", "put k v", "import", "export", "leave", "raise-replicas 7 --data key"] {
-        shell.run_with_input(line, records("k", 1)).exits(2).says("upgrade it to 0.3.0 first");
+        shell.run_with_input(line, records("k", 1)).exits(2).says("upgrade it first");
     }
     assert_eq!(node.world().puts, 0);
 }
@@ -349,7 +340,7 @@ const MISHAPS: [Mishap; 3] = [Mishap::LosesReply, Mishap::Repeats, Mishap::Holds
 
 /// With keys, a command gets its answer. Without, it says that it has none.
 fn assert_ended_rightly(trial: &Trial, ran: Ran) {
-    ran.exits(if trial.gives_receipts { 0 } else { 3 });
+    ran.exits(if trial.takes_keys { 0 } else { 3 });
 }
 
 #[test]
@@ -404,7 +395,7 @@ fn an_import_overwrites_a_key_that_changes_before_each_of_its_writes_but_only_on
             nodes[1].ask(request)
         });
         trial.ring.shell.write(&trial.key, format!("key,value\n{},draft\n", trial.key));
-        trial.run("import KEY", &address).exits(if repeats && !trial.gives_receipts { 3 } else { 0 });
+        trial.run("import KEY", &address).exits(if repeats && !trial.takes_keys { 3 } else { 0 });
         assert_eq!(trial.value(), if repeats { "edited" } else { "draft" });
     });
 }

@@ -84,6 +84,10 @@ impl Ran {
         String::from_utf8_lossy(&self.0.stdout).into()
     }
 
+    pub fn records(&self) -> String {
+        unmarked(&self.text())
+    }
+
     pub fn errors(&self) -> String {
         String::from_utf8_lossy(&self.0.stderr).into()
     }
@@ -109,8 +113,13 @@ pub fn records(prefix: &str, count: usize) -> String {
         .collect()
 }
 
+/// An export as releases up to 0.4.1 wrote it.
+pub fn unmarked(export: &str) -> String {
+    export.replace("\t \t", "")
+}
+
 pub fn sorted(text: &str) -> Vec<&str> {
-    let mut lines: Vec<&str> = text.lines().collect();
+    let mut lines: Vec<&str> = text.lines().map(str::trim).collect();
     lines.sort_unstable();
     lines
 }

@@ -148,6 +148,7 @@ async fn guard(
 
 fn problem(status: u16) -> Problem {
     let (status, code) = match status {
+        409 => (status, "mixed_ring"),
         501 => (status, NO_TRAILS),
         503 => (status, "overloaded"),
         FORGOTTEN => (503, CANNOT_TELL),
@@ -187,7 +188,7 @@ async fn leave(world: State<Shared>, headers: HeaderMap) -> Reply<Value> {
 
 async fn changes(State(world): State<Shared>) -> Reply<Value> {
     if world.lock().unwrap().has_no_feed {
-        return Err(refusal(404));
+        return Err(refusal(409));
     }
     let change =
         |(key, tick)| json!({ "key": key, "version": "1", "revision": 2, "deleted": true, "tick": tick });

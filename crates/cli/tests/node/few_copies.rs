@@ -46,7 +46,7 @@ fn a_lone_node_admits_members_once_it_is_raised_and_its_records_then_outlive_it(
 fn assert_has_every_record(place: &Place, slot: u16) {
     let (at, export) = (place.at(slot), place.read("export.jsonl"));
     assert_eq!(export.lines().count(), 199);
-    assert_eq!(place.ok(&format!("export {at}")), export);
+    assert_eq!(place.export(slot), export);
     assert_eq!(place.ok(&format!("get --json key2 {at}")), place.read("key2.json"));
 }
 

@@ -55,7 +55,7 @@ fn check_fixture(name: &str) {
     let _founder = place.ring(1);
     let (at, export) = (place.at(0), place.read("export.jsonl"));
     assert_eq!(export.lines().count(), 301);
-    assert_eq!(place.ok(&format!("export {at}")), export);
+    assert_eq!(place.export(0), export);
     assert_eq!(place.ok(&format!("get --json key2 {at}")), place.read("key2.json"));
     assert_eq!(place.run(&format!("get key1 {at}")).status.code(), Some(1));
     assert_eq!(place.status(0).unwrap().problems, [""; 0]);
@@ -64,5 +64,5 @@ fn check_fixture(name: &str) {
     place.ok(&format!("raise-replicas 3 --data node0 {at}"));
     let _newcomers = [1, 2].map(|node| place.node(node));
     place.settle(0..3);
-    assert_eq!(place.ok(&format!("export {}", place.at(1))), export);
+    assert_eq!(place.export(1), export);
 }

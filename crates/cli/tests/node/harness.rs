@@ -206,10 +206,14 @@ impl Place {
     }
 
     pub fn records(&self, slot: u16) -> Vec<String> {
-        let mut lines: Vec<_> =
-            self.ok(&format!("export {}", self.at(slot))).lines().map(String::from).collect();
+        let mut lines: Vec<_> = self.export(slot).lines().map(String::from).collect();
         lines.sort();
         lines
+    }
+
+    /// Without the marks at its ends, as releases up to 0.4.1 wrote it.
+    pub fn export(&self, slot: u16) -> String {
+        self.ok(&format!("export {}", self.at(slot))).replace("\t \t", "")
     }
 }
 

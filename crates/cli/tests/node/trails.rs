@@ -38,6 +38,6 @@ fn an_upgraded_ring_keeps_trails_once_it_is_told_to_and_not_before() {
     place.ok(&format!("delete gone {at}"));
     let after = ring(&place);
     assert_eq!((after.keys, after.bytes), (before.keys, before.bytes));
-    assert_eq!(place.ok(&format!("export {at}")), place.read("export.jsonl"));
+    assert_eq!(place.export(0), place.read("export.jsonl"));
     assert!(place.read("node0/state.json").contains(r#""format": 3"#));
 }

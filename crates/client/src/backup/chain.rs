@@ -10,7 +10,7 @@ use ringkeep_core::{Id, Span};
 use tokio::sync::mpsc;
 
 use super::manifest::chain_name;
-use super::{Change, Earlier, Known, Line, Manifest, Pinned, Scope, Trust};
+use super::{Change, Earlier, Known, Line, Manifest, Marks, Pinned, Scope, Trust};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::LINE_LEN_MAX;
 use crate::words::count;
@@ -29,6 +29,8 @@ pub struct Link {
     pub chain: String,
     /// Whether the manifest has been seen to describe this very file.
     is_checked: bool,
+    /// Whether only its marks can show that it is whole, and have to.
+    goes_by_marks: bool,
 }
 
 pub struct Backup {
@@ -48,7 +50,8 @@ impl Link {
         if manifest.as_ref().is_some_and(|it| it.since.is_some()) {
             file.close();
         }
-        Ok(Link { file, is_checked: checked.is_some(), manifest, chain: chain_name(&sha256, None), sha256 })
+        let (is_checked, goes_by_marks) = (checked.is_some(), manifest.is_none() && !trust.ignore_manifest);
+        Ok(Link { file, is_checked, goes_by_marks, manifest, chain: chain_name(&sha256, None), sha256 })
     }
 
     pub fn path(&self) -> &Path {
@@ -72,12 +75,22 @@ impl Link {
         let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(io::empty()));
         let buffer_len = if holds_changes { 1 << 12 } else { 1 << 16 };
         let (mut text, mut previous) = (Vec::new(), None);
+        let (mut marks, goes_by_marks) = (Marks::default(), self.goes_by_marks);
         let mut next = move || {
             text.clear();
             while reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 {
-                let Some(stretch) = stretches.next() else { return Ok(None) };
+                let Some(stretch) = stretches.next() else {
+                    return match std::mem::take(&mut marks).fault().filter(|_| goes_by_marks) {
+                        Some(fault) => {
+                            bail!("the export {fault}. To use it all the same, pass --ignore-manifest")
+                        }
+                        None => Ok(None),
+                    };
+                };
                 reader = BufReader::with_capacity(buffer_len, without_decoder_if_short(stretch?)?);
             }
+            let unended = text.strip_suffix(b"\n").map(|it| it.strip_suffix(b"\r").unwrap_or(it));
+            marks.note(unended.unwrap_or(&text), previous.is_none(), unended.is_some());
             let line: Line =
                 serde_json::from_slice(&text).context("this is not a line that `export` wrote")?;
             let id = Id::of_key(&line.key.0);

@@ -26,6 +26,9 @@ pub struct Manifest {
     #[serde(flatten)]
     pub scope: Scope,
     pub keys_only: bool,
+    /// What all the parts of one backup are called.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// RFC 3339 times, by the clock of the machine that exported.
     pub began: String,
     pub finished: String,
@@ -61,7 +64,7 @@ pub struct Earlier {
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Trust {
-    /// Read an export although it differs from its manifest, as one does that was edited, or has none and ends early
+    /// Read an export although it differs from its manifest, as one does that was edited, or has none and is not whole
     #[arg(long)]
     pub ignore_manifest: bool,
 }

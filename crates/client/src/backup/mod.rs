@@ -5,6 +5,7 @@ pub mod dependents;
 mod file;
 mod known;
 mod manifest;
+mod marks;
 pub mod verify;
 
 use std::ffi::OsString;
@@ -15,6 +16,7 @@ pub use chain::{Backup, Lines};
 pub use file::Pinned;
 pub use known::Known;
 pub use manifest::{COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Seam, Trust};
+pub use marks::{MARK, Marks};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::{Blob, FeedPlace, Value};
 use serde::{Deserialize, Serialize};

@@ -47,6 +47,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     }
     for (of, parts) in series(&manifests) {
         problems.extend(gap(of, &parts));
+        problems.extend(mixture(&parts));
+        lines.extend(unnamed(&parts));
         problems.extend(pause(&parts).filter(|_| !args.ignore_times));
     }
     if args.json {
@@ -78,7 +80,8 @@ fn describe(file: &Path, manifest: &Manifest) -> String {
         Some(earlier) => format!("{} since {}", count(manifest.records, "change"), earlier.file.display()),
         None => words::records(manifest.records, manifest.bytes),
     };
-    format!("{}: {contents}, {}, begun at {}", file.display(), manifest.scope, manifest.began)
+    let name = manifest.name.as_ref().map(|name| format!(" of {name:?}")).unwrap_or_default();
+    format!("{}: {contents}, {}{name}, begun at {}", file.display(), manifest.scope, manifest.began)
 }
 
 /// The files of each part, by its number.
@@ -104,11 +107,43 @@ fn gap(of: u32, parts: &Parts) -> Option<String> {
     (lacking > 0).then(|| format!("{lacking} of {of} parts missing: {}{more}", named.join(", ")))
 }
 
-/// An export that fails leaves the last night's file in place.
-fn pause(parts: &Parts) -> Option<String> {
-    let mut newest =
-        Vec::from_iter(parts.values().filter_map(|files| files.iter().max_by_key(|it| &it.began)));
+/// An export that fails leaves an earlier backup's file in place.
+fn mixture(parts: &Parts) -> Option<String> {
+    let names = |files: &[&Manifest]| {
+        let name = |it: &&Manifest| it.name.as_ref().map_or("no name".into(), |name| format!("{name:?}"));
+        Vec::from_iter(BTreeSet::from_iter(files.iter().map(name))).join(" and ")
+    };
+    let mut named = parts.iter().map(|(number, files)| (number, names(files)));
+    let (one, its) = named.next()?;
+    let (other, theirs) = named.find(|(_, theirs)| *theirs != its)?;
+    Some(format!(
+        "the parts are of different backups: part {one} has {its}, and part {other} has {theirs}. Export the older ones again"
+    ))
+}
+
+/// Each part's, the earliest first.
+fn newest<'a>(parts: &Parts<'a>) -> Vec<&'a Manifest> {
+    let newest = parts.values().filter_map(|files| files.iter().copied().max_by_key(|it| &it.began));
+    let mut newest = Vec::from_iter(newest);
     newest.sort_by_key(|it| &it.began);
+    newest
+}
+
+/// Says just what such parts are known to hold.
+fn unnamed(parts: &Parts) -> Option<String> {
+    let newest = newest(parts);
+    let (began, finished) = (&newest.first()?.began, newest.iter().map(|it| &it.finished).max()?);
+    (newest.len() > 1 && newest.iter().all(|it| it.name.is_none())).then(|| {
+        format!(
+            "The parts were exported with no --name, so they may be of several runs. Each record is as it was at some time \
+             from {began} to {finished}."
+        )
+    })
+}
+
+/// For parts with no name, or with the same one every night.
+fn pause(parts: &Parts) -> Option<String> {
+    let newest = newest(parts);
     let (mut last_done, time) = (*newest.first()?, |text| humantime::parse_rfc3339(text).ok());
     for next in newest {
         if time(&next.began)? > time(&last_done.finished)? + PAUSE_MAX {

@@ -56,12 +56,12 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     Ok(if args.undo || counts.differences() == 0 { Exit::Done } else { Exit::Problems })
 }
 
-/// `None` if the node or the ring is too old to have the feed.
+/// `None` if the ring has yet to begin its feed.
 async fn now(client: &Client, prefix: &Blob, patience: Patience) -> anyhow::Result<Option<Moment>> {
     let (began, mut failures) = (Instant::now(), 0);
     loop {
         match Moment::ask(client, &prefix.0).await {
-            Err(error) if error.has_code("mixed_ring") || error.status() == Some(404) => {
+            Err(error) if error.has_code("mixed_ring") => {
                 words::note(
                     "Until the ring requires 0.4.0, it can't tell whether a record is deleted again, so only `import --if-absent` brings deleted ones back.",
                 );

@@ -1,6 +1,7 @@
 //! `export`: the ring's records, or what has changed since an earlier export, as JSON Lines in ID order.
 
 pub mod diff;
+mod frame;
 mod lane;
 mod output;
 mod pace;
@@ -10,7 +11,7 @@ mod spool;
 mod walk;
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -32,6 +33,7 @@ use crate::http::Client;
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json};
+use frame::Frame;
 use output::{Output, Position, Safeguards};
 pub use slice::{Form, Source};
 pub use spool::Spool;
@@ -39,8 +41,6 @@ pub use walk::{Order, Walk};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// The latest one is held back, so that an export that fails or is killed ends in half a line, which no reader takes.
-const LINE_END: &[u8] = b"}\n";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -56,6 +56,9 @@ pub struct Args {
     reuse: Option<PathBuf>,
     #[command(flatten)]
     scope: ScopeOptions,
+    /// Give every --part of one backup the same name, such as the time it began, so that `verify` refuses parts of two
+    #[arg(long = "name", value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    backup_name: Option<String>,
     /// Leave the values out
     #[arg(long)]
     keys_only: bool,
@@ -111,7 +114,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         None if args.keys_only => (Form::Keys, "keys".into()),
         None => (Form::Records, "records".into()),
     };
-    let job = format!("{contents} of ring {ring}, {scope}");
+    let named = args.backup_name.as_ref().map(|name| format!(", named {name:?}")).unwrap_or_default();
+    let job = format!("{contents} of ring {ring}, {scope}{named}");
     let mut export = Export::new(scope.part.span());
     if let Some(name) = &name {
         let (output, position) = Output::open(name, job, args.safeguards, &mut export.hash)?;
@@ -151,6 +155,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         ring,
         scope,
         keys_only,
+        name: args.backup_name,
         began,
         finished,
         records,
@@ -248,10 +253,6 @@ struct Export {
     /// Of all that has been written.
     hash: Sha256,
     began: SystemTime,
-    /// Whether standard output is a terminal.
-    is_shown: bool,
-    /// Whether standard output is owed a [`LINE_END`].
-    owes_line_end: bool,
 }
 
 impl Export {
@@ -262,13 +263,17 @@ impl Export {
             position: Position::default(),
             hash: Sha256::new(),
             began: SystemTime::now(),
-            is_shown: io::stdout().is_terminal(),
-            owes_line_end: false,
         }
     }
 
-    async fn copy(&mut self, source: Source, backup: Option<&Backup>) -> anyhow::Result<Exit> {
+    fn is_shown(&self) -> bool {
+        self.output.is_none() && io::stdout().is_terminal()
+    }
+
+    async fn copy(&mut self, mut source: Source, backup: Option<&Backup>) -> anyhow::Result<Exit> {
         let (Span { first, last }, packing) = (self.span, source.packing);
+        let frame = if self.is_shown() { Frame::default() } else { Frame::of(source.form, packing)? };
+        source.is_framed = !frame.joint.is_empty();
         let rest = match self.position.through {
             Some(RingId(through)) => self.span.without(Span::new(Id::MIN, through)).next(),
             None => Some(self.span),
@@ -280,7 +285,7 @@ impl Export {
         let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
         // With nothing to save, the signals keep their usual effect, even on a blocked pipe.
         let mut interrupts = self.output.as_ref().map(|_| Interrupts::catch()).transpose()?;
-        let mut progress = if self.output.is_none() && self.is_shown { None } else { Some(Progress::bar()) };
+        let mut progress = if self.is_shown() { None } else { Some(Progress::bar()) };
         let mut saved = Instant::now();
         loop {
             let chunk = tokio::select! {
@@ -296,11 +301,14 @@ impl Export {
             let Some(chunk) = chunk else { break };
             let stretch = first.distance_to(chunk.covered.first)
                 / (first.distance_to(last) / STRETCHES_MAX as u128 + 1);
-            let Position { seams, bytes, records, .. } = &mut self.position;
-            if stretch > seams.len() as u128 && chunk.lines > 0 && *bytes > 0 {
-                seams.push(Seam(*bytes, *records));
+            if chunk.lines > 0 {
+                let Position { seams, bytes, records, .. } = &mut self.position;
+                let lead = if *records == 0 { &frame.opening } else { &frame.joint };
+                if stretch > seams.len() as u128 && *records > 0 {
+                    seams.push(Seam(*bytes + lead.len() as u64, *records));
+                }
+                self.write(&[&lead[..], &chunk.bytes].concat())?;
             }
-            self.write(&chunk.bytes)?;
             self.position.through = Some(RingId(chunk.covered.last));
             self.position.longest_chunk = self.position.longest_chunk.max(chunk.plain_len);
             self.position.records += chunk.lines;
@@ -310,35 +318,19 @@ impl Export {
                 saved = Instant::now();
             }
         }
-        if self.position.bytes == 0 {
-            // No bytes at all are not a compressed file.
-            self.write(&packing.pack(Vec::new())?)?;
-        }
-        if self.owes_line_end {
-            io::stdout().write_all(LINE_END)?;
-        }
-        io::stdout().flush()?;
+        // No bytes at all are not a compressed file.
+        self.write(&if self.position.records == 0 { packing.pack(Vec::new())? } else { frame.closing })?;
         Ok(Exit::Done)
     }
 
     fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
+        let is_shown = self.is_shown();
         match &mut self.output {
             Some(output) => output.write(bytes)?,
-            None if bytes.is_empty() => {}
             None => {
-                let unended = bytes.strip_suffix(LINE_END).filter(|_| !self.is_shown);
-                let owed = if std::mem::replace(&mut self.owes_line_end, unended.is_some()) {
-                    LINE_END
-                } else {
-                    b""
-                };
                 // Not through the buffer of standard output, which writes whole lines first.
                 let mut stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-                words::print_json_lines(
-                    &mut stdout,
-                    self.is_shown,
-                    &[owed, unended.unwrap_or(bytes)].concat(),
-                )?;
+                words::print_json_lines(&mut stdout, is_shown, bytes)?;
             }
         }
         self.hash.update(bytes);

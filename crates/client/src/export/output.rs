@@ -69,36 +69,36 @@ pub struct Position {
     pub through: Option<RingId>,
     pub records: u64,
     pub bytes: u64,
-    #[serde(default)]
     pub counts: Counts,
-    #[serde(default)]
     pub seams: Vec<Seam>,
     /// Before compression.
-    #[serde(default = "longest_chunk_of_0_3")]
     pub longest_chunk: u64,
-}
-
-fn longest_chunk_of_0_3() -> u64 {
-    8 << 20
 }
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
     /// Which ring and which part, so that two exports never mix in one file.
-    job: String,
+    subject: String,
     position: Position,
-    /// Missing in the files of release 0.1.0.
-    began: Option<SystemTime>,
-    #[serde(default)]
+    began: SystemTime,
     worked: Duration,
-    /// Of the bytes before `position`. Missing in the files of release 0.2.0.
-    sha256: Option<String>,
+    /// Of the bytes before `position`.
+    sha256: String,
 }
 
 impl Saved {
+    /// A file that a release up to 0.4.1 began has no opening mark. Their progress has a `job`, and no `subject`.
+    fn load(path: &Path) -> anyhow::Result<Option<Saved>> {
+        if checkpoint::load::<serde_json::Value>(path)?.is_some_and(|it| it.get("job").is_some()) {
+            words::note("Starting over: the interrupted export was begun by an earlier release.");
+            return Ok(None);
+        }
+        checkpoint::load(path)
+    }
+
     fn idle_time(&self, last_written: SystemTime) -> Duration {
         let since = |time: SystemTime| time.elapsed().unwrap_or_default();
-        since(last_written).max(self.began.map(since).unwrap_or_default().saturating_sub(self.worked))
+        since(last_written).max(since(self.began).saturating_sub(self.worked))
     }
 }
 
@@ -174,20 +174,15 @@ impl Output {
         lock(&file, &path)?;
 
         let (length, last_written) = (file.metadata()?.len(), file.metadata()?.modified()?);
-        let mut saved = if safeguards.restart || length == 0 {
-            None
-        } else {
-            checkpoint::load::<Saved>(&progress(name))?
-        };
+        let mut saved = if safeguards.restart || length == 0 { None } else { Saved::load(&progress(name))? };
         let is_stale = |saved: &mut Saved| saved.idle_time(last_written) > saved.worked.max(IDLE_ALLOWED);
         if let Some(stale) = saved.take_if(|saved| !safeguards.resume && is_stale(saved)) {
             let idle = HumanDuration(stale.idle_time(last_written));
             words::note(&format!("Starting over: the interrupted export has stood still for {idle}."));
         }
-        let (began, worked) = saved.as_ref().map_or((SystemTime::now(), Duration::ZERO), |saved| {
-            (saved.began.unwrap_or(last_written), saved.worked)
-        });
-        let expected = saved.as_ref().and_then(|saved| saved.sha256.clone());
+        let (began, worked) =
+            saved.as_ref().map_or((SystemTime::now(), Duration::ZERO), |saved| (saved.began, saved.worked));
+        let expected = saved.as_ref().map(|saved| saved.sha256.clone());
         let position = match saved {
             None => {
                 checkpoint::remove(&progress(name))?;
@@ -196,9 +191,9 @@ impl Output {
             Some(saved) => {
                 let path = path.display();
                 ensure!(
-                    saved.job == job,
+                    saved.subject == job,
                     "{path} is another export ({}); pass --restart, or another --out",
-                    saved.job
+                    saved.subject
                 );
                 ensure!(saved.position.bytes <= length, "{path} has been cut short; pass --restart");
                 saved.position
@@ -241,15 +236,15 @@ impl Output {
         }
         self.sync()?;
         self.worked += std::mem::replace(&mut self.stepped, Instant::now()).elapsed().min(STEP_MAX);
-        let (began, worked) = (Some(self.began), self.worked);
+        let (began, worked) = (self.began, self.worked);
         checkpoint::save(
             &progress(&self.name),
             &Saved {
-                job: self.job.clone(),
+                subject: self.job.clone(),
                 position: position.clone(),
                 began,
                 worked,
-                sha256: Some(hex(hash)),
+                sha256: hex(hash),
             },
         )
     }

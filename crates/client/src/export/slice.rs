@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use ringkeep_core::{Checksum, Id, LeftOut, Span, is_reserved};
+use ringkeep_core::{Checksum, Id, LeftOut, Span};
 use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId, Value};
 
+use super::frame::LINE_END;
 use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
@@ -51,6 +52,8 @@ pub struct Source {
     pub packing: Packing,
     /// From before the listing, for [`Form::Undoing`] in a ring that has the feed.
     pub moment: Option<Arc<Moment>>,
+    /// Whether each chunk leaves its last [`LINE_END`] to a frame.
+    pub(super) is_framed: bool,
     pub(super) retry_for: Duration,
     pub(super) pace: Arc<Pace>,
 }
@@ -76,6 +79,7 @@ impl Source {
             form,
             packing: Packing::Plain,
             moment: None,
+            is_framed: false,
             retry_for: patience.limit(),
             pace,
         }
@@ -111,6 +115,9 @@ impl Source {
                 break;
             }
         }
+        if self.is_framed && chunk.lines > 0 {
+            chunk.bytes.truncate(chunk.bytes.len() - LINE_END.len());
+        }
         chunk.plain_len = chunk.bytes.len() as u64;
         if self.packing != Packing::Plain && chunk.lines > 0 {
             chunk.bytes = tokio::task::spawn_blocking(move || self.packing.pack(chunk.bytes)).await??;
@@ -140,10 +147,7 @@ impl Source {
             self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, old.value, new, seen);
             anyhow::Ok(())
         };
-        // Nodes of 0.3.0 list the ring's own records too.
-        for Record { key: Blob(key), value, version } in
-            records.into_iter().filter(|it| !is_reserved(&it.key.0))
-        {
+        for Record { key: Blob(key), value, version } in records {
             ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
             let (new, mut old) = (value, None);
             if known.peek().is_some() {

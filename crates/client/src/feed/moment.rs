@@ -24,14 +24,7 @@ impl Moment {
         if let Some(text) = prefix.utf8_chunks().next().map(|it| it.valid()).filter(|it| !it.is_empty()) {
             path += &format!("&prefix={}", percent_encode(text.as_bytes(), NON_ALPHANUMERIC));
         }
-        let (request, mut turn) = (Request::get(path), 0);
-        loop {
-            match client.send_from(turn, &request).await {
-                // A gateway of 0.3.0 has no feed, though its ring may.
-                Err(error) if error.status() == Some(404) && turn + 1 < client.node_count() => turn += 1,
-                reply => return Ok(reply?.json::<Changes>()?.cursor),
-            }
-        }
+        Ok(client.send(&Request::get(path)).await?.json::<Changes>()?.cursor)
     }
 
     pub fn of(cursor: &str) -> Option<Moment> {

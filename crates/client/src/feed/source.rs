@@ -6,7 +6,7 @@ use anyhow::Context;
 use ringkeep_json::{CHANGES_LIMIT_MAX, Changes, ChangesRequest};
 
 use super::TROUBLE_INTERVAL;
-use crate::http::{Client, HttpError, Request};
+use crate::http::{Client, Request};
 use crate::retry::backoff;
 use crate::words;
 
@@ -18,14 +18,13 @@ const NO_ANSWER: u128 = u128::MAX;
 pub(super) struct Source<'a> {
     client: &'a Client,
     turn: usize,
-    has_begun: bool,
     /// For each node, when it last answered, and how many IDs lagged then.
     lags: Vec<Option<(Instant, u128)>>,
 }
 
 impl Source<'_> {
     pub fn new(client: &Client) -> Source<'_> {
-        Source { client, turn: 0, has_begun: false, lags: vec![None; client.node_count()] }
+        Source { client, turn: 0, lags: vec![None; client.node_count()] }
     }
 
     /// A reply is not caught up while another node may have what lags.
@@ -35,7 +34,6 @@ impl Source<'_> {
         let lagging = widths.fold(0, u128::saturating_add).min(NO_ANSWER - 1);
         self.note_lag(lagging);
         reply.caught_up &= self.lags[self.turn].is_some_and(|(_, ids)| ids >= lagging);
-        self.has_begun = true;
         Ok(reply)
     }
 
@@ -79,20 +77,15 @@ impl Source<'_> {
         let request =
             Request::post("/v1/changes", &ChangesRequest { limit: Some(CHANGES_LIMIT_MAX), ..request });
         let request = Request { is_write: false, patience: wait, ..request };
-        // No ring stops recording its changes, but a node of 0.4.0 that was off may not have heard that it began.
-        let has_begun = self.has_begun;
-        let is_passing = |error: &HttpError| error.is_passing() || has_begun && error.has_code("mixed_ring");
         let (began, mut complain_at, mut failures) = (Instant::now(), Instant::now(), 0);
         loop {
             self.pass_over_silent_nodes().await;
-            // A node that was turned to may be too old for the feed, or know other tokens.
+            // A node that was turned to may know other tokens.
             let can_turn_back = self.others_lags().any(|lag| lag.is_some_and(|ids| ids < NO_ANSWER));
             let has_untried = failures + 1 < self.lags.len() as u32;
             match self.client.send_only_to(self.turn, &request).await.and_then(|reply| reply.json()) {
                 Err(error)
-                    if can_turn_back
-                        || has_untried && error.status() == Some(404)
-                        || is_passing(&error) && (began.elapsed() < patience || has_untried) =>
+                    if can_turn_back || error.is_passing() && (began.elapsed() < patience || has_untried) =>
                 {
                     self.note_lag(NO_ANSWER);
                     if failures > 0 && Instant::now() >= complain_at {

@@ -23,9 +23,7 @@ pub enum HttpError {
     #[error("the nodes of --node are in different rings")]
     MixedRings,
     /// Nothing was sent.
-    #[error(
-        "the node at {node} takes no idempotency keys; upgrade it, and run `ringkeep require-version 0.4.0`"
-    )]
+    #[error("the node at {node} takes no idempotency keys; run `ringkeep require-version 0.4.0`")]
     TakesNoKeys { node: String },
     #[error("{0}. An earlier try may or may not take effect")]
     Unsettled(Box<HttpError>),
@@ -49,7 +47,7 @@ pub enum Foreign {
     )]
     Altered,
     #[error(
-        "does not show that its replies are a node's. If the node runs 0.2.0, upgrade it to 0.3.0 first, with that \
+        "does not show that its replies are a node's. If the node is older than 0.4.1, upgrade it first, with its own \
          release's commands. If it has a proxy, have that cache nothing, and pass every Ringkeep- header both ways"
     )]
     Unmarked,

@@ -104,9 +104,8 @@ impl Client {
             _ => body,
         };
 
-        let is_greeting = matches!(fencing, Fencing::Greeting);
-        let asked = Question { id: &id, sent, body_len: request.body.len(), is_greeting };
-        let version = proof::check(&asked, &head, &body, &to.clocks).map_err(|reply| {
+        let asked = Question { id: &id, body_len: request.body.len() };
+        let version = proof::check(&asked, &head, &body).map_err(|reply| {
             if let Foreign::Wait(_, wait) = reply {
                 to.liveness.leave_alone(wait.min(self.timeout));
             }
@@ -155,9 +154,7 @@ impl Client {
             Fencing::Greeting => drop(headers.insert(UNTIL_HEADER, HeaderValue::from_static("?"))),
             Fencing::By(fence) => {
                 headers.insert(UNTIL_HEADER, fence.header.clone());
-                if request.is_write {
-                    headers.insert(WRITE_ID_HEADER, value(&format!("{:x}", fence.write_id)));
-                }
+                headers.insert(WRITE_ID_HEADER, value(&format!("{:x}", fence.write_id)));
                 if let Some(first_try) = request.first_try {
                     headers.insert(
                         FIRST_TRY_HEADER,

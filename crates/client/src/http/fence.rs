@@ -26,8 +26,6 @@ struct Known {
     readings: HashMap<u64, Sighting>,
     deadline: Duration,
     asked_at: Option<Instant>,
-    /// Whether a node there gives no receipts.
-    is_needed_as_proof: bool,
 }
 
 /// What one run last said.
@@ -49,10 +47,6 @@ pub struct Fence {
 }
 
 impl Fence {
-    pub fn names(&self, run: u64) -> bool {
-        self.runs.contains(&run)
-    }
-
     pub fn is_for_nobody(&self) -> bool {
         self.runs.is_empty()
     }
@@ -70,20 +64,6 @@ impl Clocks {
 
     pub fn are_fresh(&self) -> bool {
         self.lock().asked_at.is_some_and(|at| at.elapsed() < FRESH_TIME)
-    }
-
-    pub fn are_needed_as_proof(&self) -> bool {
-        self.lock().is_needed_as_proof
-    }
-
-    pub fn note_needed_as_proof(&self) {
-        self.lock().is_needed_as_proof = true;
-    }
-
-    /// Whether the reading can have been taken after `sent`, if its run is known.
-    pub fn has_run_on(&self, reading: Reading, sent: Instant) -> Option<bool> {
-        let Sighting { time, at, .. } = *self.lock().readings.get(&reading.run)?;
-        Some(reading.time + 2 * (at - sent) + Duration::from_millis(1) >= time + (sent - at) / 2)
     }
 
     /// Takes in a reply that is shown to be a node's. Returns the run that gave it, if it has a clock.

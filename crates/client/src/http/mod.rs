@@ -35,8 +35,6 @@ use transport::Transport;
 
 const TIMEOUT_SECONDS: u32 = 30;
 const STATUS_PATH: &str = "/v1/status";
-/// A read's fence only asks for the node's clock, and must not cut the read short.
-const READ_FENCE_TIME: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Reaching a node")]
@@ -280,27 +278,7 @@ impl Client {
     }
 
     async fn read_from(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
-        if !to.clocks.are_needed_as_proof() {
-            let result = self.exchange(to, request, Fencing::None, &mut None).await;
-            let may_lack_only_a_receipt = match result.as_ref().err().and_then(HttpError::foreign) {
-                Some(Foreign::Page(status)) => status.is_success(),
-                reply => matches!(reply, Some(Foreign::Unmarked)),
-            };
-            if may_lack_only_a_receipt {
-                self.greet(to, &request.path).await?;
-            } else {
-                return result;
-            }
-        }
-        // For a node of 0.3.0. Behind a balancer, each refuses the fence until it has told its clock.
-        let mut resends = 0..fence::RUNS_MAX;
-        loop {
-            let (fence, mut run) = (to.clocks.fence(Instant::now() + READ_FENCE_TIME, |_, _| true), None);
-            let result = self.exchange(to, request, Fencing::By(&fence), &mut run).await;
-            if result.is_ok() || run.is_none_or(|run| fence.names(run)) || resends.next().is_none() {
-                return result;
-            }
-        }
+        self.exchange(to, request, Fencing::None, &mut None).await
     }
 }
 

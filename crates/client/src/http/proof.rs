@@ -1,18 +1,15 @@
 //! The one place that decides whether a reply is a node's answer to a request. A proxy can make up any status and page,
 //! and a cache can give an old reply whole.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use hyper::header::{CONTENT_TYPE, ETAG, RETRY_AFTER};
+use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
 use hyper::http::response::Parts;
 use hyper::{HeaderMap, StatusCode};
-use ringkeep_core::Version;
 use ringkeep_json::Problem;
-use ringkeep_json::fence::CLOCK_HEADER;
 use ringkeep_json::receipt::{RECEIPT_HEADER, Receipt, crc};
 
 use super::error::Foreign;
-use super::fence::Clocks;
 
 /// Also the wait after a 429 that names none.
 const WAIT_MIN: Duration = Duration::from_secs(1);
@@ -20,10 +17,7 @@ const WAIT_MIN: Duration = Duration::from_secs(1);
 /// What was sent.
 pub struct Question<'a> {
     pub id: &'a str,
-    pub sent: Instant,
     pub body_len: usize,
-    /// A node that gets a greeting's fence, and gives no receipts, refuses it.
-    pub is_greeting: bool,
 }
 
 fn text(headers: &HeaderMap, name: impl hyper::header::AsHeaderName) -> Option<&str> {
@@ -31,14 +25,9 @@ fn text(headers: &HeaderMap, name: impl hyper::header::AsHeaderName) -> Option<&
 }
 
 /// Returns the record's version, if the node gave one.
-pub fn check(
-    asked: &Question,
-    head: &Parts,
-    body: &[u8],
-    clocks: &Clocks,
-) -> Result<Option<String>, Foreign> {
+pub fn check(asked: &Question, head: &Parts, body: &[u8]) -> Result<Option<String>, Foreign> {
     let Some(receipt) = text(&head.headers, RECEIPT_HEADER) else {
-        return check_by_clock(asked, head, body, clocks);
+        return Err(describe(asked, head, body));
     };
     match Receipt::parse(receipt) {
         Some(receipt) if receipt.request_id != asked.id => Err(Foreign::Cached),
@@ -47,33 +36,6 @@ pub fn check(
         }
         _ => Err(Foreign::Altered),
     }
-}
-
-/// Release 0.3.0 gives no receipt. But it answers a request that has a fence with its clock, which a page lacks, and
-/// which stands still in a cache.
-fn check_by_clock(
-    asked: &Question,
-    head: &Parts,
-    body: &[u8],
-    clocks: &Clocks,
-) -> Result<Option<String>, Foreign> {
-    let Some(reading) = text(&head.headers, CLOCK_HEADER).and_then(|text| text.parse().ok()) else {
-        return Err(describe(asked, head, body));
-    };
-    let is_problem = text(&head.headers, CONTENT_TYPE).is_some_and(|it| it.contains("problem+json"));
-    let is_refusal = !head.status.is_success() && is_problem_of(head.status, body);
-    match clocks.has_run_on(reading, asked.sent) {
-        _ if !is_refusal && (is_problem || !head.status.is_success()) => return Err(Foreign::Altered),
-        _ if asked.is_greeting && is_refusal => {}
-        _ if asked.is_greeting => return Err(Foreign::Unmarked),
-        Some(true) => {}
-        // The fence can't have named this run, so it has looked at no record.
-        None if is_refusal && !matches!(head.status.as_u16(), 404 | 412) => {}
-        _ => return Err(Foreign::Cached),
-    }
-    clocks.note_needed_as_proof();
-    let tag = text(&head.headers, ETAG).and_then(|tag| tag.split(['"', '-']).nth(1)?.parse::<Version>().ok());
-    Ok(tag.map(|version| version.to_string()))
 }
 
 fn is_problem_of(status: StatusCode, body: &[u8]) -> bool {

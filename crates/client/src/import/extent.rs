@@ -1,4 +1,4 @@
-//! Notices an export that ends early, with no manifest to say so.
+//! Notices an export that ends early, with neither a manifest nor marks to say so.
 //!
 //! An export is in the order of its keys' IDs, and those are spread evenly. So its last comes close to the highest.
 

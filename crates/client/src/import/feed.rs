@@ -191,6 +191,8 @@ pub struct Feed {
     /// Whether the latest line's value is a set.
     is_set: bool,
     returned: Option<Returned>,
+    may_end_early: bool,
+    is_empty_file: bool,
     extent: Option<Extent>,
     key_prefix_len: usize,
     /// Until the first record has shown that this is no file of changes.
@@ -205,7 +207,7 @@ pub struct Feed {
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
-        let Source { is_pipe, may_end_early, lacks_base, .. } = source;
+        let Source { is_pipe, may_end_early, lacks_base, size, .. } = source;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -222,6 +224,8 @@ impl Feed {
             is_replacement: false,
             is_set: false,
             returned,
+            may_end_early,
+            is_empty_file: size == Some(0),
             extent: may_end_early.then(Extent::default),
             key_prefix_len: job.input.key_prefix.as_ref().map_or(0, String::len),
             lacks_base,
@@ -235,10 +239,7 @@ impl Feed {
     pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
         loop {
             let Some((key, value)) = self.writes.pop_front() else {
-                let Some((before, reader)) = self.readers.front_mut() else {
-                    self.report_early_end();
-                    return Ok(None);
-                };
+                let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
                 let (before, next) = (*before, reader.next_line()?);
                 let may_be_cut = self.is_pipe && reader.may_be_cut_short();
                 match next {
@@ -249,7 +250,11 @@ impl Feed {
                         self.take_line(before + line, parsed);
                         self.readers.rotate_left(1);
                     }
-                    None => drop(self.readers.pop_front()),
+                    None => {
+                        let fault = reader.export_fault();
+                        self.readers.pop_front();
+                        self.report_early_end(fault);
+                    }
                 }
                 continue;
             };
@@ -301,14 +306,24 @@ impl Feed {
         }
     }
 
-    fn report_early_end(&mut self) {
-        let Some(missing) = self.extent.take().and_then(|extent| extent.missing_share()) else { return };
+    /// `fault` is what its marks show. Releases up to 0.4.1 wrote none, and none shows that later parts are missing.
+    fn report_early_end(&mut self, fault: Option<&str>) {
+        let missing = self.extent.take().and_then(|extent| extent.missing_share());
+        let doubt = match (fault, missing) {
+            _ if !self.may_end_early => return,
+            (Some(fault), _) => format!("The input is an export that {fault}."),
+            (_, Some(missing)) => format!(
+                "The input is an export that ends after line {}, without the last {}% of the ring: it was cut short, or is \
+                 a first part.",
+                self.line,
+                (missing * 1e4).ceil() / 100.0
+            ),
+            _ if self.is_empty_file => "The file is empty, as a copy is that was cut short at once.".into(),
+            _ => return,
+        };
         self.tally.is_incomplete.store(true, Ordering::Relaxed);
         self.progress.note(&format!(
-            "The input is an export that ends after line {}, without the last {}% of the ring: it was cut short, or is \
-             a first part. If that is meant, keep a part's manifest beside it, or pass --ignore-manifest.",
-            self.line,
-            (missing * 1e4).ceil() / 100.0
+            "{doubt} If that is meant, keep an export's manifest beside it, or pass --ignore-manifest."
         ));
     }
 

@@ -95,17 +95,13 @@ impl Sender {
         first_try: Option<Since>,
         sent: &mut Timing,
     ) -> Result<Vec<Answer>, HttpError> {
-        let mut outcomes = self.send(&self.request(entries, first_try, true), sent).await;
-        if outcomes.as_ref().is_err_and(is_for_unknown_places) {
-            outcomes = self.send(&self.request(entries, first_try, false), sent).await;
-        }
-        let mut answers = Answer::all(outcomes?);
+        let mut answers = Answer::all(self.send(&self.request(entries, first_try), sent).await?);
         self.read_refused(entries, &mut answers).await;
         Ok(answers)
     }
 
-    fn request(&self, entries: &[Entry], first_try: Option<Since>, has_places: bool) -> Request {
-        let place = |entry: &Entry| entry.unwritten_since.filter(|_| has_places && entry.seen.is_some());
+    fn request(&self, entries: &[Entry], first_try: Option<Since>) -> Request {
+        let place = |entry: &Entry| entry.unwritten_since.filter(|_| entry.seen.is_some());
         let name = |entry: &Entry| first_try.map(|_| format!("{:x}-{:x}", self.run, entry.mark.records));
         let if_version = |entry: &Entry| match &entry.seen {
             Some(Seen::Version(version)) => Some(version.clone()),
@@ -170,11 +166,6 @@ impl Sender {
         });
         refused.into_iter().zip(found).for_each(|((_, answer), found)| answer.outcome = found);
     }
-}
-
-/// Release 0.4.0 refuses the whole batch so. The lines' other conditions are all that it can check.
-fn is_for_unknown_places(error: &HttpError) -> bool {
-    error.status() == Some(400) && error.to_string().contains("unknown field `if_unwritten_since`")
 }
 
 fn get<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Request {

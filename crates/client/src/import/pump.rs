@@ -254,9 +254,9 @@ impl Pump {
     ) -> anyhow::Result<()> {
         let (line, trouble) = (entry.line, &mut entry.trouble);
         let why_last = match keyed_from {
-            None if error.may_have_applied() => Some(
-                "Until every node is upgraded and `ringkeep require-version 0.4.0` is run, no ring can tell",
-            ),
+            None if error.may_have_applied() => {
+                Some("Until `ringkeep require-version 0.4.0` is run, no ring can tell")
+            }
             Some(_) if error.has_code(CANNOT_TELL) && trouble.first_try.is_some() => {
                 Some("The ring can no longer tell")
             }

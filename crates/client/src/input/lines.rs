@@ -6,6 +6,8 @@ use ringkeep_core::VALUE_LEN_MAX;
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
+use crate::backup::Marks;
+
 /// JSON may spend six bytes on one byte of a value.
 pub const LINE_LEN_MAX: usize = 7 * VALUE_LEN_MAX;
 
@@ -62,6 +64,7 @@ pub struct Lines {
     after_carriage_return: bool,
     /// Whether the input has ended with no line end.
     is_unended: bool,
+    pub marks: Marks,
 }
 
 impl Lines {
@@ -72,6 +75,7 @@ impl Lines {
             count: 0,
             after_carriage_return: false,
             is_unended: false,
+            marks: Marks::default(),
         }
     }
 
@@ -150,6 +154,7 @@ impl Lines {
             }
         }
         self.count += 1;
+        self.marks.note(&bytes, self.count == 1, !self.is_unended);
         let (text, flaw) = match bytes.len() {
             ..=LINE_LEN_MAX => match String::from_utf8(bytes) {
                 Ok(text) => (text, None),

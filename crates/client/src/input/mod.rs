@@ -157,6 +157,11 @@ impl Reader {
         !matches!(self.layout, Layout::Json) && self.lines.took_unended()
     }
 
+    /// At the input's end: why it is no whole export, if it has the marks of one.
+    pub fn export_fault(&self) -> Option<&'static str> {
+        self.lines.marks.fault().filter(|_| matches!(self.layout, Layout::Json))
+    }
+
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
         let Some(mut line) = self.lines.next_filled()? else { return Ok(None) };
         let had_marks = line.strip_byte_order_marks();
