@@ -60,13 +60,13 @@ fn run(door: &Door, args: &[&str]) -> Result<Vec<u8>> {
     let mut command = Process::command();
     command.arg(&door.binary).args(args).args(["--node", &format!("https://{}", door.addr)]);
     command.arg("--ca-file").arg(door.dir.join(CERTIFICATE));
+    let restarts = door.restarts.load(Relaxed);
     let output = command.env("RINGKEEP_TOKEN", TOKEN).env("XDG_STATE_HOME", &door.dir).output()?;
     let said = String::from_utf8_lossy(&output.stderr);
-    // A command that finds no node at its start has begun nothing, and says so at once.
-    if door.is_restarting.load(Relaxed)
-        && output.stdout.is_empty()
-        && said.starts_with("error: can't reach a node")
-    {
+    let has_met_restart = restarts % 2 == 1 || restarts != door.restarts.load(Relaxed);
+    // A command that finds no node at its start has begun nothing, and says so at once. An export prints half a line
+    // then, so that its file is not taken for a whole one.
+    if has_met_restart && !output.stdout.contains(&b'\n') && said.starts_with("error: can't reach a node") {
         std::thread::sleep(REST);
         return run(door, args);
     }

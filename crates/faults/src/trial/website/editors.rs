@@ -25,7 +25,8 @@ const REPLY_TIME: Duration = Duration::from_secs(15);
 /// A keyed edit's tries overlap, and all begin within the 30 s for which its key holds.
 const KEYED_REPLY_TIME: Duration = Duration::from_secs(2);
 const KEYED_PATIENCE: Duration = Duration::from_secs(27);
-const BATCHES_TO_OPEN_LANES: usize = 6;
+/// Lanes open at 1,024 requests in hand, and a batch begins only 128 of its gets until some are answered.
+const BATCHES_TO_OPEN_LANES: usize = 12;
 const BATCHES_TO_KEEP_LANES: usize = 2;
 const BATCH_KEYS: usize = 256;
 const BATCHES_EVERY: Duration = Duration::from_secs(3);

@@ -6,8 +6,8 @@ mod editors;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
@@ -30,7 +30,8 @@ struct Door {
     tls: Tls,
     binary: PathBuf,
     dir: PathBuf,
-    is_restarting: Arc<AtomicBool>,
+    /// Counts both ends of each restart, so it is odd during one.
+    restarts: Arc<AtomicU32>,
 }
 
 struct Visitors {
@@ -89,8 +90,7 @@ impl Trial {
             self.spec(gateway).args.extend([flag.into(), path.display().to_string()]);
         }
         let (binary, dir) = (self.binary.clone(), self.ring.options.dir.clone());
-        let door =
-            Door { addr, tls: Tls::trusting(made.cert.der())?, binary, dir, is_restarting: Arc::default() };
+        let door = Door { addr, tls: Tls::trusting(made.cert.der())?, binary, dir, restarts: Arc::default() };
         self.start(gateway)?;
         self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
         self.website = Some(Website {
@@ -130,7 +130,7 @@ impl Trial {
     /// Kills the gateway, and starts it again.
     pub fn restart_website(&mut self) -> Result<()> {
         let Website { gateway, ref door, .. } = *self.website.as_ref().context("there is no website")?;
-        door.is_restarting.store(true, Relaxed);
+        door.restarts.fetch_add(1, Relaxed);
         self.begin_silence(gateway);
         self.start(gateway)
     }
@@ -141,7 +141,7 @@ impl Trial {
         let door = door.clone();
         self.within(HEALING, "the gateway is ready", |_| editors::check_ready(&door))?;
         self.end_silence(gateway);
-        door.is_restarting.store(false, Relaxed);
+        door.restarts.fetch_add(door.restarts.load(Relaxed) % 2, Relaxed);
         self.await_healed()?;
         self.run_for(5);
         self.await_lanes()
