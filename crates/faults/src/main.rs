@@ -14,7 +14,6 @@ mod wire;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -26,6 +25,8 @@ use trial::{Figures, Site, Trial};
 
 /// The full suite must move this many ranges.
 const RANGE_MOVES_MIN: u64 = 10_000;
+/// A known issue excuses no more of a scenario's requests.
+const EXCUSED_PERCENT: usize = 2;
 const REPORT_LINES_SHOWN: usize = 12;
 /// For one scenario, whatever it waits for: a command, a process, a socket or a disk.
 const SHORT_TIME_MAX: Duration = Duration::from_secs(600);
@@ -36,16 +37,16 @@ const FULL_TIME_MAX: Duration = Duration::from_secs(3600);
 struct Args {
     /// Run only the scenarios whose names contain one of these
     filters: Vec<String>,
-    /// Fewer and smaller scenarios, for CI
+    /// Fewer and smaller scenarios, for CI. Those with a known issue may fail a few requests
     #[arg(long)]
     short: bool,
-    /// Run only the scenarios with a known issue, and let them fail requests. They must still answer rightly
+    /// Run only the scenarios with a known issue, and let them fail a few requests. They must still answer rightly
     #[arg(long, conflicts_with = "filters")]
     known_issues: bool,
     /// List the scenarios, and run none
     #[arg(long)]
     list: bool,
-    /// Scenarios to run at once [default: half the cores]
+    /// The cores to fill with scenarios, each of which takes one to four [default: all]
     #[arg(long, short, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
     /// Times to run each scenario. Every run draws new node IDs and keys
@@ -68,6 +69,8 @@ struct Args {
 enum Ending {
     Passed(Figures),
     Failed(Figures, String),
+    /// It failed, within what its known issue excuses.
+    Known(Figures, String),
     Skipped(String),
 }
 
@@ -95,7 +98,7 @@ fn main() -> Result<ExitCode> {
                 (passed, requests, moves) =
                     (passed + 1, requests + figures.requests, moves + figures.range_moves);
             }
-            Ending::Failed(_, report) if args.known_issues && costs_only_service(report) => known += 1,
+            Ending::Known(..) => known += 1,
             Ending::Failed(..) => failed += 1,
             Ending::Skipped(_) => skipped += 1,
         }
@@ -110,10 +113,11 @@ fn main() -> Result<ExitCode> {
     Ok(if failed + skipped == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Whether a report tells only of requests that failed or were slow. Its indented lines are examples.
-fn costs_only_service(report: &str) -> bool {
+/// Whether a report tells only of a few requests that failed or were slow. Its indented lines are examples.
+fn is_excused(figures: Figures, report: &str) -> bool {
     let kinds = [" ", "promise 9", "promise 4, an answer by the deadline"];
     report.lines().all(|line| kinds.iter().any(|kind| line.starts_with(kind)))
+        && 100 * figures.broken <= EXCUSED_PERCENT * figures.requests
 }
 
 fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Scenario, Ending)>> {
@@ -121,7 +125,7 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Sc
     ensure!(binary.is_file(), "{} does not exist; build it, or pass --binary", binary.display());
     let run_dir = std::path::absolute(&args.dir)?.join(std::process::id().to_string());
     std::fs::create_dir_all(&run_dir).with_context(|| format!("cannot create {}", run_dir.display()))?;
-    let jobs = args.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(2).max(2), usize::from);
+    let cores = args.jobs.map_or(std::thread::available_parallelism()?.get(), usize::from);
     let sites_of = |scenario: &Scenario| {
         let is_taken = |release: &&PathBuf| scenario.need.is_some_and(|need| need.takes(release));
         let mut releases = Vec::from_iter(args.previous.iter().filter(is_taken).map(Some));
@@ -138,28 +142,49 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Sc
         }))
     };
     let runs = chosen.iter().flat_map(|&it| sites_of(it).into_iter().map(move |site| (it, site)));
-    let queue = Mutex::new(runs);
-    let take = || queue.lock().expect("taking a scenario does not panic").next();
     let limit = if args.short { SHORT_TIME_MAX } else { FULL_TIME_MAX };
     let work = |(scenario, site): (&'static Scenario, Site)| {
         let (start, its_site) = (Instant::now(), site.clone());
         let ending = end_within(if scenario.is_long { 2 * limit } else { limit }, move || {
             run_one(scenario, &its_site)
         });
+        let may_be_excused = scenario.has_known_issue && (args.short || args.known_issues);
+        let ending = match ending {
+            Ending::Failed(figures, report) if may_be_excused && is_excused(figures, &report) => {
+                Ending::Known(figures, report)
+            }
+            ending => ending,
+        };
         print!("{}", describe(scenario, &site, &ending, start.elapsed().as_secs()));
         if !matches!(ending, Ending::Failed(..)) {
             std::fs::remove_dir_all(&site.dir).ok();
         }
         (scenario, ending)
     };
-    let endings = std::thread::scope(|scope| {
-        let worker = || std::iter::from_fn(take).map(work).collect::<Vec<_>>();
-        let workers: Vec<_> = (0..jobs).map(|_| scope.spawn(worker)).collect();
-        workers.into_iter().flat_map(|worker| worker.join().expect("a scenario panicked")).collect()
-    });
+    let endings = fill(cores, runs.map(|run| (run.0.cores.min(cores), run)), work);
     // It stays if a scenario left something in it.
     std::fs::remove_dir(&run_dir).ok();
     Ok(endings)
+}
+
+/// Begins the jobs in order, each once the cores that it takes are free.
+fn fill<J: Send, T: Send>(
+    mut free: usize,
+    jobs: impl Iterator<Item = (usize, J)>,
+    work: impl Fn(J) -> T + Sync,
+) -> Vec<T> {
+    let ((release, released), work) = (mpsc::channel(), &work);
+    std::thread::scope(|scope| {
+        let begin = |(cores, job)| {
+            while free < cores {
+                free += released.recv().expect("a sender is left");
+            }
+            free -= cores;
+            let release = &release;
+            scope.spawn(move || (work(job), release.send(cores)).0)
+        };
+        Vec::from_iter(jobs.map(begin)).into_iter().map(|it| it.join().expect("a job panicked")).collect()
+    })
 }
 
 /// A run that hangs is left behind. Its processes end with this one.
@@ -193,20 +218,22 @@ fn run_one(scenario: &Scenario, site: &Site) -> Ending {
 
 fn describe(scenario: &Scenario, site: &Site, ending: &Ending, seconds: u64) -> String {
     let release = site.previous.as_ref().map(|it| format!(", from {}", it.display())).unwrap_or_default();
-    let line = |word, Figures { requests, failed, range_moves, slowest_healing }| {
+    let line = |word, Figures { requests, failed, range_moves, slowest_healing, .. }| {
         format!(
             "{word} {:24} {seconds:4} s {requests:8} requests {failed:6} failed {range_moves:5} moves, healed in {:4.1} s{release}\n",
             scenario.name,
             slowest_healing.as_secs_f64(),
         )
     };
+    let shown = |report: &str| -> String {
+        report.lines().take(REPORT_LINES_SHOWN).map(|line| format!("     {line}\n")).collect()
+    };
     match ending {
         Ending::Passed(figures) => line("pass", *figures),
         Ending::Skipped(lack) => format!("skip {:24} {lack}\n", scenario.name),
+        Ending::Known(figures, report) => line("open", *figures) + &shown(report),
         Ending::Failed(figures, report) => {
-            let shown: String =
-                report.lines().take(REPORT_LINES_SHOWN).map(|line| format!("     {line}\n")).collect();
-            format!("{}{shown}     see {}\n", line("FAIL", *figures), site.dir.display())
+            format!("{}{}     see {}\n", line("FAIL", *figures), shown(report), site.dir.display())
         }
     }
 }
@@ -220,7 +247,17 @@ mod tests {
         let (_never, word) = mpsc::channel();
         let ending =
             end_within(Duration::from_millis(10), move || Ending::Passed(word.recv().unwrap_or_default()));
-        let Ending::Failed(_, report) = ending else { panic!("it did not fail") };
-        assert!(!costs_only_service(&report));
+        let Ending::Failed(figures, report) = ending else { panic!("it did not fail") };
+        assert!(!is_excused(figures, &report));
+    }
+
+    #[test]
+    fn a_known_issue_excuses_few_failed_requests_and_no_wrong_answer() {
+        let is_excused =
+            |broken, report| is_excused(Figures { requests: 1000, broken, ..Figures::default() }, report);
+        assert!(
+            is_excused(20, "promise 9, no failed request") && !is_excused(21, "promise 9, no failed request")
+        );
+        assert!(!is_excused(0, "promises 1 to 5, a linearizable history"));
     }
 }

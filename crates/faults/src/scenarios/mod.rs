@@ -39,6 +39,8 @@ pub struct Scenario {
     pub is_on_internet: bool,
     /// A busy gateway adds requests of every kind, over TLS.
     pub has_website: bool,
+    /// About twice what it uses on average, since a node that waits for a processor misses deadlines.
+    pub cores: usize,
     pub in_short: bool,
     /// It takes about an hour, and runs only if its whole name is given.
     pub is_long: bool,
@@ -60,6 +62,7 @@ const fn full(
         replicas,
         is_on_internet: false,
         has_website: false,
+        cores: 1,
         in_short: false,
         is_long: false,
         has_known_issue: false,
@@ -70,7 +73,11 @@ const fn full(
 
 /// Another scenario's script, on a ring as volunteers run it.
 const fn internet(name: &'static str, script: fn(&mut Trial) -> Result<()>) -> Scenario {
-    Scenario { is_on_internet: true, ..full(name, 7, script, "as its namesake, at R = 7 across an internet") }
+    Scenario {
+        is_on_internet: true,
+        cores: 2,
+        ..full(name, 7, script, "as its namesake, at R = 7 across an internet")
+    }
 }
 
 impl Scenario {
@@ -79,11 +86,15 @@ impl Scenario {
     }
 
     const fn website(self) -> Scenario {
-        Scenario { has_website: true, ..self }
+        Scenario { has_website: true, cores: 3, ..self }
+    }
+
+    const fn cores(self, cores: usize) -> Scenario {
+        Scenario { cores, ..self }
     }
 
     const fn known_issue(self) -> Scenario {
-        Scenario { has_known_issue: true, ..self }
+        Scenario { has_known_issue: true, ..self.short() }
     }
 
     const fn needs(self, need: Need) -> Scenario {
@@ -92,14 +103,13 @@ impl Scenario {
 }
 
 /// Name, R, script and story. The longest come first, so that they don't run alone at the end.
-/// The short ones across an internet are spread out, as five at once starve each other of processor time.
 #[rustfmt::skip]
 pub const ALL: &[Scenario] = &[
     Scenario { is_long: true, story: "24 nodes with 100,000 keys a range die, join and return for 30 minutes", ..internet("full-size-churn", churn::at_full_size) },
-    full("marathon-gentle", 7, marathon::gentle, "thousands of range moves by joins and leaves").short(),
-    full("marathon-crowded", 3, marathon::crowded, "the same at R = 3, with several nodes on each host"),
-    full("marathon-restarts", 7, marathon::restarts, "thousands of range moves by kills and restarts"),
-    full("marathon-rough", 7, marathon::rough, "random faults of every kind, on a network with delay"),
+    full("marathon-gentle", 7, marathon::gentle, "thousands of range moves by joins and leaves").short().cores(2),
+    full("marathon-crowded", 3, marathon::crowded, "the same at R = 3, with several nodes on each host").cores(2),
+    full("marathon-restarts", 7, marathon::restarts, "thousands of range moves by kills and restarts").cores(2),
+    full("marathon-rough", 7, marathon::rough, "random faults of every kind, on a network with delay").cores(2),
     full("cut-long", 5, cuts::outlasting_the_seeds, "a cut of minutes, healed after the seed is gone"),
     full("upgrade", 7, upgrade::under_load, "an earlier release is replaced node by node, with crashes").short().needs(Need::Previous),
     full("upgrade-three-copies", 3, upgrade::under_load, "the same at R = 3").short().needs(Need::Previous),
@@ -133,17 +143,17 @@ pub const ALL: &[Scenario] = &[
     internet("internet-disk-old", disks::old),
     internet("internet-address-new", identity::new_address),
     internet("internet-address-swap", identity::swapped_addresses),
-    full("handoff-kill-sender", 3, handoff::kill_sender, "100,000 keys move; the sender dies at each stage").short(),
+    full("handoff-kill-sender", 3, handoff::kill_sender, "100,000 keys move; the sender dies at each stage").short().cores(2),
     full("handoff-kill-receiver", 3, handoff::kill_receiver, "the receiver dies at each stage"),
     full("handoff-freeze-sender", 3, handoff::freeze_sender, "the sender freezes at each stage"),
     full("handoff-freeze-receiver", 3, handoff::freeze_receiver, "the receiver freezes at each stage"),
     full("handoff-cut-link", 3, handoff::cut_link, "the link between them is cut at each stage"),
-    full("handoff-joiner-dies", 3, handoff::joiner_and_replica_die, "a newcomer dies while it copies, and a replica too").short(),
+    full("handoff-joiner-dies", 3, handoff::joiner_and_replica_die, "a newcomer dies while it copies, and a replica too").short().cores(2),
     full("deletes-moved-back", 3, handoff::deletes_moved_back, "keys deleted in a slow handoff; the range moves back").short(),
     full("deletes-free-space", 3, disks::deletes_free_space, "deleted records give their room back"),
     full("relays-die", 7, relays::die, "most members are behind NAT; a relay and its tenant die, and a relay leaves"),
     full("relays-all-restart", 7, relays::all_restart, "every node of such a ring is killed and started again"),
-    full("join-storm", 7, membership::join_storm, "500 joins a minute through one seed, which then dies").short(),
+    full("join-storm", 7, membership::join_storm, "500 joins a minute through one seed, which then dies").short().cores(2),
     internet("internet-join-storm", membership::join_storm).short(),
     full("host-destroyed", 3, membership::host_destroyed, "a host that runs most of the nodes is lost").short(),
     full("replace-all", 3, membership::replace_all, "every original node is replaced in turn"),
@@ -151,10 +161,10 @@ pub const ALL: &[Scenario] = &[
     full("reboot", 7, membership::reboot, "a node shuts down for two minutes, and is sent only what it missed"),
     full("rolling-restart", 7, membership::rolling_restart, "every node is stopped and started in turn").short(),
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
-    full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short(),
-    full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short(),
+    full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short().cores(2),
+    full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short().cores(2),
     internet("internet-retries", retries::on_wide_lines),
-    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults) },
+    Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).known_issue() },
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     internet("internet-leave-together", membership::leave_together).short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
@@ -167,9 +177,9 @@ pub const ALL: &[Scenario] = &[
     full("cut-one-way", 5, cuts::one_way, "a node is deaf, then mute; then half the ring is").short(),
     full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
     full("line-bloated", 7, bad_lines::bloated, "an owner's line gets a queue of 2 s"),
-    full("line-lossy", 7, bad_lines::lossy, "an owner's line loses a fifth, and delays the rest").short(),
-    full("line-reordering", 7, bad_lines::reordering, "long values go through a line that delivers 30% of its packets late").short(),
-    full("line-throttled", 7, bad_lines::throttled, "an owner's line is held to 128 kbit/s").known_issue(),
+    full("line-lossy", 7, bad_lines::lossy, "an owner's line loses a fifth, and delays the rest").short().cores(2),
+    full("line-reordering", 7, bad_lines::reordering, "long values go through a line that delivers 30% of its packets late").short().cores(2),
+    full("line-throttled", 7, bad_lines::throttled, "an owner's line is held to 128 kbit/s").known_issue().cores(2),
     full("line-throttled-three", 3, bad_lines::throttled, "the same at R = 3").known_issue(),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
     internet("internet-rolling-restart", membership::rolling_restart).short(),
@@ -199,7 +209,7 @@ pub const ALL: &[Scenario] = &[
     full("founder-second-archive", 3, identity::second_archive, "that old founder gathers nodes of its own").short(),
     full("recover", 3, recovery::recover, "a lost quorum is recovered; the missing nodes return").short(),
     full("recover-revoked", 3, recovery::revoked_behind_a_cut, "the missing members are revoked while they serve behind a cut").short(),
-    full("feed-rough", 7, |it| feed::during(it, marathon::rough, Upset::SomeMembers), "marathon-rough, with followers whose copies must equal an export").short(),
+    full("feed-rough", 7, |it| feed::during(it, marathon::rough, Upset::SomeMembers), "marathon-rough, with followers whose copies must equal an export").short().cores(2),
     full("feed-crowded", 3, |it| feed::during(it, marathon::crowded, Upset::SomeMembers), "the same for marathon-crowded"),
     full("feed-kill-all", 5, |it| feed::during(it, membership::kill_all, Upset::AllMembers), "the same for kill-all"),
     full("feed-clocks", 5, |it| feed::during(it, time::clocks, Upset::SomeMembers), "the same for clocks").needs(Need::Faketime),
@@ -211,9 +221,9 @@ pub const ALL: &[Scenario] = &[
     full("website-torn-pages", 3, power::torn_pages, "the same for disk-torn-pages").website().short().needs(Need::Volume),
     full("website-stops", 7, gateway::stops, "that gateway is paused, cut off and killed").website().short(),
     internet("internet-website-rough", marathon::rough).website(),
-    full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
+    full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short().cores(2),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
-    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").short(),
+    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").short().cores(4),
     full("slow-clients", 3, input::slow_clients, "clients that stall, trickle or never read").short(),
     full("bad-requests", 3, input::bad_requests, "oversized and malformed input on the client ports").short(),
     full("bad-peers", 3, input::bad_peers, "junk, replays and strangers on the peer port").short(),

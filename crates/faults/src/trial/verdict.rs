@@ -15,6 +15,8 @@ const EXAMPLES_MAX: usize = 8;
 pub struct Figures {
     pub requests: usize,
     pub failed: usize,
+    /// The requests that broke a promise by failing or by being late.
+    pub broken: usize,
     pub range_moves: u64,
     pub slowest_healing: Duration,
 }
@@ -60,7 +62,7 @@ impl Trial {
         self.note_failure(reading, &mut report);
         let crash = self.ring.ensure_no_crash();
         self.note_failure(crash, &mut report);
-        report += &self.judge_history();
+        let broken = self.judge_history(&mut report);
         for node in 0..self.ring.nodes.len() {
             if let Some((_, panic)) = self.log_of(node).split_once("panicked") {
                 let _ = writeln!(report, "node {node} panicked{}", panic.lines().take(2).collect::<String>());
@@ -74,7 +76,7 @@ impl Trial {
         let records = &self.history.records;
         let failed = records.iter().filter(|record| record.failure().is_some()).count();
         let Trial { range_moves, slowest_healing, .. } = self;
-        (Figures { requests: records.len(), failed, range_moves, slowest_healing }, report)
+        (Figures { requests: records.len(), failed, broken, range_moves, slowest_healing }, report)
     }
 
     /// Keeps the statuses as the first failure found them. A fault may still be in force, so later requests may fail.
@@ -89,8 +91,8 @@ impl Trial {
         let _ = writeln!(report, "{error:#}");
     }
 
-    fn judge_history(&self) -> String {
-        let mut report = String::new();
+    /// Returns how many requests broke a promise.
+    fn judge_history(&self, report: &mut String) -> usize {
         let verdict = ringkeep_load::check(&self.history, Duration::ZERO);
         if !verdict.passed() {
             let _ = writeln!(report, "promises 1 to 5, a linearizable history: {verdict}");
@@ -105,13 +107,13 @@ impl Trial {
                 broken.entry(promise).or_default().push(record);
             }
         }
-        for (promise, mut records) in broken {
+        for (promise, records) in &mut broken {
             records.sort_by_key(|record| record.sent);
             let _ = writeln!(report, "{promise}: broken by {} requests", records.len());
             let examples = records.iter().step_by(records.len().div_ceil(EXAMPLES_MAX));
-            examples.for_each(|record| report += &self.describe(record));
+            examples.for_each(|record| *report += &self.describe(record));
         }
-        report
+        broken.values().map(Vec::len).sum()
     }
 
     fn describe(&self, record: &Record) -> String {
