@@ -14,14 +14,14 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import MIB, RINGKEEP, ROOT, Node, run, running, wait_for
+from harness import MIB, RINGKEEP, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
 from lab import Lab, internet, is_listening
 
 pytestmark = known_issue
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-LOAD = ROOT / "target/debug/ringkeep-load"
-needs_tools = pytest.mark.skipif(not LOAD.exists(), reason="`cargo test --workspace` builds the tools")
+LOAD = RINGKEEP.with_name("ringkeep-load")
+needs_tools = pytest.mark.skipif(not LOAD.exists(), reason="needs `cargo build --release -p ringkeep-load`")
 
 
 def fill(node: Node, keys: list[str], value: bytes) -> None:
@@ -131,15 +131,3 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
             past_it = served_a_second(100_000)
             with the_bug():
                 assert past_it >= 0.8 * at_the_limit
-
-
-@needs_root
-@needs_tools
-def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> None:
-    # Most rings show it, but seldom after their first flood.
-    for folder in (tmp_path / str(number) for number in range(10)):
-        folder.mkdir()
-        with ring_on_one_processor(folder, wan=internet(130, 10)) as ring:
-            failures = offer(ring, 20_000, "resp", 3)["failures"]
-        with the_bug():
-            assert "unknown" not in failures

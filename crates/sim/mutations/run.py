@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
-# What caught each clause when this last ran with --record. A script that is named there is tried first.
+# What caught each clause when this last ran with --record. The script or seed that is named there is tried first.
 CATCHES = Path(__file__).with_name("catches.md")
 # These run no scripts, have no replicas in them, or take too long.
 UNSCRIPTED = re.compile("^(seeds|long_runs|ring)::|known_issue_")
@@ -94,11 +94,12 @@ class Simulator:
 
 
 def build(profile: str) -> Simulator:
-    flags = ["--package=ringkeep-sim", "--package=ringkeep-core", "--features=ringkeep-sim/mutations"]
-    command = ["cargo", "build", "--bins", "--tests", f"--profile={profile}", *flags]
+    # As the README's test command does, so that the two share one build.
+    command = ["cargo", "test", "--no-run", "--workspace", "--all-features", f"--profile={profile}"]
     command.append("--message-format=json-render-diagnostics")
     built = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
     made = [it for it in map(json.loads, built.stdout.splitlines()) if it.get("executable")]
+    made = [it for it in made if Path(it["manifest_path"]).parent.name in ("core", "sim")]
     (program,) = (it["executable"] for it in made if not it["profile"]["test"])
     tests = [it["executable"] for it in made if it["profile"]["test"]]
     listed = ((re.findall(r"^(\S+): test$", run([it, "--list"]).stdout, re.M), it) for it in tests)
@@ -110,8 +111,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the clauses to remove (default: all)")
     parser.add_argument("--seeds", type=int, default=5_000, help="the most to try for each")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many clauses to try at once")
-    parser.add_argument("--profile", default="dev", help="to build with")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many clauses to try at once")
+    parser.add_argument("--profile", default="test", help="to build with")
     parser.add_argument(
         "--record", action="store_true", help=f"prefer scripts to seeds, and rewrite {CATCHES.name}"
     )
@@ -133,6 +134,8 @@ def main() -> int:
         ]
         for reshuffle in range(RESHUFFLES):
             yield from simulator.failed_scripts(clause, named, reshuffle)
+        if not args.record and (seed := re.match(r"seed (\d+)", recorded)):
+            yield from simulator.failed_seeds(clause, int(seed[1]), int(seed[1]) + 1)
         is_modelled = f'"{clause}"' in modelled
         if not args.record and not is_modelled:
             yield from simulator.failed_seeds(clause, 0, few)

@@ -2,6 +2,8 @@
 //!
 //! Any change of the protocol shifts the random draws of a run, so that each seed tells another story.
 
+use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -14,6 +16,7 @@ use crate::{Checked, Violation};
 const FALSE_ALARM_MAX: f64 = 1e-4;
 /// A story that mostly misses would otherwise go on a seed at a time.
 const ROUND_LEN: u64 = 12;
+const KNOWN_SEEDS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/known-seeds.txt");
 const TOO_MANY: &str = "more seeds miss than were measured";
 
 static RESHUFFLE: LazyLock<u64> = LazyLock::new(|| number_in("RINGKEEP_RESHUFFLE").unwrap_or(0));
@@ -88,11 +91,22 @@ pub fn demand_no_worse(seeds: u64, measured: Measured, story: impl Story) -> Che
 }
 
 /// For the test of an open bug. Panics with "misses its figures" at a seed that does, and otherwise at an error.
+///
+/// The seed that last missed is tried first. `RINGKEEP_RECORD=1` records a new one.
 pub fn assert_every_seed(seeds: u64, story: impl Story) {
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let lines = std::fs::read_to_string(KNOWN_SEEDS).expect("it is in the repository");
+    let known = lines.lines().rev().find_map(|line| line.strip_prefix(&test)?.trim().parse::<u64>().ok());
     // Blocks that double, so that a common miss does not cost a seed on every core.
-    for block in (0..=seeds.ilog2() + 1).map(|power| (1 << power) / 2..seeds.min(1 << power)) {
+    let blocks = (0..=seeds.ilog2() + 1).map(|power| (1 << power) / 2..seeds.min(1 << power));
+    for block in known.map(|seed| seed..seed + 1).into_iter().chain(blocks) {
         if let Some(seed) = misses_among(block, &story).find_any(|_| true) {
-            panic!("seed {} misses its figures", seed.expect("a seed broke a promise"));
+            let seed = seed.expect("a seed broke a promise");
+            if known != Some(seed) && number_in("RINGKEEP_RECORD").is_some() {
+                let mut file = File::options().append(true).open(KNOWN_SEEDS).expect("it can be written");
+                file.write_all(format!("{test} {seed}\n").as_bytes()).expect("it can be written");
+            }
+            panic!("seed {seed} misses its figures");
         }
     }
 }
