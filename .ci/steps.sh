@@ -59,7 +59,7 @@ summarize() {
   mapfile -t failed < <(awk '$1 == "FAILED" { print $NF }' "$logs/steps")
   for name in "${failed[@]}"; do
     printf '\nFrom target/ci/%s.log:\n' "$name"
-    { grep -aE '^(FAIL|ERROR|MISSED|error|timeout:|---- )' "$logs/$name.log" || cat "$logs/$name.log"; } |
+    { grep -aE '^( *FAIL|ERROR|MISSED|error|timeout:|---- )' "$logs/$name.log" || cat "$logs/$name.log"; } |
       tail -n 12 | cut -c-200
   done
   ((${#failed[@]} == 0)) || { printf '\nFAILED: %s\n' "${failed[*]}" && false; }

@@ -34,7 +34,10 @@ def wait_for(condition: Callable[[], object], what: str, seconds: float = 90) ->
 
 def free_ports(count: int) -> int:
     """The first of `count` free ports in a row, below those that the kernel gives to clients."""
-    for first in random.SystemRandom().sample(range(2000, 7000), 100):
+    # Tests that run side by side keep to their own, as a stopped node's ports seem free.
+    share = 5000 // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    lowest = 2000 + share * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    for first in random.SystemRandom().sample(range(lowest, lowest + share - count), 100):
         if BROWSERS_REFUSE & set(range(first, first + count)):
             continue
         try:
