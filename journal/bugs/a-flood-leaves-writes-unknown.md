@@ -5,7 +5,7 @@
   One run of ddfe47c on a more crowded machine gave 17%, and served 1,387 a second where it had served 2,478 before the flood. That did not repeat.
 - **Cause:** Not traced. [Admission](../decisions/admitting-by-deadline.md) narrows only once answers are slow, so writes that have begun may get none in time.
 - **Fix:** There was no time to try one. The bug is open.
-- **Test:** `test_a_flood_across_an_internet_leaves_no_write_unknown`, in tests/test_known_issues.py, is expected to fail. Four nodes on lines of 10 Mbit/s ended 186 to 814 of its 60,000 puts so, in six runs.
+- **Test:** The simulator's `known_issue_a_flood_across_an_internet_leaves_writes_unknown` is expected to fail. It replaces a test of real processes, which not every ring failed. There, four nodes on lines of 10 Mbit/s ended 186 to 814 of its 60,000 puts so, in six runs.
   On lines of 1 Gbit/s they ended none so, which points at the uplink's queue.
 
 ## One cause: a flooded owner takes its line for slow
