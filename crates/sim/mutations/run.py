@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
-# What caught each clause when this last ran with --record. The script or seed that is named there is tried first.
+# What caught each clause when this last ran with --record. That script or seed is tried first.
 CATCHES = Path(__file__).with_name("catches.md")
 # These run no scripts, have no replicas in them, or take too long.
 UNSCRIPTED = re.compile("^(seeds|long_runs|ring)::|known_issue_")
@@ -111,7 +111,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the clauses to remove (default: all)")
     parser.add_argument("--seeds", type=int, default=5_000, help="the most to try for each")
-    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many clauses to try at once")
+    parser.add_argument(
+        "--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many clauses to try at once"
+    )
     parser.add_argument("--profile", default="test", help="to build with")
     parser.add_argument(
         "--record", action="store_true", help=f"prefer scripts to seeds, and rewrite {CATCHES.name}"

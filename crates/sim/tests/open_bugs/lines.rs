@@ -1,5 +1,7 @@
 //! Long values and narrow uplinks.
 
+use std::time::Duration;
+
 use ringkeep_core::Failure;
 use ringkeep_sim::luck::assert_every_seed;
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
@@ -32,21 +34,30 @@ fn known_issue_long_puts_that_meet_on_narrow_lines_fail() {
     });
 }
 
-/// Four nodes that are a little short of processor time get 20,000 puts a second, for three seconds.
+/// Four nodes that are a little short of processor time get 20,000 puts a second, for three seconds, with the Redis port's deadline.
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_a_flood_across_an_internet_leaves_writes_unknown() {
     assert_every_seed(20, |seed| {
         let (latency, uplink_mbit_s) = (Latency::Flat(65 * MS), Some(10.0));
-        let settings = Settings { table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
+        let deadline = Duration::from_secs(4);
+        let settings =
+            Settings { table_capacity: 100, latency, uplink_mbit_s, deadline, ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..4)?;
         ring.pad_values_to(500);
-        ring.world.machines.iter_mut().for_each(|machine| machine.set_strain(MS / 2));
+        ring.world.machines.iter_mut().for_each(|machine| machine.set_strain(2 * MS));
         let mut puts = Vec::new();
         for _ in 0..3 * SECOND / MS {
-            (0..20).for_each(|n| puts.push(ring.begin_write(n % 4, &format!("k{}", puts.len()), true)));
+            for entry in (0..4).cycle().take(20) {
+                let put = ring.begin_write(entry, &format!("k{}", puts.len()), true);
+                ring.watch(put);
+                puts.push(put);
+            }
             ring.run_for(MS)?;
         }
-        Ok(!ring.wait_for(&puts)?.contains(&Err(Failure::OutcomeUnknown)))
+        ring.run_for(5 * SECOND)?;
+        let unknown =
+            puts.into_iter().filter(|put| ring.take_watched(*put) == Some(Err(Failure::OutcomeUnknown)));
+        Ok(unknown.count() == 0)
     });
 }
