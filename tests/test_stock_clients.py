@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, READ_TOKEN, Node, dev_ring, run
-from known_issue import known_issue, the_bug
 from test_resending import IOREDIS, paused
 
 NODE_REDIS = "redis@6.4.0"
@@ -146,9 +145,11 @@ def test_a_missing_quorum_is_an_error(folder: Path, tmp_path: Path) -> None:
             list(pool.map(lambda client: expect(client, folder, node, steps), CLIENTS))
 
 
-@known_issue
-def test_phpredis_throws_for_a_refused_mget(locked: Node, key: str) -> None:
-    script = json.dumps([locked.resp_port, [["auth", READ_TOKEN], ["mget", [key, "k" * 1025]]]])
+def test_phpredis_gives_false_for_a_refused_mget_and_an_array_for_missing_keys(
+    locked: Node, key: str
+) -> None:
+    script = json.dumps(
+        [locked.resp_port, [["auth", READ_TOKEN], ["mget", [key, "k" * 1025]], ["mget", [key]]]]
+    )
     lines = subprocess.check_output(CLIENTS["phpredis"], input=script, text=True, timeout=120)
-    with the_bug():
-        assert "raised" in json.loads(lines.splitlines()[-1])
+    assert list(map(json.loads, lines.splitlines()[1:])) == [{"returned": False}, {"returned": [False]}]

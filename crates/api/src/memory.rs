@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// Past this, the listeners close connections that sit on memory.
-const STRAINED_BYTES: usize = 64 << 20;
+pub(crate) const STRAINED_BYTES: usize = 64 << 20;
 /// Past this, memory goes only to the head of the line.
 const SPARE_BYTES: usize = 72 << 20;
 /// The rest is for bytes that pass from one lease to another.

@@ -73,6 +73,10 @@ impl Merged {
         None
     }
 
+    pub fn tags(&self) -> impl Iterator<Item = Tag> {
+        self.commands.iter().map(|(tag, _)| *tag)
+    }
+
     fn increment_by(&self, step: i64) -> Action {
         let Action::Write(write) = &self.action else { unreachable!("only a write has increments") };
         Action::Write(Write { change: Change::Edit(Edit::Increment(step)), merged: 0, ..write.clone() })

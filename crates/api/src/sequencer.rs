@@ -3,7 +3,7 @@
 //! Each key has a lane of steps. A write runs alone, at the head of its lane. Gets overlap, and one
 //! that may have overtaken the get before it is made again. Neighbours that are still waiting may [merge](Merged).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -146,6 +146,8 @@ pub(crate) struct Sequencer {
     /// It rings no later than the first call expires, and in time to find those that are stuck. A timer for each would cost more than its parsing.
     alarm: Option<Alarm>,
     answers: VecDeque<(Tag, Answer)>,
+    /// The commands that have no use for further reads.
+    abandoned: HashSet<u64>,
     serial: u64,
     unanswered: usize,
     /// A decaying maximum of the sizes of values read.
@@ -175,6 +177,7 @@ impl Sequencer {
             has_read_a_value: false,
             alarm: None,
             answers: VecDeque::new(),
+            abandoned: HashSet::new(),
             serial: 0,
             unanswered: 0,
             value_bytes: VALUE_BYTES_FIRST_GUESS,
@@ -258,6 +261,15 @@ impl Sequencer {
         steps.push_back(Step { swap: is_swap.then(Box::default), ..Step::new(merged, permit) });
     }
 
+    /// Its gets that have yet to start will be refused.
+    pub fn abandon(&mut self, command: u64) {
+        self.abandoned.insert(command);
+    }
+
+    pub fn forget(&mut self, command: u64) {
+        self.abandoned.remove(&command);
+    }
+
     /// The next answer, in any order, or `None` once all have been given.
     pub fn poll_answer(&mut self, cx: &mut Context<'_>) -> Poll<Option<(Tag, Answer)>> {
         loop {
@@ -320,8 +332,10 @@ impl Sequencer {
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 let bytes = step.merged.action.bytes();
                 // It has waited until its token was gone. The client's next try is told so.
-                let withdrawn = step.permit.is_withdrawn().then_some(Failure::Overdue);
-                if let Some(failure) = withdrawn.or_else(|| self.endings.bar_to(&step.merged.action)) {
+                let is_withdrawn = step.permit.is_withdrawn();
+                let is_abandoned = is_get && step.merged.tags().all(|(it, _)| self.abandoned.contains(&it));
+                let unwanted = (is_withdrawn || is_abandoned).then_some(Failure::Overdue);
+                if let Some(failure) = unwanted.or_else(|| self.endings.bar_to(&step.merged.action)) {
                     self.waiting_bytes -= bytes;
                     step.state = State::Answered(Err(failure));
                     return self.deliver(key.clone());

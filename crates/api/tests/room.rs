@@ -26,6 +26,13 @@ async fn a_batch_get_of_zero_bytes_is_served_until_its_reply_is_full() {
 }
 
 #[tokio::test]
+async fn a_long_mget_that_waits_for_one_key_is_not_called_too_long() {
+    let keys = String::from_iter((0..2000).map(|n| format!(" k{n}")));
+    let reply = exchange(start(&[]).resp, format!("MGET stuck{keys}\r\n")).await;
+    assert!(reply.starts_with("-TRYAGAIN"), "{reply:.200}");
+}
+
+#[tokio::test]
 async fn a_full_port_closes_an_idle_connection_before_an_upload() {
     let ports = start(&["--max-clients", "2"]);
     let visit = async || {

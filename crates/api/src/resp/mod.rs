@@ -2,6 +2,7 @@
 
 mod commands;
 mod connection;
+mod gathering;
 mod glob;
 mod keys;
 mod output;

@@ -10,9 +10,10 @@ use futures_util::future::BoxFuture;
 use ringkeep_core::{Condition, Failure, Request, VALUE_LEN_MAX};
 use ringkeep_node::Moment;
 
+use super::gathering::Gathering;
 use super::output::Output;
 use super::plan::Plan;
-use super::reply::{Dialect, Gathering, Reply, Shape};
+use super::reply::{Dialect, Reply, Shape};
 use super::sets::Question;
 use crate::memory::{Lease, Pool};
 use crate::permit::Permit;
@@ -24,6 +25,8 @@ use smallvec::smallvec;
 const SLOTS_MAX: usize = 4096;
 const HELD_BYTES_MAX: usize = 16 << 20;
 const SLOTS_KEPT: usize = 8;
+/// What is left of a key's bookkeeping once it has its answer: its place in the reply, and in the sequencer's tables.
+const ANSWERED_BYTES: usize = 256;
 /// Once a connection has gone through so much of sets, the thread that serves every client turns to the others.
 const TURN_SET_BYTES: usize = 64 << 10;
 
@@ -136,7 +139,7 @@ impl Pipeline {
                     actions.iter().for_each(|it| self.service.metrics.count_refused(it.operation(), 1));
                     return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, permit, arrived);
                 }
-                let mut gathering = Gathering::new(shape, actions.len());
+                let mut gathering = Gathering::new(shape, actions.len(), deadline);
                 gathering.question = question;
                 let number = self.first + self.slots.len() as u64;
                 for (action, place) in actions.into_iter().zip(0..) {
@@ -168,6 +171,8 @@ impl Pipeline {
             let slot = &mut self.slots[(number - self.first) as usize];
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
             self.set_bytes += gathering.question.as_ref().map_or(0, |_| value_bytes(&answer));
+            slot.bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
+            self.held_bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
             let mut part = gathering.part(answer);
             let len = match &part {
                 Ok(Reply::Bulk(value)) => Some(value.len()),
@@ -186,11 +191,14 @@ impl Pipeline {
                     slot.progress = Progress::Alone(get.boxed());
                     continue;
                 } else {
+                    gathering.note_no_room(slot.bytes + len);
+                    self.sequencer.abandon(number);
                     part = Err(if wrote { Failure::OutcomeUnknown } else { Failure::Overloaded });
                 }
             }
             if let Some(reply) = gathering.add(place as usize, part) {
                 slot.progress = Progress::Done(reply);
+                self.sequencer.forget(number);
             }
         }
         while let Some(slot) = self.slots.front_mut() {

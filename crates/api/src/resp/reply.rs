@@ -6,7 +6,6 @@ use bytes::{BufMut, Bytes, BytesMut};
 use ringkeep_core::{Answer, Edited, Failure, Misfit, Record, Response, TagRefusal, Version, Written};
 
 use super::output::{Output, SHARED_MIN};
-use super::sets::Question;
 use crate::expected::{Measure, expect};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,50 +213,5 @@ impl Shape {
             self,
             Shape::OkIfApplied | Shape::CountApplied | Shape::CountDeleted | Shape::Previous | Shape::Edited
         )
-    }
-}
-
-/// A reply that is put together as the answers for its keys come in.
-pub(super) struct Gathering {
-    pub shape: Shape,
-    /// Takes the place of the shape.
-    pub question: Option<Question>,
-    missing: usize,
-    so_far: Reply,
-    failure: Option<Failure>,
-    any_succeeded: bool,
-}
-
-impl Gathering {
-    pub fn new(shape: Shape, keys: usize) -> Gathering {
-        let so_far = if shape == Shape::Values { Reply::Array(vec![Reply::Null; keys]) } else { Reply::Null };
-        Gathering { shape, question: None, missing: keys, so_far, failure: None, any_succeeded: false }
-    }
-
-    pub fn part(&self, answer: Answer) -> Result<Reply, Failure> {
-        match &self.question {
-            Some(question) => question.reply(answer),
-            None => self.shape.part(answer),
-        }
-    }
-
-    /// Returns the reply once every key has its part.
-    pub fn add(&mut self, place: usize, part: Result<Reply, Failure>) -> Option<Reply> {
-        self.any_succeeded |= part.is_ok();
-        match (part, &mut self.so_far) {
-            (Err(_), _) if self.failure == Some(Failure::OutcomeUnknown) => {}
-            (Err(failure), _) => self.failure = Some(failure),
-            (Ok(part), Reply::Array(parts)) => parts[place] = part,
-            (Ok(Reply::Integer(more)), Reply::Integer(sum)) => *sum += more,
-            (Ok(part), whole) => *whole = part,
-        }
-        self.missing -= 1;
-        (self.missing == 0).then(|| match self.failure {
-            None => std::mem::replace(&mut self.so_far, Reply::Null),
-            Some(failure) if self.any_succeeded && self.shape.writes() => {
-                Reply::error(format!("UNKNOWN the command took effect on only some of its keys: {failure}"))
-            }
-            Some(failure) => failure.into(),
-        })
     }
 }

@@ -13,8 +13,8 @@ use crate::credentials::Credentials;
 use crate::permit::{Permit, Right};
 use crate::service::Service;
 
-/// The Redis release whose replies these follow. Clients choose their features by it.
-const REDIS_VERSION: &str = "7.0.0";
+/// The Redis release whose replies these follow. Clients choose their features by it, and it brought `IFEQ`.
+const REDIS_VERSION: &str = "8.4.0";
 const NAME_LEN_MAX: usize = 256;
 /// What Redis's settings would say of a store that syncs every write and evicts nothing.
 const SETTINGS: [(&str, &str); 5] = [
