@@ -1,4 +1,7 @@
-"""Drives the status page in Chromium. With SCREENSHOT=docs/status-page.png, also renews that picture."""
+"""Drives the status page in Chromium.
+
+With SCREENSHOT=docs/status-page.png, also renews that picture. SNAPSHOTS=DIR keeps pictures of some faults.
+"""
 
 import json
 import os
@@ -6,14 +9,17 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import READ_TOKEN, RINGKEEP, Node, Ring, dev_ring, free_ports, run, wait_for
+from harness import READ_TOKEN, RINGKEEP, Node, Ring, dev_ring, free_ports, run, running, wait_for
 from lab import is_listening
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from ringkeep import Client, Put
+from test_resending import paused
 
 MARKUP = '<img src=x onerror="document.title=1">'
 QUIET = ["gpu", "quic", "background-networking", "component-update", "sync"]
@@ -38,6 +44,11 @@ def page(browser: Browser) -> Iterator[Page]:
         opened.on("console", lambda message: errors.append(message.text))
         yield opened
     assert [error for error in errors if "Failed to load resource" not in error] == []
+
+
+def snap(page: Page, name: str) -> None:
+    if folder := os.environ.get("SNAPSHOTS"):
+        page.screenshot(path=f"{folder}/{name}.png", full_page=True)
 
 
 def trace(page: Page, key: str) -> None:
@@ -232,6 +243,124 @@ def test_a_ring_with_no_copy_to_spare_says_so(page: Page, tmp_path: Path) -> Non
         expect(page.locator("#checked-age")).to_have_text(re.compile("^[5-9] s ago, and out of date"))
 
 
+def walk(page: Page, button: str, output: str) -> str:
+    page.get_by_role("button", name=button).click()
+    expect(page.get_by_role("button", name=button)).to_have_attribute("aria-disabled", "false")
+    return page.locator(output).inner_text()
+
+
+def test_an_outage_of_a_large_ring_is_named_by_a_gateway_beside_it_and_changes_no_count(
+    page: Page, tmp_path: Path
+) -> None:
+    with dev_ring(tmp_path, 40, 3, "--id-choices=1") as ring:
+        ring.wait_until_sound(40)
+        pids, (member, *_) = members_of_the_narrowest_range(ring)
+        Client(member.url).put_many(Put(f"k{n}", "v") for n in range(3000))
+        gateway = Node(free_ports(3))
+        flags = [
+            f"--data={tmp_path / 'web'}",
+            f"--invite={tmp_path / 'ring.invite'}",
+            f"--join={member.peer_addr}",
+        ]
+        flags += [f"--listen={gateway.peer_addr}", f"--http=127.0.0.1:{gateway.http_port}", "--resp=off"]
+
+        with running([RINGKEEP, "node", "--gateway", *flags], tmp_path / "web.log"):
+            wait_for(gateway.is_ready, "the gateway with no --host")
+            page.goto(gateway.url)
+            expect(page.locator("#state")).to_have_text("Ready")
+            with paused(pids):
+                expect(page.locator("#state")).to_have_text("Ranges have no quorum", timeout=60_000)
+                assert "this machine's network" not in page.locator("#problems").inner_text()
+            expect(page.locator("#state")).to_have_text("Ready", timeout=60_000)
+            ring.wait_until_sound(40)
+            # The outage's alarm is a record, which its survivor deletes within 10 s.
+            page.wait_for_timeout(11_000)
+            assert "and 3,000 records" in walk(page, "Check every node", "#checked")
+            assert member.http("GET", "/v1/ring").json["keys"] == 3000
+
+
+def test_a_ring_that_dwindles_is_told_truly_at_each_loss(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, 5, 3) as ring:
+        ring.wait_until_sound(5)
+        node, pids = ring.nodes[0], ring.pids()
+        page.goto(node.url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        assert "In step" in walk(page, "Check every node", "#checked")
+        os.kill(pids[4], signal.SIGKILL)
+        expect(page.locator("#checked-age")).to_contain_text("out of date")
+        ring.wait_until_sound(4)
+        os.kill(pids[3], signal.SIGKILL)
+        ring.wait_until_sound(3)
+
+        os.kill(pids[2], signal.SIGKILL)
+        expect(page.locator("#problems")).to_contain_text(
+            re.compile("would stop every key. Bring back .* host2,")
+        )
+        expect(page.locator("#problems li")).to_have_count(1)
+        expect(page.locator("#advice")).to_be_hidden()
+        expect(page.locator("#ranges tr").first).to_contain_text("no answer from host2")
+        expect(page.locator("#handoffs")).to_have_text(
+            re.compile("^no handoff in progress; . ranges waiting")
+        )
+        assert re.search("No answer from\\s*host2", walk(page, "Check every node", "#checked"))
+        assert "missing" not in page.locator("#checked").inner_text()
+        checked = subprocess.run([RINGKEEP, "check", f"--node={node.url}"], capture_output=True, text=True)
+        assert re.search("^- .*host2.* doesn't answer.$", checked.stdout, re.MULTILINE), checked.stdout
+        snap(page, "two-left")
+
+        os.kill(pids[1], signal.SIGKILL)
+        wait_for(lambda: node.http("GET", "/v1/status").json["known_peers"] <= 1, "the survivor to give up")
+        assert "Lost in the last hour\t4 nodes" in walk(page, "Sum it up", "#summed")
+        expect(page.locator("#problems")).not_to_contain_text("one more loss")
+        snap(page, "one-left")
+
+
+def test_a_ring_with_fewer_hosts_than_copies_says_so(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, 3, 7) as ring:
+        page.goto(ring.nodes[0].url)
+        warning = "With 3 hosts, no range can have its 7 copies."
+        expect(page.locator("#advice")).to_contain_text(warning)
+        assert "All short of copies" in walk(page, "Sum it up", "#summed")
+        summary = run(RINGKEEP, "ring", "--node", ring.nodes[0].url).decode()
+        assert warning in summary
+        assert "all short of copies" in summary
+        snap(page, "three-of-seven")
+
+
+def test_a_silent_node_gets_one_steady_next_step_which_ends_with_the_silence(page: Page, node: Node) -> None:
+    page.goto(node.url)
+    expect(page.locator("#state")).to_have_text("Ready")
+    held: list[Route] = []
+    page.route("**/v1/**", lambda route: held.append(route))
+    expect(page.locator("#state")).to_have_text("No answer")
+    said = page.locator("#problems").inner_text()
+    assert "See that it is running" in said
+    page.route("**/v1/**", lambda route: route.abort())
+    for route in held:
+        route.abort()
+    assert "the node did not answer" in walk(page, "Check every node", "#checked")
+    assert page.locator("#problems").inner_text() == said
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#checked")).to_have_text("The node answers again. Ask once more.")
+
+
+def test_a_set_has_a_record(page: Page, node: Node, key: str) -> None:
+    node.redis().sadd(key, "a", "b")
+    page.goto(node.url)
+    trace(page, key)
+    expect(page.locator("#traced")).to_contain_text("It has a record, which is a set.")
+
+
+def test_backticks_in_a_name_stay(page: Page, node: Node) -> None:
+    def add_problem(route: Route) -> None:
+        route.fulfill(json=route.fetch().json() | {"problems": ["On `a` and b`c, run `ringkeep check`."]})
+
+    page.route(re.compile("/v1/status"), add_problem)
+    page.goto(node.url)
+    expect(page.locator("#problems")).to_have_text("On `a` and b`c, run ringkeep check.")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_trace_reads_no_value_and_ends_with_its_field(page: Page, node: Node, key: str) -> None:
     assert node.redis().set(key, "v")
     methods: list[str] = []
@@ -267,8 +396,10 @@ def test_copies_and_caps_are_true_and_a_leave_ends_well(page: Page, tmp_path: Pa
         page.route(re.compile("/status"), still_filling)
         expect(page.locator("#figures")).to_contain_text("Fewest copies of a range2 of 5")
         page.unroute_all(behavior="ignoreErrors")
+        trace(page, "k")
         node.http("POST", "/v1/leave")
         expect(page.locator("#state")).to_have_text("Left the ring")
+        expect(page.locator("#traced")).to_contain_text("Trace keys on another")
         expect(page.locator("#problems li")).to_have_count(0)
 
 
@@ -320,6 +451,7 @@ def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
     page.set_viewport_size({"width": 360, "height": 700})
     page.goto(locked.url)
     for token, place, words in [
+        ("wrong name=me", "#problems", "only the first word"),
         ("wrong", "#problems", "did not accept"),
         ("wrong", "#problems", "try 2"),
         (READ_TOKEN, "#identity", "locked"),

@@ -8,9 +8,18 @@ export const NO_ANSWER =
 export class NeedsToken extends Error {}
 /** The token is valid, and may not see this. */
 export class NeedsAnotherToken extends NeedsToken {}
-export class NotFound extends Error {}
+export class NoAnswer extends Error {}
 /** The node answered, and the message is its own. */
-export class Refused extends Error {}
+export class Refused extends Error {
+  /**
+   * @param {string} message
+   * @param {number} status
+   */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
 
 /** @param {string} token */
 export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
@@ -23,13 +32,13 @@ export async function request(path, waitMs = WAIT_MS, method = "GET") {
     headers: hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {},
     signal: AbortSignal.timeout(waitMs),
   }).catch(() => {
-    throw new Error(`the node did not answer. ${NO_ANSWER}`);
+    throw new NoAnswer(`the node did not answer. ${NO_ANSWER}`);
   });
   if (response.status === 401) throw new NeedsToken("a valid token is needed");
   if (response.ok) return response;
   const detail = method === "HEAD" ? "" : (await response.json()).detail;
   if (response.status === 403 && hasToken()) throw new NeedsAnotherToken(detail);
-  throw new (response.status === 404 ? NotFound : Refused)(detail);
+  throw new Refused(detail, response.status);
 }
 
 /** @type {(path: string, waitMs?: number) => Promise<any>} */

@@ -1,12 +1,13 @@
 // How many whole copies the node's ranges have. A roster also seats members that are still being filled, or are down.
 
 import { getJson } from "./api.js";
+import { counted } from "./dom.js";
 
 const MEMBER_WAIT_MS = 2500;
 
 /**
- * What the members of unsettled ranges last said that they hold. One that did not answer holds nothing.
- * @type {Map<string, HeldRange[]>}
+ * What the members of unsettled ranges last said that they hold. It is null for one that did not answer.
+ * @type {Map<string, HeldRange[] | null>}
  */
 let held = new Map();
 
@@ -20,21 +21,42 @@ const isInDoubt = ({ phase }) => phase !== "settled" && phase !== "handing_over"
 /** @param {Status} status */
 export async function askMembers(status) {
   const ids = new Set(status.ranges.filter(isInDoubt).flatMap(({ members }) => members.map(({ id }) => id)));
-  /** @type {(id: string) => Promise<[string, HeldRange[]]>} */
+  /** @type {(id: string) => Promise<[string, HeldRange[] | null]>} */
   const ask = (id) =>
     getJson(`/v1/peers/${id}/status`, MEMBER_WAIT_MS).then(
       ({ ranges }) => [id, ranges],
-      () => [id, []],
+      () => [id, null],
     );
   ids.delete(status.id);
   held = new Map(await Promise.all([...ids].map(ask)));
 }
+
+/** @param {HeldRange} range */
+export const silentMembers = (range) =>
+  range.members.filter(({ id }) => isInDoubt(range) && held.get(id) === null);
+
+/**
+ * Whether it has lost a member, and every host that is left has a copy already.
+ * @type {(range: HeldRange, hosts: number) => boolean}
+ */
+export function awaitsHost(range, hosts) {
+  const silent = silentMembers(range).length;
+  const live = range.members.length - silent;
+  return range.phase === "moving" && silent > 0 && live > silent && hosts > 0 && hosts <= live;
+}
+
+/** @type {(hosts: number, replicas: number) => string} */
+export const tooFewHosts = (hosts, replicas) =>
+  hosts > 0 && hosts < replicas
+    ? `With ${counted(hosts, "host")}, no range can have its ${replicas} copies. Bring lost nodes back, or add nodes on other hosts.`
+    : "";
 
 /** @type {(range: HeldRange, status: Status) => number} */
 function wholeCopies(range, status) {
   if (!isInDoubt(range)) return range.members.length;
   const counts = range.members.map(({ id }) => {
     const ranges = id === status.id ? [range] : held.get(id);
+    if (ranges === null) return 0;
     const shared = ranges?.filter((its) => isWithin(range.end, its) || isWithin(its.end, range));
     return shared
       ? Number(shared.length > 0 && shared.every(({ phase }) => phase !== "copying"))

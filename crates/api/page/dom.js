@@ -45,11 +45,11 @@ export function show(id, ...children) {
 }
 
 /**
- * A node's messages put commands between backticks.
+ * A node's messages put commands between backticks. Any others are part of a name, and stay.
  * @param {string} text
  */
 export const withCode = (text) =>
-  text.split(/`([^`]*)`/).map((part, at) => (at % 2 ? html("code", "", part) : part));
+  text.split(/`(ringkeep [^`]*)`/).map((part, at) => (at % 2 ? html("code", "", part) : part));
 
 /** @type {(...children: Child[]) => HTMLElement} */
 export const cell = (...children) => html("td", "", ...children);

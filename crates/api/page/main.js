@@ -7,10 +7,18 @@ import {
   NeedsAnotherToken,
   NeedsToken,
   NO_ANSWER,
+  NoAnswer,
   Refused,
   request,
 } from "./api.js";
-import { askMembers, fewestCopies, hasNoCopyToSpare } from "./copies.js";
+import {
+  askMembers,
+  awaitsHost,
+  fewestCopies,
+  hasNoCopyToSpare,
+  silentMembers,
+  tooFewHosts,
+} from "./copies.js";
 import {
   byId,
   capSize,
@@ -43,9 +51,13 @@ const REFRESH_MS_PER_PEER = 3;
 
 /** After this, what a check or a summary found is dimmed, and taken off the ring. */
 const FINDINGS_LIFE_MS = 60_000;
+/** In a larger ring some node is always coming or going, which outdates no findings. */
+const STEADY_NODES_MAX = 300;
 const OUTAGES = { no_quorum: "Ranges have no quorum", cut_off: "Can't reach the ring" };
 const NO_COPY_TO_SPARE =
   "One more loss could stop a range here. If that lasts, bring its members back, or add nodes on other hosts.";
+const MALFORMED_TOKEN =
+  "A token is one word of ASCII, with no space. From a line of a token file, paste only the first word.";
 
 /** @type {Scene | undefined} */
 let scene;
@@ -56,6 +68,8 @@ let isPolling = false;
 let tokensTried = 0;
 /** When each output was found, and the node's health then. */
 const findings = /** @type {Map<string, {at: number, health: string}>} */ (new Map());
+/** The outputs that say that the node did not answer. */
+const unanswered = /** @type {Set<string>} */ (new Set());
 let tracedKey = /** @type {string | undefined} */ (undefined);
 
 /** @param {Partial<Scene>} changes */
@@ -63,8 +77,10 @@ function changeScene(changes) {
   if (scene) drawRing(Object.assign(scene, changes));
 }
 
-/** @type {(tone: string, words: string, problems: string[]) => void} */
-function showState(tone, words, problems) {
+/** @type {(tone: string, words: string, problems: string[], advice?: string) => void} */
+function showState(tone, words, problems, advice = "") {
+  byId("advice").hidden = !advice;
+  show("advice", advice);
   byId("state").className = `badge ${tone}`;
   show("state", words);
   show("problems", ...problems.map((problem) => html("li", "", ...withCode(problem))));
@@ -74,8 +90,13 @@ function showState(tone, words, problems) {
 const against = (used, cap) => `${size(used)}${cap === null ? "" : ` of ${capSize(cap)}`}`;
 
 /** @param {Status} status */
-const healthOf = ({ problems, ranges, process }) =>
-  `${problems.length > 0} ${process.outage} ${ranges.every(({ phase }) => phase === "settled")}`;
+const healthOf = ({ problems, ranges, process, known_peers }) =>
+  [
+    problems.length > 0,
+    process.outage,
+    ranges.every(({ phase }) => phase === "settled"),
+    Math.min(known_peers, STEADY_NODES_MAX),
+  ].join();
 
 /** @type {(status: Status | undefined, askedAt: number) => void} */
 function ageFindings(status, askedAt) {
@@ -95,6 +116,7 @@ function ageFindings(status, askedAt) {
 /** @param {Status} status */
 function showNode(status) {
   const { ranges, process, problems } = status;
+  const hosts = scene?.hosts ?? 0;
   hasProbed &&= status.ready;
   document.title = `${status.host} · Ringkeep`;
   show(
@@ -105,11 +127,13 @@ function showNode(status) {
   );
   if (process.outage && !status.leaving) showState("bad", OUTAGES[process.outage], problems);
   else if (ranges.some(({ phase }) => phase === "no_quorum")) showState("bad", OUTAGES.no_quorum, problems);
-  else if (hasNoCopyToSpare(status) && !status.leaving)
-    showState(problems.length > 0 ? "bad" : "busy", "No copy to spare", [...problems, NO_COPY_TO_SPARE]);
-  else if (problems.length > 0) showState("bad", "Needs attention", problems);
+  else if (hasNoCopyToSpare(status) && !status.leaving) {
+    if (problems.length > 0) showState("bad", "No copy to spare", problems);
+    else showState("busy", "No copy to spare", [], NO_COPY_TO_SPARE);
+  } else if (problems.length > 0) showState("bad", "Needs attention", problems);
   else if (status.leaving) showState("busy", "Leaving", []);
-  else showState(hasProbed ? "good" : "busy", hasProbed ? "Ready" : "Connecting", []);
+  else if (hasProbed) showState("good", "Ready", [], tooFewHosts(hosts, status.replicas));
+  else showState("busy", "Connecting", []);
 
   const settled = ranges.filter(({ phase }) => phase === "settled").length;
   const [copyCap, copyRate] = [
@@ -140,14 +164,17 @@ function showNode(status) {
   const [into, out] = ["received", "sent"].map((way) =>
     size(currentRate(`ringkeep_copy_${way}_bytes_total`)),
   );
-  const moving = ranges.filter(({ phase }) => ["moving", "copying", "handing_over"].includes(phase)).length;
+  const waiting = ranges.filter((range) => awaitsHost(range, hosts)).length;
+  const moving =
+    ranges.filter(({ phase }) => ["moving", "copying", "handing_over"].includes(phase)).length - waiting;
   show(
     "handoffs",
     moving
       ? `${counted(moving, "handoff")} in progress: ${into}/s in, ${out}/s out`
       : "no handoff in progress",
+    waiting ? `; ${counted(waiting, "range")} waiting for another host` : "",
   );
-  show("ranges", ...ranges.map(rangeRow));
+  show("ranges", ...ranges.map((range) => rangeRow(range, hosts)));
   showRelaying(process.relaying);
 }
 
@@ -168,25 +195,32 @@ function showRelaying({ relays, tenants, advice, relayed_bytes, forwarded_bytes,
   );
 }
 
-/** @param {HeldRange} range */
-function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for, blank, restarted }) {
-  const awaited = Object.entries({ "waits for": waiting_for, "no vote": blank, restarted }).flatMap(
-    ([words, peers]) => (peers.length > 0 ? [html("span", "bad", `${words} `), ...peers.map(hostChip)] : []),
+/** @type {(range: HeldRange, hosts: number) => HTMLElement} */
+function rangeRow(range, hosts) {
+  const { start, end, phase, owning, keys, bytes, members, waiting_for, blank, restarted } = range;
+  const silent = silentMembers(range);
+  const absent = waiting_for.length > 0 ? { "waits for": waiting_for } : { "no answer from": silent };
+  const present = members.filter(({ id }) => ![...waiting_for, ...silent].some((peer) => peer.id === id));
+  const awaited = Object.entries({ ...absent, "no vote": blank, restarted }).flatMap(([words, peers]) =>
+    peers.length > 0 ? [html("span", "bad", `${words} `), ...peers.map(hostChip)] : [],
   );
   return html(
     "tr",
     "",
     cell(html("code", "", `${shortId(start)} → ${shortId(end)}`)),
-    cell(phaseBadge(phase), html("span", "note", owning ? " orderer" : "")),
+    cell(
+      phaseBadge(awaitsHost(range, hosts) ? "founding" : phase),
+      html("span", "note", owning ? " orderer" : ""),
+    ),
     numberCell(count(keys)),
     numberCell(size(bytes)),
-    cell(...members.map(hostChip), ...awaited),
+    cell(...present.map(hostChip), ...awaited),
   );
 }
 
 async function refresh() {
   const askedAt = Date.now();
-  const overdue = setInterval(() => showTrouble("It has not answered for over two seconds."), PATIENCE_MS);
+  const overdue = setInterval(showSilence, PATIENCE_MS);
   /** @type {[Status, string]} */
   const [status, metrics] = await Promise.all([
     getJson("/v1/status"),
@@ -199,6 +233,8 @@ async function refresh() {
   ageFindings(status, askedAt);
   changeScene({ status });
   byId("dashboard").classList.remove("stale");
+  for (const output of unanswered) show(output, html("p", "note", "The node answers again. Ask once more."));
+  unanswered.clear();
 }
 
 function markOld() {
@@ -206,10 +242,9 @@ function markOld() {
   ageFindings(undefined, Date.now());
 }
 
-/** @param {string} why */
-function showTrouble(why) {
+function showSilence() {
   markOld();
-  showState("bad", "No answer", [`The node gives no status, so what is shown is old. ${why}`]);
+  showState("bad", "No answer", [`The node gives no status, so what is shown is old. ${NO_ANSWER}`]);
 }
 
 /** @param {unknown} error */
@@ -217,9 +252,11 @@ function showFailure(error) {
   const last = scene?.status;
   markOld();
   hasProbed = false;
-  if (last?.leaving && last.ranges.length === 0 && !last.leave_waits) showState("good", "Left the ring", []);
-  else if (error instanceof Refused) showState("bad", "Not serving", [error.message]);
-  else showTrouble(NO_ANSWER);
+  if (last?.leaving && last.ranges.length === 0 && !last.leave_waits) {
+    showState("good", "Left the ring", []);
+    endTrace(html("p", "note", "This node has left the ring. Trace keys on another."));
+  } else if (error instanceof Refused) showState("bad", "Not serving", [error.message]);
+  else showSilence();
 }
 
 async function keepFresh() {
@@ -264,6 +301,13 @@ async function readPeers() {
   changeScene({ peers, hosts });
 }
 
+/** @param {HTMLElement[]} notes */
+function endTrace(...notes) {
+  tracedKey = undefined;
+  show("traced", ...notes);
+  if (scene) delete scene.traced;
+}
+
 async function retrace() {
   const key = tracedKey;
   if (key === undefined) return;
@@ -282,7 +326,11 @@ async function probe(event, button, output, work) {
   if (byId(button).ariaDisabled === "true") return;
   byId(button).ariaDisabled = "true";
   show(output, html("p", "note", "Asking the ring…"));
-  await work().catch((error) => show(output, failureNote(error)));
+  unanswered.delete(output);
+  await work().catch((error) => {
+    show(output, failureNote(error));
+    if (error instanceof NoAnswer) unanswered.add(output);
+  });
   byId(button).ariaDisabled = "false";
 }
 
@@ -306,7 +354,9 @@ function offerWalk(button, output, work) {
 
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  keepToken(typedIn("token").trim());
+  const token = typedIn("token").trim();
+  if (!/^[!-~]+$/.test(token)) return showState("busy", "Locked", [MALFORMED_TOKEN]);
+  keepToken(token);
   tokensTried += 1;
   if (!isPolling) keepFresh();
 });
@@ -318,10 +368,7 @@ byId("trace").addEventListener("submit", (event) =>
   }),
 );
 byId("key").addEventListener("input", () => {
-  if (typedIn("key") !== "") return;
-  tracedKey = undefined;
-  show("traced");
-  if (scene) delete scene.traced;
+  if (typedIn("key") === "") endTrace();
 });
 offerWalk("check", "checked", async () => changeScene({ findings: await check() }));
 offerWalk("sum-up", "summed", sumUp);

@@ -1,7 +1,7 @@
 // What the page asks of the ring only when told to: a key's trace, the check and the summary.
 
-import { getJson, NotFound, reason, request } from "./api.js";
-import { isWithin } from "./copies.js";
+import { getJson, Refused, reason, request } from "./api.js";
+import { isWithin, tooFewHosts } from "./copies.js";
 import {
   cell,
   count,
@@ -21,6 +21,11 @@ import {
 const FINDINGS_SHOWN = 20;
 const CHECK_WAIT_MS = 300_000;
 const REPLICA_WAIT_MS = 2500;
+/**
+ * The refusals that are answers.
+ * @type {Record<number, string>}
+ */
+const PRESENCES = { 404: "It has no record.", 409: "It has a record, which is a set." };
 
 /** @param {unknown} error */
 export const failureNote = (error) => html("p", "bad", ...withCode(`That failed: ${reason(error)}`));
@@ -58,7 +63,7 @@ async function presence(path, replicas) {
   if (state === lastRead.state) return lastRead.words;
   const words = await request(`/v1/keys/${path}`, REPLICA_WAIT_MS, "HEAD").then(
     () => "It has a record.",
-    (error) => (error instanceof NotFound ? "It has no record." : ""),
+    (error) => (error instanceof Refused && PRESENCES[error.status]) || "",
   );
   lastRead = { state: words && state, words };
   return words || "It can't be read now.";
@@ -93,6 +98,8 @@ export async function check() {
   const found = await getJson("/v1/check", CHECK_WAIT_MS);
   const shown = found.problems.slice(0, FINDINGS_SHOWN);
   const more = found.problem_count - shown.length;
+  const silent = found.unreachable.slice(0, FINDINGS_SHOWN).map(hostChip);
+  const andMore = found.unreachable.length > silent.length ? " and more" : "";
   show(
     "checked",
     html(
@@ -102,6 +109,7 @@ export async function check() {
     ),
     ` ${counted(found.nodes, "node")} on ${counted(found.hosts, "host")} answered,`,
     ` with ${counted(found.healthy_ranges, "sound range")} and ${found.totals_are_partial ? "at least " : ""}${counted(found.keys, "record")}.`,
+    ...(silent.length > 0 && !found.ok ? [html("p", "bad", "No answer from ", ...silent, andMore)] : []),
     ...shown.map(({ detail }) => html("p", "", ...withCode(detail))),
     ...(more > 0 ? [html("p", "note", ...withCode(`And ${count(more)} more; run \`ringkeep check\`.`))] : []),
   );
@@ -127,6 +135,7 @@ const named = (writers) =>
 export async function sumUp() {
   /** @type {Ring} */
   const ring = await getJson("/v1/ring", CHECK_WAIT_MS);
+  const short = ring.hosts < ring.replicas ? "All" : count(ring.ranges_short_of_copies);
   const facts = {
     Nodes: `${count(ring.nodes)} answered, ${count(ring.unreachable_nodes)} did not, ${count(ring.full_nodes)} full`,
     "Called through relays": counted(ring.hidden_nodes, "node"),
@@ -134,7 +143,8 @@ export async function sumUp() {
     Versions: tally(ring.versions),
     Zones: tally(ring.zones),
     Space: `${size(ring.disk_used_bytes)} used, ${size(ring.disk_room_bytes)} to spare`,
-    Ranges: `${count(ring.ranges_short_of_copies)} short of copies, ${count(ring.ranges_at_risk)} one loss from stopping, ${count(ring.ranges_without_quorum)} with no quorum`,
+    Ranges: `${short} short of copies, ${count(ring.ranges_at_risk)} one loss from stopping, ${count(ring.ranges_without_quorum)} with no quorum`,
+    Copies: tooFewHosts(ring.hosts, ring.replicas),
     "A second": `${count(ring.gets_per_second)} gets, ${count(ring.writes_per_second)} writes, ${count(ring.failures_per_second)} failures`,
     "Writing most": named(ring.top_writers),
     "Deleting most": named(ring.top_deleters),

@@ -34,6 +34,7 @@ type Status = Peer & {
   leave_waits: boolean;
   problems: string[];
   replicas: number;
+  known_peers: number;
   process: {
     version: string;
     uptime_seconds: number;
@@ -59,6 +60,7 @@ type Check = {
   healthy_ranges: number;
   keys: number;
   totals_are_partial: boolean;
+  unreachable: Peer[];
   problem_count: number;
   problems: Finding[];
 };
@@ -67,6 +69,8 @@ type Writer = { node: Peer; invitation: string | null; puts: number; deletes: nu
 
 type Ring = {
   nodes: number;
+  hosts: number;
+  replicas: number;
   unreachable_nodes: number;
   full_nodes: number;
   hidden_nodes: number;

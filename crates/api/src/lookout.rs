@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{join_all, select_ok};
-use ringkeep_core::{Answer, Contact, Failure, Filter, Id, Request, Span};
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use ringkeep_core::{Answer, Failure, Filter, Id, Peer, Request, Span, Status};
 use ringkeep_json::{Check, Outage};
 use ringkeep_node::{Deadline, Handle};
 use tokio::sync::{Notify, watch};
@@ -106,7 +107,7 @@ impl Lookout {
     }
 
     async fn run(self: Arc<Self>, node: Handle) {
-        let (mut failing, mut sweep_at, mut witness) = (Vec::<Request>::new(), Instant::now(), None);
+        let (mut failing, mut sweep_at, mut witnesses) = (Vec::<Request>::new(), Instant::now(), Vec::new());
         loop {
             if failing.is_empty() {
                 self.wake.notified().await;
@@ -134,12 +135,9 @@ impl Lookout {
                 let errands = self.errands();
                 self.outage.send_modify(|outage| *outage = outage.filter(|_| !errands.lost.is_empty()));
             } else {
-                witness = find_witness(&node, witness).await;
-                self.outage.send_replace(Some(if witness.is_some() {
-                    Outage::NoQuorum
-                } else {
-                    Outage::CutOff
-                }));
+                witnesses = find_witnesses(&node, witnesses).await;
+                let outage = if witnesses.is_empty() { Outage::CutOff } else { Outage::NoQuorum };
+                self.outage.send_replace(Some(outage));
             }
             if is_look_wanted || was_failing || !failing.is_empty() {
                 self.looked.send_replace(Some(Instant::now()));
@@ -198,23 +196,34 @@ async fn unanswered(node: &Handle, reads: Vec<Request>, wait: Duration) -> Vec<R
     failed.into_iter().flatten().filter(|_| node.is_ready()).take(FAILING_MAX).collect()
 }
 
-/// A node on another host that answers, and so shows that this one's network works.
-async fn find_witness(node: &Handle, last: Option<Contact>) -> Option<Contact> {
-    let ask = |peer: Contact| {
-        let call = node.call_by(Request::Inspect(Some(peer)), Deadline::within(PEER_WAIT));
-        Box::pin(async move { call.await.map(|_| peer) })
+/// Peers that answer, and so show that this node's network works. None if all that answer may be on its own machine.
+async fn find_witnesses(node: &Handle, last: Vec<Peer>) -> Vec<Peer> {
+    let Some(Status { me, .. }) = node.report().last_status else { return Vec::new() };
+    if let Some(witnesses) = first_to_span_two_hosts(node, &me, last).await {
+        return witnesses;
+    }
+    let mut peers = node.known_peers().await;
+    peers.retain(|peer| peer.id() != me.id());
+    fastrand::shuffle(&mut peers);
+    peers.sort_by_key(|peer| peer.shares_host(&me));
+    peers.truncate(PEERS_ASKED);
+    first_to_span_two_hosts(node, &me, peers).await.unwrap_or_default()
+}
+
+/// A node with no `--host` may share a host with every peer, but not with both of two that differ.
+async fn first_to_span_two_hosts(node: &Handle, me: &Peer, peers: Vec<Peer>) -> Option<Vec<Peer>> {
+    let ask = |peer: Peer| {
+        let call = node.call_by(Request::Inspect(Some(peer.contact)), Deadline::within(PEER_WAIT));
+        async move { call.await.map(|_| peer) }
     };
-    if let Some(last) = last
-        && ask(last).await.is_ok()
-    {
-        return Some(last);
+    let (mut calls, mut answered) = (FuturesUnordered::from_iter(peers.into_iter().map(ask)), Vec::new());
+    while let Some(answer) = calls.next().await {
+        let Ok(peer) = answer else { continue };
+        let is_elsewhere = answered.iter().chain([me]).any(|other| !peer.shares_host(other));
+        answered.push(peer);
+        if is_elsewhere {
+            return Some(answered);
+        }
     }
-    let me = node.report().last_status?.me;
-    let others = node.known_peers().await.into_iter().filter(|peer| !peer.shares_host(&me));
-    let asked = fastrand::choose_multiple(others.map(|peer| peer.contact), PEERS_ASKED);
-    if asked.is_empty() {
-        None
-    } else {
-        select_ok(asked.into_iter().map(ask)).await.ok().map(|(peer, _)| peer)
-    }
+    None
 }

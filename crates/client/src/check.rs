@@ -11,6 +11,7 @@ use crate::words::{self, count, print_json, print_lines};
 
 pub const WALK_TIME_MAX: Duration = Duration::from_secs(300);
 const FINDINGS_SHOWN: usize = 20;
+const SILENT_SHOWN: usize = 5;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -78,6 +79,16 @@ fn describe(check: &Check) -> Vec<String> {
             number => count(number, "range") + " are",
         }
     ));
+    lines.extend(
+        check
+            .unreachable
+            .iter()
+            .take(SILENT_SHOWN)
+            .map(|peer| format!("- {} doesn't answer.", words::peer(peer))),
+    );
+    if let Some(more @ 1..) = check.unreachable.len().checked_sub(SILENT_SHOWN) {
+        lines.push(format!("- and {more} more, which --json lists"));
+    }
     lines.extend(check.no_quorum.iter().flat_map(describe_lost));
     let is_named = |kind| kind == FindingKind::NoQuorum && !check.no_quorum.is_empty();
     let others: Vec<_> = check.problems.iter().filter(|finding| !is_named(finding.kind)).collect();

@@ -87,6 +87,8 @@ fn describe(ring: &Ring) -> Vec<String> {
         ranges_without_quorum: lost,
         ..
     } = ring;
+    let lacks_hosts = ring.hosts < ring.replicas.into();
+    let short = if lacks_hosts { "all".into() } else { short.to_string() };
     row(
         "ranges",
         format!("{ranges}; {short} short of copies, {at_risk} one loss from stopping, {lost} with no quorum"),
@@ -109,6 +111,12 @@ fn describe(ring: &Ring) -> Vec<String> {
         for (place, it) in top.iter().take(WRITERS_SHOWN).enumerate() {
             row(if place == 0 { name } else { "" }, writer(it));
         }
+    }
+    if lacks_hosts {
+        lines.push(format!(
+            "With {hosts}, no range can have its {} copies. Bring lost nodes back, or add nodes on other hosts.",
+            ring.replicas
+        ));
     }
     lines.extend(describe_losses(&ring.worst_losses).filter(|_| ring.ok));
     lines.extend(ring.no_quorum.iter().take(SHOWN_MAX).flat_map(describe_lost));

@@ -43,7 +43,7 @@ fn describe(status: &Status) -> Vec<String> {
         (true, _) => "is leaving the ring",
         (false, true) if is_gateway => "is a gateway and takes requests",
         (false, true) => "is in the ring and takes requests",
-        (false, false) => "takes no requests yet",
+        (false, false) => "takes no requests at present",
     };
     let mut lines = vec![
         format!("Node {} at {}, on host {}, {state}.", words::short(status.id), status.addr, status.host),

@@ -362,13 +362,16 @@ impl From<&core::RangeStatus> for Range {
     }
 }
 
+fn name(peer: &Peer) -> String {
+    format!("{:?} on host {}", peer.id.0, peer.host)
+}
+
 /// Whom the ranges with no quorum wait for, and what a recovery would risk.
 fn describe_stalls(status: &core::Status) -> Option<String> {
     let stalled = status.ranges.iter().filter(|range| range.phase == RangePhase::NoQuorum);
     let stalled: Vec<Range> = stalled.map(Range::from).collect();
     let risk = stalled.iter().filter_map(|range| range.recovery_risk).max()?;
     let list = |label: &str, peers: fn(&Range) -> &Vec<Peer>| {
-        let name = |peer: &Peer| format!("{:?} on host {}", peer.id.0, peer.host);
         let names = Vec::from_iter(stalled.iter().flat_map(peers).map(name).collect::<BTreeSet<_>>());
         if names.is_empty() { String::new() } else { format!(" {label}: {}.", names.join(", ")) }
     };
@@ -382,9 +385,24 @@ fn describe_stalls(status: &core::Status) -> Option<String> {
     ))
 }
 
+/// For a node whose ranges have lost a copy that no other host could take.
+fn describe_last_copies(status: &core::Status) -> String {
+    let live = || status.successors.iter().chain([&status.me]);
+    let is_every_key = core::rules::succession::count_hosts(live()) < core::hosts_min(status.replicas);
+    let members = status.ranges.iter().flat_map(|range| &range.members);
+    // Only in so small a ring do the successors show every live host.
+    let is_lost = |member: &&core::Peer| is_every_key && !live().any(|peer| peer.shares_host(member));
+    let lost = BTreeSet::from_iter(members.filter(is_lost).map(|peer| name(&peer.into())));
+    format!(
+        "Too few hosts are left to replace a lost copy, so one more loss would stop {}. Bring back {}, or add nodes on \
+         other hosts.",
+        if is_every_key { "every key" } else { "some ranges" },
+        if lost.is_empty() { "the lost nodes".into() } else { Vec::from_iter(lost).join(" or ") }
+    )
+}
+
 /// The problem of a node that knows no better reason.
-pub const NOT_READY: &str =
-    "This node takes no requests yet. If that lasts, see that it can reach its peers.";
+pub const NOT_READY: &str = "This node takes no requests at present. Unless it is starting or stopping, see that it can reach its peers.";
 
 pub const HAS_SET_ASIDE: &str = "the node's data folder has records that were set aside, which may be their last copy; \
     with the node stopped, save them with `ringkeep set-aside`, and delete them with its --discard";
@@ -464,6 +482,8 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         range.phase == RangePhase::Moving && !range.standing.lacks_hosts && is_short_of_hosts(range)
     };
     let lacks_hosts = status.ranges.iter().any(|range| range.standing.lacks_hosts);
+    let is_serving = status.ready && !status.leaving && !is_alone && stalls.is_none();
+    let last_copies = describe_last_copies(status);
     [
         (founding, unfounded.as_str()),
         (lacks_hosts, "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts."),
@@ -472,10 +492,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         (is_alone && status.ranges.iter().any(is_stopped_sole_copy), AWAITS_A_NEIGHBOUR),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
         (status.leaving && status.ranges.iter().any(is_short_of_hosts), LACKS_HEIRS),
-        (
-            status.ready && !status.leaving && status.ranges.iter().any(awaits_a_host),
-            "Too few hosts are left to replace a lost copy, so one more loss would stop some ranges. Bring the lost nodes back, or add nodes on other hosts.",
-        ),
+        (is_serving && status.ranges.iter().any(awaits_a_host), &last_copies),
         (
             2 * newer > status.successors.len(),
             "This node is out of date: most of its neighbours run a later Ringkeep. Upgrade it when you can.",

@@ -213,7 +213,14 @@ impl Judge<'_> {
 
         let problems_before = self.check.problems.len();
         if !missing.is_empty() {
-            let detail = format!("is missing from {}", names(&missing));
+            // One that nobody holds at all has no quorum, and is reported as that.
+            let detail = match (holders.len(), names(&missing)) {
+                (0, due) => {
+                    format!("has yet to be formed, from the ranges before a join or a loss, on {due}")
+                }
+                (1, due) => format!("has 1 copy, and has yet to reach {due}"),
+                (copies, due) => format!("has {copies} copies, and has yet to reach {due}"),
+            };
             self.report(FindingKind::MissingCopy, Some(bounds), detail, &missing);
         } else if hosts < due {
             let detail = format!("has room on only {hosts} of the {due} hosts that it should be on");

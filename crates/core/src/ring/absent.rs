@@ -12,6 +12,8 @@ pub(super) const RETURN_LIFE: Duration = secs(600);
 /// Two rounds of questions, and about as long as a listed node's silence goes unnoticed.
 const WORD_LIFE: Duration = secs(3);
 const FORGOTTEN_MAX: usize = 1 << 16;
+/// A node that loses more than this at once has been cut off itself.
+const WRITTEN_OFF_MAX: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct Absence {
@@ -24,6 +26,10 @@ pub(super) struct Absence {
 }
 
 impl Absence {
+    fn new(peer: Peer, since: Time) -> Absence {
+        Absence { peer, since, apart_from: since, has_departed: false }
+    }
+
     pub fn has_left(&self) -> bool {
         self.has_departed && self.peer.intake == crate::Intake::Closed
     }
@@ -40,12 +46,21 @@ pub(super) struct Absent {
     pub returned_at: Option<Time>,
     /// Since when those have been apart whose records have been dropped.
     forgotten: Arc<BTreeMap<Id, Time>>,
+    /// Those that went with the table, when nobody answered any more. They are kept only to be reported.
+    pub written_off: BTreeMap<Id, Absence>,
 }
 
 impl Absent {
     pub fn new() -> Absent {
         let shards = (0..SHARDS).map(|_| Vec::new()).collect();
-        Absent { shards, len: 0, returned: BTreeMap::new(), returned_at: None, forgotten: Arc::default() }
+        Absent {
+            shards,
+            len: 0,
+            returned: BTreeMap::new(),
+            returned_at: None,
+            forgotten: Arc::default(),
+            written_off: BTreeMap::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -70,7 +85,7 @@ impl Absent {
 
     pub fn add(&mut self, peer: Peer, since: Time) {
         if let (shard, Err(index)) = self.search(peer.id()) {
-            self.shards[shard].insert(index, Absence { peer, since, apart_from: since, has_departed: false });
+            self.shards[shard].insert(index, Absence::new(peer, since));
             self.len += 1;
         }
     }
@@ -103,6 +118,7 @@ impl Absent {
         if self.forgotten.contains_key(&id) {
             Arc::make_mut(&mut self.forgotten).remove(&id);
         }
+        self.written_off.remove(&id);
     }
 
     pub fn note_in_time(&mut self, id: Id, now: Time) {
@@ -138,16 +154,23 @@ impl Absent {
         forgotten.insert(id, since);
     }
 
-    pub fn all_forgotten(&self, listed: impl Iterator<Item = Id>, now: Time) -> Absent {
+    pub fn all_forgotten<'a>(&self, listed: impl Iterator<Item = &'a Peer> + Clone, now: Time) -> Absent {
         let mut next =
             Absent { forgotten: self.forgotten.clone(), returned: self.returned.clone(), ..Absent::new() };
         let apart =
             self.within(Span::ALL).filter(|it| !it.has_departed).map(|it| (it.peer.id(), it.apart_from));
-        apart.chain(listed.map(|id| (id, now))).for_each(|(id, since)| next.forget(id, since));
+        apart
+            .chain(listed.clone().map(|peer| (peer.id(), now)))
+            .for_each(|(id, since)| next.forget(id, since));
+        let are_few = listed.clone().nth(WRITTEN_OFF_MAX).is_none();
+        let last = listed.take_while(|_| are_few).map(|peer| Absence::new(peer.clone(), now));
+        let all = self.written_off.values().chain(self.within(Span::ALL)).cloned().chain(last);
+        next.written_off = all.map(|it| (it.peer.id(), it)).collect();
         next
     }
 
     pub fn expire(&mut self, now: Time) {
+        self.written_off.retain(|_, it| now - it.since < ABSENCE_LIFE);
         self.returned.retain(|(_, end), _| now - *end < RETURN_LIFE);
         let mut expired = Vec::new();
         for shard in &mut self.shards {

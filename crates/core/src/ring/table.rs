@@ -145,7 +145,7 @@ impl Table {
 
     pub fn clear(&mut self, now: Time) {
         let empty = Table::new(Id(u128::from(self.home) << 120), self.capacity, self.shared.take());
-        let listed = self.shards.iter().flat_map(|shard| &shard.peers).map(|peer| peer.id());
+        let listed = self.shards.iter().flat_map(|shard| &shard.peers);
         *self = Table {
             absent: self.absent.all_forgotten(listed, now),
             strangers: self.strangers.take(),
