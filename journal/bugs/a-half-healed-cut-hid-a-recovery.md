@@ -1,5 +1,7 @@
 # A half-healed cut hid a recovery
 
+> Superseded by [Every node hears of a recovery](../decisions/every-node-hears-of-a-recovery.md).
+
 **Found by** an independent test of the core, on real processes. A range's three members were cut off, and it was recovered. Then only one far node's path to them healed.
 That node gave old values, and acknowledged puts that were later set aside, in 7 rings of 8, and for all of the 25 s that were watched.
 

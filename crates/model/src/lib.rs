@@ -21,6 +21,7 @@ pub mod postmarks;
 pub mod recovery;
 pub mod serials;
 pub mod strangers;
+pub mod tidings;
 mod trails;
 mod world;
 

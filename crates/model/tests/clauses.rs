@@ -159,6 +159,18 @@ fn a_cache_revives_a_delete_without_any_one_clause() {
 }
 
 #[test]
+fn word_of_a_recovery_fails_without_any_one_clause() {
+    for clause in [
+        "a-later-recovery-stands",
+        "a-roster-from-before-a-recovery-has-no-vote",
+        "word-of-a-recovery-precedes-a-request",
+    ] {
+        let fault = ringkeep_model::tidings::explore(move || remove_clause(Some(clause))).fault;
+        assert!(fault.is_some(), "safe without {clause}");
+    }
+}
+
+#[test]
 fn a_reverted_node_uses_a_number_twice_unless_they_leap() {
     let finding =
         ringkeep_model::serials::explore(|| remove_clause(Some("a-request-makes-the-serials-leap")));

@@ -16,3 +16,10 @@ fn a_cache_leaves_nothing_for_a_recovery_to_find_that_a_copy_would_not() {
     println!("cache: {} states", finding.states);
     assert_eq!((finding.fault, finding.is_complete), (None, true));
 }
+
+#[test]
+fn old_members_answer_through_no_node_that_has_heard_of_a_recovery() {
+    let finding = ringkeep_model::tidings::explore(|| ());
+    println!("tidings: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}

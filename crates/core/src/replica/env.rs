@@ -10,6 +10,7 @@ use crate::replica::dropped::DroppedNotes;
 use crate::replica::lags::Lags;
 use crate::replica::line::LineJudge;
 use crate::replica::logbooks::Logbooks;
+use crate::replica::recovery::Herald;
 use crate::replica::rollback::old_runs::OldRuns;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
@@ -31,6 +32,7 @@ pub(crate) struct Holdings {
     line: LineJudge,
     pub logbooks: Logbooks,
     lags: Lags,
+    pub herald: Herald,
     /// Replies that show state which is not yet synced, the oldest first.
     withheld: Vec<(Barrier, Contact, Message, Time)>,
 }
@@ -47,6 +49,7 @@ pub(crate) struct Env<'a> {
     pub line: &'a mut LineJudge,
     pub logbooks: &'a mut Logbooks,
     pub lags: &'a mut Lags,
+    pub herald: &'a mut Herald,
     withheld: &'a mut Vec<(Barrier, Contact, Message, Time)>,
 }
 
@@ -57,6 +60,7 @@ impl Holdings {
             dropped: DroppedNotes::load(cx, &mut disk),
             old_runs: OldRuns::load(&mut disk),
             logbooks: Logbooks::open(&disk),
+            herald: Herald::load(&mut disk),
             disk,
             archive,
             announced: Routes::default(),
@@ -68,9 +72,34 @@ impl Holdings {
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, dropped, announced, old_runs, pacer, line, logbooks, lags, withheld } =
-            self;
-        Env { cx, ring, disk, archive, dropped, announced, old_runs, pacer, line, logbooks, lags, withheld }
+        let Holdings {
+            disk,
+            archive,
+            dropped,
+            announced,
+            old_runs,
+            pacer,
+            line,
+            logbooks,
+            lags,
+            herald,
+            withheld,
+        } = self;
+        Env {
+            cx,
+            ring,
+            disk,
+            archive,
+            dropped,
+            announced,
+            old_runs,
+            pacer,
+            line,
+            logbooks,
+            lags,
+            herald,
+            withheld,
+        }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

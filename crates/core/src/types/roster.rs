@@ -142,6 +142,14 @@ impl RosterInfo {
         [(span.range(), self.recovered_at)].into_iter().chain(spared).collect()
     }
 
+    /// The same, less the parts that have been through none. A merge that may have lost count of them shows nothing.
+    pub fn sure_recoveries(&self, span: Span) -> Vec<(Span, u64)> {
+        if self.recovered_at == 0 || self.spared.0.len() >= SPARED_MAX {
+            return Vec::new();
+        }
+        self.recoveries(span).iter().filter(|(_, at)| **at > 0).map(|(part, at)| (part.into(), *at)).collect()
+    }
+
     /// For the roster that two claims merge into.
     pub fn descending_from(self, parents: [(Span, &RosterInfo); 2]) -> RosterInfo {
         let recovered_at = parents[0].1.recovered_at.max(parents[1].1.recovered_at);

@@ -52,7 +52,7 @@ impl Message {
                 Overlay::Lookup(..) | Overlay::Taken(..) | Overlay::Found { .. } | Overlay::Confirmed { .. },
             )
             | Message::Entry(ToEntry::Report(Report { route: Some(_), .. })) => Kind::Route,
-            Message::Overlay(_) => Kind::News,
+            Message::Overlay(_) | Message::Tidings(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
             Message::Member(ToMember::Accept(_) | ToMember::RecallTag(_))
             | Message::Owner(

@@ -13,6 +13,7 @@ pub mod ring;
 mod sounding;
 #[cfg(test)]
 mod tests;
+mod tidings;
 mod time;
 mod transfer;
 
@@ -29,6 +30,7 @@ pub use self::recovery::*;
 pub use self::relaying::*;
 pub use self::replica::*;
 pub use self::sounding::*;
+pub use self::tidings::Tidings;
 pub use self::time::*;
 pub use self::transfer::*;
 use crate::types::{Contact, Lineage, Sender, Writer};
@@ -88,6 +90,8 @@ pub enum Message {
     Postmark(#[n(0)] Postmark),
     #[n(29)]
     Challenge(#[n(0)] Challenge),
+    #[n(30)]
+    Tidings(#[n(0)] Tidings),
 }
 
 macro_rules! message_from {
@@ -110,6 +114,7 @@ message_from!(
     Recovery(ToRecovery),
     Relaying(Relaying),
     Sounding(Sounding),
+    Tidings(Tidings),
     Time(TimeCheck),
     Transfer(ToTransfer)
 );
@@ -151,7 +156,7 @@ impl Packet {
     }
 
     /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.
-    /// A message that is longer gets a packet to itself. Each repeats the postmark, as the first may be lost, and a
+    /// A message that is longer gets a packet to itself. Each repeats the postmark and any preface, as the first may be lost, and a
     /// message that needs one has it even if that makes its packet too long.
     pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
         let header = crate::types::codec::encode(&self.lineage);
@@ -170,8 +175,9 @@ impl Packet {
             let len = current.len() - start;
             let needs_postmark =
                 message.needs_postmark() && crate::types::kept("a-long-message-keeps-its-postmark");
-            let is_first =
-                start == header.len() || needs_postmark && current[header.len()..start] == postmark[..];
+            let is_first = start == header.len()
+                || message.is_head()
+                || needs_postmark && current[header.len()..start] == postmark[..];
             if current.len() > len_max && !is_first {
                 let has_room = header.len() + postmark.len() + len <= len_max;
                 let mut next = begin(if has_room || needs_postmark { &postmark } else { &[] });
@@ -180,7 +186,10 @@ impl Packet {
                 packets.push(std::mem::replace(&mut current, next));
             }
             if matches!(message, Message::Postmark(_)) {
-                postmark = SmallVec::from_slice(&current[current.len() - len..]);
+                postmark.clear();
+            }
+            if message.is_head() {
+                postmark.extend_from_slice(&current[current.len() - len..]);
             }
         }
         packets.push(current);

@@ -104,13 +104,14 @@ impl Message {
         matches!(self, Message::Entry(ToEntry::Report(_) | ToEntry::Receipt { .. }))
     }
 
-    /// What a go-between has passed on, with its postmark first. That travels last, where earlier releases don't look.
+    /// What a go-between has passed on, with its postmark and tidings first. They travel last, where earlier releases don't look.
     pub fn relayed_in(bytes: &[u8]) -> impl Iterator<Item = Message> + use<> {
         let mut decoder = Decoder::new(bytes);
         let message = decoder.decode().ok();
-        let postmark =
-            decoder.decode().ok().filter(|it| message.is_some() && matches!(it, Message::Postmark(_)));
-        postmark.into_iter().chain(message)
+        let is_head =
+            |it: &Message| message.is_some() && matches!(it, Message::Postmark(_) | Message::Tidings(_));
+        let heads = Vec::from_iter(std::iter::from_fn(|| decoder.decode().ok().filter(is_head)));
+        heads.into_iter().chain(message)
     }
 }
 

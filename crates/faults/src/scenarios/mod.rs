@@ -208,6 +208,7 @@ pub const ALL: &[Scenario] = &[
     full("founder-first-day", 3, identity::founder_first_day, "the founder is restored from its first day").short(),
     full("founder-second-archive", 3, identity::second_archive, "that old founder gathers nodes of its own").short(),
     full("recover", 3, recovery::recover, "a lost quorum is recovered; the missing nodes return").short(),
+    Scenario { replicas: 3, story: "a gateway alone tells old members of their recovery", ..internet("internet-recover-gateway", recovery::told_by_a_gateway) },
     full("recover-revoked", 3, recovery::revoked_behind_a_cut, "the missing members are revoked while they serve behind a cut").short(),
     full("feed-rough", 7, |it| feed::during(it, marathon::rough, Upset::SomeMembers), "marathon-rough, with followers whose copies must equal an export").short().cores(2),
     full("feed-crowded", 3, |it| feed::during(it, marathon::crowded, Upset::SomeMembers), "the same for marathon-crowded"),

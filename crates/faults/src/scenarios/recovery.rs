@@ -163,3 +163,75 @@ pub fn revoked_behind_a_cut(trial: &mut Trial) -> Result<()> {
     ensure!(exchange(trial.spec(via).endpoint.http, "DELETE", &key, b"")?.0 < 300, "the key is not deleted");
     Ok(())
 }
+
+/// Two of a range's three members serve it behind a cut, while the rest recover it. A gateway that has heard of that
+/// then restarts on their side of the cut, where only its own disk can tell them.
+pub fn told_by_a_gateway(trial: &mut Trial) -> Result<()> {
+    trial.begin(8)?;
+    trial.await_best_places()?;
+    trial.await_in_step()?;
+    let owner = trial.ring_order_from_longest()?[0];
+    let (start, end) = trial.range_of(owner)?;
+    let key = (0..).map(|n| format!("stale-{n}")).find(|key| is_within(&id_of_key(key), &start, &end));
+    let key = key.expect("the search has no end");
+    let mut missing = vec![owner];
+    for node in trial.all_but(&[owner]) {
+        let holds_it = trial.status(node)?.ranges.iter().any(|range| range.end == end);
+        missing.extend((holds_it && missing.len() < 2).then_some(node));
+    }
+    let survivors = trial.all_but(&missing);
+    let ids = [trial.status(missing[0])?.id, trial.status(missing[1])?.id];
+    let (via, authority) = (survivors[0], trial.spec(0).data.display().to_string());
+    let call = |trial: &mut Trial, node, method, body: &[u8]| {
+        exchange(trial.spec(node).endpoint.http, method, &key, body)
+    };
+
+    trial.expect(Service::Honest);
+    trial.isolate(&missing)?;
+    missing.iter().for_each(|&node| trial.ring.targets().remove(trial.ring.nodes[node].spec.endpoint));
+    trial.start_traffic();
+    trial.within(HEALING, "`check` names the range with no quorum", |trial| {
+        ensure_named_as_lost(trial, via, &ids)
+    })?;
+    trial.fault("recover");
+    let output = trial.command(via, &["recover", "--data", &authority, "--yes"])?;
+    ensure!(output.status.success(), "`recover` ended with {output:?}");
+    ensure!(call(trial, via, "PUT", b"new")?.0 < 300, "the recovered range took no write");
+    ensure!(call(trial, owner, "GET", b"")?.0 == 404, "the old members don't serve behind the cut");
+
+    let gateway = trial.ring.create_gateway()?;
+    trial.ring.private_gateway = Some(gateway);
+    trial.spec(gateway).join = vec![trial.spec(via).peer];
+    trial.cut(&[gateway], &missing)?;
+    trial.start(gateway)?;
+    trial.within(HEALING, "the gateway reads the recovered range", |trial| {
+        ensure!(call(trial, gateway, "GET", b"")? == (200, "new".into()), "it has another answer");
+        Ok(())
+    })?;
+    trial.run_for(2);
+    trial.kill(&[gateway]);
+    // The new cut is made first, so that the old members hear nobody else meanwhile.
+    let exiles = [&missing[..], &[gateway]].concat();
+    trial.cut(&exiles, &survivors)?;
+    trial.ring.emulate(|it| _ = it.blocked.drain(..it.blocked.len() - 2))?;
+    trial.spec(gateway).join = vec![trial.spec(owner).peer];
+    trial.start(gateway)?;
+    trial.within(HEALING, "the gateway joins the old members", |trial| {
+        ensure!(trial.status(gateway)?.ready, "it is not ready");
+        Ok(())
+    })?;
+    for node in [gateway, missing[0], missing[1]] {
+        let (got, put) = (call(trial, node, "GET", b"")?.0, call(trial, node, "PUT", b"lost")?.0);
+        ensure!(
+            got == 503 && put >= 503,
+            "node {node} answers a get with {got}, and a put with {put} (promise 1)"
+        );
+    }
+
+    trial.kill(&[gateway]);
+    trial.ring.private_gateway = None;
+    trial.mend_cuts()?;
+    trial.await_healed()?;
+    ensure!(call(trial, owner, "DELETE", b"")?.0 < 300, "the key is not deleted");
+    Ok(())
+}

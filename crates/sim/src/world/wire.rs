@@ -60,9 +60,8 @@ impl World {
         let Some(len_max) = self.settings.datagram_len else { return self.route(flight(packet), 0, bulk) };
         let mut decoded = Vec::new();
         for part in packet.encode(len_max).iter().filter_map(|bytes| Packet::decode(bytes).ok()) {
-            let is_repeat =
-                matches!(part.messages.first(), Some(it @ Message::Postmark(_)) if decoded.contains(it));
-            decoded.extend(part.messages.iter().skip(is_repeat.into()).cloned());
+            let repeats = part.messages.iter().take_while(|it| it.is_head() && decoded.contains(*it)).count();
+            decoded.extend(part.messages.iter().skip(repeats).cloned());
             self.route(flight(part), 0, bulk);
         }
         if decoded != packet.messages {

@@ -18,4 +18,5 @@ mod reverted_members;
 mod routes;
 mod settling;
 mod stale_copies;
+mod tidings;
 mod withdrawn;

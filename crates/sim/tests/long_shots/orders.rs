@@ -464,7 +464,7 @@ fn word_of_a_recovery_reaches_old_members_that_return_after_their_owner() -> Che
 }
 
 fn recovered_behind_a_cut(seed: u64) -> Checked<(Ring, Range)> {
-    let settings = Settings { replicas: 3, table_capacity: 100, ..Settings::default() };
+    let settings = Settings { replicas: 3, table_capacity: 100, switch_from: None, ..Settings::default() };
     let (mut ring, mut range) = Range::filled_on(seed, settings, 14)?;
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
     ring.run_for(15 * SECOND)?;
@@ -479,6 +479,7 @@ fn heal_the_paths_of(ring: &mut Ring, go_between: usize) {
     ring.world.cuts = far.flat_map(|far| (1..4).map(move |old| Cut::Pair(old, far))).collect();
 }
 
+/// Before the switch. `tidings.rs` has the stories from then on.
 #[test]
 fn word_of_a_recovery_reaches_old_members_through_one_node_that_never_heard_of_it() -> Checked {
     const GO_BETWEEN: usize = 10;
@@ -495,21 +496,6 @@ fn word_of_a_recovery_reaches_old_members_through_one_node_that_never_heard_of_i
         assert_eq!(ring.version(GO_BETWEEN, &range.keys[0])?, range.versions[0]);
     }
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "an old member gave")]
-fn known_issue_a_newcomer_brings_old_members_no_word_of_a_recovery() {
-    let is_stale = |seed| {
-        let (mut ring, range) = recovered_behind_a_cut(seed)?;
-        let id = ring.world.machines[10].id().next();
-        ring.join_at(id, 14);
-        ring.run_for(20 * SECOND)?;
-        heal_the_paths_of(&mut ring, 14);
-        ring.run_for(15 * SECOND)?;
-        Checked::Ok(ring.version(1, &range.keys[0])? != range.versions[0])
-    };
-    assert!(!(1..=12).any(|seed| is_stale(seed).expect("the set-up failed")), "an old member gave its value");
 }
 
 #[test]

@@ -1,4 +1,5 @@
 //! A range may have been recovered on the far side of a cut. Its owner asks as soon as any node of that side is in reach.
+//! This serves only until the ring requires 0.5.0. From then on `recovery/herald.rs` tells it.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ pub(super) struct Reunion {
 impl Reunion {
     /// The far side's ring successor answers an announcement with any later roster.
     pub fn ask_for_recoveries(&mut self, env: &mut Env) {
-        if env.cx.now < self.ask_at {
+        if env.cx.now < self.ask_at || env.cx.config.requires_0_5 {
             return;
         }
         self.ask_at = env.cx.now + LOOK_INTERVAL;

@@ -8,11 +8,13 @@
 //! | `question` | Tells the operator which keys a merge found in doubt. |
 //! | `party` | Runs the agent's errands. Nothing that counts is changed. |
 //! | `decision` | Counts the seals, and adopts the draft or drops it. |
+//! | `herald` | Tells every node of a recovery that has taken effect. |
 //!
 //! The rules are in `rules/recovery/`. No owner takes part: to one, a node that stands still is only silent.
 
 mod agent;
 mod decision;
+mod herald;
 mod merge;
 mod party;
 mod question;
@@ -21,6 +23,7 @@ mod surveys;
 
 use self::agent::Agent;
 pub(super) use self::decision::{note_return, parts_open_to};
+pub(super) use self::herald::{Herald, end_recovered, handle_tidings, spread_tidings};
 pub(super) use self::party::{is_under_way, warm_up};
 use self::question::Question;
 use crate::replica::disk::Disk;
