@@ -579,9 +579,30 @@ fn an_emptied_leaver_waits_for_a_far_roster_behind_a_cut() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "it has left a roster behind a cut")]
-fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut_and_a_crowd() {
-    an_emptied_node_leaves_beside_a_cut(80).unwrap();
+fn an_emptied_leaver_waits_for_a_roster_behind_a_cut_and_a_crowd() -> Checked {
+    an_emptied_node_leaves_beside_a_cut(80)
+}
+
+#[test]
+fn an_emptied_leaver_asks_a_ring_of_200_within_half_a_minute() -> Checked {
+    const NODES: usize = 200;
+    let settings = Settings {
+        replicas: 7,
+        latency: ringkeep_sim::Latency::Wan,
+        table_capacity: NODES,
+        ..Settings::default()
+    };
+    let mut ring = Ring::formed(1, settings, 0..NODES)?;
+    ring.world.replace_disk(2, Rows::default());
+    ring.world.start(2);
+    ring.introduce(2);
+    ring.run_for(30 * SECOND)?;
+    ring.world.leave(2);
+    let began = ring.world.now;
+    ring.wait(|ring| ring.world.machines[2].fate == Fate::Left)?;
+    println!("it left in {} µs", ring.world.now - began);
+    assert!(ring.world.now - began < 30 * SECOND);
+    Ok(())
 }
 
 fn an_emptied_node_leaves_beside_a_cut(newcomers: u128) -> Checked {

@@ -16,9 +16,6 @@ use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
 const WALKS_MAX: usize = 32;
-/// Nodes may have joined between a leaver and a cut-off range whose seat it has forgotten. To ask a large ring's
-/// every range would flood its line, and any that is down would hold it back.
-const REACH_AFTER_LOSS: u8 = 64;
 const RETRY_MAX: Duration = secs(1);
 /// After this long on one range, the log says why the leave waits.
 const NOTICE_AFTER: Duration = secs(10);
@@ -28,8 +25,8 @@ pub(crate) struct Clearance(Vec<Walk>);
 
 /// One arc, which is asked about a roster at a time, from its end back.
 struct Walk {
-    /// How many more nodes' ranges are asked even if they could not choose this node today.
-    reach: u8,
+    /// Whether ranges are asked even if they could not choose this node today.
+    is_thorough: bool,
     /// The arc begins after this.
     start: Id,
     /// The ID being asked about. The rest of the arc, after it, is clear.
@@ -52,18 +49,21 @@ struct Asked {
 }
 
 impl Clearance {
+    /// Any number of nodes may have joined between this one and a cut-off range whose seat it has forgotten.
     pub fn begin(env: &mut Env) -> Clearance {
-        let reach = if env.disk.history.may_have_lost_seats() { REACH_AFTER_LOSS } else { 0 };
-        Clearance(vec![Walk::begin(env, reach, env.cx.me.id(), env.cx.me.id(), None)])
+        let is_thorough = env.disk.history.may_have_lost_seats();
+        Clearance(vec![Walk::begin(env, is_thorough, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
     /// A span that was `offered` is asked about however far it is, as its owner may have passed over many nodes.
     pub fn of(env: &mut Env, offered: &[Span], and_all_near: bool) -> Clearance {
         let me = env.cx.me.id();
-        let reach = if kept("a-far-offer-is-followed-up") { u8::MAX } else { 0 };
-        let offered = offered.iter().map(|span| (reach, span.first.previous(), span.last));
-        let arcs = offered.chain(and_all_near.then_some((0, me, me)));
-        Clearance(arcs.map(|(reach, start, at)| Walk::begin(env, reach, start, at, None)).collect())
+        let is_thorough = kept("a-far-offer-is-followed-up");
+        let offered = offered.iter().map(|span| (is_thorough, span.first.previous(), span.last));
+        let arcs = offered.chain(and_all_near.then_some((false, me, me)));
+        Clearance(
+            arcs.map(|(is_thorough, start, at)| Walk::begin(env, is_thorough, start, at, None)).collect(),
+        )
     }
 
     /// Sends what is due, and returns whether all is clear.
@@ -108,9 +108,9 @@ impl Clearance {
 }
 
 impl Walk {
-    fn begin(env: &mut Env, reach: u8, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
+    fn begin(env: &mut Env, is_thorough: bool, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
         let mut walk = Walk {
-            reach,
+            is_thorough,
             start,
             at,
             tag: env.cx.next_serial(),
@@ -137,7 +137,7 @@ impl Walk {
         let before =
             self.around.as_ref().map(|around| around.predecessor).filter(|id| self.has_yet_to_reach(*id))?;
         let start = std::mem::replace(&mut self.start, before);
-        Some(Walk::begin(env, self.reach.saturating_sub(1), start, before, None))
+        Some(Walk::begin(env, self.is_thorough, start, before, None))
     }
 
     fn pursue(&mut self, env: &mut Env) {
@@ -180,8 +180,10 @@ impl Walk {
     }
 
     fn ask_successors(&mut self, env: &mut Env) {
-        let successors = self.around.as_ref().map(|around| around.successors.clone());
-        self.ask(env, &successors.unwrap_or_default());
+        let Some(around) = &self.around else { return };
+        // Of a whole ring's ranges, nearly all are known to their first successor, which names the rest.
+        let count = if self.rounds == 0 && self.is_far(env, around) { 1 } else { usize::MAX };
+        self.ask(env, &Vec::from_iter(around.successors.iter().take(count).cloned()));
     }
 
     fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>) {
@@ -194,13 +196,16 @@ impl Walk {
         self.ask_successors(env);
     }
 
-    /// Whether a roster here could lose a host and still be filled from nodes that come before this one.
     fn is_too_far(&self, env: &Env, around: &Neighbourhood) -> bool {
+        !self.is_thorough && self.is_far(env, around)
+    }
+
+    /// Whether a roster here could lose a host and still be filled from nodes that come before this one.
+    fn is_far(&self, env: &Env, around: &Neighbourhood) -> bool {
         let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
         let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
         let hosts_max = placement::window(replicas);
-        self.reach == 0
-            && placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
+        placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 
     fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
@@ -231,9 +236,7 @@ impl Walk {
 
     fn step_back(&mut self, env: &mut Env, to: Id) {
         if self.has_yet_to_reach(to) {
-            let is_same_node = self.around.as_ref().is_some_and(|around| around.covers(to));
-            let reach = self.reach.saturating_sub(u8::from(!is_same_node));
-            *self = Walk::begin(env, reach, self.start, to, self.around.take());
+            *self = Walk::begin(env, self.is_thorough, self.start, to, self.around.take());
         } else {
             self.finish(env);
         }
