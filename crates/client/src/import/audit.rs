@@ -11,8 +11,8 @@ use crate::words::{self, count};
 const NAMED_MAX: u64 = 10;
 
 /// What people, spreadsheets and programs put where they have no value.
-const STAND_INS: [&str; 13] =
-    ["-", "–", "n/a", "N/A", "NA", "NaN", "nan", "NULL", "None", r"\N", "#N/A", "#REF!", "#VALUE!"];
+const STAND_INS: [&str; 10] = ["-", "–", "n/a", "N/A", "NA", "NaN", "nan", "NULL", "None", r"\N"];
+const SPREADSHEET_ERRORS: [&str; 7] = ["#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
 
 pub struct Audit {
     mode: Mode,
@@ -86,13 +86,35 @@ fn oddity(key: &[u8]) -> Option<&'static str> {
         Some("ends in a space or an invisible character, which is part of the key")
     } else if text.starts_with(is_unseen) {
         Some("starts with a space or an invisible character, which is part of the key")
-    } else if STAND_INS.contains(&text) {
+    } else if is_stand_in(unwrapped(text).unwrap_or(text)) {
         Some("looks like a stand-in for a missing value, or a row of units")
+    } else if unwrapped(text).is_some() {
+        Some(
+            "is in a wrapper that keeps it text in a spreadsheet, which is part of the key; take the wrappers off",
+        )
+    } else if text.starts_with('=') && text.contains('(') && text.ends_with(')') {
+        Some("looks like a spreadsheet's formula; save that column's values")
     } else if is_rounded(text) {
         Some("looks like a number that a spreadsheet rounded; save that column as text")
     } else {
         None
     }
+}
+
+fn is_stand_in(text: &str) -> bool {
+    text.is_empty() || STAND_INS.contains(&text) || SPREADSHEET_ERRORS.contains(&text)
+}
+
+/// What is inside `="0012"`, `"0012"`, `'0012'` or `'0012`. Titles have quotes too, but seldom round one word with a figure.
+fn unwrapped(text: &str) -> Option<&str> {
+    if let Some(formula) = text.strip_prefix("=\"") {
+        return formula.strip_suffix('"');
+    }
+    let quote = text.chars().next().filter(|it| matches!(it, '\'' | '"' | '`' | '‘' | '’'))?;
+    let rest = &text[quote.len_utf8()..];
+    let inside = rest.strip_suffix(quote).unwrap_or(rest);
+    let is_identifier = inside.contains(|c: char| c.is_ascii_digit()) && !inside.contains(' ');
+    (is_identifier || is_stand_in(inside) || inside.starts_with(['=', '+', '-', '@'])).then_some(inside)
 }
 
 /// Whether this is what becomes of a long identifier that was taken for a floating-point number.
@@ -127,6 +149,23 @@ fn is_rounded(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_in_a_spreadsheets_wrapper_is_odd_and_a_title_with_a_quote_is_not() {
+        let says = |keys: &str, words: &str| {
+            keys.split(' ').for_each(|key| {
+                assert!(oddity(key.as_bytes()).is_some_and(|it| it.contains(words)), "{key}")
+            });
+        };
+        says(r#"="9780000000017" ="OLM" '0012 '978-0-14X `0012 "0012" '0012' ’0012 '=A '+44"#, "wrapper");
+        says(r#"="" ' "" ="N/A" #DIV/0! #NAME?"#, "stand-in");
+        says(r#"=T("0012") =HYPERLINK("https://example.org/1","1")"#, "formula");
+        for key in
+            ["'s-Hertogenbosch", "'Salem's Lot", "'48 and after", "\"Heroes\"", "=", "a=\"1\"", "#1", "12\""]
+        {
+            assert_eq!(oddity(key.as_bytes()), None, "{key}");
+        }
+    }
 
     #[test]
     fn a_rounded_number_is_known_in_any_spelling() {

@@ -369,7 +369,7 @@ impl Feed {
             Parsed::Spanning(Pair { key, value }, last) => {
                 self.tally.doubtful_rows.fetch_add(1, Ordering::Relaxed);
                 self.progress.note(&format!(
-                    "lines {line} to {last} are one row, by their quotes; if they are several, mend the quotes or pass --no-quotes"
+                    "lines {line} to {last} are one row, by their quotes; if that is right, pass --trust-rows. If they are several, mend the quotes or pass --no-quotes"
                 ));
                 return self.writes.push_back((key, Some(value)));
             }

@@ -140,7 +140,12 @@ impl Resume {
             return Ok(None);
         }
         let subject = format!("ring {ring}, file {stamp:?}, ");
-        let options = format!("{:?}", (&args.input, args.mode, args.prefix.clone().unwrap_or_default()));
+        let options = format!(
+            "({}, {:?}, {:?})",
+            args.input.text(),
+            args.mode,
+            args.prefix.clone().unwrap_or_default()
+        );
         let (mut path, of_this_file) = match &args.checkpoint {
             Some(path) => (path.clone(), vec![path.clone()]),
             None if !is_regular_file => return Ok(None),

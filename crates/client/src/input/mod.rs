@@ -3,6 +3,7 @@
 mod cells;
 mod decoding;
 mod dump;
+mod foreign;
 mod json;
 mod likeness;
 mod lines;
@@ -57,9 +58,20 @@ pub struct InputOptions {
     /// Quotes in CSV and TSV are plain text
     #[arg(long)]
     pub no_quotes: bool,
+    /// The table is valid: take each row as its quotes and cells have it, and look for no stray quotes, line breaks,
+    /// titles or later headers in it
+    #[arg(long)]
+    pub trust_rows: bool,
     /// The file's encoding, such as windows-1252 [default: UTF-8, or UTF-16 after a byte-order mark]
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     pub encoding: Option<&'static Encoding>,
+}
+
+impl InputOptions {
+    /// Checkpoints hold this, so the options of 0.4.1 keep their text.
+    pub fn text(&self) -> String {
+        format!("{self:?}").replace(", trust_rows: false", "")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -140,6 +152,7 @@ impl Reader {
         name: &Path,
         options: &InputOptions,
     ) -> anyhow::Result<Reader> {
+        let source = foreign::refuse(source)?;
         let encoding = options.encoding.unwrap_or(encoding_rs::UTF_8);
         let text = Decoded::new(BufReader::with_capacity(1 << 16, source), encoding);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, text));

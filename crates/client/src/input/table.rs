@@ -33,6 +33,10 @@ pub struct Table {
     padded_width: usize,
     above: Option<Piece>,
     likeness: Likeness,
+    /// Whether no row that fits is to be doubted.
+    is_trusted: bool,
+    /// Whether a sound row has had a cell that needed its quotes. A program that writes those leaves no stray ones.
+    has_shown_quoting: bool,
     /// The next row. Of its lines, only the first is still to be read.
     ahead: Option<Row>,
 }
@@ -80,7 +84,7 @@ impl Table {
             );
             seen.push(second);
         }
-        if let Some(table) = table.as_ref().filter(|_| !options.no_header) {
+        if let Some(table) = table.as_ref().filter(|_| !options.no_header && !options.trust_rows) {
             table.refuse_rivals(lines, &mut seen, likely, options)?;
         }
         lines.put_back(seen);
@@ -123,7 +127,7 @@ impl Table {
                 ensure!(
                     !readings.iter().any(is_rival),
                     "lines {} and {} could each be the header, as both name the column {:?}; remove the one that is a title, \
-                     or else rename the column",
+                     or pass --trust-rows if the first is the header",
                     self.first_line,
                     line.number,
                     self.names[self.key]
@@ -177,6 +181,8 @@ impl Table {
                 padded_width: cells.len(),
                 above: None,
                 likeness: Likeness::default(),
+                is_trusted: options.trust_rows,
+                has_shown_quoting: false,
                 ahead: None,
             })
         });
@@ -256,6 +262,8 @@ impl Table {
             padded_width: cells.len(),
             above: None,
             likeness: Likeness::default(),
+            is_trusted: options.trust_rows,
+            has_shown_quoting: false,
             ahead: None,
         })
     }
@@ -268,33 +276,35 @@ impl Table {
             });
         }
         let row = self.ahead.take().map_or_else(|| self.take_row(line, lines), Ok)?;
-        let may_be_rows = self.may_be_rows(line, &row);
-        let may_be_title = row.last_line.is_none() && self.may_be_title(line, lines)?;
-        let other_piece = self.other_piece(line, &row, lines)?;
+        let is_wary = !self.is_trusted;
+        let may_be_rows = is_wary && !self.has_shown_quoting && self.may_be_rows(line, &row);
+        let may_be_title = is_wary && row.last_line.is_none() && self.may_be_title(line, lines)?;
+        let other_piece = if is_wary { self.other_piece(line, &row, lines)? } else { None };
+        self.has_shown_quoting = self.has_shown_quoting || !may_be_rows && self.shows_quoting(&row);
         let Row { cells, fault, last_line, .. } = row;
         let parsed = match line.flaw.map(Fault::Flaw).or(fault) {
             Some(fault) => Parsed::Bad(fault.to_string()),
             // Few programs quote TSV, and few keys have line breaks.
             None if may_be_rows && (self.dialect.delimiter == '\t' || cells.get(self.key).is_some_and(|key| key.contains('\n'))) => Parsed::Bad(
                 "a pair of quotes makes one cell of what look like rows; mend them, or pass --no-quotes if quotes \
-                 are plain text in this file"
+                 are plain text in this file, or --trust-rows if it is one row"
                     .into(),
             ),
             None if line.number == self.first_line && !self.names.is_empty() || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
             None if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
-            None if self.is_other_header(&cells) && !self.is_namesake(&self.likeness, &cells, self.ahead.as_ref()) => {
+            None if is_wary && self.is_other_header(&cells) && !self.is_namesake(&self.likeness, &cells, self.ahead.as_ref()) => {
                 return Err(io::Error::other(format!(
                     "line {} is a header with other columns, or in another order; give each table a file of its own. \
-                     If it is a row, rename the key's column",
+                     If it is a row, pass --trust-rows",
                     line.number
                 )));
             }
             None if let Some(other) = other_piece.filter(|_| self.fits(&cells)) => Parsed::Bad(format!(
                 "it may be one row with line {other}, as their cells don't match the table's; mend or remove that line, or \
-                 quote the cell that has the line break"
+                 quote the cell that has the line break. If this row is whole, pass --trust-rows"
             )),
             None if may_be_title => {
-                Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title".into())
+                Parsed::Bad("it fills one cell, above a repeat of the header, so it may be a title; if it is a row, pass --trust-rows".into())
             }
             None if self.names.is_empty() && line.number == self.first_line && self.is_padded_cell(line) => {
                 self.record(cells).map_or_else(Parsed::Bad, Parsed::Title)
@@ -322,7 +332,9 @@ impl Table {
             cell.contains('\n')
                 && cell.split([delimiter, '\n']).any(|text| text.len() > 1 && text.contains('"'))
         };
-        if last.has_return && !first.has_return || row.cells.iter().any(has_doubled_quotes) {
+        let is_quoted_alone = |cell: &String| cell.contains(delimiter) && !cell.contains('\n');
+        let shows_a_writer = |cell| has_doubled_quotes(cell) || is_quoted_alone(cell);
+        if last.has_return && !first.has_return || row.cells.iter().any(shows_a_writer) {
             return false;
         }
         // As one row, its empty columns at the end are there once.
@@ -333,6 +345,15 @@ impl Table {
         (self.width == 1 || row.cells.iter().any(holds_delimiter))
             && (delimiter == '\t' || is_row(&first))
             && 2 * lines().filter(is_row).count() > lines().count()
+    }
+
+    /// In TSV, a pair of stray quotes may do the same, and few programs quote it.
+    fn shows_quoting(&self, row: &Row) -> bool {
+        let delimiter = self.dialect.delimiter;
+        delimiter != '\t'
+            && row.fault.is_none()
+            && self.fits(&row.cells)
+            && row.cells.iter().any(|cell| cell.contains([delimiter, '\n']))
     }
 
     /// As a spreadsheet saves a title.

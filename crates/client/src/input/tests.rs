@@ -560,3 +560,64 @@ fn known_issue_a_stray_quote_that_nothing_closes_costs_the_later_rows() {
     let rows = read("a.csv", "key,value\n1,\"Emma\n2,Arrival\n");
     assert_eq!(rows, ["2 bad", "2=Arrival"], "the later rows are left out");
 }
+
+#[test]
+fn a_cell_of_lines_like_rows_is_not_doubted_where_a_program_has_shown_its_quoting() {
+    let read = |rows: &str| try_read("a.csv", format!("id,title,by\n{rows}"), &index("id", "title")).unwrap();
+    let doubtful = "2,\"Kites, Wells\nand, Rain\",B\n";
+    assert_eq!(read(&format!("1,\"Emma\",A\n{doubtful}")), ["1=Emma", "3 spans to 4"]);
+    assert_eq!(read(&format!("1,Emma,\"Austen, J.\"\n{doubtful}"))[1], "2=Kites, Wells\nand, Rain");
+    assert_eq!(read(&format!("1,\"Emma\na novel\",A\n{doubtful}"))[1], "2=Kites, Wells\nand, Rain");
+    assert_eq!(read("2,\"Kites, Wells\nand Rain\",\"B, C\"\n"), ["2=Kites, Wells\nand Rain"]);
+    assert_eq!(read(&doubtful.repeat(2)), ["2 spans to 3", "4 spans to 5"]);
+}
+
+#[test]
+fn every_guess_about_a_valid_row_can_be_overruled() {
+    let wary = index("id", "title");
+    let trusting = InputOptions { trust_rows: true, ..wary.clone() };
+    let top = format!("id,title\n{}", "1,Emma\n".repeat(30));
+    for (name, table, row) in [
+        ("a.csv", format!("{top}2,\"a\n3,b\"\n"), "2=a\n3,b"),
+        ("a.csv", format!("{top}\"2,a\n3\",b\n"), "2,a\n3=b"),
+        ("a.tsv", format!("{top}2,\"a\n3,b\"\n").replace(',', "\t"), "2=a\n3\tb"),
+        ("a.csv", format!("{top}2,Kim\nEnd of list\n"), "2=Kim"),
+        ("a.csv", format!("{top}2,\nid,title\n"), "2="),
+        ("a.csv", format!("{top}id,Indonesian\n"), "id=Indonesian"),
+        ("a.csv", "id,title\ntitle,id\n".into(), "title=id"),
+    ] {
+        let has_row = |options| try_read(name, &*table, options).is_ok_and(|it| it.contains(&row.into()));
+        assert_eq!([&wary, &trusting].map(has_row), [false, true], "{row:?}");
+    }
+    assert_eq!(
+        try_read("a.csv", "id,title\n1,a,b\n2\n3,\"c\"d\n", &trusting).unwrap(),
+        ["2 bad", "3 bad", "4 bad"]
+    );
+}
+
+#[test]
+fn the_options_of_an_interrupted_import_read_as_0_4_1_wrote_them() {
+    let text = "InputOptions { key_field: Some(\"id\"), key_prefix: None, value_field: None, skip_keyless: false, \
+                wants_keys: false, format: None, delimiter: None, no_header: false, no_quotes: false, encoding: None }";
+    assert_eq!(keyed("id").text(), text);
+    assert_ne!(InputOptions { trust_rows: true, ..keyed("id") }.text(), text);
+}
+
+#[test]
+fn marc_is_named_with_a_way_to_convert_it() {
+    let record = "00041nam a2200037 a 4500001000300000\x1eb1\x1e\x1d";
+    let to_delete = InputOptions { wants_keys: true, ..InputOptions::default() };
+    for (text, name) in [
+        (record.into(), "binary MARC"),
+        (record.repeat(LINE_LEN_MAX / 40), "binary MARC"),
+        ("\u{feff}<?xml version=\"1.0\"?>\n<collection/>".into(), "MARCXML"),
+        ("=LDR  00041nam a2200037 a 4500\n=001  b1\n".into(), "mnemonic"),
+    ] {
+        for options in [&keyed("001"), &to_delete] {
+            let refusal = format!("{:#}", try_read("a.mrc.gz", gzipped(&text), options).unwrap_err());
+            assert!(refusal.contains(name) && refusal.contains("yaz-marcdump"), "{refusal}");
+        }
+    }
+    let options = InputOptions { no_header: true, ..InputOptions::default() };
+    assert_eq!(try_read("a.csv", "00041,a name 2200037 a 4500", &options).unwrap().len(), 1);
+}
