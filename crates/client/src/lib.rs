@@ -96,6 +96,7 @@ If it is interrupted, the same command carries on where it stopped.")]
   ringkeep export --out backup.jsonl.gz
   ringkeep export --out tuesday.jsonl.gz --since backup.jsonl.gz
   ringkeep export --part 3/64 --name 2027-01-08 --out backup-3.jsonl.gz
+  ringkeep export --out backup.jsonl.gz --skip-unavailable    # while some range has no quorum
   ringkeep export --keys-only | wc -l
 
 If it is interrupted, the same command with --out carries on where it stopped.")]
@@ -147,7 +148,7 @@ enum Exit {
     Failed = 2,
     /// A write got no clear answer, or a command failed after some of its writes.
     OutcomeUnknown = 3,
-    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out, `revert` is in doubt, or `recover` left a range lost.
+    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out or `export` ranges, `revert` is in doubt, or `recover` left a range lost.
     Problems = 4,
     ConditionFailed = 5,
     Interrupted = 130,
@@ -188,7 +189,7 @@ impl<A: clap::Args> Call<A> {
 
 /// A pipe hides the exit code, and no records at all would pass for an empty ring's. So it gets half a line.
 fn marking_failure(ended: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
-    if !matches!(ended, Ok(Exit::Done)) && !io::stdout().is_terminal() {
+    if !matches!(ended, Ok(Exit::Done | Exit::Problems)) && !io::stdout().is_terminal() {
         let _ = io::stdout().write_all(b"{").and_then(|()| io::stdout().flush());
     }
     ended

@@ -12,6 +12,7 @@ mod later_edits;
 mod leaving;
 mod misreading;
 mod other_rings;
+mod outages;
 mod pipes;
 mod proxies;
 mod relays;

@@ -28,6 +28,8 @@ use crate::shell::Shell;
 pub const DEADLINE: Duration = Duration::from_secs(10);
 /// Stands for the 503 of a range that can't tell whether there was an earlier try.
 pub const FORGOTTEN: u16 = 599;
+/// Likewise for one that has no quorum.
+const UNAVAILABLE: u16 = 598;
 const PAGE_LEN: usize = 40;
 const LINE_TICK: Duration = Duration::from_millis(50);
 
@@ -41,6 +43,13 @@ pub struct World {
     pub lost_from: Option<Id>,
     /// Where the lost IDs end, if before the last.
     pub lost_to: Option<Id>,
+    /// Whether pages end where those begin, and theirs are refused as a real range's are.
+    pub names_its_loss: bool,
+    /// Whether a check finds nothing wrong with them.
+    pub hides_its_loss: bool,
+    pub lost_pages: usize,
+    /// Pages from here on are refused for good.
+    pub forbidden_from: Option<Id>,
     /// What a page takes of a line, which the pages under way share.
     pub page_time: Duration,
     line: Arc<()>,
@@ -87,6 +96,7 @@ impl StandIn {
         let routes = Router::new()
             .route("/healthz", get("alive\n"))
             .route("/v1/status", get(status))
+            .route("/v1/check", get(check))
             .route("/v1/leave", post(leave))
             .route("/v1/announce", post(StatusCode::NO_CONTENT))
             .route("/v1/changes", get(changes).post(changes))
@@ -151,6 +161,7 @@ fn problem(status: u16) -> Problem {
         409 => (status, "mixed_ring"),
         501 => (status, NO_TRAILS),
         503 => (status, "overloaded"),
+        UNAVAILABLE => (503, "unavailable"),
         FORGOTTEN => (503, CANNOT_TELL),
         _ => (status, "other"),
     };
@@ -158,7 +169,8 @@ fn problem(status: u16) -> Problem {
 }
 
 fn refusal(status: u16) -> (StatusCode, Json<Problem>) {
-    (StatusCode::from_u16(status).unwrap(), Json(problem(status)))
+    let problem = problem(status);
+    (StatusCode::from_u16(problem.status).unwrap(), Json(problem))
 }
 
 async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value> {
@@ -177,6 +189,16 @@ async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value>
     });
     status.as_object_mut().unwrap().extend(world.status.clone());
     Ok(Json(status))
+}
+
+async fn check(State(world): State<Shared>) -> Json<Value> {
+    let world = world.lock().unwrap();
+    let bounds = |first: Id| json!({ "start": RingId(first.previous()), "end": RingId(world.lost_to.unwrap_or(Id::MAX)) });
+    Json(json!({
+        "ok": false, "nodes": 3, "hosts": 3, "replicas": 3, "healthy_ranges": 0, "keys": 0, "bytes": 0, "elapsed_ms": 0,
+        "problem_count": 0, "problems": [], "no_quorum": [], "unreachable": [], "revoked": [],
+        "awaiting_hosts": Vec::from_iter(world.lost_from.filter(|_| !world.hides_its_loss).map(bounds)),
+    }))
 }
 
 /// Every later status is that of a node which has restarted instead.
@@ -250,10 +272,16 @@ async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Re
     let (first, last) = (query.cursor.unwrap().0, query.last.unwrap().0);
     let is_lost =
         world.lost_from.is_some_and(|from| (from..=world.lost_to.unwrap_or(Id::MAX)).contains(&first));
-    if world.pages.is_multiple_of(17) || is_lost {
+    world.lost_pages += usize::from(is_lost);
+    if is_lost && world.names_its_loss {
+        return Err(refusal(UNAVAILABLE));
+    } else if world.pages.is_multiple_of(17) || is_lost {
         return Err(refusal(503));
+    } else if world.forbidden_from.is_some_and(|from| first >= from) {
+        return Err(refusal(403));
     }
-    let mut found = world.records.range(first..=last);
+    let loss = world.lost_from.filter(|&from| world.names_its_loss && first < from && from <= last);
+    let mut found = world.records.range(first..=loss.map_or(last, Id::previous));
     let records = found.by_ref().take(PAGE_LEN).map(|(_, put)| Record {
         key: put.key.clone(),
         value: query.values.then(|| put.value.clone()),
@@ -261,7 +289,7 @@ async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Re
     });
     Ok(Json(Listing {
         records: records.collect(),
-        next: found.next().map(|(&id, _)| RingId(id)),
+        next: found.next().map(|(&id, _)| id).or(loss).map(RingId),
         left_out: None,
     }))
 }

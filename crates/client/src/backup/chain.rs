@@ -10,7 +10,7 @@ use ringkeep_core::{Id, Span};
 use tokio::sync::mpsc;
 
 use super::manifest::chain_name;
-use super::{Change, Earlier, Known, Line, Manifest, Marks, Pinned, Scope, Trust};
+use super::{Change, Earlier, Known, Line, MARK, Manifest, Marks, Missing, Pinned, Scope, Trust};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::LINE_LEN_MAX;
 use crate::words::count;
@@ -78,7 +78,12 @@ impl Link {
         let (mut marks, goes_by_marks) = (Marks::default(), self.goes_by_marks);
         let mut next = move || {
             text.clear();
-            while reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 {
+            // The mark is alone if every span with records was left out.
+            while reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 || text == MARK
+            {
+                if !text.is_empty() {
+                    marks.note(&std::mem::take(&mut text), true, false);
+                }
                 let Some(stretch) = stretches.next() else {
                     return match std::mem::take(&mut marks).fault().filter(|_| goes_by_marks) {
                         Some(fault) => {
@@ -183,6 +188,11 @@ impl Backup {
         self.newest().manifest.as_ref().map(|manifest| &manifest.scope)
     }
 
+    /// Where it is not as the ring was. Later changes fill in what earlier files lack.
+    pub fn missing(&self) -> Missing {
+        self.newest().manifest.as_ref().map(|it| it.missing.clone()).unwrap_or_default()
+    }
+
     /// The last line for each key in the files of changes.
     pub fn changes(&self) -> anyhow::Result<Lines> {
         let of_changes = &self.files[..self.files.len() - 1];
@@ -197,10 +207,12 @@ impl Backup {
         let (name, Scope { part, prefix }) =
             (self.newest().path().display().to_string(), manifest.scope.clone());
         let (span, mut expected, mut found) = (part.span(), Some(manifest.records_in_ring()), 0);
+        let missing = self.missing();
         Ok(Box::new(std::iter::from_fn(move || {
             let next = merged.next();
             if let Some(Ok((id, Line { key, value: Some(_), .. }))) = &next {
-                found += u64::from(span.contains(*id) && key.0.starts_with(&prefix.0));
+                found +=
+                    u64::from(span.contains(*id) && !missing.contains(*id) && key.0.starts_with(&prefix.0));
             }
             next.or_else(|| {
                 let expected = expected.take().filter(|&expected| expected != found)?;

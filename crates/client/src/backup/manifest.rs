@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Counts, Pinned, Scope};
+use super::{Counts, Missing, Pinned, Scope};
 use crate::checkpoint::folder_of;
 use crate::compression;
 
@@ -38,6 +38,9 @@ pub struct Manifest {
     pub sha256: String,
     /// Set if the file holds only changes.
     pub since: Option<Earlier>,
+    /// What `--skip-unavailable` left out. A file of changes leaves those spans as its base has them.
+    #[serde(default, skip_serializing_if = "Missing::is_empty")]
+    pub missing: Missing,
     pub seams: Vec<Seam>,
     /// More of them, in a long file.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -70,9 +73,15 @@ pub struct Trust {
 }
 
 impl Manifest {
-    pub const FORMAT: u32 = 1;
+    const FORMAT: u32 = 1;
+    /// Earlier releases refuse it, which would overlook the missing spans.
+    const PARTIAL_FORMAT: u32 = 2;
 
-    /// How many records of its scope the ring had.
+    pub fn format_with(missing: &Missing) -> u32 {
+        if missing.is_empty() { Manifest::FORMAT } else { Manifest::PARTIAL_FORMAT }
+    }
+
+    /// How many records of its scope the ring had, outside the missing spans.
     pub fn records_in_ring(&self) -> u64 {
         let after = |Earlier { counts, .. }: &Earlier| counts.added + counts.changed + counts.unchanged;
         self.since.as_ref().map_or(self.records, after)
@@ -100,7 +109,11 @@ impl Manifest {
         let path = Manifest::path(&followed(export));
         let parse = |text: String| {
             let json: serde_json::Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-            ensure!(json["format"] == Manifest::FORMAT, "it is not of format {}", Manifest::FORMAT);
+            let [whole, partial] = [Manifest::FORMAT, Manifest::PARTIAL_FORMAT];
+            ensure!(
+                json["format"] == whole || json["format"] == partial,
+                "it is not of format {whole} or {partial}"
+            );
             Ok(serde_json::from_value(json)?)
         };
         match fs::read_to_string(&path) {

@@ -6,6 +6,7 @@ mod file;
 mod known;
 mod manifest;
 mod marks;
+mod missing;
 pub mod verify;
 
 use std::ffi::OsString;
@@ -17,6 +18,7 @@ pub use file::Pinned;
 pub use known::Known;
 pub use manifest::{COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Seam, Trust};
 pub use marks::{MARK, Marks};
+pub use missing::Missing;
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::{Blob, FeedPlace, Value};
 use serde::{Deserialize, Serialize};

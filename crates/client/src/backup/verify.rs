@@ -40,6 +40,9 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         match check(file) {
             Ok(manifest) => {
                 lines.push(describe(file, &manifest));
+                if !manifest.missing.is_empty() {
+                    problems.push(format!("{} lacks {}", file.display(), manifest.missing));
+                }
                 manifests.push(manifest);
             }
             Err(error) => problems.push(format!("{error:#}")),

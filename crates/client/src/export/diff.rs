@@ -7,6 +7,7 @@ use std::time::Instant;
 use anyhow::Context;
 use ringkeep_json::Blob;
 
+use super::outages::Outages;
 use super::{Export, Form, Source};
 use crate::backup::{Backup, ScopeOptions, Trust};
 use crate::feed::Moment;
@@ -48,12 +49,25 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     };
     let mut export = Export::new(scope.part.span());
     let moment = if args.undo { now(&client, &scope.prefix, args.patience).await? } else { None };
-    let source =
-        Source { moment: moment.map(Arc::new), ..Source::new(client, scope.prefix, form, args.patience) };
+    // Every record there would pass for an added one, and undoing would delete it.
+    let outages = Arc::new(Outages::given(backup.missing().spans().collect()));
+    let source = Source {
+        moment: moment.map(Arc::new),
+        outages,
+        ..Source::new(client, scope.prefix, form, args.patience)
+    };
     export.copy(source, Some(&backup)).await?;
     let counts = export.position.counts;
     words::note(&format!("Since {}: {counts}.", args.backup.display()));
-    Ok(if args.undo || counts.differences() == 0 { Exit::Done } else { Exit::Problems })
+    let missing = export.position.missing;
+    if !missing.is_empty() {
+        words::note(&format!("It is no whole backup, so this leaves out {missing}."));
+    }
+    Ok(if missing.is_empty() && (args.undo || counts.differences() == 0) {
+        Exit::Done
+    } else {
+        Exit::Problems
+    })
 }
 
 /// `None` if the ring has yet to begin its feed.

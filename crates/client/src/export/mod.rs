@@ -3,6 +3,7 @@
 pub mod diff;
 mod frame;
 mod lane;
+mod outages;
 mod output;
 mod pace;
 mod replacing;
@@ -14,6 +15,7 @@ use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -24,16 +26,17 @@ use sha2::{Digest, Sha256};
 
 use crate::Exit;
 use crate::backup::{
-    Backup, COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, ScopeOptions, Seam,
-    Trust, dependents,
+    Backup, COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Scope, ScopeOptions,
+    Seam, Trust, dependents,
 };
 use crate::checkpoint::folder_of;
 use crate::compression::Packing;
-use crate::http::Client;
+use crate::http::{Client, HttpError};
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json};
 use frame::Frame;
+use outages::Outages;
 use output::{Output, Position, Safeguards};
 pub use slice::{Form, Source};
 pub use spool::Spool;
@@ -94,6 +97,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let backup =
         args.since.as_ref().or(args.reuse.as_ref()).map(|file| Backup::open(file, args.trust)).transpose()?;
     let scope = args.scope.or(backup.as_ref().and_then(Backup::scope));
+    let backup = backup.or_else(|| to_fill_in(name.as_deref()?, &scope, &args));
     backup.iter().try_for_each(|backup| backup.check_fit(&scope))?;
     let base = backup.as_ref().filter(|_| args.since.is_some());
     let earlier = base.map(|base| refer_to(base, name.as_deref())).transpose()?;
@@ -125,7 +129,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         words::note(&format!("Carrying on after {}.", count(export.position.records, "record")));
     }
 
-    let source = Source { packing, ..Source::new(client, scope.prefix.clone(), form, args.patience) };
+    let mut source = Source { packing, ..Source::new(client, scope.prefix.clone(), form, args.patience) };
+    if args.safeguards.skip_unavailable {
+        source.outages = Arc::new(Outages::as_found());
+    }
     let result = export.copy(source, backup.as_ref()).await;
     let Export { mut output, position, hash, began, .. } = export;
     if let Some(output) = output.as_mut().filter(|_| !matches!(result, Ok(Exit::Done))) {
@@ -134,11 +141,15 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             Err(error) => words::note(&format!("The export is not complete: {error:#}")),
         }
     }
+    let is_unavailable = |error: &anyhow::Error| error.downcast_ref().is_some_and(HttpError::is_unavailable);
+    if result.as_ref().is_err_and(is_unavailable) {
+        words::note("To save the ranges that can be read, pass --skip-unavailable.");
+    }
     if result.context("the export is not complete")? == Exit::Interrupted {
         return Ok(Exit::Interrupted);
     }
 
-    let Position { records, bytes, counts, seams, longest_chunk, .. } = position;
+    let Position { records, bytes, counts, missing, seams, longest_chunk, .. } = position;
     let fitting = (STRETCHES_MEMORY / longest_chunk.next_power_of_two()) as usize;
     let mut fine_seams = thinned(&seams, fitting.clamp(COARSE_STRETCHES_MAX, STRETCHES_MAX));
     let seams = thinned(&fine_seams, COARSE_STRETCHES_MAX);
@@ -149,7 +160,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         [began, SystemTime::now()].map(|at| humantime::format_rfc3339_seconds(at).to_string());
     let (sha256, since) =
         (format!("{:x}", hash.finalize()), earlier.map(|earlier| Earlier { counts, ..earlier }));
-    let (format, keys_only) = (Manifest::FORMAT, args.keys_only);
+    let (format, keys_only) = (Manifest::format_with(&missing), args.keys_only);
     let manifest = Manifest {
         format,
         ring,
@@ -162,6 +173,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         bytes,
         sha256,
         since,
+        missing,
         seams,
         fine_seams,
         piped: name.is_none(),
@@ -177,12 +189,31 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 
     let (seconds, counts) = (started.elapsed().as_secs_f64(), backup.map(|_| counts));
     if json && name.is_some() {
-        print_json(&json!({ "records": records, "bytes": bytes, "seconds": seconds, "changes": counts }))?;
+        print_json(
+            &json!({ "records": records, "bytes": bytes, "seconds": seconds, "changes": counts, "missing": manifest.missing }),
+        )?;
     } else {
         let counts = counts.map(|counts| format!(": {counts}")).unwrap_or_default();
         words::note(&format!("Exported {} in {seconds:.1} s{counts}.", words::records(records, bytes)));
     }
-    Ok(Exit::Done)
+    if manifest.missing.is_empty() {
+        return Ok(Exit::Done);
+    }
+    words::note(&format!(
+        "It is no whole backup: it lacks {}. Once those ranges are back, the same command fills them in.",
+        manifest.missing
+    ));
+    Ok(Exit::Problems)
+}
+
+/// The file that this export replaces, if that lacks some spans, so that the rest need not be fetched again.
+fn to_fill_in(name: &Path, scope: &Scope, args: &Args) -> Option<Backup> {
+    let old = Manifest::load(name).ok()??;
+    let is_alike = old.scope == *scope && old.since.is_none() && !old.keys_only && !args.keys_only;
+    let is_wanted = is_alike && !old.missing.is_empty() && !args.safeguards.restart;
+    let backup = is_wanted.then(|| Backup::open(name, Trust { ignore_manifest: false }))?.ok()?;
+    words::note(&format!("Filling in {}, and bringing the rest of it up to date.", name.display()));
+    Some(backup)
 }
 
 /// How the manifest of `later` names the export that it builds on.
@@ -309,6 +340,9 @@ impl Export {
                 }
                 self.write(&[&lead[..], &chunk.bytes].concat())?;
             }
+            if chunk.is_missing {
+                self.position.missing.push(chunk.covered);
+            }
             self.position.through = Some(RingId(chunk.covered.last));
             self.position.longest_chunk = self.position.longest_chunk.max(chunk.plain_len);
             self.position.records += chunk.lines;
@@ -318,8 +352,15 @@ impl Export {
                 saved = Instant::now();
             }
         }
-        // No bytes at all are not a compressed file.
-        self.write(&if self.position.records == 0 { packing.pack(Vec::new())? } else { frame.closing })?;
+        // An export that lacks some span is opened and not closed, as a cut one is.
+        let end = match (self.position.records, self.position.missing.is_empty()) {
+            (1.., true) => frame.closing,
+            (1.., false) => frame.joint,
+            (0, false) if !frame.opening.is_empty() => frame.opening,
+            // No bytes at all are not a compressed file.
+            (0, _) => packing.pack(Vec::new())?,
+        };
+        self.write(&end)?;
         Ok(Exit::Done)
     }
 

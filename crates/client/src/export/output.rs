@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::replacing::shortfall;
-use crate::backup::{Backup, Counts, Manifest, Pinned, Seam, dependents};
+use crate::backup::{Backup, Counts, Manifest, Missing, Pinned, Seam, dependents};
 use crate::{checkpoint, words};
 
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
@@ -21,17 +21,20 @@ const IDLE_ALLOWED: Duration = Duration::from_secs(3600);
 /// The rest of a longer wait for the next records, as under Ctrl-Z, is no work.
 const STEP_MAX: Duration = Duration::from_secs(900);
 
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Safeguards {
     /// Start over, even if an interrupted export could carry on
     #[arg(long, requires = "out")]
-    restart: bool,
+    pub restart: bool,
     /// Carry on with an interrupted export, however long ago it stopped
     #[arg(long, requires = "out", conflicts_with = "restart")]
     resume: bool,
     /// Replace FILE even with an export that is empty, under half its size, or of only keys, changes or a share of its records
     #[arg(long, requires = "out")]
     allow_shrink: bool,
+    /// Leave out the ranges that can't be read, name them in the manifest, and exit 4. A later run fills them in
+    #[arg(long)]
+    pub skip_unavailable: bool,
     /// Replace FILE even if files of changes build on it, which can then never be restored; or make changes to a file that
     /// can't be marked as needed
     #[arg(long, requires = "out")]
@@ -70,6 +73,7 @@ pub struct Position {
     pub records: u64,
     pub bytes: u64,
     pub counts: Counts,
+    pub missing: Missing,
     pub seams: Vec<Seam>,
     /// Before compression.
     pub longest_chunk: u64,
@@ -180,6 +184,9 @@ impl Output {
             let idle = HumanDuration(stale.idle_time(last_written));
             words::note(&format!("Starting over: the interrupted export has stood still for {idle}."));
         }
+        if saved.take_if(|it| !safeguards.skip_unavailable && !it.position.missing.is_empty()).is_some() {
+            words::note("Starting over: the interrupted export has left ranges out.");
+        }
         let (began, worked) =
             saved.as_ref().map_or((SystemTime::now(), Duration::ZERO), |saved| (saved.began, saved.worked));
         let expected = saved.as_ref().map(|saved| saved.sha256.clone());
@@ -265,8 +272,12 @@ impl Output {
             && let Some(shortfall) = shortfall(&self.name, old.clone(), manifest)?
         {
             checkpoint::remove(&progress(&self.name))?;
+            let advice = match manifest.missing.is_empty() {
+                true => "Is --node in the right ring?",
+                false => "Choose another --out, as it may have the last copy of what is unavailable.",
+            };
             bail!(
-                "{} was kept: it has {}, and this export only {shortfall}, left in {}. Is --node in the right ring? \
+                "{} was kept: it has {}, and this export only {shortfall}, left in {}. {advice} \
                  To replace the file all the same, pass --allow-shrink",
                 self.name.display(),
                 HumanBytes(fs::metadata(&self.name)?.len()),
@@ -290,7 +301,7 @@ impl Output {
 fn no_progress_is_saved_past_a_failed_sync() {
     let folder = tempfile::tempdir().unwrap();
     let (name, mut hash) = (folder.path().join("all"), Sha256::new());
-    let safeguards = Safeguards { restart: false, resume: false, allow_shrink: false, allow_orphans: false };
+    let safeguards = Safeguards::default();
     let (mut output, _) = Output::open(&name, String::new(), safeguards, &mut hash).unwrap();
     output.write(b"only in memory").unwrap();
     let position = Position { bytes: 14, ..Position::default() };
@@ -307,7 +318,7 @@ fn no_progress_is_saved_past_a_failed_sync() {
 fn an_export_that_was_suspended_for_hours_starts_over() {
     let folder = tempfile::tempdir().unwrap();
     let (name, hours) = (folder.path().join("all"), 2 * IDLE_ALLOWED);
-    let safeguards = Safeguards { restart: false, resume: false, allow_shrink: false, allow_orphans: false };
+    let safeguards = Safeguards::default();
     let open = || Output::open(&name, String::new(), safeguards, &mut Sha256::new()).unwrap();
     let (mut output, _) = open();
     output.write(b"old").unwrap();

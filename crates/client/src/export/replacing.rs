@@ -52,6 +52,7 @@ pub fn shortfall(name: &Path, old: Option<Manifest>, new: &Manifest) -> anyhow::
         Some(old) => old.scope.covers(&new.scope) && old.scope != new.scope,
         None => new.scope.part != Part::WHOLE || !new.scope.prefix.0.is_empty(),
     };
+    let lacks_more = !old.as_ref().map_or(new.missing.is_empty(), |old| old.missing.covers(&new.missing));
     let has_fewer = old.is_some_and(|old| new.records_in_ring() < old.records_in_ring().div_ceil(2));
     // Some days see few changes.
     let is_shorter =
@@ -60,6 +61,7 @@ pub fn shortfall(name: &Path, old: Option<Manifest>, new: &Manifest) -> anyhow::
         Kind::Keys if was != Kind::Keys => Some("keys".into()),
         Kind::Changes if was != Kind::Changes => Some("changes".into()),
         _ if is_narrower => Some(new.scope.to_string()),
+        _ if lacks_more => Some(format!("what is outside {}", new.missing)),
         Kind::Changes if has_fewer => {
             Some(format!("changes that leave {}", count(new.records_in_ring(), "record")))
         }

@@ -10,6 +10,7 @@ use ringkeep_core::{Checksum, Id, LeftOut, Span};
 use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId, Value};
 
 use super::frame::LINE_END;
+use super::outages::Outages;
 use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
@@ -54,6 +55,7 @@ pub struct Source {
     pub moment: Option<Arc<Moment>>,
     /// Whether each chunk leaves its last [`LINE_END`] to a frame.
     pub(super) is_framed: bool,
+    pub(super) outages: Arc<Outages>,
     pub(super) retry_for: Duration,
     pub(super) pace: Arc<Pace>,
 }
@@ -61,6 +63,8 @@ pub struct Source {
 /// The records of `covered`, as they go into the file.
 pub struct Chunk {
     pub covered: Span,
+    /// Whether all of that was left out.
+    pub is_missing: bool,
     pub lines: u64,
     pub counts: Counts,
     pub bytes: Vec<u8>,
@@ -68,6 +72,12 @@ pub struct Chunk {
     pub plain_len: u64,
     /// The backup's records beyond `covered`.
     pub unread: VecDeque<Known>,
+}
+
+enum Page {
+    Listed(Listing),
+    /// The start of the span that was asked for.
+    LeftOut(Span),
 }
 
 impl Source {
@@ -80,6 +90,7 @@ impl Source {
             packing: Packing::Plain,
             moment: None,
             is_framed: false,
+            outages: Arc::new(Outages::given(Vec::new())),
             retry_for: patience.limit(),
             pace,
         }
@@ -88,12 +99,27 @@ impl Source {
     /// Reads the slice, or as much of it as a few pages hold.
     pub async fn read(self, slice: Span, known: VecDeque<Known>, turn: usize) -> anyhow::Result<Chunk> {
         let (counts, bytes) = Default::default();
-        let mut chunk = Chunk { covered: slice, lines: 0, counts, bytes, plain_len: 0, unread: known };
+        // A page that ran on into an outage would wait for it.
+        let outage = self.outages.first_in(slice).filter(|it| it.first > slice.first);
+        let slice = outage.map_or(slice, |it| Span::new(slice.first, it.first.previous()));
+        let mut chunk =
+            Chunk { covered: slice, is_missing: false, lines: 0, counts, bytes, plain_len: 0, unread: known };
         let (mut cursor, mut has_collided, mut pages) = (slice.first, false, 0);
         loop {
-            let offered = if has_collided { &[][..] } else { chunk.unread.make_contiguous() };
+            let within = chunk.unread.partition_point(|known| known.id <= slice.last);
+            let offered = if has_collided { &[][..] } else { &chunk.unread.make_contiguous()[..within] };
             let Listing { records, next, left_out } =
-                self.page(Span::new(cursor, slice.last), offered, turn).await?;
+                match self.page(Span::new(cursor, slice.last), offered, turn).await? {
+                    Page::Listed(listing) => listing,
+                    Page::LeftOut(outage) if cursor == slice.first => {
+                        chunk.unread.retain(|known| known.id > outage.last);
+                        return Ok(Chunk { covered: outage, is_missing: true, ..chunk });
+                    }
+                    Page::LeftOut(_) => {
+                        chunk.covered.last = cursor.previous();
+                        break;
+                    }
+                };
             let next = next.map(|RingId(next)| next);
             ensure!(
                 next.is_none_or(|next| cursor < next && next <= slice.last),
@@ -219,20 +245,30 @@ impl Source {
         }
     }
 
-    async fn page(&self, span: Span, known: &[Known], node: usize) -> anyhow::Result<Listing> {
+    async fn page(&self, span: Span, known: &[Known], node: usize) -> anyhow::Result<Page> {
         let (first, mut started, mut failures) = (span.first, None, 0);
         loop {
             let turn = self.pace.turn().await;
+            if let Some(outage) = self.outages.first_in(span).filter(|it| it.first == first) {
+                return Ok(Page::LeftOut(outage));
+            }
             let started = *started.get_or_insert_with(Instant::now);
             let reply = self.client.send_from(node, &self.request(span, known, turn.records_max)).await;
             turn.end(reply.as_ref().map(|reply| reply.body.len()));
-            match reply.and_then(|reply| reply.json()) {
-                Err(error) if error.is_passing() && started.elapsed() < self.retry_for => {
-                    tokio::time::sleep(backoff(failures)).await;
-                    failures += 1;
-                }
-                listing => return listing.with_context(|| format!("can't list the records from ID {first}")),
+            let error = match reply.and_then(|reply| reply.json()) {
+                Ok(listing) => return Ok(Page::Listed(listing)),
+                Err(error) => error,
+            };
+            let is_last_try = !error.is_passing() || started.elapsed() >= self.retry_for;
+            if let Some(outage) =
+                self.outages.explain(&error, span, is_last_try, (&self.client, &self.prefix)).await
+            {
+                return Ok(Page::LeftOut(outage));
+            } else if is_last_try {
+                return Err(error).with_context(|| format!("can't list the records from ID {first}"));
             }
+            tokio::time::sleep(backoff(failures)).await;
+            failures += 1;
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use ringkeep_core::{Cursor, FeedStart, Id, Since, Tick};
+use ringkeep_core::{Cursor, FeedStart, Id, Since, Span, Tick};
 use ringkeep_json::{Blob, Changes, ChangesRequest, FeedPlace, cursor_text, parse_cursor};
 
 use super::source::Source;
@@ -63,6 +63,14 @@ impl Moment {
     pub fn absence(&self, key: &[u8]) -> Option<Seen> {
         let Since::Tick { tick, .. } = self.place(key).0 else { return None };
         Some(Seen::AbsentSince(tick.0))
+    }
+
+    /// Those whose ranges gave no tick.
+    pub fn spans_down(&self) -> Vec<Span> {
+        let steps = &self.cursor.steps;
+        let lasts = steps.iter().skip(1).map(|(next, _)| next.previous()).chain([Id::MAX]);
+        let down = steps.iter().zip(lasts).filter(|((_, since), _)| !matches!(since, Since::Tick { .. }));
+        down.map(|((first, _), last)| Span::new(*first, last)).collect()
     }
 
     pub fn place(&self, key: &[u8]) -> FeedPlace {

@@ -102,6 +102,11 @@ impl HttpError {
         matches!(self, HttpError::Refused { problem, .. } if problem.code == code)
     }
 
+    /// Whether the node answered, and could not reach the range's quorum.
+    pub fn is_unavailable(&self) -> bool {
+        self.has_code("unavailable")
+    }
+
     pub fn is_for_lack_of_keys(&self) -> bool {
         matches!(self, HttpError::TakesNoKeys { .. }) || self.has_code(NO_TRAILS)
     }

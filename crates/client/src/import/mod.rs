@@ -126,6 +126,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         job.input.format.get_or_insert(Format::Jsonl);
         let is_in_order = job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some();
         source = Source::checked(file, if is_in_order { &[] } else { manifest.finest_seams() });
+        source.tally.is_incomplete.store(!manifest.missing.is_empty(), Relaxed);
         if manifest.scope.part != Part::WHOLE {
             let part = manifest.scope.part;
             words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
@@ -134,6 +135,9 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let tally = Arc::clone(&source.tally);
     let changes = manifest.as_ref().filter(|manifest| wants_base && manifest.since.is_some());
     let exit = apply(client, source, job, changes, json).await?;
+    if let Some(Manifest { missing, .. }) = manifest.as_ref().filter(|it| !it.missing.is_empty()) {
+        words::note(&format!("{name} is no whole backup: it lacks {missing}."));
+    }
     if let (None, bare @ 1..) = (manifest, tally.bare_changes.load(Relaxed))
         && wants_base
     {
