@@ -57,6 +57,14 @@ groups:
           summary: No recent figures of the whole ring.
           action: See that the scraped nodes run and reach the ring.
 
+      - alert: RingkeepRecordsWereAltered
+        expr: max(ringkeep_ring_altered_nodes) > 0
+        for: 0m
+        labels: { severity: ticket }
+        annotations:
+          summary: A node's disk or memory has changed records. The ring has replaced them.
+          action: "`ringkeep check` names it. Have its keeper test the machine, or revoke it."
+
       - alert: RingkeepRingIsFilling
         expr: ringkeep_ring_disk_room_bytes < 0.25 * ringkeep_ring_disk_used_bytes or ringkeep_ring_full_nodes > 0.2 * ringkeep_ring_nodes
         for: 1h

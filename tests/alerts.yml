@@ -18,3 +18,13 @@ tests:
         exp_samples:
           - labels: ALERTS{alertname="RingkeepRangesAreAtRisk", alertstate="firing", severity="page"}
             value: 1
+  - name: it reports altered records at once
+    interval: 1m
+    input_series:
+      - { series: 'ringkeep_ring_altered_nodes{instance="sound"}', values: 0 1 }
+    promql_expr_test:
+      - expr: ALERTS{alertname="RingkeepRecordsWereAltered"}
+        eval_time: 1m
+        exp_samples:
+          - labels: ALERTS{alertname="RingkeepRecordsWereAltered", alertstate="firing", severity="ticket"}
+            value: 1

@@ -24,12 +24,18 @@ pub struct Args {
     /// Delete the records instead, which clears the warning in `ringkeep status`
     #[arg(long)]
     discard: bool,
+    /// Delete the copies that this node's disk or memory had altered, which clears that warning
+    #[arg(long, conflicts_with = "discard")]
+    discard_altered: bool,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut folder = Folder::open(&args.data)?;
     if args.discard {
         say!("Deleted {} set-aside records.", folder.discard_set_aside()?);
+        return Ok(());
+    } else if args.discard_altered {
+        say!("Deleted {} altered records.", folder.discard_altered()?);
         return Ok(());
     }
     let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));

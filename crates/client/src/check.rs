@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ringkeep_json::{Check, Domain, FindingKind, Loss, LostRange, Peer, RecoveryRisk, Survivor};
+use ringkeep_json::{Altered, Check, Domain, FindingKind, Loss, LostRange, Peer, RecoveryRisk, Survivor};
 
 use crate::Exit;
 use crate::http::{Client, HttpError, Request};
@@ -60,6 +60,13 @@ fn describe(check: &Check) -> Vec<String> {
     if check.totals_are_partial {
         lines.push("That total is partial: some ranges could not be counted.".into());
     }
+    lines.extend(check.altered.iter().take(FINDINGS_SHOWN).map(|Altered { node, records }| {
+        format!(
+            "Warning: the disk or memory of {} has altered {}.",
+            words::peer(node),
+            count(*records, "record")
+        )
+    }));
     if check.ok {
         let hosts = check.hosts.min(check.replicas.into());
         lines.push(format!("The ring is whole, and every range is in step on {}.", count(hosts, "host")));

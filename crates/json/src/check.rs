@@ -47,6 +47,15 @@ pub struct Check {
     /// For each kind of failure domain that the ring has, the one whose loss would cost the most.
     #[serde(default)]
     pub worst_losses: Vec<Loss>,
+    /// The nodes whose disk or memory has changed records. The ring replaces those, so they leave `ok` as it is.
+    #[serde(default)]
+    pub altered: Vec<Altered>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Altered {
+    pub node: Peer,
+    pub records: u64,
 }
 
 impl Check {

@@ -41,7 +41,8 @@ pub use changes::{
     FeedPlace, IdSpan, cursor_text, parse_cursor, time_text,
 };
 pub use check::{
-    Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk, Survivor,
+    Altered, Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk,
+    Survivor,
 };
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,

@@ -41,6 +41,9 @@ pub struct Ring {
     /// Those whose port is closed, and which are called through relays.
     #[serde(default)]
     pub hidden_nodes: u64,
+    /// Those whose disk or memory has changed records.
+    #[serde(default)]
+    pub altered_nodes: u64,
     pub ranges: u64,
     /// Ranges with a member that doesn't answer or is still copying, or on fewer hosts than they should be.
     pub ranges_short_of_copies: u64,

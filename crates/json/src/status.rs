@@ -85,6 +85,9 @@ pub struct Status {
     pub disk_stalled: bool,
     /// Whether the disk holds records that a recovery passed over.
     pub has_set_aside: bool,
+    /// How many records its disk or memory has changed, since `set-aside --discard-altered`.
+    #[serde(default)]
+    pub altered_records: u64,
     /// Where it takes part in a recovery that may yet take effect.
     #[serde(default)]
     pub recovering: Vec<Bounds>,
@@ -313,6 +316,7 @@ impl From<&core::Status> for Status {
             takes_ranges: status.me.intake == Intake::Open,
             disk_stalled: status.disk_stalled,
             has_set_aside: status.has_set_aside,
+            altered_records: status.altered,
             recovering: (status.stock.ordered.iter().chain(&status.stock.recovering))
                 .map(|span| Bounds { start: RingId(span.first.previous()), end: RingId(span.last) })
                 .collect(),
@@ -500,6 +504,10 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         (
             status.me.fitness() != core::Fitness::Good,
             "This node has lately answered much later than its fellows, so they do part of its work. See what fills or throttles its line.",
+        ),
+        (
+            status.altered > 0,
+            "This node's disk or memory has altered records. They are set aside, and the other members' copies take their place. Test the memory and the disk, and tell the ring's operator.",
         ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
         (status.has_set_aside, "Some of this node's records were set aside, after a recovery or because other members ran on old disks. Tell the ring's operator."),

@@ -6,6 +6,7 @@
 //! Two shortcuts lose no execution. A reply is counted as it is made, and its delay shows as the owner's putting
 //! off its decision. And a promise that nobody hears is left out, since it could only make a member refuse.
 
+pub mod altered;
 mod bounds;
 pub mod cache;
 pub mod challenges;

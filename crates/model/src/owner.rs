@@ -167,8 +167,9 @@ impl Owner {
                 Some(None)
             }
             Phase::Recalling { electorate, seal, recall } => {
-                let newest = recall.conclude(&self.roster, &electorate, self.ticks.offered().horizon)?;
-                let is_forked = recall.shows_forked_seal(newest);
+                let terms = (&*self.roster, &electorate, self.ticks.offered().horizon);
+                let newest = recall.conclude_warily(terms, false)?;
+                let is_forked = recall.shows_forked_seal(&newest);
                 let newest = clients.value_of(newest.content);
                 let tip = clients.trails.fetched(own, newest);
                 self.phase = Phase::Leading(tip);

@@ -239,3 +239,12 @@ fn a_reverted_owners_own_client_creates_a_key_twice_without_any_of_these_clauses
         assert!(fault.is_some_and(|it| it.starts_with("a key is created twice")), "safe without {clause}");
     }
 }
+
+#[test]
+fn an_altered_disk_is_believed_without_any_of_these_clauses() {
+    for clause in ["a-restarted-disk-needs-a-second", "a-tie-of-bytes-waits", "most-holders-decide-the-bytes"]
+    {
+        let finding = ringkeep_model::altered::explore(3, 0, move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "safe without {clause}");
+    }
+}

@@ -206,10 +206,19 @@ impl Folder {
 
     /// Deletes those records, and counts them.
     pub fn discard_set_aside(&mut self) -> Result<usize, StoreError> {
+        self.discard(Table::SetAside)
+    }
+
+    /// The same for the rows that the disk or memory had altered.
+    pub fn discard_altered(&mut self) -> Result<usize, StoreError> {
+        self.discard(Table::Altered)
+    }
+
+    fn discard(&mut self, table: Table) -> Result<usize, StoreError> {
         let Some(mut store) = self.open_store_offline()? else { return Ok(0) };
         let mut rows = Vec::new();
-        Engine(store.reader).scan(Table::SetAside, Span::ALL, &mut |id, _| {
-            rows.push(Row { table: Table::SetAside, id });
+        Engine(store.reader).scan(table, Span::ALL, &mut |id, _| {
+            rows.push(Row { table, id });
             ControlFlow::Continue(())
         })?;
         for batch in rows.chunks(REMOVALS_A_BATCH) {

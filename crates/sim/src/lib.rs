@@ -4,6 +4,7 @@
 //! of Ringkeep's promises, and is what a script drives. [`run`] draws a whole story from one seed.
 
 mod absence;
+mod alterations;
 mod audit;
 pub mod campaign;
 mod clients;
@@ -34,6 +35,7 @@ mod uplink;
 mod violation;
 mod world;
 
+pub use alterations::{Alteration, Cover};
 pub use clients::{Follower, Habits, Workload};
 pub use disk::{Disk, Rows};
 pub use line::Line;

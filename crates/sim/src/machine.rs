@@ -52,6 +52,8 @@ pub struct Machine {
     pub(crate) boots_on_disk: Vec<Boot>,
     /// Whether the disk that it was last given had been in use. An empty or a salvaged one starts afresh.
     pub(crate) has_old_disk: bool,
+    /// Whether its disk or its memory has ever changed a record.
+    pub(crate) was_altered: bool,
     /// What a run in quarantine does to its own disk is undone too.
     pub(crate) disk_before_quarantine: Option<Rows>,
     pub(crate) clock: Clock,
@@ -82,6 +84,7 @@ impl Machine {
             disk_before_quarantine: None,
             boots_on_disk: Vec::new(),
             has_old_disk: false,
+            was_altered: false,
             clock: Clock::starting_at(0, Time(0)),
             process: None,
         }

@@ -26,6 +26,8 @@ pub enum Plight {
     TryAnsweredAgain,
     /// The ring could not tell whether there had been an earlier try.
     TryUntold,
+    /// A disk's records were changed, with every hash on it.
+    AlteredUnseen,
     /// A page left out a record that its asker had.
     KnownLeftOut,
     /// A put found its key absent since a tick.
@@ -40,7 +42,7 @@ pub enum Plight {
 
 impl Plight {
     /// But for those that take a [`Twist`](crate::Twist).
-    pub const ALL: [Plight; 13] = [
+    pub const ALL: [Plight; 14] = [
         Plight::SeveralBlank,
         Plight::MostBlank,
         Plight::EveryHolderHarmed,
@@ -54,6 +56,7 @@ impl Plight {
         Plight::TrySettledDoubt,
         Plight::TryAnsweredAgain,
         Plight::TryUntold,
+        Plight::AlteredUnseen,
     ];
 }
 

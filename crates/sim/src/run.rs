@@ -147,11 +147,13 @@ impl Story {
 
     fn tell(&self, ring: &mut Ring) -> Checked {
         let may_be_strangers = self.form_and_suffer(ring, None)?;
+        ring.world.crash_altered();
         ring.stop_faults();
         ring.margin = self.margin;
         ring.workload = None;
         ring.settle_with_operator(may_be_strangers)?;
         ring.read_back()?;
+        ring.world.check_alterations()?;
         if self.plan.lingers {
             ring.clear_away()?;
         }

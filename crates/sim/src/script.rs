@@ -164,6 +164,7 @@ impl Ring {
         self.workload = None;
         self.settle()?;
         self.read_back()?;
+        self.world.check_alterations()?;
         self.clear_away()
     }
 }

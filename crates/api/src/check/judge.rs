@@ -71,6 +71,11 @@ fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
     uses.into_iter().map(|(id, nodes)| InvitationUse { id: id.cloned(), nodes }).collect()
 }
 
+fn list_altered(walk: &Walk) -> Vec<json::Altered> {
+    let statuses = walk.seen.values().map(|seen| &seen.status).filter(|status| status.altered > 0);
+    statuses.map(|status| json::Altered { node: (&status.me).into(), records: status.altered }).collect()
+}
+
 pub(super) fn judge(walk: &Walk) -> Check {
     let ring: Vec<&Peer> = walk.seen.values().map(|seen| &seen.status.me).collect();
     let mut held = copies::by_range(walk);
@@ -85,6 +90,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
         worst_losses: worst_losses(&ring, &census),
+        altered: list_altered(walk),
         ..Check::default()
     };
     let mut judge = Judge { walk, check, lost: RangeInclusiveSet::new() };

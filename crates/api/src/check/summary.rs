@@ -50,6 +50,7 @@ fn add_node(ring: &mut Ring, status: &Status) {
     }
     ring.full_nodes += u64::from(status.me.intake != Intake::Open && !status.leaving);
     ring.hidden_nodes += u64::from(status.me.is_hidden());
+    ring.altered_nodes += u64::from(status.altered > 0);
     let mut problems = Vec::new();
     if let Some(vitals) = &status.vitals {
         let rate = |count: u64| count as f64 / f64::from(vitals.seconds.max(1));
@@ -63,9 +64,10 @@ fn add_node(ring: &mut Ring, status: &Status) {
     problems.extend(json::problems(status));
     if !problems.is_empty() {
         ring.nodes_needing_attention += 1;
-        if ring.attention.len() < LISTED_MAX {
-            ring.attention.push(Attention { node: (&status.me).into(), problems });
-        }
+        // A crowd of lesser matters must not hide it.
+        let place = if status.altered > 0 { 0 } else { ring.attention.len() };
+        ring.attention.insert(place, Attention { node: (&status.me).into(), problems });
+        ring.attention.truncate(LISTED_MAX);
     }
 }
 

@@ -35,6 +35,7 @@ pub(super) fn bare_status(me: Peer, replicas: u8) -> Status {
         vitals: None,
         disk_stalled: false,
         has_set_aside: false,
+        altered: 0,
         known_peers: 0,
         lost: Vec::new(),
         lost_count: 0,

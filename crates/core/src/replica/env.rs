@@ -85,6 +85,7 @@ impl Holdings {
             herald,
             withheld,
         } = self;
+        disk.has_sums |= cx.config.requires_0_5;
         Env {
             cx,
             ring,

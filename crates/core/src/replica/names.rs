@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeInclusiveSet;
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::types::{Id, Record, Span, Stamp, Version};
+use crate::types::{self, Id, Record, Span, Stamp, Version};
 use crate::wire::{Likeness, Sketch, Surveyed};
 
 /// A cell costs the asker 2 bytes, and one that differs costs the other 34 for each record.
@@ -23,7 +23,7 @@ pub(crate) struct Names {
 }
 
 fn digest_of((id, name): (&Id, &Version)) -> u128 {
-    xxh3_128([id.0.to_be_bytes(), name.bits().to_be_bytes()].as_flattened())
+    types::digest_of(*id, *name)
 }
 
 impl Likeness {
@@ -39,8 +39,8 @@ impl Surveyed {
 }
 
 impl Names {
-    pub fn of(span: Span, records: &[(Id, Stamp, Record)]) -> Names {
-        Names { span, names: records.iter().map(|(id, _, record)| (*id, record.name())).collect() }
+    pub fn of(span: Span, records: &[(Id, Stamp, Record)], in_full: bool) -> Names {
+        Names { span, names: records.iter().map(|(id, _, record)| (*id, record.name_in(in_full))).collect() }
     }
 
     /// Up to so many cells of one width, each with its two bytes.

@@ -64,7 +64,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             keys: summary.live().saturating_sub(reserved.live()),
             bytes: summary.live_bytes().saturating_sub(reserved.live_bytes()),
             tombstones: env.disk.tombstones(span).count() as u64,
-            digest: summary.digest,
+            digest: summary.digest.wrapping_add(summary.sum),
             settled: phase == RangePhase::Settled,
             phase,
             epoch: holding.roster.epoch,

@@ -4,6 +4,7 @@ pub mod logbook;
 pub mod sealed;
 
 use crate::rules::Votes;
+use crate::rules::agreement::{Word, is_seconded};
 use crate::types::kept;
 use crate::wire::{Content, KeyState};
 
@@ -53,7 +54,16 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         .iter()
         .filter(|report| report.content != Content::Unknown)
         .filter(is_proven)
+        .filter(|report| has_second(reports, report))
         .map(|report| report.content)
+}
+
+/// Rule 23. Hollow members vote for whatever the first state is, so one report could otherwise prove itself.
+fn has_second(reports: &[KeyState], report: &KeyState) -> bool {
+    let is_other = |other: &&KeyState| other.vote.seat != report.vote.seat;
+    let word = |it: &KeyState| Word { says: it.content, is_fresh: it.vote.fresh };
+    let words = || Vec::from_iter(reports.iter().filter(is_other).chain([report]).map(word));
+    report.vote.fresh || report.size == 1 || is_seconded(&words(), &report.content)
 }
 
 /// Rule 12: whether what an owner read from its own copy may be shown. The owner has had a quorum in step with it,

@@ -180,8 +180,15 @@ impl Rounds {
         Some((tag, round, self.memory(round.id, env.cx.now)))
     }
 
+    pub fn cached_records(&mut self) -> impl Iterator<Item = &mut Record> {
+        self.cache.values_mut().map(|cached| &mut cached.record)
+    }
+
     pub fn memory(&self, id: Id, now: Time) -> Memory {
-        let cached = self.cache.peek(&id);
+        let cached = self
+            .cache
+            .peek(&id)
+            .filter(|cached| cached.record.is_sound() || !kept("a-cached-answer-is-checked"));
         let is_steady = cached.is_some_and(|cached| now - cached.since >= STEADY_AFTER);
         Memory { record: cached.map(|cached| cached.record.clone()), is_steady }
     }
@@ -203,7 +210,7 @@ impl Rounds {
         {
             let new = || Cached { record: record.clone(), since: now };
             let cached = self.cache.touch(id, budget, new, |it| it.record.len() + CACHE_ENTRY_COST);
-            if cached.record.version != record.version {
+            if cached.record != *record {
                 *cached = new();
             }
         }

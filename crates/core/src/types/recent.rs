@@ -33,6 +33,10 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.newer.iter().chain(&self.older)
     }
 
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.newer.values_mut().chain(self.older.values_mut())
+    }
+
     /// The value under a key, made if need be, and kept for another generation at the `cost` that it has now.
     pub fn touch(
         &mut self,

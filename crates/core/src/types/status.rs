@@ -54,6 +54,9 @@ pub struct Status {
     /// The nearest nodes that left for good in that hour, and their incarnations. One that missed that has them as lost.
     #[cbor(n(21), default)]
     pub left: Vec<(Id, u64)>,
+    /// How many of its records were not as they had been written, and are set aside.
+    #[cbor(n(23), default, skip_if = "crate::types::codec::is_zero")]
+    pub altered: u64,
 }
 
 impl Status {

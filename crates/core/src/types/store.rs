@@ -37,15 +37,18 @@ pub enum Table {
     UnmatchedBuckets = 12,
     /// What busy keys' trails have lately dropped, numbered in the order of saving.
     Notes = 13,
+    /// Rows that were not as they had been written. Nothing reads them.
+    Altered = 14,
 }
 
 impl Table {
     /// Where salvage puts each table's rows. It keeps no vote or promise: a missing record under an intact floor would
     /// pass for a delete.
-    pub const SALVAGED: [(Table, Table); 9] = [
+    pub const SALVAGED: [(Table, Table); 10] = [
         (Table::Meta, Table::Meta),
         (Table::Records, Table::Records),
         (Table::SetAside, Table::SetAside),
+        (Table::Altered, Table::Altered),
         (Table::Buckets, Table::SalvagedBuckets),
         (Table::Tombstones, Table::SalvagedTombstones),
         (Table::Slots, Table::SalvagedSlots),
@@ -71,6 +74,15 @@ pub(crate) struct Unharmed {
     #[n(2)] pub buckets: Vec<Span>,
     #[n(3)] pub records: Vec<Span>,
     #[cbor(n(4), default)] pub tombstones: Vec<Span>,
+}
+
+impl Unharmed {
+    pub(crate) fn without_records(mut self, ids: &[Id]) -> Unharmed {
+        let mut records = rangemap::RangeInclusiveSet::from_iter(self.records.iter().map(|it| it.range()));
+        ids.iter().for_each(|id| records.remove(*id..=*id));
+        self.records = records.iter().map(Span::from).collect();
+        self
+    }
 }
 
 impl Row {

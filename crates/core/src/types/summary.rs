@@ -5,14 +5,14 @@ use std::fmt;
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::is_zero;
-use crate::types::{Id, Record, Tick};
+use crate::types::{Id, Record, Tick, Version, kept};
 
 /// The most bytes in a bucket, and in one message of a copy, unless one record is longer.
 pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
 /// So many buckets are read, and compared by one sketch, at a time.
 pub(crate) const SKETCH_BUCKETS: u64 = 8;
 
-/// Stands for a set of records. Equal sets of keys and names have equal summaries.
+/// Stands for a set of records. Equal sets have equal summaries.
 #[derive(Clone, Copy, Default, Eq, Encode, Decode)]
 pub struct Summary {
     #[cbor(n(0), with = "crate::types::codec::wide")]
@@ -33,25 +33,33 @@ pub struct Summary {
     /// The length of the graves' keys, which is in the bytes too.
     #[cbor(n(6), default, skip_if = "is_zero")]
     pub grave_bytes: u64,
+    /// The sum of their [full names](Record::full_name). Before the switch it is sent as zero, and then not compared.
+    #[cbor(n(7), default, skip_if = "is_zero", with = "crate::types::codec::wide")]
+    pub sum: u128,
 }
 
 impl PartialEq for Summary {
     fn eq(&self, other: &Summary) -> bool {
         (self.digest, self.count, self.bytes) == (other.digest, other.count, other.bytes)
+            && (self.sum == other.sum || self.sum == 0 || other.sum == 0 || !kept("digests-cover-the-bytes"))
     }
+}
+
+pub(crate) fn digest_of(id: Id, name: Version) -> u128 {
+    xxhash_rust::xxh3::xxh3_128([id.0.to_be_bytes(), name.bits().to_be_bytes()].as_flattened())
 }
 
 impl Summary {
     pub(crate) fn of(id: Id, record: &Record) -> Summary {
-        let name = [id.0.to_be_bytes(), record.name().bits().to_be_bytes()];
         Summary {
-            digest: xxhash_rust::xxh3::xxh3_128(name.as_flattened()),
+            digest: digest_of(id, record.name()),
             count: 1,
             bytes: record.len() as u64,
             graves: record.is_grave().into(),
             long_trails: record.needs_trimming().into(),
             newest: record.changed_at(),
             grave_bytes: if record.is_grave() { record.len() as u64 } else { 0 },
+            sum: record.full_name().bits(),
         }
     }
 
@@ -64,6 +72,7 @@ impl Summary {
             long_trails: self.long_trails.wrapping_add(other.long_trails),
             newest: self.newest.max(other.newest),
             grave_bytes: self.grave_bytes.wrapping_add(other.grave_bytes),
+            sum: self.sum.wrapping_add(other.sum),
         }
     }
 
@@ -76,6 +85,7 @@ impl Summary {
             long_trails: self.long_trails.wrapping_sub(other.long_trails),
             newest: self.newest,
             grave_bytes: self.grave_bytes.wrapping_sub(other.grave_bytes),
+            sum: self.sum.wrapping_sub(other.sum),
         }
     }
 

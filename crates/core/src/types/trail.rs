@@ -242,6 +242,11 @@ impl Trail {
         self.notes.last().map_or(self.floor(), |last| last.tick.unwrap_or(self.tick))
     }
 
+    /// What stays the same when notes are dropped, but for the writer.
+    pub(super) fn lasting_words(&self) -> [u64; 5] {
+        [self.salt, self.tick.0, self.last_tick().0, self.earlier_changes, self.lead as u64]
+    }
+
     pub fn is_too_long_to_rest(&self) -> bool {
         !self.notes.is_empty() && codec::encode_within(self, &mut [0; RESTING_TRAIL_LEN_MAX]).is_none()
     }

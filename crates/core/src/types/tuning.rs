@@ -76,6 +76,8 @@ pub struct Tuning {
 
     /// A bucket of the digest index splits above this many records.
     pub bucket_records_max: u64,
+    /// From the end of one pass that hashes every record to the start of the next.
+    pub rehash_gap: Duration,
     /// The bytes of records that a member keeps in memory.
     pub disk_cache_budget: usize,
     /// With this many bytes waiting for the disk, the node takes no more writes.
@@ -133,6 +135,7 @@ impl Default for Tuning {
             cache_life: Duration::from_secs(23 * 3600),
 
             bucket_records_max: 128,
+            rehash_gap: Duration::from_secs(6 * 24 * 3600),
             disk_cache_budget: 16 << 20,
             disk_backlog_max: 32 << 20,
             spent_reserve: 16 << 20,

@@ -74,8 +74,8 @@ impl Accept {
         if notes == 0 && difference.is_none() {
             return None;
         }
-        let value = if difference.is_some() { Default::default() } else { record.value.clone() };
-        let rest = Record { value, ..record.clone() }.with_trail(trail.clone(), sent);
+        let rest = if difference.is_some() { record.clone().without_value() } else { record.clone() };
+        let rest = rest.with_trail(trail.clone(), sent);
         let omission = Omission { hash: hash_of(record), notes, is_widest, difference };
         Some(Accept { record: Some(rest), omission: Some(omission.into()), ..self.clone() })
     }

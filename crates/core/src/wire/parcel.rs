@@ -79,7 +79,8 @@ impl Letter {
             }
             Letter::Submit(_) => {}
             Letter::Accept(accept) => {
-                accept.record.iter_mut().for_each(|record| record.value = value.clone())
+                // The label's digest stands in for the sum.
+                accept.record.iter_mut().for_each(|it| (it.value, it.sum) = (value.clone(), None))
             }
         }
     }

@@ -52,6 +52,7 @@ fn a_get() {
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
     let report = Report {
         sealed_state: None,
+        sum: None,
         tag: 1,
         state,
         record: Some(record()),

@@ -1,9 +1,11 @@
-//! Disks that come back empty, damaged or old.
+//! Disks that come back empty, damaged, altered or old.
 
-use ringkeep_core::{Contact, Id, Row, Table};
+use ringkeep_core::{Contact, Id, Record, Row, Table};
 
 use super::{Faults, LEAP_DISTRUSTED_MIN, Undo};
-use crate::{Clocks, Cut, Fate, FaultKind, MS, Micros, Rows, SECOND, log_uniform, pick};
+use crate::{
+    Alteration, Clocks, Cover, Cut, Fate, FaultKind, MS, Micros, Plight, Rows, SECOND, log_uniform, pick,
+};
 
 /// Each costs a replay of the run so far, with the reverts in it.
 const REVERTS_MAX: u8 = 2;
@@ -72,6 +74,33 @@ impl Faults<'_> {
             if self.blank(kind, m) {
                 self.later(Undo::Stop(m));
             }
+        }
+    }
+
+    /// A state that no two other disks have can't be told from a write, so only records that all members have are changed.
+    pub(super) fn alter(&mut self, m: usize) {
+        let (alteration, cover) = (pick(self.rng(), &Alteration::ALL), pick(self.rng(), &Cover::ALL));
+        if self.rng().u8(..4) == 0 {
+            self.ring.world.alter_memory(m, alteration);
+            return;
+        } else if !self.is_spoilable(m) || !self.limits.admit_alteration(&mut self.ring.world, m) {
+            return;
+        } else if cover == Cover::SumsAndIndex || self.rng().bool() {
+            self.crash(m);
+        }
+        let world = &mut self.ring.world;
+        let state = |it: &crate::Machine, id| it.record(id).as_ref().map(Record::full_name);
+        let is_everywhere = |id: &Id| {
+            let own = state(&world.machines[m], *id);
+            let has_it = |seat: Id| world.machines.iter().any(|it| it.id() == seat && state(it, *id) == own);
+            world.newest_roster(*id).is_some_and(|roster| roster.seats.iter().all(|seat| has_it(seat.id())))
+        };
+        let mut ids =
+            Vec::from_iter(world.machines[m].disk.ids(Table::Records).into_iter().filter(is_everywhere));
+        let percent = pick(&mut world.rng, &[10, 100]);
+        ids.retain(|_| world.rng.u8(..100) < percent);
+        if world.alter_disk(m, &ids, alteration, cover) > 0 && cover == Cover::SumsAndIndex {
+            world.totals.plights.note(Plight::AlteredUnseen);
         }
     }
 

@@ -27,22 +27,25 @@ struct Harm {
     /// Emptied or damaged.
     blank: BTreeSet<usize>,
     destroyed: BTreeSet<usize>,
+    altered: BTreeSet<usize>,
     /// Whether some node has changed hosts, so that a roster may have two seats on one.
     is_relabelled: bool,
 }
 
 impl Harm {
     fn hosts(&self) -> BTreeSet<usize> {
-        &(&self.old | &self.blank) | &self.destroyed
+        &(&self.old | &self.blank) | &(&self.destroyed | &self.altered)
     }
 
     fn count(&self) -> usize {
         self.hosts().len()
     }
 
-    /// One old disk is survived, beside any others that are blank or gone.
+    /// One old disk is survived, beside any others that are blank or gone. An altered one is survived alone.
     fn is_survivable(&self) -> bool {
-        self.old.len() <= 1 && !(self.is_relabelled && self.old.len() + self.destroyed.len() > 0)
+        (self.altered.is_empty() || self.count() == 1 && self.old.is_empty() && !self.is_relabelled)
+            && self.old.len() <= 1
+            && !(self.is_relabelled && self.old.len() + self.destroyed.len() > 0)
     }
 
     fn is_minority(&self, seats: usize) -> bool {
@@ -59,6 +62,8 @@ impl Limits {
         let newest = || world.ledger.iter().flat_map(Ledger::newest);
         let is_whole = present().all(|machine| machine.is_running() && !machine.disk.is_damaged())
             && present().flat_map(|machine| &machine.process).all(|process| process.reverted.is_none())
+            && (0..world.machines.len())
+                .all(|m| !world.machines[m].was_altered || world.forgeries(m).is_empty())
             && audit.nodes.windows(2).all(|pair| pair[0].1.me.id() != pair[1].1.me.id())
             && audit.nodes.iter().all(|(_, status)| status.lineage.is_some())
             && audit.ranges().all(|range| range.phase == RangePhase::Settled)
@@ -122,6 +127,13 @@ impl Limits {
                 harm.blank.insert(host);
                 past_minority || 2 * (&harm.blank | &harm.destroyed).len() < seats
             })
+    }
+
+    pub fn admit_alteration(&mut self, world: &mut World, m: usize) -> bool {
+        self.admit(world, m, |harm, host, seats| {
+            harm.altered.insert(host);
+            seats >= 3
+        })
     }
 
     pub fn admit_loss(&mut self, world: &mut World, m: usize) -> bool {

@@ -227,6 +227,7 @@ impl<'a> Faults<'a> {
             FaultKind::Raise => self.raise_replicas(),
             FaultKind::Destroy => self.destroy(m),
             FaultKind::Wipe | FaultKind::Damage => self.blank_some(kind, m),
+            FaultKind::Alter => self.alter(m),
             FaultKind::OldDisk => self.restore_backup(),
             FaultKind::Revert => self.revert(),
             FaultKind::Twin => self.start_twin(m),

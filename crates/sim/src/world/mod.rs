@@ -140,6 +140,8 @@ pub struct World {
     pub(crate) totals: Totals,
     /// How many times a disk has been swapped for another.
     pub(crate) disks_replaced: u64,
+    /// The full names of the records that disks have altered.
+    pub(crate) forged: std::collections::BTreeSet<ringkeep_core::Version>,
     /// The nodes whose new disk had slots, and so could pass for an intact one.
     pub(crate) given_old_disks: Vec<Id>,
     /// A large ring keeps none.
@@ -186,6 +188,7 @@ impl World {
             tripped: None,
             totals: Totals::default(),
             disks_replaced: 0,
+            forged: Default::default(),
             given_old_disks: Vec::new(),
             ledger: Some(Ledger::default()),
             shard: 0,
@@ -363,6 +366,11 @@ impl World {
                 });
                 self.flush(m);
             }
+            // As the driver does, once.
+            Err(_) if machine.was_altered && !machine.disk.ids(Table::Buckets).is_empty() => {
+                self.replace_disk(m, self.machines[m].disk.salvage());
+                self.start(m);
+            }
             Err(error) => self.fail("a sound disk was refused", format!("{:?}: {error}", contact.key)),
         }
     }
@@ -406,6 +414,7 @@ impl World {
     /// Adds a machine with a copy of another's key and disk, and doesn't start it.
     pub fn copy_folder(&mut self, m: usize) -> usize {
         let twin = self.add(self.machines[m].id(), self.machines[m].host);
+        self.machines[twin].was_altered = self.machines[m].was_altered;
         self.machines[twin].nat = self.machines[m].nat.as_ref().map(|_| Nat::default());
         self.replace_disk(twin, self.machines[m].disk.copy());
         twin

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use super::Stored;
+use super::altered::Altered;
 use super::as_of::{AsOf, BucketRow};
+use super::guard::{Guard, note_altered};
 use super::rows::Rows;
 use crate::types::{
     BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Stamp, Summary, Table, Tick, is_reserved,
@@ -41,6 +43,8 @@ pub(super) struct Buckets {
     /// The records under reserved keys, which the sums include.
     reserved: BTreeMap<Id, Summary>,
     pub as_of: AsOf,
+    pub guard: Guard,
+    pub was_rebuilt: bool,
 }
 
 /// The ID after `low`, up to `high`, with the most trailing zeros. Nodes with like records pick the same.
@@ -73,7 +77,7 @@ fn bounds(buckets: &BTreeMap<Id, Summary>, id: Id) -> Span {
 }
 
 impl Buckets {
-    pub fn load(rows: &mut Rows, records_max: u64) -> Buckets {
+    pub fn load(rows: &mut Rows, records_max: u64, guard: Guard, altered: &mut Altered) -> Buckets {
         let (mut buckets, mut stamps, (extents, unfinished, changed, total)) =
             (BTreeMap::new(), Vec::new(), Default::default());
         rows.scan(Table::Buckets, Span::ALL, |first, row: BucketRow| {
@@ -81,29 +85,69 @@ impl Buckets {
             stamps.extend(row.stamps(first));
             ControlFlow::Continue(())
         });
-        let as_of = if buckets.is_empty() { AsOf::salvage(rows) } else { AsOf::new(rows, stamps) };
+        let was_rebuilt = buckets.is_empty();
+        let as_of = if was_rebuilt { AsOf::salvage(rows, altered) } else { AsOf::new(rows, stamps) };
         let reserved = (0..RESERVED_KEYS).map(|index| Id::of_key(&reserved_key(index)));
         let reserved = reserved
             .filter_map(|id| Some((id, Summary::of(id, &rows.get::<Stored>(Table::Records, id)?.record))))
             .collect();
-        let mut index =
-            Buckets { buckets, extents, unfinished, changed, records_max, total, reserved, as_of };
-        if index.buckets.is_empty() {
-            index.rebuild(rows);
+        let mut index = Buckets {
+            buckets,
+            extents,
+            unfinished,
+            changed,
+            records_max,
+            total,
+            reserved,
+            as_of,
+            guard,
+            was_rebuilt,
+        };
+        if was_rebuilt {
+            index.rebuild(rows)
+        } else {
+            index.set_guard(rows)
         }
         index.total = index.rough_summary(Span::ALL);
         index
     }
 
-    /// Only right after loading.
-    pub fn was_rebuilt(&self) -> bool {
-        !self.changed.is_empty()
+    /// A bucket that an earlier release wrote has no sum, so its records are hashed at once.
+    fn set_guard(&mut self, rows: &mut Rows) {
+        for (first, stored) in self.buckets.clone() {
+            let bucket = bounds(&self.buckets, first);
+            if stored.sum != 0 || stored.count == 0 {
+                self.guard.expect(bucket, stored);
+                continue;
+            }
+            let mut summary = Summary { newest: stored.newest, ..Summary::default() };
+            rows.scan(Table::Records, bucket, |id, Stored { record, .. }| {
+                summary = summary.plus(Summary::of(id, &record));
+                self.guard.note(id, Some(&record));
+                ControlFlow::Continue(())
+            });
+            self.set(first, summary);
+        }
+    }
+
+    /// Hashes the first bucket with records from an ID on, and returns how far that went. `None` while it is fetched.
+    pub fn rehash_from(&mut self, rows: &mut Rows, id: Id) -> Option<Id> {
+        let Some(span) = self.first(Span::new(id, Id::MAX), |it| it.count > 0) else { return Some(Id::MAX) };
+        let (records, has_more) = self.read(rows, span)?;
+        let (first, summary) = self.holding(span.first);
+        if has_more {
+            return records.last().map(|(last, _)| *last);
+        } else if first == span.first && sum(&records) != summary {
+            note_altered(rows, span);
+        }
+        Some(span.last)
     }
 
     fn rebuild(&mut self, rows: &mut Rows) {
         let (mut first, mut previous, mut sum) = (Id::MIN, Id::MIN, Summary::default());
         rows.scan(Table::Records, Span::ALL, |id, Stored { record, .. }| {
             let one = Summary::of(id, &record);
+            self.guard.note(id, Some(&record));
             if sum.plus(one).buckets(self.records_max) > 1 {
                 self.set(first, std::mem::take(&mut sum));
                 first = roundest_between(previous, id);
@@ -145,9 +189,11 @@ impl Buckets {
     pub fn note_write(&mut self, rows: &mut Rows, id: Id, old: Option<&Record>, new: Option<&Record>) {
         let summary_of =
             |record: Option<&Record>| record.map(|record| Summary::of(id, record)).unwrap_or_default();
-        if old.or(new).is_some_and(|record| is_reserved(&record.key)) {
-            self.reserved.insert(id, summary_of(new));
-        }
+        self.guard.note(id, new);
+        match new.filter(|record| is_reserved(&record.key)) {
+            Some(_) => self.reserved.insert(id, summary_of(new)),
+            None => self.reserved.remove(&id),
+        };
         let (&first, summary) =
             self.buckets.range_mut(..=id).next_back().expect("the buckets cover the ring");
         let after = summary.minus(summary_of(old)).plus(summary_of(new));
@@ -169,7 +215,8 @@ impl Buckets {
     }
 
     /// Goes on with what waited for a fetch, while that is in memory.
-    pub fn note_fetched(&mut self, rows: &mut Rows, Fetch { span, .. }: Fetch) {
+    pub fn note_fetched(&mut self, rows: &mut Rows, fetch @ Fetch { span, .. }: Fetch) {
+        self.guard.note_fetched(rows, fetch);
         let waiting = (span.first, span.last, Chore::Split)..=(span.first, span.last, Chore::Cut(Id::MAX));
         for due @ (first, _, chore) in self.unfinished.extract_if(waiting, |_| true).collect::<Vec<_>>() {
             self.pursue(rows, first, chore);
@@ -217,15 +264,11 @@ impl Buckets {
     }
 
     /// A span's first records, and whether there may be more. If so, they are too many for one bucket.
-    fn read(&self, rows: &mut Rows, span: Span) -> Option<(Vec<(Id, Summary)>, bool)> {
+    fn read(&mut self, rows: &mut Rows, span: Span) -> Option<(Vec<(Id, Summary)>, bool)> {
         let limit = STEP_BUCKETS * self.records_max as usize;
-        let (mut records, mut len, mut has_more) = (Vec::new(), 0, false);
-        rows.scan_records(Fetch::records(span, limit, STEP_LEN), |id, Stored { record, .. }| {
-            records.push((id, Summary::of(id, &record)));
-            len += record.len();
-            has_more = records.len() > 1 && (records.len() >= limit || len >= STEP_LEN);
-            if has_more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
+        let (found, read) = self.guard.records(rows, Fetch::records(span, limit, STEP_LEN))?;
+        let records = Vec::from_iter(found.iter().map(|(id, it)| (*id, Summary::of(*id, &it.record))));
+        let has_more = read != span && records.len() > 1;
         Some((records, has_more))
     }
 

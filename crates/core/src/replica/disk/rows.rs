@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
+use super::altered::Raw;
 use super::fetches::Fetches;
 use crate::types::{Batch, Fetch, Id, Row, Span, Store, StoreError, Table, codec};
 
@@ -157,6 +158,16 @@ impl Rows {
         Some(())
     }
 
+    /// For a node that starts.
+    pub fn has_any(&mut self, table: Table) -> bool {
+        let mut has_any = false;
+        self.scan(table, Span::ALL, |_, _: Raw| {
+            has_any = true;
+            ControlFlow::Break(())
+        });
+        has_any
+    }
+
     /// Every row of a table that is small enough to keep in memory.
     pub fn load<T: for<'a> Decode<'a, ()>>(&mut self, table: Table) -> BTreeMap<Id, T> {
         let mut all = BTreeMap::new();
@@ -168,9 +179,12 @@ impl Rows {
     }
 
     pub fn put<T: Encode<()>>(&mut self, table: Table, id: Id, value: &T) {
-        let bytes = codec::encode(value);
+        self.put_raw(table, id, codec::encode(value).into());
+    }
+
+    pub fn put_raw(&mut self, table: Table, id: Id, bytes: Bytes) {
         self.open_len += bytes.len();
-        self.open.insert(Row { table, id }, Some(bytes.into()));
+        self.open.insert(Row { table, id }, Some(bytes));
     }
 
     pub fn remove(&mut self, table: Table, id: Id) {

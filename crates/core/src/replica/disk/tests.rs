@@ -1,6 +1,7 @@
 //! The digest index on a store that has in memory only what was just fetched, as on overlayfs.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;

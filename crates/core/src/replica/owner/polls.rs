@@ -5,8 +5,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::claim::Claim;
 use super::claim::confirmation::{Answer, Confirmation};
 use super::claim_at;
@@ -292,9 +290,5 @@ impl Draft {
 
 fn for_followers(record: Record, keys_only: bool) -> Record {
     let record = record.without_notes();
-    match keys_only {
-        // The key is copied, as it shares its buffer with the value.
-        true => Record { key: Bytes::copy_from_slice(&record.key), value: Bytes::new(), ..record },
-        false => record,
-    }
+    if keys_only { record.without_value() } else { record }
 }

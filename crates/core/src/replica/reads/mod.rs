@@ -65,7 +65,7 @@ impl Reads {
             return env.cx.send(from, ToEntry::Report(report));
         }
         let Some(barrier) = fill_in(env, &read, &mut report) else { return };
-        let mut len_max = read.len_max;
+        let (mut len_max, own) = (read.len_max, report.record.as_ref().map(|it| (it.version, it.sum)));
         if let Treatment::AnswerOften { has_room } = treatment {
             let short_max = env.cx.config.tuning.short_record_max;
             let short = report.record.as_ref().filter(|record| env.cx.config.tuning.is_short(record));
@@ -92,6 +92,8 @@ impl Reads {
         report.record.take_if(|record| Some(record.version) == read.have || record.len() > len_max as usize);
         // The reader asks again, of this member or another.
         report.record.take_if(|record| !env.cx.has_room_for_value(from, record.len()));
+        let sent = report.record.as_ref().map(|record| record.version);
+        report.sum = own.and_then(|(version, sum)| sum.filter(|_| Some(version) != sent));
         report.record.iter().for_each(|record| env.cx.note_value(from, record.len()));
         if is_metered {
             self.heat.charge(env.cx, &read, &report);

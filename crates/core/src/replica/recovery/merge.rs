@@ -9,9 +9,9 @@ use super::surveys::{SurveyId, Surveys};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::transfer::Lead;
-use crate::rules::recovery::Trace;
 use crate::rules::recovery::doubts::{Blindness, suspected_absence};
 use crate::rules::recovery::shortfall::Shortfall;
+use crate::rules::recovery::{Trace, bytes};
 use crate::types::{
     BUCKET_LEN_MAX, Doubtful, Doubts, Id, RESERVED_KEYS, Record, RecoveryOrder, Roster, Span, Stamp, Summary,
     Time, kept, ms, reserved_key, secs,
@@ -322,20 +322,31 @@ impl Merge {
         let filled = Vec::from_iter(shortfalls(listings).filter_map(filled));
         let [mut differences, mut loans]: [BTreeMap<Id, Vec<Id>>; 2] = Default::default();
         let mut doubted = Vec::new();
-        for (&id, traces) in keys {
+        for (&id, shown) in keys {
+            let (traces, splits): (Vec<_>, Vec<_>) = bytes::mended(shown).into_iter().unzip();
+            let traces = &traces;
             let proven =
-                Vec::from_iter(filled.iter().filter_map(|(holder, it)| it.trace(id, &traces[*holder])));
+                Vec::from_iter(filled.iter().filter_map(|(holder, it)| it.trace(id, &shown[*holder])));
             let survivors = parties.survivors_at(id);
             let may_be_deleted = || {
-                self.suspects(parties, listings, id, traces)
+                self.suspects(parties, listings, id, shown)
                     .is_some_and(|at| survivors.is_in_doubt(traces, &proven, at))
             };
             let is_in_doubt = self.looks_for_doubts()
                 && (may_be_deleted() || survivors.is_guessed(traces, &proven))
                 && !is_the_rings_own(id);
             let newest = survivors.newest_record(traces, &proven, self.intact_only);
-            let (have, mut lack): (Vec<_>, Vec<_>) =
-                nodes.iter().zip(traces).partition(|(_, it)| it.record == newest);
+            let due = traces
+                .iter()
+                .zip(splits)
+                .filter(|(it, _)| it.record == newest)
+                .min_by_key(|(_, split)| *split);
+            let is_split = due.is_some_and(|(_, is_split)| is_split) && self.doubtful != Some(Doubtful::Keep);
+            let is_in_doubt = is_in_doubt || is_split && !is_the_rings_own(id);
+            let (have, mut lack): (Vec<_>, Vec<_>) = nodes
+                .iter()
+                .zip(shown)
+                .partition(|(_, it)| due.is_some_and(|(due, _)| it.has_record_of(due)));
             if is_in_doubt {
                 doubted.push(id);
                 lack.extend(&have);

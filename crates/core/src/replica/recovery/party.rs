@@ -10,6 +10,7 @@ use crate::replica::env::Env;
 use crate::replica::owner::Owner;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
+use crate::rules::recovery::bytes::{Credit, Testimony};
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::rules::{Cell, Holding, Slot};
 use crate::types::{Contact, Id, Intake, RecoveryOrder, Span, Stamp, Summary, codec, kept};
@@ -193,7 +194,21 @@ pub(crate) fn warm_up(disk: &mut Disk, span: Span, errand: &Errand) -> Option<()
 
 fn list(env: &mut Env, span: Span) -> Option<Done> {
     let (summary, cells, shortfalls) = read(env.disk, span)?;
-    let trace = |(id, (cell, date))| (id, Trace::of(id, &cell, date));
+    let suspect = env.disk.altered_buckets(span);
+    let credit = |id, stamp| match () {
+        _ if env.disk.swept.contains(&id) && env.disk.slots.holding(id).is_some_and(|(_, it)| !it.hollow) => {
+            Credit::Swept
+        }
+        _ if stamp != Stamp::salvaged() => Credit::Restarted,
+        _ if suspect.iter().any(|bucket| bucket.contains(id)) => Credit::Suspect,
+        _ => Credit::Salvaged,
+    };
+    let trace = |(id, (cell, date)): (Id, (Cell, _))| {
+        let record = cell.record.as_ref().filter(|_| env.disk.has_sums);
+        let bytes =
+            record.map(|record| Testimony { hashes: record.hashes(), credit: credit(id, cell.stamp) });
+        (id, Trace { bytes, ..Trace::of(id, &cell, date) })
+    };
     let as_of = cells.iter().flat_map(|_| env.disk.as_of(span)).collect();
     let blind = env.disk.blind_spots(span).take(if cells.is_some() { usize::MAX } else { 1 }).collect();
     Some(Done::Listed(

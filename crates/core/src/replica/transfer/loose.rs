@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{Cell, Slot};
-use crate::types::{Id, Record, Span, Stamp, Summary, kept};
+use crate::types::{Id, Record, Span, Stamp, digest_of, kept};
 use crate::wire::{Dates, Unproven};
 
 /// A short name for one version of one key. If two collide, a record stays wrong until the sweep mends it.
 pub(super) fn fingerprint(id: Id, record: &Record) -> u32 {
-    Summary::of(id, record).digest as u32
+    digest_of(id, record.name()) as u32
 }
 
 /// The parts of a span that take loose records, each with the floor above which a key's state counts.

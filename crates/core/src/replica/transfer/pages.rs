@@ -6,11 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::context::Context;
 use crate::replica::env::Env;
-use crate::types::{Filter, PAGE_LEN_MAX, Page, Record, Sender, Sieve, Span, Time, codec, ms, secs};
+use crate::types::{Filter, PAGE_LEN_MAX, Page, Sender, Sieve, Span, Time, codec, ms, secs};
 use crate::wire::{Outcome, PassedPage, ToEntry};
 
 /// A page is no longer than the cap allows in this time, so that it arrives well within its deadline.
@@ -50,7 +48,7 @@ pub(crate) fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
         for (id, _, record) in found {
             (read_len, read_count) = (read_len + record.len(), read_count + 1);
             if let Some(record) = record.for_readers().filter(|record| sieve.passes(id, record)) {
-                let record = if keys_only { without_value(record) } else { record };
+                let record = if keys_only { record.without_value() } else { record };
                 len += record.len();
                 records.push(record);
             }
@@ -62,11 +60,6 @@ pub(crate) fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
         unread.first = last.next();
     };
     Some((Span::new(span.first, last), Page { records, next: None, left_out: Some(sieve.finish()) }))
-}
-
-/// The key is copied, as it shares its buffer with the value.
-fn without_value(record: Record) -> Record {
-    Record { key: Bytes::copy_from_slice(&record.key), value: Bytes::new(), ..record }
 }
 
 pub(crate) fn digest(page: &Page) -> u128 {
@@ -180,7 +173,7 @@ pub(super) fn send_for_owner(env: &mut Env, passed: PassedPage) {
 #[test]
 fn a_member_sends_no_page_but_the_owners() {
     use crate::replica::env::Bench;
-    use crate::types::{Boot, Id, Stamp, Version};
+    use crate::types::{Boot, Id, Record, Stamp, Version};
     use crate::wire::Message;
 
     let record = |serial| Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial });

@@ -8,7 +8,7 @@ use super::pacer::Lead;
 use super::packing;
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Stamp, Time, ms, secs};
+use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Stamp, Time, kept, ms, secs};
 use crate::wire::{Chunk, Dates, Pull, ToTransfer};
 
 /// A pull that has waited this long is handed back, as another source may have more time.
@@ -32,8 +32,16 @@ pub(super) struct Source {
     queue: Vec<(Contact, Pull, Time)>,
 }
 
+/// Rule 23: until a run has been swept, its records are only its own disk's word.
 fn has_every_record(env: &Env, span: Span) -> bool {
-    env.disk.slots.parts(span).iter().all(|(_, slot)| matches!(slot, Some(Slot::Held(held)) if !held.hollow))
+    let is_swept = env.disk.swept.gaps(&span.range()).next().is_none();
+    (is_swept || !env.disk.has_sums || !kept("only-a-swept-run-is-copied"))
+        && env
+            .disk
+            .slots
+            .parts(span)
+            .iter()
+            .all(|(_, slot)| matches!(slot, Some(Slot::Held(held)) if !held.hollow))
 }
 
 pub(super) fn compare(env: &mut Env, from: &Contact, tag: u64, chunks: &[(Span, u64)]) {

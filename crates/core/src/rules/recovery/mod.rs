@@ -3,6 +3,7 @@
 //! Each copy stands still from before it is read until the recovery is decided: it takes no write, and gives no vote.
 //! The rules are numbered as in docs/internals/recovery.md.
 
+pub(crate) mod bytes;
 pub(crate) mod doubts;
 pub(crate) mod shortfall;
 
@@ -28,6 +29,8 @@ pub struct Trace {
     /// The upper half of that digest.
     #[cbor(n(4), default)] pub record_high: u64,
     #[cbor(n(5), default, skip_if = "is_false")] pub is_grave: bool,
+    /// From the switch on, for a record.
+    #[n(6)] pub bytes: Option<bytes::Testimony>,
     /// A stamp that it is known to be as new as, present or not. It is sent for a whole stretch.
     #[cbor(skip)] pub as_of: Option<Stamp>,
 }
@@ -38,7 +41,7 @@ impl Trace {
         let is_grave = record.as_ref().is_some_and(|record| record.is_grave());
         let digest = record.as_ref().map(|record| Summary::of(id, record).digest);
         let (record, record_high) = (digest.map(|it| it as u64), (digest.unwrap_or(0) >> 64) as u64);
-        Trace { stamp: *stamp, date, record, record_high, has_trail, is_grave, as_of: None }
+        Trace { stamp: *stamp, date, record, record_high, has_trail, is_grave, bytes: None, as_of: None }
     }
 
     /// What it adds to its bucket's digest.

@@ -1,10 +1,11 @@
 //! What a get has heard from the members, and what follows from it.
 
 use crate::rules::Votes;
+use crate::rules::agreement::{Word, prevailing};
 use crate::rules::proof::proven;
 use crate::rules::proof::sealed::proven_under_seal;
-use crate::types::{Ballot, Contact, Record, Version, majority};
-use crate::wire::{Content, KeyState, SealedState};
+use crate::types::{Ballot, Contact, Id, Record, Sum, Version, kept, majority};
+use crate::wire::{Content, KeyState, Report, SealedState};
 
 const REPORTS_MAX: usize = 32;
 
@@ -21,6 +22,8 @@ pub(super) struct Evidence {
     heard: usize,
     /// A version names one value for ever, so these may come from anywhere and any time.
     records: Vec<Record>,
+    /// Each reporter's word on the bytes of each version that it has named. Before the switch, most have none.
+    sums: Vec<(Id, Version, Option<Word<Sum>>)>,
     /// The highest ballot that is known to be on its way to the members.
     front: Ballot,
     /// Whether some report was not a fresh member's, or differed from another.
@@ -40,14 +43,47 @@ pub(super) enum Finding {
 }
 
 impl Evidence {
-    pub fn add_record(&mut self, record: Record) {
-        if self.record(record.version).is_none() {
-            self.records.push(record);
+    pub fn add_record(&mut self, record: &Record) {
+        let is_same =
+            |it: &Record| (it.version, it.kind, &it.value) == (record.version, record.kind, &record.value);
+        if !self.records.iter().any(is_same) && record.is_sound() {
+            self.records.push(record.clone());
         }
     }
 
-    pub fn add(&mut self, reporter: Contact, state: Option<KeyState>, record: Option<Record>) {
-        record.into_iter().for_each(|record| self.add_record(record));
+    pub fn add(&mut self, reporter: Contact, report: &Report) {
+        report.record.iter().for_each(|record| self.add_record(record));
+        self.add_sum(reporter.id(), report);
+        self.add_sealed(report.sealed_state.as_deref());
+        self.add_state(reporter, report.state);
+    }
+
+    fn add_sum(&mut self, reporter: Id, report: &Report) {
+        let state = report.state.or(report.sealed_state.as_ref().map(|it| it.state));
+        let Some(KeyState { vote, content: Content::Present { version, .. }, .. }) = state else { return };
+        let sent = report.record.as_ref().filter(|record| record.version == version);
+        let word = sent.map(Record::sum).or(report.sum).map(|says| Word { says, is_fresh: vote.fresh });
+        match self.sums.iter_mut().find(|it| (it.0, it.1) == (reporter, version)) {
+            Some((.., earlier)) => *earlier = word.or(*earlier),
+            None => self.sums.push((reporter, version, word)),
+        }
+    }
+
+    /// Rule 23: `None` while a version's holders are evenly split on its bytes, and otherwise their sum, if any has given one.
+    fn sum(&self, version: Version) -> Option<Option<Sum>> {
+        let words = Vec::from_iter(self.sums.iter().filter(|it| it.1 == version).filter_map(|it| it.2));
+        if words.is_empty() || !kept("a-get-compares-sums") {
+            Some(None)
+        } else {
+            prevailing(&words).copied().map(Some)
+        }
+    }
+
+    fn is_true(&self, record: &Record) -> bool {
+        self.sum(record.version).is_some_and(|sum| sum.is_none_or(|sum| sum == record.sum()))
+    }
+
+    fn add_state(&mut self, reporter: Contact, state: Option<KeyState>) {
         let differs = |state: KeyState, other: &KeyState| {
             (state.stamp.ballot, state.content) != (other.stamp.ballot, other.content)
                 || state.content == Content::Absent && state.stamp != other.stamp
@@ -74,7 +110,7 @@ impl Evidence {
         self.prove_under_seal();
     }
 
-    pub fn add_sealed(&mut self, state: Option<&SealedState>) {
+    fn add_sealed(&mut self, state: Option<&SealedState>) {
         if let Some(state) = state.filter(|it| !self.sealed.contains(it) && self.sealed.len() < REPORTS_MAX) {
             self.sealed.push(*state);
             self.prove_under_seal();
@@ -98,12 +134,12 @@ impl Evidence {
     }
 
     fn record(&self, version: Version) -> Option<&Record> {
-        self.records.iter().find(|record| record.version == version)
+        self.records.iter().find(|record| record.version == version && self.is_true(record))
     }
 
     /// The record that came last, which members need not send.
     pub fn have(&self) -> Option<&Record> {
-        self.records.last()
+        self.records.iter().rfind(|record| self.is_true(record))
     }
 
     pub fn finding(&self) -> Finding {
@@ -113,7 +149,7 @@ impl Evidence {
             match self.record(version) {
                 Some(record) => return Finding::Proven(Some(record.clone())),
                 // Sealed members are not asked for a record, as they will report again.
-                None if !self.proven.contains(&content) => {}
+                None if !self.proven.contains(&content) || self.sum(version).is_none() => {}
                 None => finding = Finding::Lacking(content),
             }
         }
@@ -192,7 +228,9 @@ impl Evidence {
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.
     pub fn is_contested(&self) -> bool {
-        self.proven.is_empty()
+        let is_split =
+            |it: &Content| matches!(it, Content::Present { version, .. } if self.sum(*version).is_none());
+        self.proven.iter().all(is_split)
             && self.states.first().is_some_and(|state| self.heard >= majority(state.size.into()))
     }
 }

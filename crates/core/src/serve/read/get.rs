@@ -107,7 +107,7 @@ impl Get {
             is_mending: false,
             has_asked_owner: false,
         };
-        cached.into_iter().for_each(|record| get.evidence.add_record(record));
+        cached.into_iter().for_each(|record| get.evidence.add_record(&record));
         if get.search.recall(env, read.id) {
             get.ask_first(env);
         } else {
@@ -270,8 +270,7 @@ impl Get {
             // The next nearest takes its place.
             self.search.nodes.sort_by_key(|member| member.id() == from.id());
         } else {
-            self.evidence.add_sealed(report.sealed_state.as_deref());
-            self.evidence.add(from.contact, report.state, report.record);
+            self.evidence.add(from.contact, &report);
         }
         let step = match self.evidence.finding() {
             Finding::Proven(record) => {
@@ -301,13 +300,12 @@ impl Get {
 
     /// A version names one value for ever, so a record that an earlier get was sent is as good as any.
     pub fn lend(&mut self, record: &Record) {
-        self.evidence.add_record(record.clone());
+        self.evidence.add_record(record);
     }
 
     /// Takes a report that was made for a later get of the same key, and so after this one began.
     pub fn overhear(&mut self, from: &Sender, report: &Report) -> Step {
-        self.evidence.add_sealed(report.sealed_state.as_deref());
-        self.evidence.add(from.contact, report.state, report.record.clone());
+        self.evidence.add(from.contact, report);
         match self.evidence.finding() {
             Finding::Proven(record) => Step::Done(record),
             _ => Step::Waiting,

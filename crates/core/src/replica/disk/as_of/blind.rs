@@ -72,6 +72,15 @@ impl Losses {
         Losses { slots, buckets, tombstones, records }
     }
 
+    pub fn add_records(&mut self, ids: &[Id]) {
+        self.records.extend(ids.iter().map(|id| *id..=*id));
+    }
+
+    /// Whether salvage has found the last of a bucket's digest and records.
+    pub fn spare(&self, bucket: Span) -> bool {
+        !self.buckets.contains(&bucket.first) && !self.records.overlaps(&bucket.range())
+    }
+
     /// A bucket's last digest shows that no deletion is lost if it is whole, or counts every lost ID as live.
     pub fn note_digest(&mut self, rows: &mut Rows, bucket: Span, row: &mut BucketRow, is_whole: bool) {
         row.is_current = !self.buckets.contains(&bucket.first);

@@ -39,13 +39,18 @@ pub(super) struct BucketRow {
     is_unharmed: bool,
     /// And whether it is the last that was written.
     is_current: bool,
+    /// And whether its records were all there, and not as it had them.
+    is_altered: bool,
 }
 
 impl<C> Encode<C> for BucketRow {
     fn encode<W: encode::Write>(&self, e: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
         e.encode(self.summary)?.encode(&self.parts)?;
-        if self.is_unharmed || self.is_current {
+        if self.is_unharmed || self.is_current || self.is_altered {
             e.bool(self.is_unharmed)?.bool(self.is_current)?;
+        }
+        if self.is_altered {
+            e.bool(true)?;
         }
         Ok(())
     }
@@ -59,6 +64,7 @@ impl<'b, C> Decode<'b, C> for BucketRow {
             parts: if d.position() < d.input().len() { d.decode()? } else { Vec::new() },
             is_unharmed: d.position() < d.input().len() && d.bool()?,
             is_current: d.bool().unwrap_or(false),
+            is_altered: d.bool().unwrap_or(false),
         })
     }
 }
@@ -151,6 +157,6 @@ impl AsOf {
             parts.extend(self.stamps.gaps(&bucket.range()).map(|gap| (*gap.end(), None)));
             parts.sort();
         }
-        BucketRow { summary, parts, is_unharmed: false, is_current: false }
+        BucketRow { summary, parts, is_unharmed: false, is_current: false, is_altered: false }
     }
 }

@@ -7,13 +7,14 @@ use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use super::blind::Losses;
 use super::{AsOf, BucketRow, full_floor};
+use crate::replica::disk::altered::Altered;
 use crate::replica::disk::buckets::read_summary;
 use crate::replica::disk::rows::Rows;
 use crate::replica::disk::{Disk, Drafts, Meta, Stored};
 use crate::rules::Slot;
 use crate::rules::recovery::doubts::Blindness;
 use crate::rules::recovery::shortfall::Shortfall;
-use crate::types::{Id, Row, Span, Stamp, Table, Unharmed, kept};
+use crate::types::{Id, Row, Span, Stamp, Table, Unharmed, codec, kept};
 
 /// Removes a table's rows, and returns them.
 fn drain<T: for<'a> Decode<'a, ()>>(rows: &mut Rows, table: Table) -> BTreeMap<Id, T> {
@@ -67,12 +68,15 @@ impl Row {
 }
 
 impl AsOf {
-    pub fn salvage(rows: &mut Rows) -> AsOf {
+    pub fn salvage(rows: &mut Rows, altered: &mut Altered) -> AsOf {
+        let lost = &altered.sift(rows);
         let mut buckets = drain(rows, Table::SalvagedBuckets);
         let (mut reports, slots) = (drain(rows, Table::Unharmed), drain(rows, Table::SalvagedSlots));
-        let [unharmed, current] = [Id::MIN, Id::MAX].map(|id| reports.remove(&id));
+        let [unharmed, current]: [Option<Unharmed>; 2] = [Id::MIN, Id::MAX].map(|id| reports.remove(&id));
         let mut losses = current.map(Losses::beside).unwrap_or_default();
-        let mut proven = spared_stamps(rows, unharmed.unwrap_or_default(), &slots, &mut buckets);
+        losses.add_records(lost);
+        let unharmed = unharmed.unwrap_or_default().without_records(lost);
+        let mut proven = spared_stamps(rows, unharmed, &slots, &mut buckets);
         let spared = RangeInclusiveMap::from_iter(proven.iter().map(|(span, stamp)| (span.range(), *stamp)));
         for (id, deleted) in drain::<Stamp>(rows, Table::SalvagedTombstones) {
             let date = rows.get(Table::Records, id).map(|stored: Stored| stored.date());
@@ -87,9 +91,14 @@ impl AsOf {
         let earlier = drain(rows, Table::UnmatchedBuckets).into_iter().map(|it| (it, false));
         for ((first, mut row), is_own) in earlier.chain(buckets.into_iter().map(|it| (it, true))) {
             let Some(bucket) = row.span(first) else { continue };
-            let is_whole =
-                read_summary(rows, bucket) == row.summary || !kept("only-a-whole-bucket-denies-keys");
+            let found = read_summary(rows, bucket);
+            let is_whole = found == row.summary || !kept("only-a-whole-bucket-denies-keys");
             if is_own {
+                let is_all_there = found.count == row.summary.count && losses.spare(bucket);
+                row.is_altered = !is_whole && is_all_there && row.summary.sum != 0;
+                if row.is_altered {
+                    altered.keep_digest(rows, first, codec::encode(&row).into());
+                }
                 losses.note_digest(rows, bucket, &mut row, is_whole);
             }
             if is_whole {
@@ -133,8 +142,24 @@ impl Disk {
     #[cfg(test)]
     pub fn add_unmatched_digest(&mut self, bucket: Span) {
         let parts = vec![(bucket.last, Some(Stamp::first(2)))];
-        let row = BucketRow { summary: Default::default(), parts, is_unharmed: false, is_current: false };
+        let row = BucketRow {
+            summary: Default::default(),
+            parts,
+            is_unharmed: false,
+            is_current: false,
+            is_altered: false,
+        };
         self.buckets.as_of.unmatched.insert(bucket.first, row);
+    }
+
+    /// The salvaged buckets in which some record had been altered.
+    pub fn altered_buckets(&self, span: Span) -> Vec<Span> {
+        self.buckets
+            .as_of
+            .unmatched(span)
+            .filter(|(_, row)| row.is_altered)
+            .map(|(bucket, _)| bucket)
+            .collect()
     }
 
     /// What the first few unmatched digests that reach into a span lack now. `None` while records are fetched.

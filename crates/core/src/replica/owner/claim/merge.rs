@@ -96,6 +96,7 @@ impl Claim {
             && self.span.last != self.roster.anchor
             && self.roster.anchor == next.roster.anchor
             && self.roster.has_same_members(&next.roster)
+            && self.has_sums == next.has_sums
             && self.roster.keeps_trails() == next.roster.keeps_trails()
             && is_idle(self)
             && is_idle(next)

@@ -56,7 +56,9 @@ impl Claim {
 
     /// Does all that can be done for a claim now.
     pub fn advance(&mut self, env: &mut Env, mut common: Common) -> Fate {
-        if matches!(self.phase, Phase::Preparing(_)) {
+        if self.predates_sums(env) {
+            return Fate::GivenUp;
+        } else if matches!(self.phase, Phase::Preparing(_)) {
             // The survey goes out with the request for promises, and so costs no round trip of its own.
             let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
             return if goes_on { Fate::GoesOn } else { Fate::GivenUp };

@@ -1,0 +1,59 @@
+//! Rows that are not as they were written. They count for nothing, and are kept until an operator discards them.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use minicbor::{Decode, Decoder, decode};
+
+use super::rows::{self, Rows};
+use super::{Meta, Stored};
+use crate::types::{Id, Span, Table};
+
+/// A row as the store has it, whatever it holds.
+pub(super) struct Raw(pub Bytes);
+
+impl<'b, C> Decode<'b, C> for Raw {
+    fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Raw, decode::Error> {
+        Ok(Raw(Bytes::copy_from_slice(decoder.input())))
+    }
+}
+
+/// How many records have been set aside. `None` if the table is empty.
+pub(super) struct Altered(Option<u64>);
+
+impl Altered {
+    pub fn load(rows: &mut Rows) -> Altered {
+        Altered(rows.has_any(Table::Altered).then(|| rows.get(Table::Meta, Meta::Altered.row()).unwrap_or(0)))
+    }
+
+    /// A digest shows that there was one at least.
+    pub fn count(&self) -> u64 {
+        self.0.map_or(0, |count| count.max(1))
+    }
+
+    pub fn keep(&mut self, rows: &mut Rows, id: Id, record: Bytes) {
+        *self.0.get_or_insert(0) += 1;
+        self.keep_digest(rows, id, record);
+    }
+
+    /// For the row of a bucket whose records have changed, while it is not known which.
+    pub fn keep_digest(&mut self, rows: &mut Rows, id: Id, row: Bytes) {
+        rows.put(Table::Meta, Meta::Altered.row(), self.0.get_or_insert(0));
+        rows.put_raw(Table::Altered, Id(id.0 ^ xxhash_rust::xxh3::xxh3_128(&row)), row);
+    }
+
+    /// Sets aside the salvaged records that don't match their sums, or are no records. Returns their IDs.
+    pub fn sift(&mut self, rows: &mut Rows) -> Vec<Id> {
+        let mut found = Vec::new();
+        rows.scan(Table::Records, Span::ALL, |id, Raw(row)| {
+            found.extend(rows::decode::<Stored>(&row).is_err().then_some((id, row)));
+            ControlFlow::Continue(())
+        });
+        let keep = |(id, row)| {
+            rows.remove(Table::Records, id);
+            self.keep(rows, id, row);
+            id
+        };
+        found.into_iter().map(keep).collect()
+    }
+}

@@ -1,0 +1,142 @@
+//! Cryptographic hashes of a record, by which its bytes are told from any others.
+
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+use sha2::{Digest, Sha256};
+
+use crate::types::{Boot, Id, Record, Version};
+
+/// The first half of the SHA-256 of what a reader sees: a record's version, kind, key and value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Sum(ByteArray<16>);
+
+fn half_of(hasher: Sha256) -> u128 {
+    Id::from_prefix(&hasher.finalize().into()).0
+}
+
+impl Record {
+    fn hash_bytes(&self) -> Sum {
+        let hasher = Sha256::new_with_prefix(self.version.bits().to_be_bytes())
+            .chain_update([self.kind as u8])
+            .chain_update((self.key.len() as u64).to_be_bytes())
+            .chain_update(&self.key)
+            .chain_update(&self.value);
+        Sum(half_of(hasher).to_be_bytes().into())
+    }
+
+    /// The one that it carries, if any. That was checked when it was decoded.
+    pub fn sum(&self) -> Sum {
+        self.sum.unwrap_or_else(|| self.hash_bytes())
+    }
+
+    pub fn with_sum(self) -> Record {
+        Record { sum: Some(self.sum()), ..self }
+    }
+
+    /// Whether its bytes are still those of the sum that it carries.
+    pub fn is_sound(&self) -> bool {
+        self.sum.is_none_or(|sum| sum == self.hash_bytes())
+    }
+
+    /// What members compare from the switch on, in place of [`Record::name`]. It covers the sum, and all of the trail
+    /// that outlasts its notes.
+    pub fn full_name(&self) -> Version {
+        let mut hasher = Sha256::new_with_prefix(*self.sum().0);
+        if let Some(trail) = &self.trail {
+            hasher.update(trail.lasting_words().map(u64::to_be_bytes).as_flattened());
+            if let Some(writer) = &trail.writer {
+                hasher.update([1]);
+                hasher.update(writer.as_bytes());
+            }
+        }
+        let bits = half_of(hasher);
+        Version { boot: Boot((bits >> 64) as u64), serial: bits as u64 }
+    }
+
+    pub fn name_in(&self, full: bool) -> Version {
+        if full { self.full_name() } else { self.name() }
+    }
+
+    pub fn is_called(&self, name: Version) -> bool {
+        self.name() == name || self.full_name() == name
+    }
+
+    pub fn hashes(&self) -> Hashes {
+        let (salt, is_grave) = (self.trail.as_ref().map(|trail| trail.salt), self.is_grave());
+        Hashes { version: self.version, salt, is_grave, sum: self.sum(), full_name: self.full_name() }
+    }
+
+    /// Whether one of two records of a key has been altered since it was written.
+    pub fn is_at_odds_with(&self, other: &Record) -> bool {
+        let (own, other) = (self.hashes(), other.hashes());
+        if own.has_history_of(&other) {
+            own != other
+        } else {
+            own.has_version_of(&other) && own.sum != other.sum
+        }
+    }
+}
+
+/// What shows whether copies of a key's record should be the same, and whether they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Hashes {
+    #[n(0)] version: Version,
+    #[n(1)] salt: Option<u64>,
+    #[n(2)] is_grave: bool,
+    #[n(3)] pub sum: Sum,
+    #[n(4)] full_name: Version,
+}
+
+impl Hashes {
+    /// Whether the same writes led to both.
+    pub fn has_history_of(&self, other: &Hashes) -> bool {
+        self.salt == other.salt && (self.salt.is_some() || self.version == other.version)
+    }
+
+    /// Whether they must have one sum. A grave's version is that of a write which another orderer may have applied.
+    pub fn has_version_of(&self, other: &Hashes) -> bool {
+        self.has_history_of(other) || self.version == other.version && !self.is_grave && !other.is_grave
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::codec::{self, Shared};
+    use crate::types::{RecordKind, Tick, Trail};
+
+    fn record() -> Record {
+        let mut trail = Trail::above(Tick(3));
+        trail.note_change(Tick(20_005), Tick(5), Some("ann".into()), true);
+        trail.salt = 7;
+        let record = Record::new("key".into(), "value".into(), Version { boot: Boot(1), serial: 2 });
+        Record { trail: Some(Shared::new(trail)), ..record }
+    }
+
+    #[test]
+    fn both_hashes_are_part_of_the_format() {
+        assert_eq!(hex::encode(*record().sum().0), "4e7def4b58b28c4fb743342d8cfe83ad");
+        assert_eq!(record().full_name().to_string(), "678efde9bdb07423d575e2e0b3a592fe");
+    }
+
+    #[test]
+    fn a_record_that_has_left_its_sum_does_not_decode() {
+        let changes: [fn(&mut Record); 5] = [
+            |it| it.value = "Value".into(),
+            |it| it.key = "Key".into(),
+            |it| (it.key, it.value) = ("keyv".into(), "alue".into()),
+            |it| it.version.serial += 1,
+            |it| it.kind = RecordKind::Set,
+        ];
+        let sound = record().with_sum();
+        assert_eq!(codec::decode(&codec::encode(&sound)), Some(sound.clone()));
+        for change in changes {
+            let mut altered = sound.clone();
+            change(&mut altered);
+            assert_eq!(codec::decode::<Record>(&codec::encode(&altered)), None);
+            assert!(sound.is_at_odds_with(&Record { sum: None, ..altered }));
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Rule 23: one key whose second write may be anywhere on its way, and one member that restarts on an altered disk.
+//!
+//! The edit leaves every hash on that disk right. In each state a get is made, and a new owner fetches the key, from
+//! every subset of the members. The other models show that passing over a reply is safe, as any may be lost.
+
+use ringkeep_core::rules::agreement::{Word, prevailing};
+use ringkeep_core::rules::apply::{Origin, Turn, apply};
+use ringkeep_core::rules::proof::proven;
+use ringkeep_core::rules::{Cell, Electorate, Fetched, Recall, Votes};
+use ringkeep_core::wire::{Content, KeyState};
+use ringkeep_core::{
+    Boot, Change, Record, RecordKind, RosterInfo, Stamp, Tick, TickBounds, Trail, Version, Vote, Write, codec,
+};
+
+use crate::exploration::{Finding, Subject};
+use crate::member::Member;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Edit {
+    Value,
+    Kind,
+    Grave,
+    Version,
+    Writer,
+    /// With the salt, so that it passes for a later state of the same version.
+    ValueAndHistory,
+    /// Nothing but the other members can tell this from a write.
+    Everything,
+}
+
+const EDITS: [Edit; 7] = {
+    use Edit::*;
+    [Value, Kind, Grave, Version, Writer, ValueAndHistory, Everything]
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Seat {
+    /// The number of the write that it holds.
+    write: u8,
+    /// Its stamp. The writes are 1 and 2, and a sweep follows them.
+    seq: u64,
+    is_hollow: bool,
+    has_restarted: bool,
+    edit: Option<Edit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    seats: Vec<Seat>,
+    broken: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Event {
+    Write(usize),
+    Sweep(usize),
+    Restart(usize),
+    Alter(usize, Edit),
+}
+
+struct Altered {
+    roster: RosterInfo,
+    written: [Record; 2],
+}
+
+fn put(serial: u64, tip: Option<Record>) -> Record {
+    let write = Write::new("k".into(), Change::Put(serial.to_string().into()), Vec::new());
+    let turn = Turn {
+        tick: Tick(serial),
+        time: Tick(serial),
+        horizon: Tick(0),
+        notes_from: Tick(0),
+        notes_max: 2,
+        births_until: Tick(u64::MAX),
+        timeline: Default::default(),
+        tags_from: None,
+        is_tag_fresh: false,
+        past: Tick(0),
+    };
+    let applied = apply(&write, Origin::sent_once(Version { boot: Boot(1), serial }), tip, turn);
+    applied.ok().and_then(|(record, _)| record).expect("a put leaves a record")
+}
+
+fn altered(mut record: Record, edit: Edit) -> Record {
+    let mut trail = Trail::clone(record.trail.as_ref().expect("a put leaves a trail"));
+    let (value, version) = ("forged".into(), Version { boot: Boot(9), serial: 9 });
+    match edit {
+        Edit::Value => record.value = value,
+        Edit::Kind => record.kind = RecordKind::Set,
+        Edit::Grave => (record.kind, record.value) = (RecordKind::Grave, Default::default()),
+        Edit::Version => record.version = version,
+        Edit::Writer => trail.writer = Some("mallory".into()),
+        Edit::ValueAndHistory => (record.value, trail.salt) = (value, 9),
+        Edit::Everything => return Record { value, ..put(9, Some(record)) },
+    }
+    Record { trail: Some(codec::Shared::new(trail)), ..record }
+}
+
+/// What a member shows.
+struct Copy {
+    seat: Seat,
+    vote: Vote,
+    cell: Cell,
+}
+
+impl Copy {
+    fn content(&self, cell: &Cell) -> Content {
+        if self.seat.is_hollow { Content::Unknown } else { cell.content() }
+    }
+}
+
+impl Altered {
+    fn copies(&self, world: &World) -> Vec<Copy> {
+        let copy = |(place, &seat): (u8, &Seat)| {
+            let record = self.written[usize::from(seat.write)].clone();
+            let record = seat.edit.into_iter().fold(record, altered);
+            let stamp = Stamp { seq: seat.seq, ..Stamp::first(1) };
+            let vote = Vote { fresh: !seat.has_restarted, ..Vote::fresh(place) };
+            Copy { seat, vote, cell: Cell { stamp, record: (!seat.is_hollow).then_some(record) } }
+        };
+        (0..).zip(&world.seats).map(copy).collect()
+    }
+
+    /// The states that a get or an owner may end with.
+    fn due(&self, world: &World) -> &[Record] {
+        let is_chosen = 2 * world.seats.iter().filter(|it| it.write == 1).count() > world.seats.len();
+        &self.written[usize::from(is_chosen)..]
+    }
+
+    fn get(&self, world: &World, heard: &[&Copy]) -> Option<&'static str> {
+        let seen = |copy: &Copy| copy.cell.record.clone().and_then(Record::for_readers);
+        let report = |copy: &&Copy| {
+            let content = copy.content(&Cell { record: seen(copy), ..copy.cell });
+            KeyState { size: self.roster.size(), vote: copy.vote, stamp: copy.cell.stamp, content }
+        };
+        let is_wrong = |content| {
+            let Content::Present { version, .. } = content else { return true };
+            let word = |copy: &&Copy| {
+                let says = seen(copy).filter(|it| it.version == version)?.sum();
+                Some(Word { says, is_fresh: copy.vote.fresh })
+            };
+            let words = Vec::from_iter(heard.iter().filter_map(word));
+            prevailing(&words).is_some_and(|sum| self.due(world).iter().all(|it| it.sum() != *sum))
+        };
+        let reports = Vec::from_iter(heard.iter().map(report));
+        proven(&reports).any(is_wrong).then_some("a get gives what was never written, or is stale")
+    }
+
+    fn fetch(&self, world: &World, heard: &[&Copy]) -> Option<&'static str> {
+        let mut recall = Recall::default();
+        for copy in heard {
+            let (Cell { stamp, record }, content) = (copy.cell.clone(), copy.content(&copy.cell));
+            recall.add(Fetched {
+                vote: Some(copy.vote),
+                stamp,
+                content,
+                record,
+                is_sealed: false,
+                horizon: Tick(0),
+            });
+        }
+        let sound = || heard.iter().filter(|it| it.seat.edit.is_none());
+        // A restarted member whose state no other has looks no better than the altered one.
+        let is_seconded = |one: &&&Copy| {
+            one.vote.fresh
+                || one.seat.is_hollow
+                || sound().filter(|it| it.cell.record == one.cell.record).count() > 1
+        };
+        let votes: Votes = sound().filter(is_seconded).map(|it| it.vote).collect();
+        let can_do_without =
+            votes.is_quorum(self.roster.size()) && sound().filter(is_seconded).any(|it| !it.seat.is_hollow);
+        let Some(tip) = recall.conclude_warily((&self.roster, &Electorate::AnyQuorum, Tick(0)), false) else {
+            let is_served = can_do_without && sound().all(|it| it.vote.fresh);
+            return is_served.then_some("an altered disk holds up a fresh quorum");
+        };
+        let tip = tip.record?;
+        // What is left is a state that no other member which answers has, while the range can't do without this one.
+        let is_beyond_telling = |bad: &&Copy| {
+            let is_shared = sound().any(|it| !it.seat.is_hollow && it.seat.write == bad.seat.write);
+            match bad.seat.edit {
+                None => false,
+                Some(Edit::Everything) => true,
+                Some(Edit::ValueAndHistory | Edit::Writer) if is_shared => {
+                    self.written.iter().any(|it| it.sum() == tip.sum())
+                }
+                Some(_) => !is_shared,
+            }
+        };
+        let is_excused = !can_do_without && heard.iter().any(is_beyond_telling);
+        // Two restarted members that differ only in the trail are not worth an outage.
+        let is_tied_trail = heard.iter().any(|it| it.seat.edit == Some(Edit::Writer))
+            && self.due(world).iter().any(|it| it.sum() == tip.sum())
+            && sound().filter(|it| it.cell.record.as_ref().is_some_and(|it| it.sum() == tip.sum())).count()
+                == 1;
+        (!self.due(world).contains(&tip) && !is_excused && !is_tied_trail)
+            .then_some("an owner builds on what was never written, or on a stale state")
+    }
+
+    fn judge(&self, world: &World) -> Option<&'static str> {
+        let copies = self.copies(world);
+        (0..1u32 << copies.len()).filter(|set| 2 * set.count_ones() as usize > copies.len()).find_map(|set| {
+            let heard = Vec::from_iter(copies.iter().filter(|it| set >> it.vote.seat & 1 == 1));
+            self.get(world, &heard).or_else(|| self.fetch(world, &heard))
+        })
+    }
+}
+
+impl Subject for Altered {
+    type World = World;
+    type Event = Event;
+
+    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
+        for place in 0..world.seats.len() {
+            events.extend([Event::Write(place), Event::Sweep(place), Event::Restart(place)]);
+        }
+        // The first seat is the owner's, and the other full ones are alike.
+        events.extend([0, 1].into_iter().flat_map(|place| EDITS.map(|edit| Event::Alter(place, edit))));
+    }
+
+    fn after(&self, world: &World, event: Event) -> Option<World> {
+        let (mut next, owner) = (world.clone(), world.seats[0]);
+        // Writes and sweeps replace an altered record, so only its restart need come before the fetch.
+        world.seats.iter().all(|it| it.edit.is_none()).then_some(())?;
+        match event {
+            Event::Write(place) if (place == 0 || owner.write == 1) && next.seats[place].seq < 2 => {
+                next.seats[place] = Seat { write: 1, seq: 2, is_hollow: false, ..next.seats[place] }
+            }
+            Event::Sweep(place) if owner.write == 1 && next.seats[place].write == 1 => {
+                next.seats[place].seq = 3
+            }
+            Event::Restart(place) => next.seats[place].has_restarted = true,
+            Event::Alter(place, edit) if next.seats[place].has_restarted => {
+                next.seats[place].edit = Some(edit)
+            }
+            _ => return None,
+        }
+        next.broken = self.judge(&next);
+        Some(next)
+    }
+
+    fn broken(world: &World) -> Option<&'static str> {
+        world.broken
+    }
+
+    fn is_complete(&self, world: &World) -> bool {
+        world.seats.iter().all(|it| it.seq == 3 && it.has_restarted) && world.seats[1].edit.is_some()
+    }
+}
+
+/// As [`crate::explore`]. The last `hollow` seats have yet to be sent the first write, which is the epoch's first state.
+pub fn explore(size: u8, hollow: u8, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+    let seats = (0..size).map(|place| Member::new(place).me).collect();
+    let roster = RosterInfo::first(seats).with_ticks(Some(TickBounds::default()));
+    let first = put(1, None);
+    let subject = Altered { roster, written: [first.clone(), put(2, Some(first))] };
+    let seats =
+        (0..size).map(|place| Seat { is_hollow: place + hollow >= size, ..Seat::default() }).collect();
+    subject.explore(World { seats, broken: None }, 2, prepare)
+}

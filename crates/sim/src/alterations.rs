@@ -1,0 +1,168 @@
+//! Disks and memory that change records after they were written, and the check that no change spreads.
+
+use bytes::Bytes;
+use minicbor::{Decode, Decoder, Encode};
+use ringkeep_core::{Boot, Id, Record, RecordKind, Row, Summary, Table, Trail, codec};
+
+use crate::violation::demand;
+use crate::world::trace;
+use crate::{Checked, Fate, Machine, Rows, World};
+
+/// What is changed in each record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Alteration {
+    Value,
+    Key,
+    Kind,
+    /// A record becomes a grave, and a grave a record.
+    Grave,
+    Version,
+    Writer,
+}
+
+/// Which hashes are made to fit. The store's own checksums always are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cover {
+    None,
+    Sums,
+    SumsAndIndex,
+}
+
+impl Cover {
+    pub const ALL: [Cover; 3] = [Cover::None, Cover::Sums, Cover::SumsAndIndex];
+}
+
+impl Alteration {
+    pub const ALL: [Alteration; 6] = {
+        use Alteration::*;
+        [Value, Key, Kind, Grave, Version, Writer]
+    };
+
+    /// Lengths stay, since digests have always had those.
+    fn apply(self, record: &mut Record) {
+        let spoilt = |bytes: &Bytes| bytes.iter().map(|byte| byte.wrapping_add(1)).collect();
+        match (self, record.kind) {
+            (Alteration::Value, RecordKind::Plain | RecordKind::Set) => record.value = spoilt(&record.value),
+            (Alteration::Key, _) => record.key = spoilt(&record.key),
+            (Alteration::Kind, RecordKind::Plain) => record.kind = RecordKind::Set,
+            (Alteration::Grave, RecordKind::Plain | RecordKind::Set) => {
+                (record.kind, record.value) = (RecordKind::Grave, Bytes::new())
+            }
+            (Alteration::Value | Alteration::Kind | Alteration::Grave, _) => record.kind = RecordKind::Plain,
+            (Alteration::Version, _) => record.version.boot = Boot(record.version.boot.0.wrapping_add(1)),
+            (Alteration::Writer, _) => {
+                let mut trail = record.trail.as_deref().cloned().unwrap_or_else(Trail::default);
+                trail.writer = Some("mallory".into());
+                record.trail = record.trail.as_ref().map(|_| codec::Shared::new(trail));
+            }
+        }
+    }
+}
+
+/// A row with one item of it changed. A record is in an array.
+fn edited<T: for<'a> Decode<'a, ()> + Encode<()>>(
+    table: Table,
+    row: &[u8],
+    edit: impl FnOnce(&mut T),
+) -> Option<Bytes> {
+    let mut decoder = Decoder::new(row);
+    if table == Table::Records {
+        decoder.array().ok()?;
+    }
+    let (start, mut item) = (decoder.position(), decoder.decode().ok()?);
+    edit(&mut item);
+    Some([&row[..start], &codec::encode(&item), &row[decoder.position()..]].concat().into())
+}
+
+fn record_in(table: Table, row: &[u8]) -> Option<Record> {
+    let mut decoder = Decoder::new(row);
+    if table == Table::Records {
+        decoder.array().ok()?;
+    }
+    decoder.decode().ok()
+}
+
+impl Machine {
+    pub fn record(&self, id: Id) -> Option<Record> {
+        record_in(Table::Records, &self.disk.synced(Row { table: Table::Records, id })?)
+    }
+}
+
+impl World {
+    /// Changes some of a machine's records, under its node if that runs. Returns how many.
+    pub fn alter_disk(&mut self, m: usize, ids: &[Id], alteration: Alteration, cover: Cover) -> usize {
+        trace!(self, "{:?} DISK ALTERED: {alteration:?} of {ids:?}, {cover:?}", self.machines[m].id());
+        let (mut count, mut changes) = (0, Rows::new());
+        for (row, value) in self.machines[m].disk.copy() {
+            let changed = match row.table {
+                Table::Records if ids.contains(&row.id) => {
+                    edited(row.table, &value, |record: &mut Record| {
+                        let (before, sum) = (record.full_name(), record.sum.take());
+                        alteration.apply(record);
+                        if record.full_name() != before {
+                            self.forged.insert(record.full_name());
+                            count += 1;
+                        }
+                        record.sum = if cover == Cover::None { sum } else { sum.map(|_| record.sum()) };
+                    })
+                }
+                // A node takes such a row for an earlier release's, and works it out again.
+                Table::Buckets if cover == Cover::SumsAndIndex => {
+                    edited(row.table, &value, |summary: &mut Summary| summary.sum = 0)
+                }
+                _ => None,
+            };
+            changes.extend(changed.map(|value| (row, value)));
+        }
+        self.machines[m].disk.apply(&changes.into_iter().map(|(row, value)| (row, Some(value))).collect());
+        self.machines[m].was_altered = true;
+        self.disks_replaced += 1;
+        count
+    }
+
+    /// Changes every record that a running node has cached. Returns how many.
+    pub fn alter_memory(&mut self, m: usize, alteration: Alteration) -> usize {
+        trace!(self, "{:?} MEMORY ALTERED: {alteration:?}", self.machines[m].id());
+        let (machine, mut count) = (&mut self.machines[m], 0);
+        machine.was_altered = true;
+        if let Some(process) = &mut machine.process {
+            process.node.alter_memory(|record| {
+                alteration.apply(record);
+                count += 1;
+            });
+        }
+        count
+    }
+
+    /// The records on a machine's disk that are not as they were written, and could yet count.
+    pub fn forgeries(&self, m: usize) -> Vec<Id> {
+        if self.forged.is_empty() {
+            return Vec::new();
+        }
+        let is_forged = |(row, value): &(Row, Bytes)| {
+            row.table == Table::Records
+                && record_in(row.table, value).is_none_or(|it| self.forged.contains(&it.full_name()))
+        };
+        self.machines[m].disk.copy().into_iter().filter(is_forged).map(|(row, _)| row.id).collect()
+    }
+
+    /// A node stops when it finds a change, which may be days later. At its start it looks at once.
+    pub(crate) fn crash_altered(&mut self) {
+        for m in self.select(|it| it.was_altered && it.is_running()) {
+            if !self.forgeries(m).is_empty() {
+                self.crash(m);
+            }
+        }
+    }
+
+    /// No other node has, or has had to replace, an altered record.
+    pub fn check_alterations(&self) -> Checked {
+        let is_sound = |it: &&Machine| it.fate == Fate::Present && !it.was_altered;
+        for (m, machine) in self.machines.iter().enumerate().filter(|(_, it)| is_sound(it)) {
+            let (id, held, replaced) = (machine.id(), self.forgeries(m), machine.disk.ids(Table::Altered));
+            demand!(held.is_empty(), "an altered record has spread", "{id:?} has {held:?}");
+            demand!(replaced.is_empty(), "a sound node is named for altered records", "{id:?}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! One member's disk or memory changes records after they were written.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use ringkeep_core::{Id, Request, Span, Table, Tuning};
+use ringkeep_sim::{
+    Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation,
+};
+
+const KEYS: usize = 24;
+
+fn key(nth: usize) -> String {
+    format!("k{nth}")
+}
+
+/// Every machine holds every key, of which the last few are deleted.
+fn filled(settings: Settings) -> Checked<Ring> {
+    let (nodes, tuning) =
+        (usize::from(settings.replicas), Tuning { bucket_records_max: 4, ..settings.tuning });
+    let mut ring = Ring::formed(1, Settings { tuning, ..settings }, 0..nodes)?;
+    ring.fill(KEYS)?;
+    for nth in KEYS - 4..KEYS {
+        assert!(ring.delete(0, &key(nth))?.is_ok());
+    }
+    ring.run_for(10 * SECOND)?;
+    Ok(ring)
+}
+
+fn one_network() -> Settings {
+    Settings { latency: Latency::Flat(100), ..Settings::default() }
+}
+
+fn internet() -> Settings {
+    Settings { replicas: 7, latency: Latency::Wan, ..Settings::default() }
+}
+
+fn orderer(ring: &mut Ring) -> usize {
+    let running = ring.running();
+    running.into_iter().find(|m| ring.range_at(*m, "k0").is_some_and(|range| range.owning)).unwrap()
+}
+
+fn alter(ring: &mut Ring, m: usize, alteration: Alteration, cover: Cover) {
+    let ids = ring.world.machines[m].disk.ids(Table::Records);
+    assert!(ring.world.alter_disk(m, &ids, alteration, cover) >= KEYS - 4);
+}
+
+/// Gets, listings and failed conditions through every machine, all at once. The ring judges the answers.
+fn use_every_key(ring: &mut Ring) -> Checked {
+    let mut tags = Vec::new();
+    for m in ring.running() {
+        let all = Request::Scan { span: Span::ALL, limit: 100, keys_only: false, filter: Default::default() };
+        tags.push(ring.begin(m, all));
+        tags.extend((0..KEYS).map(|nth| ring.begin_get(m, &key(nth))));
+        tags.extend((m..KEYS).step_by(7).map(|nth| ring.begin_put_if_absent(m, &key(nth))));
+    }
+    ring.wait_for(&tags).map(drop)
+}
+
+/// The machine has been refilled, and says what happened. No other has anything to say.
+fn expect_mended(mut ring: Ring, m: usize) -> Checked {
+    ring.finish()?;
+    assert_eq!(ring.world.forgeries(m), Vec::<Id>::new());
+    match ring.world.machines[m].status().unwrap().altered {
+        0 => Err(Violation::new("an altered node is not named", "")),
+        _ => Ok(()),
+    }
+}
+
+fn for_each_edit(covers: &[Cover], story: impl Fn(Alteration, Cover) -> Checked + Sync) {
+    let edits = Vec::from_iter(covers.iter().flat_map(|cover| Alteration::ALL.map(|it| (it, *cover))));
+    edits.into_par_iter().for_each(|(alteration, cover)| {
+        story(alteration, cover).unwrap_or_else(|miss| panic!("{alteration:?}, {cover:?}: {miss:?}"))
+    });
+}
+
+#[test]
+fn an_orderer_that_restarts_on_an_altered_disk_serves_and_spreads_none_of_it() {
+    for settings in [one_network, internet] {
+        for_each_edit(&Cover::ALL, |alteration, cover| {
+            let mut ring = filled(settings())?;
+            let m = orderer(&mut ring);
+            ring.start_follower(Habits::STEADY);
+            ring.world.crash(m);
+            alter(&mut ring, m, alteration, cover);
+            ring.world.start(m);
+            ring.join();
+            (0..4).try_for_each(|_| use_every_key(&mut ring).and_then(|()| ring.run_for(SECOND / 2)))?;
+            expect_mended(ring, m)
+        });
+    }
+}
+
+#[test]
+fn an_orderer_whose_disk_is_altered_as_it_runs_serves_and_spreads_none_of_it() {
+    for_each_edit(&[Cover::None, Cover::Sums], |alteration, cover| {
+        let mut ring = filled(one_network())?;
+        let m = orderer(&mut ring);
+        // Its cache has let the records go by then.
+        ring.run_for(40 * SECOND)?;
+        alter(&mut ring, m, alteration, cover);
+        use_every_key(&mut ring)?;
+        expect_mended(ring, m)
+    });
+}
+
+#[test]
+fn two_restarted_members_outvote_a_third_after_a_power_cut() {
+    for m in 0..3 {
+        for_each_edit(&[Cover::SumsAndIndex], |alteration, cover| {
+            let mut ring = filled(one_network())?;
+            (0..3).for_each(|m| ring.world.crash(m));
+            alter(&mut ring, m, alteration, cover);
+            (0..3).for_each(|m| ring.world.start(m));
+            (0..6).try_for_each(|_| ring.run_for(SECOND / 2).and_then(|()| use_every_key(&mut ring)))?;
+            expect_mended(ring, m)
+        });
+    }
+}
+
+#[test]
+fn memory_that_alters_cached_records_changes_no_answer() {
+    for settings in [one_network, internet] {
+        for_each_edit(&[Cover::None], |alteration, _| {
+            let mut ring = filled(settings())?;
+            let m = orderer(&mut ring);
+            use_every_key(&mut ring)?;
+            assert!(ring.world.alter_memory(m, alteration) > 0);
+            use_every_key(&mut ring)?;
+            expect_mended(ring, m)
+        });
+    }
+}
+
+#[test]
+fn an_altered_record_that_nobody_reads_is_found_after_a_start_and_by_the_next_pass() -> Checked {
+    for restarts in [true, false] {
+        let rehash_gap = Duration::from_secs(if restarts { 1 << 20 } else { 30 });
+        let mut ring =
+            filled(Settings { tuning: Tuning { rehash_gap, ..Tuning::default() }, ..one_network() })?;
+        ring.world.alter_disk(1, &[Id::of_key(b"k0")], Alteration::Value, Cover::Sums);
+        if restarts {
+            ring.world.crash(1);
+            ring.world.start(1);
+        }
+        ring.wait(|ring| ring.world.forgeries(1).is_empty() || !ring.world.machines[1].is_running())?;
+        expect_mended(ring, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_orderer_that_was_altered_before_the_switch_is_outvoted_at_it() -> Checked {
+    let mut ring = filled(Settings { switch_from: None, ..internet() })?;
+    let m = orderer(&mut ring);
+    ring.world.crash(m);
+    let live = Vec::from_iter((0..KEYS - 4).map(|nth| Id::of_key(key(nth).as_bytes())));
+    ring.world.alter_disk(m, &live, Alteration::Value, Cover::SumsAndIndex);
+    ring.world.start(m);
+    ring.settle()?;
+    assert_eq!((orderer(&mut ring), ring.world.forgeries(m).len()), (m, live.len()));
+    ring.world.settings.switch_from = Some(ring.world.now);
+    ring.run_for(5 * SECOND)?;
+    use_every_key(&mut ring)?;
+    expect_mended(ring, m)
+}
+
+#[test]
+fn a_write_that_one_restarted_member_alone_has_kept_is_not_outvoted() -> Checked {
+    let mut ring = filled(one_network())?;
+    let m = orderer(&mut ring);
+    let (laggard, restored) = ((m + 1) % 3, (m + 2) % 3);
+    ring.world.cuts = vec![Cut::Apart(vec![laggard])];
+    let backup = ring.world.machines[restored].disk.copy();
+    assert!(ring.put(m, "k0")?.is_ok());
+    (0..3).for_each(|m| ring.world.crash(m));
+    ring.world.replace_disk(restored, backup);
+    // Only the orderer remembers the put.
+    ring.finish()
+}
+
+/// Of seven copies, those of machine 0 and the next `others` are left. They restart, machine 0 on an altered disk.
+fn ruined(others: usize, alteration: Alteration, cover: Cover) -> Checked<Ring> {
+    let mut ring = filled(Settings { replicas: 7, ..one_network() })?;
+    (0..7).for_each(|m| ring.world.crash(m));
+    (others + 1..3).for_each(|m| ring.world.replace_disk(m, Rows::new()));
+    (3..7).for_each(|m| ring.world.destroy(m));
+    alter(&mut ring, 0, alteration, cover);
+    (0..3).for_each(|m| ring.world.start(m));
+    (1..3).for_each(|m| ring.world.offer_seed(m, 0));
+    ring.run_for(20 * SECOND)?;
+    Ok(ring)
+}
+
+#[test]
+fn a_recovery_takes_the_bytes_that_most_survivors_have_or_those_of_the_sound_disk() {
+    for (others, covers) in [(2, &Cover::ALL[..]), (1, &[Cover::None, Cover::Sums])] {
+        for_each_edit(covers, |alteration, cover| {
+            let mut ring = ruined(others, alteration, cover)?;
+            assert!(ring.recover(1, Span::ALL)?);
+            use_every_key(&mut ring)?;
+            expect_mended(ring, 0)
+        });
+    }
+}
+
+#[test]
+fn a_recovery_names_the_keys_whose_true_bytes_it_cannot_tell() -> Checked {
+    for (others, cover) in [(1, Cover::SumsAndIndex), (0, Cover::Sums)] {
+        let mut ring = ruined(others, Alteration::Value, cover)?;
+        let mut orders = ring.draft_orders(0, &[Span::ALL])?;
+        orders.iter_mut().for_each(|order| order.doubtful = None);
+        ring.give_orders(0, &orders)?;
+        ring.run_for(15 * SECOND)?;
+        let mut named = 0;
+        for order in &orders {
+            named += ring.doubts_about(0, order)?.count;
+        }
+        assert_eq!(named, KEYS as u64, "beside {others} others");
+    }
+    Ok(())
+}
