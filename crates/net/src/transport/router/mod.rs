@@ -21,6 +21,8 @@ const LEASE_SECONDS: u32 = 3600;
 /// Also how long a router that restarts may keep the node unreachable.
 const RENEW_INTERVAL: Duration = Duration::from_secs(120);
 const RENEW_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// RFC 6887, 11.2.1, allows no less. NAT-PMP has no such rule.
+const PCP_RENEW_INTERVAL_MIN: Duration = Duration::from_secs(4);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -74,16 +76,16 @@ impl PortMapping {
         forwards.into_iter().map(remove).collect::<JoinSet<_>>().join_all().await;
     }
 
-    /// The router chooses a lease's length. Half of what is left leaves time to try again, if a renewal fails.
     fn time_to_renewal(&self) -> Duration {
-        let half = |forward: &Forward| match &forward.grant {
+        let wait = |forward: &Forward| match &forward.grant {
             Grant::Pcp(mapping) => {
                 let left = mapping.expiration().checked_duration_since(Instant::now());
-                left.unwrap_or(Duration::from_secs(mapping.lifetime().into())) / 2
+                let is_pcp = matches!(mapping.mapping_type(), crab_nat::PortMappingType::Pcp { .. });
+                renewal_wait(left.unwrap_or(Duration::from_secs(mapping.lifetime().into())), is_pcp)
             }
             Grant::Upnp(_) => RENEW_INTERVAL,
         };
-        self.0.lock().iter().map(half).fold(RENEW_INTERVAL, Duration::min).max(RENEW_INTERVAL_MIN)
+        self.0.lock().iter().map(wait).fold(RENEW_INTERVAL, Duration::min)
     }
 
     /// PCP goes first, as a router without it says so at once, where a search for UPnP takes ten seconds.
@@ -112,6 +114,11 @@ impl PortMapping {
         }
         Ok(())
     }
+}
+
+/// The router chooses a lease's length. Half of what is left leaves time to try again, if a renewal fails.
+fn renewal_wait(left: Duration, is_pcp: bool) -> Duration {
+    (left / 2).max(if is_pcp { PCP_RENEW_INTERVAL_MIN } else { RENEW_INTERVAL_MIN })
 }
 
 /// The node's address on the router's network.
@@ -149,4 +156,10 @@ impl Shared {
             sleep(mapping.time_to_renewal()).await;
         }
     }
+}
+
+#[test]
+fn a_pcp_lease_is_never_renewed_within_four_seconds() {
+    let waits = |is_pcp| [0, 6, 60].map(|left| renewal_wait(Duration::from_secs(left), is_pcp).as_secs());
+    assert_eq!([waits(true), waits(false)], [[4, 4, 30], [1, 3, 30]]);
 }
