@@ -1,4 +1,6 @@
-# Open: an earlier damaged store keeps deleted values
+# An earlier damaged store keeps deleted values
+
+> Superseded by [An earlier damaged store goes once the ring has its records](../decisions/an-earlier-damaged-store-goes-on-proof.md).
 
 **Found by** reading.
 

@@ -1,14 +1,19 @@
 //! Tells the node's keeper of its damaged stores, and deletes those that can hold no last copy.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use ringkeep_core::{Boot, Status};
+use ringkeep_core::census::{Census, Service, Stretch};
+use ringkeep_core::rules::succession::is_a_recovery_ahead;
+use ringkeep_core::{Boot, Id, Request, Response, Span, Status};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::handle::Handle;
 use crate::pinned::Pinned;
-use crate::report::{Board, Topic};
+use crate::report::Topic;
 use crate::storage::{self, DAMAGED};
 
 const REVIEW: Duration = Duration::from_secs(60);
@@ -20,8 +25,75 @@ fn is_repaired(status: &Status) -> bool {
         && status.replicas >= 3
 }
 
+/// Only a recovery loses acknowledged writes. So a range that never had one, and is in step, needs no old copy.
+fn has_every_write(stretch: &Stretch) -> bool {
+    stretch.service == Service::Served
+        && !stretch.is_recovering
+        && !is_a_recovery_ahead(stretch.epoch, 0)
+        && stretch.members.iter().filter(|member| member.range.settled).count() >= stretch.seats.len().max(3)
+}
+
+/// The range of that ID, if its members show that it [has every write](has_every_write).
+async fn whole_range_at(node: &Handle, id: Id) -> Option<Vec<Span>> {
+    let Response::Located(place) = node.call(Request::Locate { id, by_fingers: false }).await.ok()? else {
+        return None;
+    };
+    let (mut to_ask, mut statuses) = (place.replicas, BTreeMap::new());
+    while let Some(peer) = to_ask.pop() {
+        if let Entry::Vacant(unasked) = statuses.entry(peer.id()) {
+            let Response::Status(status) = node.call(Request::Inspect(Some(peer.contact))).await.ok()? else {
+                return None;
+            };
+            let held = status.ranges.iter().filter(|range| id.is_within(range.start, range.end));
+            to_ask.extend(held.flat_map(|range| range.members.clone()));
+            unasked.insert(*status);
+        }
+    }
+    let census = Census::take(statuses.values());
+    let stretch = census.stretches.iter().find(|stretch| id.is_within(stretch.start, stretch.end))?;
+    has_every_write(stretch).then(|| stretch.spans())
+}
+
+async fn are_all_elsewhere(node: &Handle, mut ids: Vec<Id>) -> bool {
+    while let Some(&id) = ids.first() {
+        let Some(spans) = whole_range_at(node, id).await else { return false };
+        ids.retain(|id| spans.iter().all(|span| !span.contains(*id)));
+    }
+    true
+}
+
+/// The stores from before the last damage. Nothing shows that the node still has what was rescued from them.
+#[derive(Default)]
+struct EarlierStores {
+    /// Each is read once.
+    records: BTreeMap<PathBuf, Option<Vec<Id>>>,
+}
+
+impl EarlierStores {
+    async fn discard_spare(&mut self, data: &Pinned, node: &Handle, status: &Status) -> Option<()> {
+        let data = data.clone();
+        for store in spawn_blocking(move || storage::earlier_stores(&data)).await.ok()?.ok()? {
+            if !self.records.contains_key(&store) {
+                let path = store.clone();
+                self.records
+                    .insert(store.clone(), spawn_blocking(move || storage::records_in(&path)).await.ok()?);
+            }
+            // Rows that are too damaged to name their keys were most likely of the node's own ranges.
+            let own = status.ranges.iter().map(|range| range.end);
+            if let Some(ids) = &self.records[&store]
+                && are_all_elsewhere(node, ids.iter().copied().chain(own).collect()).await
+            {
+                self.records.remove(&store);
+                spawn_blocking(move || std::fs::remove_dir_all(store)).await.ok()?.ok()?;
+            }
+        }
+        Some(())
+    }
+}
+
 /// Ends when no damaged store is left.
-pub async fn watch(data: Pinned, boot: Boot, board: Arc<Board>) {
+pub async fn watch(data: Pinned, boot: Boot, node: Handle) {
+    let (board, mut earlier) = (&node.board, EarlierStores::default());
     let place = data.given.join(DAMAGED).display().to_string();
     if !board.is_raised(Topic::Damage) {
         board.raise(
@@ -31,7 +103,11 @@ pub async fn watch(data: Pinned, boot: Boot, board: Arc<Board>) {
     }
     loop {
         sleep(REVIEW).await;
-        let is_repaired = board.report().last_status.is_some_and(|it| it.me.boot == boot && is_repaired(&it));
+        let repaired = board.report().last_status.filter(|it| it.me.boot == boot && is_repaired(it));
+        if let Some(status) = &repaired {
+            earlier.discard_spare(&data, &node, status).await;
+        }
+        let is_repaired = repaired.is_some();
         let review = if is_repaired { storage::discard_salvaged } else { storage::damaged_stores };
         let data = data.clone();
         match spawn_blocking(move || review(&data)).await.expect("looking at the folder panicked") {
@@ -53,7 +129,7 @@ pub async fn watch(data: Pinned, boot: Boot, board: Arc<Board>) {
 
 #[cfg(test)]
 mod tests {
-    use ringkeep_core::{Config, Contact, Node, NodeKey, PeerInfo, Span, Time};
+    use ringkeep_core::{Config, Contact, Node, NodeKey, Peer, PeerInfo, RangePhase, Time};
 
     use super::*;
 
@@ -68,6 +144,32 @@ mod tests {
             Node::new(config, Box::new(storage::Engine(store.reader)), Time(0)).unwrap().status();
         (status.ranges[0].settled, status.ranges[0].members) = (true, vec![status.me.clone(); 3]);
         status
+    }
+
+    #[test]
+    fn an_earlier_store_stays_unless_its_range_is_in_step_and_was_never_recovered() {
+        let is_spare = |doubt: fn(&mut Vec<Status>)| {
+            let peer = |n| {
+                Peer::new(PeerInfo::new(
+                    Contact { key: NodeKey([n; 32]), addr: ([192, 0, 2, n], 1).into() },
+                    Boot(1),
+                    format!("host{n}"),
+                ))
+            };
+            let (mut status, members) = (repaired(), Vec::from([1, 2, 3].map(peer)));
+            (status.ranges[0].members, status.ranges[0].phase) = (members.clone(), RangePhase::Settled);
+            let mut statuses = Vec::from_iter(members.into_iter().map(|me| Status { me, ..status.clone() }));
+            doubt(&mut statuses);
+            Census::take(&statuses).stretches.iter().all(has_every_write)
+        };
+        assert!(is_spare(|_| {}));
+        let doubts: [fn(&mut Vec<Status>); 4] = [
+            |statuses| drop(statuses.pop()),
+            |statuses| statuses[1].ranges[0].settled = false,
+            |statuses| statuses[1].stock.recovering.push(Span::ALL),
+            |statuses| statuses.iter_mut().for_each(|status| status.ranges[0].epoch += 1 << 32),
+        ];
+        assert_eq!(doubts.map(is_spare), [false; 4]);
     }
 
     #[test]

@@ -28,7 +28,6 @@ const FAREWELL: Duration = Duration::from_secs(2);
 pub struct Runner {
     life: Life,
     inbox: Inbox,
-    handle: Handle,
 }
 
 impl Runner {
@@ -75,11 +74,11 @@ impl Runner {
                     folder,
                     policy,
                     board,
+                    handle: handle.clone(),
                     courier: Courier::spawn(),
                     mapping: Default::default(),
                 },
                 inbox,
-                handle: handle.clone(),
             },
             handle,
         ))
@@ -90,7 +89,7 @@ impl Runner {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("streams").on_thread_park(trim::now_and_then);
         let runtime = builder.enable_all().build().map_err(Error::at(&self.life.args.data))?;
-        runtime.spawn(notice_log::follow(self.handle.clone()));
+        runtime.spawn(notice_log::follow(self.life.handle.clone()));
         let ended = runtime.block_on(self.live_and_end(stop));
         // Not a drop, which would wait for a hung disk or name lookup.
         runtime.shutdown_background();

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ringkeep_core::{Row, Table};
+use ringkeep_core::{Id, Row, Table};
 use ringkeep_store::{DiskFolder, Error, Key, Keys, Salvaged};
 
 use super::Result;
@@ -60,7 +60,7 @@ fn keep(new: &mut Filling, key: Key, value: Option<&[u8]>) -> Result<()> {
 }
 
 /// The damaged stores before the last, the oldest first.
-pub(super) fn earlier_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn earlier_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
     let mut stores = damaged_stores(data)?;
     stores.retain(|store| !store.ends_with(DAMAGED) && store.is_dir());
     stores.sort_by_key(|store| store.extension().and_then(|it| it.to_str()?.parse::<u32>().ok()));
@@ -112,7 +112,7 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     let (mut rows, mut has_set_aside) = (0, false);
     let salvaged = ringkeep_store::salvage(&folder, |key, value| {
         rows += 1;
-        has_set_aside |= key.kind() == Table::SetAside as u8 || key == key_of(Row::of_set_aside_turn());
+        has_set_aside |= is_of_set_aside(key);
         keep(new, key, value)
     })?;
     let failed_reads = salvaged.failed_reads;
@@ -154,11 +154,30 @@ pub(super) fn note_read_whole(data: &Path) -> io::Result<()> {
 
 /// For when all that was salvaged has its replicas. Returns the damaged stores that are left.
 ///
-/// An earlier one always stays: it was rescued into a store that was then damaged too, and may have lost its records.
+/// An earlier one needs more proof: it was rescued into a store that was then damaged too, and may have lost its records.
 pub fn discard_salvaged(data: &Path) -> io::Result<Vec<PathBuf>> {
     let last = data.join(DAMAGED);
     if !is_folder(&last)? || last.join(READ_WHOLE).try_exists()? {
         remove_if_present(&last)?;
     }
     damaged_stores(data)
+}
+
+/// The IDs of an earlier store's records, in order. `None` if it may have others, or set-aside ones, which have no replicas.
+pub fn records_in(store: &Path) -> Option<Vec<Id>> {
+    if format1::is_at(store).ok()? {
+        return None;
+    }
+    let (mut ids, mut has_set_aside) = (Vec::new(), false);
+    let salvaged = ringkeep_store::salvage(&DiskFolder::lock(store).ok()?, |key, _| {
+        ids.extend((key.kind() == Table::Records as u8).then(|| Id(key.id())));
+        has_set_aside |= is_of_set_aside(key);
+        Ok(())
+    });
+    ids.sort_unstable();
+    (salvaged.ok()?.failed_reads == 0 && !has_set_aside).then_some(ids)
+}
+
+fn is_of_set_aside(key: Key) -> bool {
+    key.kind() == Table::SetAside as u8 || key == key_of(Row::of_set_aside_turn())
 }

@@ -23,7 +23,7 @@ use ringkeep_core::{Batch, Fetch, StoreError};
 use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
-pub use damaged::{DAMAGED, damaged_stores, discard_salvaged, set_aside};
+pub use damaged::{DAMAGED, damaged_stores, discard_salvaged, earlier_stores, records_in, set_aside};
 pub use engine::{Engine, commit, to_core};
 use fetcher::Fetcher;
 use meter::Meter;

@@ -430,19 +430,17 @@ fn an_earlier_damaged_store_stays_if_a_later_salvage_could_not_read_it_again() {
 }
 
 #[test]
-#[should_panic(expected = "deleted values stay")]
-fn known_issue_a_store_that_was_damaged_twice_keeps_no_deleted_value() {
+fn an_earlier_store_names_its_records_unless_some_cannot_be_read_or_were_set_aside() {
     let folder = tempdir().unwrap();
     let data = folder.path();
     damage(data);
-    damage(data);
-    let mut store = open(data, None, false).unwrap();
-    commit(&mut store.writer, rows(Table::Records, 0..2000).keys().map(|row| (row, &None))).unwrap();
-    for kept in discard_salvaged(data).unwrap() {
-        ringkeep_store::salvage(&ringkeep_store::DiskFolder::lock(&kept).unwrap(), |key, value| {
-            assert!(key.kind() != Table::Records as u8 || value.is_none(), "deleted values stay");
-            Ok(())
-        })
-        .unwrap();
-    }
+    let mut ids = records_in(&data.join(DAMAGED)).unwrap();
+    ids.dedup();
+    assert_eq!(ids, Vec::from_iter(rows(Table::Records, 0..2000).keys().map(|row| row.id)));
+    hide(data, &["table"]);
+    assert_eq!(records_in(&data.join(DAMAGED)), None);
+
+    let other = tempdir().unwrap();
+    commit(&mut open(other.path(), None, false).unwrap().writer, &rows(Table::SetAside, 0..1)).unwrap();
+    assert_eq!(records_in(&other.path().join("store")), None);
 }
