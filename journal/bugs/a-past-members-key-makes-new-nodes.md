@@ -1,4 +1,6 @@
-# Open: a revoked invitation makes new nodes through a seed that is cut off
+# A revoked invitation makes new nodes through a seed that is cut off
+
+> Superseded by [A revoked invitation has a roll](../decisions/a-revoked-invitation-has-a-roll.md).
 
 **Found by** reading. The seed may be an honest one, or a past member's folder that is kept from the ring.
 

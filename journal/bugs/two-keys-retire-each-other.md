@@ -1,4 +1,6 @@
-# Open: two keys that retire each other by force
+# Two keys that retire each other by force
+
+> Superseded by [Every retirement is stored first](../decisions/every-retirement-is-stored-first.md).
 
 **Found by** reading.
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use ringkeep_core::{Failure, Id, Located, Peer, RangePhase, Request, Response, Status};
 use ringkeep_node::{Alarm, Deadline, Handle};
 use tokio::time::sleep;
@@ -62,12 +61,6 @@ pub(crate) async fn reported(node: &Handle) -> Vec<Id> {
         }
     }
     Vec::new()
-}
-
-/// The same from so many nodes at random, for a ring that takes no posts as it may have an earlier release.
-pub(crate) async fn sampled(node: &Handle, peers: &[Peer], count: usize) -> Vec<Id> {
-    let asked = fastrand::choose_multiple(peers, count).into_iter().map(|peer| ask(node, peer));
-    join_all(asked).await.into_iter().flatten().flatten().collect()
 }
 
 async fn ask(node: &Handle, peer: &Peer) -> Option<Vec<Id>> {

@@ -179,8 +179,7 @@ async fn find_narrow_outage(node: &Handle) -> Vec<Request> {
     }
     let peers = node.known_peers().await;
     let suspects = match peers.len() > SWEEP_KEYS {
-        true if node.takes_tags() => reads_at(alarms::reported(node).await),
-        true => reads_at(alarms::sampled(node, &peers, SWEEP_KEYS).await),
+        true => reads_at(alarms::reported(node).await),
         false => check::glance(node).await.map(|check| reads_of_lost(&check)).unwrap_or_default(),
     };
     unanswered(node, suspects, PEER_WAIT).await

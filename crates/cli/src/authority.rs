@@ -5,17 +5,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ringkeep_core::{REPLICAS_MIN, Release};
+use ringkeep_core::REPLICAS_MIN;
 use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::require_version::{count_older, survey};
+use crate::require_version::survey;
 use crate::ring::replicas_parser;
 use crate::signer::{Signer, SignerArgs, load_authority};
 use crate::{account, retire};
-
-const GROWS_TO_THREE_SINCE: Release = Release(4 << 8);
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  ringkeep raise-replicas 9 --data ./founder && ringkeep check --wait 600")]
@@ -34,10 +32,6 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     // A raise makes the only copy of a range pass for an old disk, unless this release has seated it.
     if args.replicas >= REPLICAS_MIN && signed_replicas(&signer).await? < REPLICAS_MIN {
         let ring = survey(&signer).await?;
-        ensure!(
-            count_older(&ring, GROWS_TO_THREE_SINCE) == 0,
-            "nothing was changed: upgrade every node to {GROWS_TO_THREE_SINCE} first, or one that restarts may stop its ranges"
-        );
         ensure!(
             ring.ranges_without_quorum == 0,
             "nothing was changed: some ranges are not served, and may have only one copy; see `ringkeep check`"

@@ -63,7 +63,7 @@ enum Command {
     Revoke(revoke::Command),
     /// Keep more copies of each record, on a running ring
     RaiseReplicas(authority::RaiseArgs),
-    /// Have nodes of earlier versions hand their ranges over
+    /// Have nodes of earlier versions hand their ranges over, and then shut them out
     RequireVersion(require_version::Args),
     /// Back up, add or retire authority keys
     #[command(subcommand)]

@@ -1,35 +1,44 @@
 //! `ringkeep require-version`.
 
-use anyhow::ensure;
-use ringkeep_client::{Request, WALK_TIME_MAX};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use ringkeep_client::{HttpError, Request, WALK_TIME_MAX, describe_peer};
 use ringkeep_core::Release;
-use ringkeep_json::Ring;
-use ringkeep_net::Decree;
+use ringkeep_json::{Peer, Ring, Switch};
+use ringkeep_net::{Decree, Notice};
 
 use crate::process::say;
 use crate::signer::{Signer, SignerArgs};
 
+const POLL: Duration = Duration::from_secs(1);
+const NAMED_MAX: usize = 10;
+const NOT_UPGRADED: &str = "the node at --node runs a release before 0.5.0; upgrade it, or name another";
+
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:
-  ringkeep require-version 0.4.0 --data ./founder
+  ringkeep require-version 0.5.0 --data ./founder
 
 Nodes of earlier versions hand their ranges over, take no more, and ask to be upgraded. They keep what no other \
-host can take, and go on serving their clients.
+host can take.
 
-From 0.4.0 on, ranges also keep trails of their writes, and the ring stores its revocations. No node can then go back \
-to 0.3.0.")]
+For 0.5.0 the command waits until they hold none, and then shuts them out, gateways too, until they are upgraded. \
+That turns on the protections that `ringkeep status` lists. No node can then go back to 0.4.1.")]
 pub struct Args {
-    /// The earliest version that may hold ranges. It can be raised later, but not lowered
+    /// The earliest version that may take part. It can be raised later, but not lowered
     #[arg(value_name = "VERSION")]
     release: Release,
     /// Go on even if over a third of the nodes are older or don't answer, so that the rest may have to take all their ranges
     #[arg(long)]
     now: bool,
+    /// How long to wait for the handover. The same command waits again
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    wait: Duration,
     #[command(flatten)]
     signer: SignerArgs,
 }
 
-pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { release, now, wait, signer }: Args) -> anyhow::Result<()> {
     // A mistyped version could never be taken back.
     ensure!(
         release <= Release::CURRENT,
@@ -37,33 +46,124 @@ pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
         Release::CURRENT
     );
     let signer = Signer::new(&signer)?;
-    let required = signer.notices().await?.into_iter().filter_map(|notice| match notice.decree() {
+    let notices = signer.notices().await?;
+    let required = notices.iter().filter_map(|notice| match notice.decree() {
         Some(Decree::RequireRelease(release)) => Some(release),
         _ => None,
     });
-    let required = required.fold(release, Release::max);
-    if release < required {
+    let required = required.max();
+    if let Some(required) = required.filter(|required| *required > release) {
         say!("The ring already requires {required} or later, and that cannot be lowered.");
         return Ok(());
     }
 
     let ring = survey(&signer).await?;
-    let (older, nodes) = (count_older(&ring, release), ring.nodes);
-    if !now {
-        ensure!(
-            3 * older <= nodes,
-            "{older} of {nodes} nodes are older; wait for their upgrades, or pass --now"
-        );
-        let absent = ring.lost_nodes.max(ring.unreachable_nodes);
-        ensure!(
-            ring.ranges_without_quorum == 0 && 3 * (older + absent) <= nodes + absent,
-            "nothing was changed: too much of the ring doesn't answer the node at --node, and may be older; \
-             see `ringkeep ring`, then run this again, or with --now"
-        );
+    let shuts_out = release >= Release::SWITCH;
+    ensure!(!shuts_out || ring.switch.is_some(), NOT_UPGRADED);
+    if !now && required != Some(release) {
+        ensure_few_are_older(&ring, release)?;
     }
     signer.decree(Decree::RequireRelease(release)).await?;
-    say!("The ring requires {release} or later from now on. {older} of {nodes} nodes are older.");
+    let (older, nodes) = (count_older(&ring, release), ring.nodes);
+    say!("The ring gives ranges only to {release} or later from now on. {older} of {nodes} nodes are older.");
+    if shuts_out {
+        let barrier = Barrier { signer: &signer, began: Instant::now(), wait, gateways: Vec::new() };
+        barrier.shut_out_older(is_past_switch(&notices)).await?;
+    }
     Ok(())
+}
+
+pub fn is_past_switch(notices: &[Notice]) -> bool {
+    notices.iter().any(|notice| notice.decree() == Some(Decree::ShutOutBefore(Release::SWITCH)))
+}
+
+fn ensure_few_are_older(ring: &Ring, release: Release) -> anyhow::Result<()> {
+    let (older, nodes) = (count_older(ring, release), ring.nodes);
+    ensure!(3 * older <= nodes, "{older} of {nodes} nodes are older; wait for their upgrades, or pass --now");
+    let absent = ring.lost_nodes.max(ring.unreachable_nodes);
+    ensure!(
+        ring.ranges_without_quorum == 0 && 3 * (older + absent) <= nodes + absent,
+        "nothing was changed: too much of the ring doesn't answer the node at --node, and may be older; \
+         see `ringkeep ring`, then run this again, or with --now"
+    );
+    Ok(())
+}
+
+/// A shut-out can't be undone, and begins messages that older nodes misread. So it waits until no roster names one,
+/// and no owner would seat one again.
+struct Barrier<'a> {
+    signer: &'a Signer,
+    began: Instant,
+    wait: Duration,
+    /// Those that have been named.
+    gateways: Vec<Peer>,
+}
+
+impl Barrier<'_> {
+    async fn shut_out_older(mut self, is_begun: bool) -> anyhow::Result<()> {
+        if !is_begun {
+            self.until_clear(|switch| switch.nodes_seating_older).await.context("nobody is shut out yet")?;
+        }
+        self.signer.decree(Decree::ShutOutBefore(Release::SWITCH)).await?;
+        let everywhere = self.until_clear(|switch| switch.nodes_serving_older).await;
+        everywhere.context("the order to shut older nodes out is in force, and spreading")?;
+        say!(
+            "The ring requires {} or later. Older nodes and gateways are refused until they are upgraded.",
+            Release::SWITCH
+        );
+        Ok(())
+    }
+
+    async fn until_clear(&mut self, count_unaware: fn(&Switch) -> u64) -> anyhow::Result<()> {
+        let mut told = None;
+        loop {
+            let asked = Instant::now();
+            let obstacle = match survey(self.signer).await {
+                Ok(ring) => {
+                    let switch = ring.switch.as_ref().context(NOT_UPGRADED)?;
+                    self.name_gateways(switch);
+                    find_obstacle(ring.ranges_without_quorum, switch, count_unaware(switch))
+                }
+                Err(error) if error.is::<HttpError>() => {
+                    Some(("the node at --node fails", error.to_string()))
+                }
+                Err(error) => return Err(error),
+            };
+            let Some((obstacle, detail)) = obstacle else { return Ok(()) };
+            if self.began.elapsed() >= self.wait {
+                bail!("{obstacle}: {detail}. Then run this again");
+            } else if told.replace(obstacle) != Some(obstacle) {
+                say!("Waiting, as {obstacle}: {detail}.");
+            }
+            // A walk of a large ring is costly.
+            tokio::time::sleep(POLL.max(asked.elapsed())).await;
+        }
+    }
+
+    fn name_gateways(&mut self, switch: &Switch) {
+        for gateway in &switch.older_gateways {
+            if self.gateways.iter().all(|named| named.id != gateway.id) {
+                say!("The ring will refuse {} until it is upgraded.", describe_peer(gateway));
+                self.gateways.push(gateway.clone());
+            }
+        }
+    }
+}
+
+/// With what the operator can do about it.
+fn find_obstacle(without_quorum: u64, switch: &Switch, unaware: u64) -> Option<(&'static str, String)> {
+    if without_quorum > 0 {
+        Some(("some range has no quorum, and may need an older node", "see `ringkeep check`".into()))
+    } else if switch.ranges_on_older_nodes > 0 {
+        let named = Vec::from_iter(switch.older_holders.iter().take(NAMED_MAX).map(describe_peer)).join(", ");
+        let cure = "If no other host can take them, upgrade those nodes, or add hosts";
+        Some((
+            "older nodes hold ranges",
+            format!("{} in all, on {named}. {cure}", switch.ranges_on_older_nodes),
+        ))
+    } else {
+        (unaware > 0).then(|| ("some nodes have yet to hear the order", format!("{unaware} in all")))
+    }
 }
 
 pub async fn survey(signer: &Signer) -> anyhow::Result<Ring> {
@@ -72,7 +172,19 @@ pub async fn survey(signer: &Signer) -> anyhow::Result<Ring> {
 }
 
 /// Of the nodes that answered.
-pub fn count_older(ring: &Ring, release: Release) -> u64 {
+fn count_older(ring: &Ring, release: Release) -> u64 {
     let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);
     ring.versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum()
+}
+
+#[test]
+fn each_doubt_holds_the_switch_back() {
+    let clear = Switch::default();
+    assert_eq!(find_obstacle(0, &clear, 0), None);
+    let held = Switch { ranges_on_older_nodes: 1, ..Switch::default() };
+    assert!(
+        [(1, &clear, 0), (0, &held, 0), (0, &clear, 1)]
+            .iter()
+            .all(|it| find_obstacle(it.0, it.1, it.2).is_some())
+    );
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use ringkeep_client::walk;
+use ringkeep_core::Release;
 use ringkeep_net::{AuthorityId, Decree, InvitationId, Notice};
 
 use crate::process::say;
@@ -17,6 +18,7 @@ use crate::signer::{Signer, SignerArgs};
 const SPREAD_WAIT: Duration = Duration::from_secs(120);
 /// Two nodes that each lack a notice take a few seconds to mend it.
 const SPREAD_WAIT_IN_HASTE: Duration = Duration::from_secs(5);
+const LOG_IS_LOST: &str = "The ring must store a retirement, so if a range has lost its quorum for good, run `ringkeep recover` first";
 const POLL: Duration = Duration::from_secs(1);
 const WAY_ROUND: &str = "If it can't wait, pass --now, and then repeat any recent `revoke`";
 
@@ -28,7 +30,7 @@ pub struct Args {
     /// Retiring the key again adds to the list
     #[arg(long, value_name = "INVITATION")]
     keep: Vec<String>,
-    /// Go on although some nodes don't answer, which may shut them out, or the ring's revocations can't be read,
+    /// Go on although some nodes don't answer, which may shut them out, or revocations keep coming,
     /// which may undo a recent one
     #[arg(long)]
     now: bool,
@@ -80,11 +82,13 @@ async fn retire(
             tokio::time::sleep(POLL).await;
         } else if error.has_code("bad_order") {
             return Err(error.into());
+        } else if !error.has_code("notices_differ") && !error.has_code("mixed_ring") {
+            bail!("{error}. {LOG_IS_LOST}");
         } else if now {
             signer.announce(&retirement, true).await?;
             say!(
-                "Went on without the ring's stored orders, so repeat any recent `revoke`, `raise-replicas`, \
-                 `require-version` or `authority add` with a current key."
+                "Went on although the ring's nodes may have other orders, so repeat any recent `revoke`, \
+                 `raise-replicas`, `require-version` or `authority add` with a current key."
             );
             return Ok(staying);
         } else {
@@ -113,8 +117,8 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
     );
 
     ensure!(
-        now || signer.stores_revocations().await?,
-        "the node at --node runs 0.3.0, and could undo a revocation; upgrade it first. {WAY_ROUND}"
+        !now || signer.release().await? >= Some(Release::SWITCH),
+        "the node at --node runs a release before 0.5.0, where --now could split the ring; upgrade it, or name another"
     );
 
     let keep = keep.iter().map(|it| invitation_id(it, &signer)).collect::<anyhow::Result<Vec<_>>>()?;

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ringkeep_client::{Client, ConnectOptions, HttpError, Request};
+use ringkeep_core::Release;
 use ringkeep_json::{Announced, Blob, Order};
 use ringkeep_net::{Authority, Decree, Notice};
-use ringkeep_node::NOTICE_LOG_SINCE;
 
 #[derive(Debug, clap::Args)]
 pub struct SignerArgs {
@@ -32,10 +32,9 @@ impl Signer {
         notices_at(&self.client).await
     }
 
-    /// Whether the node is of a release that keeps revocations in the ring.
-    pub async fn stores_revocations(&self) -> Result<bool, HttpError> {
-        let release = self.client.status().await?.process.and_then(|process| process.version.parse().ok());
-        Ok(release >= Some(NOTICE_LOG_SINCE))
+    /// That of the node.
+    pub async fn release(&self) -> Result<Option<Release>, HttpError> {
+        Ok(self.client.status().await?.process.and_then(|process| process.version.parse().ok()))
     }
 
     pub async fn decree(&self, decree: Decree) -> Result<(), HttpError> {

@@ -126,10 +126,6 @@ fn advice(lost: &[LostRange]) -> String {
             "Bring back the nodes that are waited for.",
         ),
         (
-            lost.iter().any(|range| !range.outdated.is_empty()),
-            "Before any recovery, upgrade the nodes that are named for it, and check again.",
-        ),
-        (
             lost.iter().any(is_intact),
             "If no disk was put back to an older copy, `ringkeep recover --intact` brings back every range that \
              has an intact majority.",
@@ -183,12 +179,6 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     if range.survivors.is_empty() && range.loose.is_empty() {
         lines.push("    no node that answers has a copy".into());
     }
-    lines.extend(
-        range
-            .outdated
-            .iter()
-            .map(|peer| format!("    upgrade    {}, which runs an earlier release", words::peer(peer))),
-    );
     let recovery = match range.recovery_risk {
         _ if range.is_recovering => "is under way",
         RecoveryRisk::AllRecords if !range.loose.is_empty() => {

@@ -98,7 +98,6 @@ fn describe(ring: &Ring) -> Vec<String> {
         match ring.ranges_without_trails {
             0 if ring.trails => "kept".into(),
             0 => "not known".into(),
-            none if none == *ranges => "not kept until `ringkeep require-version 0.4.0`".into(),
             some => format!("not yet kept in {}", count(some, "range")),
         },
     );

@@ -64,13 +64,18 @@ fn describe(status: &Status) -> Vec<String> {
             lines.push(format!("{activity}: {}.", holdings(ranges)));
         }
     }
-    if status.trails == Some(false) {
-        lines.push("Its ranges keep no trails of writes until the ring requires version 0.4.0.".into());
-    }
     lines.extend(status.process.iter().flat_map(use_of_caps));
     lines.extend(status.process.iter().flat_map(describe_relaying));
     if status.ready && !(status.takes_ranges || status.leaving || is_gateway) {
         lines.push("It takes no new ranges, to stay within its caps.".into());
+    }
+    if let Some(awaiting) = status.process.as_ref().map(|it| &it.awaiting_switch).filter(|it| !it.is_empty())
+    {
+        lines.push(
+            "These protections begin once the ring's operator has run `ringkeep require-version 0.5.0`:"
+                .into(),
+        );
+        lines.extend(awaiting.iter().map(|protection| format!("  - {protection}")));
     }
     if status.problems.is_empty() {
         lines.push("Nothing needs attention.".into());

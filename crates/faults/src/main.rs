@@ -127,7 +127,7 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Sc
     std::fs::create_dir_all(&run_dir).with_context(|| format!("cannot create {}", run_dir.display()))?;
     let cores = args.jobs.map_or(std::thread::available_parallelism()?.get(), usize::from);
     let sites_of = |scenario: &Scenario| {
-        let is_taken = |release: &&PathBuf| scenario.need.is_some_and(|need| need.takes(release));
+        let is_taken = |_: &&PathBuf| scenario.need == Some(system::Need::Previous);
         let mut releases = Vec::from_iter(args.previous.iter().filter(is_taken).map(Some));
         releases.resize(releases.len().max(1), None);
         let runs = releases.repeat(args.repeat.into()).into_iter().zip(1..);

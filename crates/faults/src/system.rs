@@ -17,8 +17,6 @@ pub enum Need {
     Faketime,
     /// An earlier release, which then founds the ring.
     Previous,
-    /// Such a release from before 0.4.0.
-    BeforeTrails,
 }
 
 impl Need {
@@ -29,14 +27,7 @@ impl Need {
                 .context("needs root, a loop device, mkfs.ext4 and fsfreeze"),
             Need::Faketime => faketime_library().map(drop),
             Need::Previous => site.previous.as_ref().map(drop).context("needs --previous"),
-            Need::BeforeTrails => site.previous.as_ref().map(drop).context("needs --previous, with 0.3.0"),
         }
-    }
-
-    pub fn takes(self, release: &Path) -> bool {
-        let version =
-            || Command::new(release).arg("--version").output().map(|it| it.stdout).unwrap_or_default();
-        self == Need::Previous || self == Need::BeforeTrails && version().starts_with(b"ringkeep 0.3.")
     }
 }
 

@@ -148,9 +148,6 @@ pub struct LostRange {
     /// Members that have no vote until a recovery which they took part in is decided.
     #[serde(default)]
     pub half_recovered: Vec<Peer>,
-    /// Nodes of release 0.3.0 to upgrade before a recovery.
-    #[serde(default)]
-    pub outdated: Vec<Peer>,
     #[serde(default)]
     pub recovery_risk: RecoveryRisk,
     /// Whether some members have yet to find that they are no quorum. Until then the risk may be overstated.
@@ -158,7 +155,7 @@ pub struct LostRange {
     pub is_newly_lost: bool,
     #[serde(default)]
     pub is_recovering: bool,
-    /// What `ringkeep recover` makes its order of. Null if no node of the ring answers, or some are `outdated`.
+    /// What `ringkeep recover` makes its order of. Null if no node of the ring answers.
     #[serde(default)]
     pub plan: Option<Blob>,
 }

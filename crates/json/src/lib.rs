@@ -48,7 +48,7 @@ pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,
 };
-pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
+pub use ring::{Attention, Invitees, LostNode, Ring, Switch, Writer};
 pub use scalars::{BadId, Blob, RingId};
 pub use sets::{BatchPatch, KeyPatch, Patch, Patched, Set, SetPage, Value, members_of};
 pub use status::{
@@ -108,7 +108,7 @@ pub struct Doubts {
 pub struct Order {
     /// Signed by the ring's authority.
     pub order: Blob,
-    /// Takes a retirement without reading the ring's revocations, which it may then undo.
+    /// Takes a retirement even if it undoes revocations that it does not list.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub now: bool,
 }
@@ -118,7 +118,7 @@ pub struct Order {
 pub struct Announced {
     /// Another node of the ring has the order too, if there is any.
     pub confirmed: bool,
-    /// No retirement of a key can undo it, if it is a revocation. Release 0.3.0 does not see to that.
+    /// No retirement of a key can undo it, if it is a revocation.
     #[serde(default)]
     pub stored: bool,
 }

@@ -59,12 +59,14 @@ pub struct Ring {
     #[serde(default)]
     pub ranges_refusing_writes: u64,
     /// Whether the ranges keep trails, by which a write that is sent again takes effect once.
-    /// A ring that began before 0.4.0 has none until `ringkeep require-version 0.4.0`.
     #[serde(default)]
     pub trails: bool,
-    /// After that command, these wait for a member to be upgraded, replaced or heard from.
+    /// In a ring that began before 0.4.0, these wait for their owner to be upgraded.
     #[serde(default)]
     pub ranges_without_trails: u64,
+    /// Null through a node of 0.4.1.
+    #[serde(default)]
+    pub switch: Option<Switch>,
     /// Requests that entered by ring nodes, over the last five to ten minutes.
     pub gets_per_second: f64,
     pub writes_per_second: f64,
@@ -76,6 +78,21 @@ pub struct Ring {
     /// The first 100 of them.
     pub attention: Vec<Attention>,
     pub elapsed_ms: u64,
+}
+
+/// How far `ringkeep require-version 0.5.0` has come. A node of an earlier release is "older".
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Switch {
+    /// The ranges that have an older member, or of which an older node has yet to give up its copy.
+    pub ranges_on_older_nodes: u64,
+    /// The first 100 of those nodes, whether or not they answer.
+    pub older_holders: Vec<Peer>,
+    /// The older gateways that have called in the last two minutes. Their hosts are not known.
+    pub older_gateways: Vec<Peer>,
+    /// The nodes that answered, are not older themselves, and would still give an older one a seat.
+    pub nodes_seating_older: u64,
+    /// Those that would still talk to one.
+    pub nodes_serving_older: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -107,7 +124,7 @@ pub struct Invitees {
     /// Its ID, or null for those whose invitation is not known.
     pub invitation: Option<String>,
     pub nodes: Vec<Peer>,
-    /// Gateways and former nodes that wrote or were lost lately, or that this node has met. Their hosts and
+    /// Gateways and former nodes that called, wrote or were lost lately, or that this node has met. Their hosts and
     /// addresses may be empty.
     pub others: Vec<Peer>,
     /// Those of the nodes that have records which a recovery set aside, or have yet to find room for that.

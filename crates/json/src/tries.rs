@@ -3,7 +3,7 @@
 /// In a write to one key: the client's name for it, the same in every try.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const IDEMPOTENCY_KEY_LEN_MAX: usize = 255;
-/// In a reply: for how many seconds this node honours such keys. Release 0.3.0 ignores them, and gives none.
+/// In a reply: for how many seconds this node honours such keys.
 pub const IDEMPOTENCY_HEADER: &str = "ringkeep-idempotency";
 /// Beside a fence: the first try that may have been applied was sent no more than so many milliseconds before that ends.
 /// It takes the place of the usual time, and a refusal then speaks for this try alone.

@@ -49,9 +49,7 @@ pub enum Control {
     Knocking(#[n(0)] u64),
     #[n(8)]
     ShowCredential,
-    /// The sender only looked for a place on the ring, and is throwing its key away.
-    #[n(9)]
-    DoneScouting,
+    // Release 0.4.1 sends a number 9, which needs no answer.
 }
 
 /// The classes of long messages. A request never waits behind a copy.

@@ -62,6 +62,9 @@ eventually "it does so even if it greets its seed in the other" is_at public4 20
 server six 2001:db8::6/64
 start six "${seed[@]}" --listen '[2001:db8::6]:7402'
 eventually "a node with only IPv6 says why it can't join" grep "203.0.113.1:7402 is on IPv4" six.log
+server only-six 2001:db8::7/64
+start only-six --join '[2001:db8::1]:7402' --listen '[::]:7402'
+eventually "it does so too if it listens on every address" grep "the ring needs IPv4.* 203.0.113.1:7402" only-six.log
 
 server late 203.0.113.5/24
 start late --join late-seed.test:7402 --advertise late.test:7402

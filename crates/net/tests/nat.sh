@@ -1,12 +1,11 @@
 #!/bin/bash
 # Runs real nodes on both sides of a home router made of network namespaces.
 #
-# Usage, as root: crates/net/tests/nat.sh PATH_TO_RINGKEEP PATH_TO_RELEASE_0.3.0
+# Usage, as root: crates/net/tests/nat.sh PATH_TO_RINGKEEP
 # Needs ip, nft, curl and miniupnpd (Debian: iproute2, nftables, curl, miniupnpd-nftables).
 set -euo pipefail
 
 extra_tools=(miniupnpd)
-previous=$(realpath "$2")
 # shellcheck source=crates/net/tests/namespaces.sh
 . "$(dirname "$0")/namespaces.sh"
 
@@ -124,27 +123,3 @@ for number in 1 2 3; do
 done
 eventually "three nodes with only IPv6 form a ring" on six1 "$ringkeep" check
 eventually "it takes a large value" carries_large_value six2 six3
-
-# Release 0.3.0 can't call a node through its relays, and may join any ring that does not require a later one.
-rm ring.invite
-"$previous" init --data old1 --replicas 3 >/dev/null
-"$previous" invite --data old1 --out ring.invite >/dev/null
-"$ringkeep" found --data old1 >/dev/null
-for number in 1 2 3; do
-    machine "old$number"
-    plug "old$number" eth internet "203.0.113.1$number/24"
-    start "old$number" --join 203.0.113.11:7402
-done
-eventually "three nodes run a ring that 0.3.0 founded" on old1 "$ringkeep" check
-machine closed
-plug closed eth lan 192.168.1.9/24
-ip -n closed route add default via 192.168.1.1
-start closed --join 203.0.113.11:7402 --listen 0.0.0.0:7602
-eventually "a closed node is told why it may not use relays there" grep "require-version 0.4.0" closed.log
-eventually "it serves as a gateway" carries_large_value closed old2
-sleep 10
-holds_ranges() { http "$1" /v1/status | jq --exit-status ".ranges | length $2" >/dev/null; }
-holds_ranges closed "== 0" || fail "a node that 0.3.0 can't reach holds no range"
-on old1 "$ringkeep" require-version 0.4.0 --data old1 >/dev/null
-eventually "once the ring requires 0.4.0, it hides" reach_is closed hidden
-eventually "it is given ranges" holds_ranges closed "> 0"

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ringkeep_core::{Change, Condition, Id, Record, Request, Response, Write, reserved_key};
 
 use crate::handle::{Deadline, Handle};
-use crate::notice_log::{NOTICE_LOG_SINCE, PAGES_MAX};
+use crate::notice_log::PAGES_MAX;
 
 const WAIT: Duration = Duration::from_millis(1500);
 
@@ -38,10 +38,6 @@ impl Alarm {
 
     /// Does nothing if the post has changed since it was read. `None` clears it.
     pub async fn set(&self, node: &Handle, by: Option<Id>) {
-        // An earlier release would show the record to its clients.
-        if !node.learn(Vec::new()).await.is_ok_and(|ledger| ledger.release_min() >= Some(NOTICE_LOG_SINCE)) {
-            return;
-        }
         let change = by.map_or(Change::Delete, |id| Change::Put(id.0.to_be_bytes().to_vec().into()));
         let unchanged =
             self.record.as_ref().map_or(Condition::Absent, |it| Condition::VersionIn(vec![it.version]));

@@ -20,7 +20,7 @@ use crate::pinned::Pinned;
 use crate::storage::{self, Engine, to_core};
 
 const FORMAT: u32 = 2;
-/// The same files, with rows that release 0.3.0 would misread. Until it has one, a node can go back to that.
+/// The same files, with rows that release 0.3.0 would misread.
 const FORMAT_WITH_TRAILS: u32 = 3;
 /// The node has heard that its ring requires 0.5.0, so it may have rows that 0.4.1 would misread.
 const FORMAT_PAST_SWITCH: u32 = 4;
@@ -269,11 +269,6 @@ impl Folder {
 
     /// Call it before the store takes such a row.
     pub(crate) fn allow_trails(&mut self) -> Result<(), StoreError> {
-        self.raise_format(FORMAT_WITH_TRAILS)
-    }
-
-    /// For a store that release 0.3.0 would harm.
-    pub(crate) fn bar_earlier_releases(&mut self) -> Result<(), StoreError> {
         self.raise_format(FORMAT_WITH_TRAILS)
     }
 

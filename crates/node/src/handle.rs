@@ -106,7 +106,7 @@ pub enum OrderError {
     )]
     NoticesDiffer,
     #[error(
-        "revocations could be undone, as the ring stores none until it requires 0.4.0; upgrade its nodes, and run `ringkeep require-version 0.4.0`"
+        "revocations could be undone, as nodes of 0.4.1 store none until the ring requires a version; run `ringkeep require-version 0.4.1`"
     )]
     MixedRing,
     #[error(transparent)]
@@ -173,10 +173,6 @@ impl Inbox {
 
     pub fn set_ready(&self, ready: bool) {
         self.board.set_ready(ready);
-    }
-
-    pub fn set_takes_tags(&self, takes_tags: bool) {
-        self.board.set_takes_tags(takes_tags);
     }
 
     pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
@@ -310,11 +306,6 @@ impl Handle {
         self.board.is_read_only.load(Ordering::Relaxed)
     }
 
-    /// Whether its ring requires a release that keeps trails.
-    pub fn takes_tags(&self) -> bool {
-        self.board.takes_tags()
-    }
-
     /// For the whole ring's figures.
     pub fn count_requests(&self, counts: ringkeep_core::RequestCounts) {
         self.board.new_requests.add(counts);
@@ -383,9 +374,8 @@ impl Handle {
             serde_json::from_slice(json).map_err(|why| OrderError::Unauthorized(why.to_string()))?;
         let log = NoticeLog::new(self, deadline);
         match notice.decree() {
-            Some(Decree::RetireAuthority(_)) if is_forced => self.spread(notice).await,
             Some(Decree::RetireAuthority(_)) => {
-                log.add_retirement(&notice).await?;
+                log.add_retirement(&notice, is_forced).await?;
                 self.spread(notice).await
             }
             Some(decree) if decree.is_revocation() => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Intake, Reach, RelayLack, RelayStatus, RelayTerms, Release, Time};
+use ringkeep_core::{Intake, Reach, RelayLack, RelayStatus, RelayTerms, Time};
 use ringkeep_net::{Reachability, Transport};
 
 use crate::allowance::Allowance;
@@ -35,10 +35,8 @@ pub struct Hiding {
 }
 
 pub fn relay_terms(is_port_closed: bool, transport: &Transport, allowance: &Allowance) -> RelayTerms {
-    let may_hide = transport.release_min() >= Some(Release::RELAYS);
     RelayTerms {
         is_port_closed,
-        may_hide,
         is_spent: allowance.is_short(),
         do_new_flows_pass: transport.do_new_flows_pass(),
     }
@@ -47,10 +45,6 @@ pub fn relay_terms(is_port_closed: bool, transport: &Transport, allowance: &Allo
 fn explain(lack: RelayLack) -> String {
     match lack {
         RelayLack::Looking => "it is looking for relays, which needs UDP to get out".into(),
-        RelayLack::NotAllowed => format!(
-            "it may use relays only once the ring's operator has run `ringkeep require-version {}`",
-            Release::RELAYS
-        ),
         RelayLack::FewOpenHosts => {
             "it needs relays on two other hosts whose ports are open, and fewer answer".into()
         }
@@ -78,7 +72,7 @@ impl Hiding {
             false => _ = board.clear(Topic::Tenants),
         }
         let is_lasting = self.lacking_since.is_some_and(|since| now - since >= LACK_TOLD_AFTER);
-        let lack = status.lack.filter(|lack| is_lasting || *lack == RelayLack::NotAllowed);
+        let lack = status.lack.filter(|_| is_lasting);
         let closed = self.port.filter(|port| !port.is_whole());
         let advice = closed.map(|port| advice(port, transport.contact().addr, transport.local_addr()));
         let outlook = match (status.is_waiting, status.relays.is_empty()) {

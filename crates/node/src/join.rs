@@ -51,9 +51,7 @@ impl Life {
             stop.send_replace(true);
             best
         });
-        let transport = link.transport.clone();
         let (_, disk) = self.boot(link, false, &mut inbox, stopped).await;
-        transport.end_scouting();
         let best = choosing.await.expect("the survey panicked");
         let _ = spawn_blocking(|| disk.map(Disk::close)).await;
         candidates.swap_remove(best.unwrap_or(0))

@@ -32,6 +32,7 @@ mod schedule;
 mod seeds;
 mod sleeper;
 mod storage;
+mod switch;
 mod trim;
 
 pub use alarm::Alarm;
@@ -40,8 +41,8 @@ pub use error::Error;
 pub use folder::Folder;
 pub use handle::{Call, Command, Deadline, Handle, Inbox, LeaveError, OrderError};
 pub use moment::Moment;
-pub use notice_log::NOTICE_LOG_SINCE;
 pub use placing::{Site, choose_site};
 pub use report::{Report, Traffic};
 pub use rest::rest_ports;
 pub use runner::Runner;
+pub use switch::AWAITING_SWITCH;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Change, Condition, Contact, Failure, Id, Record, Release, Request, Response, Write, codec, reserved_key,
+    Change, Condition, Contact, Failure, Id, Record, Request, Response, Write, codec, reserved_key,
 };
 use ringkeep_net::{Ledger, Notice, Unauthorized};
 use rustc_hash::FxHashSet;
@@ -26,8 +26,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REREAD_PAUSE: Duration = Duration::from_secs(2);
 /// After this, one of them may be dead, so they are looked up again.
 const KEEPER_WAIT: Duration = Duration::from_secs(3);
-/// There is no log until the ring requires this release. An earlier owner would show the pages to its clients.
-pub const NOTICE_LOG_SINCE: Release = Release(4 << 8);
 
 pub(crate) static PAGE_IDS: LazyLock<Vec<Id>> =
     LazyLock::new(|| (0..PAGES_MAX).map(|index| Id::of_key(&reserved_key(index))).collect());
@@ -64,10 +62,6 @@ fn is_passing(failure: Failure) -> bool {
     matches!(failure, Unavailable | OutcomeUnknown | Overloaded | Overdue | NotJoined)
 }
 
-fn may_exist(ledger: &Ledger) -> bool {
-    ledger.release_min() >= Some(NOTICE_LOG_SINCE)
-}
-
 impl<'a> NoticeLog<'a> {
     pub fn new(node: &'a Handle, deadline: Deadline) -> NoticeLog<'a> {
         // That leaves time to say what has failed.
@@ -83,11 +77,8 @@ impl<'a> NoticeLog<'a> {
             ledger.insert(revocation.clone())?;
             if self.held.contains(revocation) {
                 return Ok(());
-            } else if may_exist(&ledger) {
-                self.try_to_append(&ledger).await?;
-            } else if self.tell_keepers().await? && self.is_in_force_with_no_log(revocation).await? {
-                return Ok(());
             }
+            self.try_to_append(&ledger).await?;
         }
     }
 
@@ -117,27 +108,11 @@ impl<'a> NoticeLog<'a> {
         }
     }
 
-    /// Whether most of the nodes that would keep the log have shown that they hold this node's notices.
-    /// A retirement hears one of them, or of their heirs, since it needs that range's quorum.
-    async fn tell_keepers(&self) -> Result<bool, Failure> {
-        let keepers = self.keepers().await?;
-        let is_told = self.node.confirm_notices(keepers, KEEPER_WAIT.min(self.give_up_at.left())).await;
-        if is_told || self.give_up_at.left() > 2 * RETRY_PAUSE {
-            Ok(is_told)
-        } else {
-            Err(Failure::Unavailable)
-        }
-    }
-
-    /// Those keepers had no more notices than this node has now. So no retirement had yet compared theirs with its own.
-    async fn is_in_force_with_no_log(&self, revocation: &Notice) -> Result<bool, Failure> {
-        let ledger = self.node.learn(Vec::new()).await?;
-        Ok(!may_exist(&ledger) && ledger.notices().contains(revocation))
-    }
-
-    /// For a retirement that no node has put in force.
-    pub async fn add_retirement(mut self, retirement: &Notice) -> Result<(), OrderError> {
+    /// For a retirement that no node has put in force. One that `is_forced` need not keep the notices that it missed.
+    /// It is stored all the same, since only the log can say which of two keys has retired the other.
+    pub async fn add_retirement(mut self, retirement: &Notice, is_forced: bool) -> Result<(), OrderError> {
         if self.node.learn(Vec::new()).await?.insert(retirement.clone())?
+            && !is_forced
             && self.has_unspread_notices().await?
         {
             return Err(OrderError::NoticesDiffer);
@@ -148,9 +123,9 @@ impl<'a> NoticeLog<'a> {
         })?;
         while !self.held.contains(retirement) {
             let count = ledger.notices().len();
-            if ledger.insert(retirement.clone())? && ledger.notices().len() <= count {
+            if ledger.insert(retirement.clone())? && !is_forced && ledger.notices().len() <= count {
                 return Err(OrderError::NoticesDiffer);
-            } else if !may_exist(&ledger) {
+            } else if !is_forced && !ledger.do_all_store_revocations() {
                 return Err(OrderError::MixedRing);
             }
             ledger = match self.try_to_append(&ledger).await {
@@ -162,13 +137,13 @@ impl<'a> NoticeLog<'a> {
         Ok(())
     }
 
-    /// Keepers of 0.4.0 don't follow the log, so this node goes on to find out.
+    /// This node goes on to find out.
     fn leave_undecided(&self) -> OrderError {
         self.node.board.log_changed.notify_one();
         OrderError::Undecided
     }
 
-    /// A revocation from before the log began is only in the notices of the nodes that have heard it.
+    /// A revocation that was never stored is only in the notices of the nodes that have heard it.
     async fn has_unspread_notices(&self) -> Result<bool, Failure> {
         let live: FxHashSet<Id> = self.node.known_peers().await.iter().map(|peer| peer.id()).collect();
         let mut met = self.node.acquaintances().await?.into_iter();
@@ -230,7 +205,7 @@ impl<'a> NoticeLog<'a> {
 
 #[cfg(test)]
 mod tests {
-    use ringkeep_core::{Boot, Contact, Located, NodeKey, Peer, PeerInfo, Version};
+    use ringkeep_core::{Boot, Release, Version};
     use ringkeep_net::{Authority, Decree, Subject};
 
     use super::*;
@@ -238,20 +213,11 @@ mod tests {
 
     const REVOCATION: Decree = Decree::ShutOut(Subject::Node(Id::MIN));
 
-    /// In a ring with no log. Each time that the keepers are asked, `confirm` may change the node's notices.
-    async fn revoke(confirm: fn(&Authority, &mut Ledger) -> bool) -> (Result<(), OrderError>, usize) {
-        let authority = Authority::found(3);
-        let revocation = authority.sign_decree(REVOCATION);
-        let heard = std::slice::from_ref(&revocation);
-        visit(&authority, heard, &[], confirm, async |log| log.add_revocation(&revocation).await).await
-    }
-
     /// Plays a node that has `heard` some notices, beside a log of those that are `stored`. Also counts the writes.
     async fn visit(
         authority: &Authority,
         heard: &[Notice],
         stored: &[Notice],
-        confirm: fn(&Authority, &mut Ledger) -> bool,
         errand: impl AsyncFnOnce(NoticeLog) -> Result<(), OrderError>,
     ) -> (Result<(), OrderError>, usize) {
         let (node, mut inbox) = Handle::new(Duration::from_secs(1));
@@ -259,9 +225,6 @@ mod tests {
         let mut page = (!stored.is_empty()).then(|| page_of(Bytes::from(codec::encode(&stored))));
         let (mut ledger, mut writes) = (Ledger::new(authority.ring()), 0);
         heard.iter().for_each(|notice| assert!(ledger.insert(notice.clone()).unwrap()));
-        let contact = Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 1).into() };
-        let owner = Peer::new(PeerInfo::new(contact, Boot(1), "host"));
-        let located = Located { replicas: vec![owner.clone()], owner, predecessor: Id::MIN, hops: 0 };
         let driver = async {
             loop {
                 match inbox.commands.recv().await.unwrap() {
@@ -269,14 +232,12 @@ mod tests {
                         news.into_iter().for_each(|notice| _ = ledger.insert(notice));
                         drop(reply.send(ledger.clone()))
                     }
-                    Command::ConfirmNotices(.., reply) => drop(reply.send(confirm(authority, &mut ledger))),
                     Command::Call(Request::Write(Write { change: Change::Put(value), .. }), ..) => {
                         (page, writes) = (Some(page_of(value)), writes + 1)
                     }
                     Command::Call(Request::Get { .. }, _, reply) => {
                         drop(reply.send(Ok(Response::Value(page.clone()))))
                     }
-                    Command::Call(.., reply) => drop(reply.send(Ok(Response::Located(located.clone())))),
                     Command::KnownPeers(reply) => drop(reply.send(Vec::new())),
                     Command::Acquaintances(reply) => drop(reply.send(Vec::new())),
                     other => unreachable!("{other:?}"),
@@ -292,29 +253,27 @@ mod tests {
     async fn of_a_revocation_and_its_keys_retirement_the_stored_one_wins_though_nobody_has_heard_it() {
         let old = Authority::found(3);
         let new = old.another();
-        let heard = [Decree::RequireRelease(NOTICE_LOG_SINCE), Decree::AddAuthority(new.id())]
+        let heard = [Decree::RequireRelease(Release::SWITCH), Decree::AddAuthority(new.id())]
             .map(|decree| old.sign_decree(decree));
         let (revocation, retirement) =
             ([old.sign_decree(REVOCATION)], [new.sign_retirement(old.id(), &heard, Vec::new())]);
-        let retire = async |log: NoticeLog<'_>| log.add_retirement(&retirement[0]).await;
+        let retire = async |log: NoticeLog<'_>| log.add_retirement(&retirement[0], false).await;
         let refused = (Err(OrderError::NoticesDiffer), 0);
-        assert_eq!(visit(&old, &heard, &revocation, |_, _| true, retire).await, refused);
+        assert_eq!(visit(&old, &heard, &revocation, retire).await, refused);
         let revoke = async |log: NoticeLog<'_>| log.add_revocation(&revocation[0]).await;
         let refused = (Err(Unauthorized::Retired.into()), 0);
-        assert_eq!(visit(&old, &heard, &retirement, |_, _| true, revoke).await, refused);
+        assert_eq!(visit(&old, &heard, &retirement, revoke).await, refused);
     }
 
     #[tokio::test]
-    async fn with_no_log_a_revocation_is_done_only_once_the_keepers_have_it() {
-        assert_eq!(revoke(|_, _| true).await, (Ok(()), 0));
-        assert_eq!(revoke(|_, _| false).await, (Err(Failure::Unavailable.into()), 0));
-    }
-
-    #[tokio::test]
-    async fn a_revocation_goes_into_a_log_that_has_begun_meanwhile() {
-        let tell_of_the_log = |authority: &Authority, ledger: &mut Ledger| {
-            ledger.insert(authority.sign_decree(Decree::RequireRelease(NOTICE_LOG_SINCE))).unwrap()
-        };
-        assert_eq!(revoke(tell_of_the_log).await, (Ok(()), 1));
+    async fn a_forced_retirement_may_drop_a_revocation_but_yields_to_the_retirement_of_its_own_key() {
+        let old = Authority::found(3);
+        let new = old.another();
+        let heard = [old.sign_decree(Decree::AddAuthority(new.id()))];
+        let retirement = new.sign_retirement(old.id(), &heard, Vec::new());
+        let force = async |log: NoticeLog<'_>| log.add_retirement(&retirement, true).await;
+        assert_eq!(visit(&old, &heard, &[old.sign_decree(REVOCATION)], force).await, (Ok(()), 1));
+        let rival = [old.sign_retirement(new.id(), &heard, Vec::new())];
+        assert_eq!(visit(&old, &heard, &rival, force).await, (Err(Unauthorized::Retired.into()), 0));
     }
 }

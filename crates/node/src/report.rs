@@ -25,6 +25,8 @@ pub struct Report {
     pub has_left: bool,
     /// Its folder had an authority key when it started, or when it left.
     pub has_authority_key: bool,
+    /// See [`crate::AWAITING_SWITCH`]. False until the node knows its ring.
+    pub awaits_switch: bool,
     /// The size of the data folder.
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,
@@ -137,7 +139,6 @@ pub(crate) struct Board {
     /// When the node last found that it may have been put back with its memory.
     pub put_back_at: std::sync::RwLock<Option<crate::Moment>>,
     pub witness_changes: std::sync::atomic::AtomicU64,
-    takes_tags: AtomicBool,
     pub is_read_only: AtomicBool,
     /// The ring's log may have notices that are not in force here.
     pub log_changed: tokio::sync::Notify,
@@ -163,7 +164,6 @@ impl Board {
             due: u64::MAX.into(),
             line: 0.into(),
             new_requests: RequestTally::default(),
-            takes_tags: false.into(),
             posted: Mutex::new((report, BTreeMap::new())),
         }
     }
@@ -196,14 +196,6 @@ impl Board {
         Line { len: (line >> 32) as u32, gap_nanos: line as u32 }
     }
 
-    pub fn takes_tags(&self) -> bool {
-        self.takes_tags.load(Ordering::Relaxed)
-    }
-
-    pub fn set_takes_tags(&self, takes_tags: bool) {
-        self.takes_tags.store(takes_tags, Ordering::Relaxed);
-    }
-
     pub fn set_ready(&self, ready: bool) {
         self.ready.store(ready, Ordering::Relaxed);
     }
@@ -229,6 +221,7 @@ impl Board {
             room_bytes,
             problems: self.in_words(problems),
             new_requests: self.new_requests.take(),
+            ..HostCondition::default()
         }
     }
 

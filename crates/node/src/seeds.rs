@@ -87,7 +87,9 @@ async fn greet(transport: Transport, seed: String) -> Result<Contact, Miss> {
             Ok(greeting) if greeting.contact.key == transport.contact().key => is_itself = true,
             Ok(greeting) => return Ok(greeting.contact),
             Err(HelloError::Unreachable(error)) => reasons.push(error.to_string()),
-            Err(error @ HelloError::OtherFamily(_)) => reasons.push(error.to_string()),
+            Err(error @ (HelloError::OtherFamily(_) | HelloError::RingOutOfReach { .. })) => {
+                reasons.push(error.to_string())
+            }
             Err(HelloError::Refused(refusal)) => return Err(Miss::Refused(refusal)),
         }
     }
@@ -158,7 +160,7 @@ pub async fn keep_offering(
                         let _ = findings.send(Finding::Seed(contact)).await;
                     }
                     Err(Miss::Refused(refusal)) => {
-                        is_revoked |= matches!(refusal, Refusal::NodeRevoked | Refusal::InvitationRevoked);
+                        is_revoked |= refusal.puts_out() || refusal == Refusal::InvitationRevoked;
                         if !board.is_ready() {
                             board.raise(Topic::Refused, Error::Refused { seed, refusal }.to_string());
                         }

@@ -7,7 +7,8 @@ const KEYS: usize = 24;
 #[test]
 fn the_rest_serve_its_keys_until_it_is_upgraded() -> Checked {
     for (seed, replicas) in [(1, 3), (2, 3), (3, 7), (4, 7)] {
-        let mut ring = Ring::formed(seed, Settings { replicas, ..Settings::default() }, 0..8)?;
+        let mut ring =
+            Ring::formed(seed, Settings { replicas, switch_from: None, ..Settings::default() }, 0..8)?;
         ring.fill(KEYS)?;
         ring.start_clients(KEYS);
         let key = ring.keys_of(3).nth(KEYS).unwrap();
@@ -22,6 +23,22 @@ fn the_rest_serve_its_keys_until_it_is_upgraded() -> Checked {
             assert_eq!(range.members.iter().all(|member| member.id() != id), is_refused);
         }
         ring.finish()?;
+    }
+    Ok(())
+}
+
+/// It has yet to hear that it should close itself. With a seat, it would be a member when the ring shuts it out.
+#[test]
+fn a_node_that_comes_back_below_the_required_release_gets_no_seat() -> Checked {
+    for (switch_from, is_seated) in [(None, true), (Some(0), false)] {
+        let mut ring = Ring::formed(1, Settings { switch_from, ..Settings::default() }, 0..6)?;
+        ring.fill(KEYS)?;
+        ring.world.crash(3);
+        ring.run_for(120 * SECOND)?;
+        ring.world.machines[3].release = "0.4.1".parse().unwrap();
+        ring.world.start(3);
+        ring.run_for(120 * SECOND)?;
+        assert_eq!(!ring.world.machines[3].status().unwrap().ranges.is_empty(), is_seated);
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ mod lost;
 mod naming;
 mod summary;
 mod survival;
+mod switch;
 #[cfg(test)]
 mod tests;
 mod walk;

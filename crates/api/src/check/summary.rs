@@ -9,6 +9,7 @@ use ringkeep_core::{Id, Intake, Lost, RangePhase, Status};
 use ringkeep_json::{self as json, Attention, Check, Invitees, LostNode, Ring, RingId, Writer};
 
 use super::judge::hosts_due;
+use super::switch::{self, describe_guest};
 use super::walk::Walk;
 
 const LISTED_MAX: usize = 100;
@@ -32,7 +33,9 @@ pub(super) fn summarize(walk: &Walk, check: &Check) -> Ring {
         ..Ring::default()
     };
     walk.seen.values().for_each(|seen| add_node(&mut ring, &seen.status));
-    count_ranges(&mut ring, &walk.census());
+    let census = walk.census();
+    count_ranges(&mut ring, &census);
+    ring.switch = Some(switch::survey(walk, &census));
     list_lost(&mut ring, walk);
     let writers = count_writers(walk);
     let top = |count: fn(&Writer) -> u64| {
@@ -112,13 +115,18 @@ fn count_ranges(ring: &mut Ring, census: &Census) {
 pub(super) fn list_invitees(walk: &Walk) -> Vec<Invitees> {
     let nameless = |&id: &Id| (id, json::Peer { id: RingId(id), addr: String::new(), host: String::new() });
     let mut everyone: BTreeMap<Id, json::Peer> = walk.invitations.keys().map(nameless).collect();
+    everyone.extend(walk.gateways().map(|guest| (guest.contact.id(), describe_guest(guest))));
+    let told_of =
+        |guest: &ringkeep_core::Guest| Some((guest.contact.id(), format!("{:016x}", guest.invitation?)));
+    let told: BTreeMap<Id, String> = walk.gateways().filter_map(told_of).collect();
     let writers = count_writers(walk);
     everyone.extend(writers.iter().map(|(&id, writer)| (id, writer.node.clone())));
     everyone.extend(walk.lost.iter().map(|(&id, lost)| (id, (&lost.peer).into())));
     everyone.extend(walk.named.iter().map(|(&id, peer)| (id, peer.into())));
     let mut groups = BTreeMap::<Option<&String>, Invitees>::new();
     for (id, peer) in everyone {
-        let invitation = walk.invitations.get(&id).or_else(|| writers.get(&id)?.invitation.as_ref());
+        let invitation =
+            walk.invitations.get(&id).or(told.get(&id)).or_else(|| writers.get(&id)?.invitation.as_ref());
         let group = groups
             .entry(invitation)
             .or_insert_with(|| Invitees { invitation: invitation.cloned(), ..Invitees::default() });

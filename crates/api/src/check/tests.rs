@@ -97,13 +97,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
 
 /// The first node, which gives a walk no peers to start from. `live` alters a status as time passes.
 fn first_node(ring: Ring, live: fn(&mut Status, Duration)) -> Handle {
-    first_node_of(ring, live, true)
-}
-
-/// Nothing is posted in a ring until it `requires_0_4`.
-fn first_node_of(ring: Ring, live: fn(&mut Status, Duration), requires_0_4: bool) -> Handle {
     let (node, mut inbox) = Handle::new(Duration::from_secs(10));
-    inbox.set_takes_tags(requires_0_4);
     inbox.set_ready(true);
     let peers: Vec<Peer> = ring.values().map(|status| status.me.clone()).collect();
     let (ring, began) = (Arc::new(ring), Instant::now());
@@ -142,7 +136,7 @@ fn first_node_of(ring: Ring, live: fn(&mut Status, Duration), requires_0_4: bool
                             ringkeep_core::Version { boot: Boot(1), serial: 1 },
                         )
                     };
-                    Ok(Response::Value(name.filter(|_| requires_0_4).map(post)))
+                    Ok(Response::Value(name.map(post)))
                 }
                 Request::Get { key } => {
                     let id = Id::of_key(&key);
@@ -344,23 +338,6 @@ async fn walk_with_copies(alter: impl Fn(usize, &mut RangeStatus) -> bool) -> Ar
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_of_the_last_release_is_named_where_it_holds_a_recovery_back() {
-    let mut ring = settled_ring(5, 5, 3);
-    ring.values_mut()
-        .flat_map(|status| &mut status.ranges)
-        .for_each(|range| range.phase = RangePhase::NoQuorum);
-    for (place, status) in ring.values_mut().enumerate() {
-        status.me =
-            Peer::new(PeerInfo { profile: (place > 0).then(Default::default), ..(*status.me).clone() });
-    }
-    let found = walk_while(ring, |_, _| ()).await;
-    let mut lost =
-        Vec::from_iter(found.check.no_quorum.iter().map(|it| (it.outdated.len(), it.plan.is_some())));
-    lost.sort();
-    assert_eq!(lost, [(0, true), (0, true), (1, false), (1, false), (1, false)]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_span_is_served_only_on_proof() {
     let hollow = |_, range: &mut RangeStatus| {
         range.standing = Standing { is_hollow: true, ..Standing::default() };
@@ -443,7 +420,7 @@ async fn known_issue_check_calls_a_busy_range_out_of_step() {
 }
 
 /// Whether a node that is looked at for two minutes finds that a range of one ID, far from its own, has no quorum.
-async fn finds_a_narrow_outage(nodes: usize, requires_0_4: bool) -> bool {
+async fn finds_a_narrow_outage(nodes: usize) -> bool {
     let mut ring = settled_ring(nodes, nodes, 3);
     let end = tenth(&mut ring).me.id();
     for status in ring.values_mut() {
@@ -454,7 +431,7 @@ async fn finds_a_narrow_outage(nodes: usize, requires_0_4: bool) -> bool {
             status.ranges.push(narrow);
         }
     }
-    let lookout = Lookout::start(first_node_of(ring, |_, _| (), requires_0_4));
+    let lookout = Lookout::start(first_node(ring, |_, _| ()));
     for _ in 0..60 {
         lookout.look().await;
         sleep(Duration::from_secs(2)).await;
@@ -464,13 +441,8 @@ async fn finds_a_narrow_outage(nodes: usize, requires_0_4: bool) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_narrow_outage_is_noticed_in_a_ring_of_any_size() {
-    assert!(finds_a_narrow_outage(32, true).await);
-    assert!(finds_a_narrow_outage(33, true).await, "the page stays green");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_narrow_outage_is_noticed_in_a_large_ring_that_takes_no_posts() {
-    assert!(finds_a_narrow_outage(60, false).await, "the page stays green");
+    assert!(finds_a_narrow_outage(32).await);
+    assert!(finds_a_narrow_outage(33).await, "the page stays green");
 }
 
 #[tokio::test(start_paused = true)]

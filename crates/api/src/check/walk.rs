@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use ringkeep_core::census::Census;
-use ringkeep_core::{Answer, Contact, Failure, Id, Located, Lost, Peer, PeerInfo, Request, Status};
+use ringkeep_core::{Answer, Contact, Failure, Guest, Id, Located, Lost, Peer, PeerInfo, Request, Status};
 use ringkeep_node::Handle;
 use tokio::time::{sleep, timeout};
 
@@ -49,6 +49,8 @@ pub(super) struct Walk {
     pub revoked: BTreeSet<Id>,
     /// The ID of the invitation that each node joined with, for those that this one has met.
     pub invitations: HashMap<Id, String>,
+    /// The callers that anyone has heard lately, and that its table lacks. Each is as it was heard last.
+    guests: BTreeMap<Id, Guest>,
     /// Every node that anyone has lost lately. Some may be back, or have been cut off from that one alone.
     pub lost: BTreeMap<Id, Lost>,
     /// A status names only the latest few. For each set of those, the highest count that was given with it.
@@ -71,6 +73,7 @@ impl Walk {
             seen: BTreeMap::new(),
             revoked: BTreeSet::new(),
             invitations: HashMap::new(),
+            guests: BTreeMap::new(),
             lost: BTreeMap::new(),
             lost_counts: HashMap::new(),
             left: HashMap::new(),
@@ -85,8 +88,22 @@ impl Walk {
         for met in walk.node.acquaintances().await? {
             walk.revoked.extend(met.is_revoked.then_some(met.id));
             walk.invitations.insert(met.id, met.invitation.to_string());
+            met.guest.into_iter().for_each(|guest| walk.note_guest(guest));
         }
         Ok(walk)
+    }
+
+    /// The guests that are no part of the ring, and were none lately.
+    pub fn gateways(&self) -> impl Iterator<Item = &Guest> {
+        let is_node =
+            |id| self.named.contains_key(id) || self.lost.contains_key(id) || self.left.contains_key(id);
+        self.guests.iter().filter(move |(id, _)| !is_node(id)).map(|(_, guest)| guest)
+    }
+
+    fn note_guest(&mut self, guest: Guest) {
+        let known = self.guests.entry(guest.contact.id()).or_insert(guest);
+        let latest = if guest.seconds_ago < known.seconds_ago { guest } else { *known };
+        *known = Guest { invitation: known.invitation.or(guest.invitation), ..latest };
     }
 
     pub fn census(&self) -> Census<'_> {
@@ -120,6 +137,8 @@ impl Walk {
 
     fn record(&mut self, mut status: Status, before: Option<Seen>) {
         self.named.insert(status.me.id(), status.me.clone());
+        let guests = status.vitals.iter_mut().flat_map(|vitals| std::mem::take(&mut vitals.guests));
+        guests.for_each(|guest| self.note_guest(guest));
         let lost = std::mem::take(&mut status.lost);
         if status.lost_count as usize > lost.len() {
             let count = self.lost_counts.entry(lost.iter().map(|it| it.peer.id()).collect()).or_default();

@@ -241,8 +241,8 @@ async fn run(
     let mut turn_bytes = 0;
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
-        results[place as usize] = outcome(answer)
-            .unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries(&service.node) } else { it }));
+        results[place as usize] =
+            outcome(answer).unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries() } else { it }));
         keep_room_for(sequencer.keys_in_hand());
         left -= 1;
         lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());

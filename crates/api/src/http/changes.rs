@@ -33,8 +33,7 @@ const ASKING_GAP_MIN: Duration = Duration::from_millis(100);
 /// its key, then comes at least once. A cursor may grow too long for a URL while many ranges are down, so programs
 /// should use POST.
 #[utoipa::path(get, path = "/v1/changes", operation_id = "changes", tag = "records", params(ChangesQuery),
-    responses((status = 200, description = "The next changes.", body = Changes),
-        (status = 409, description = "The ring records no changes until `ringkeep require-version 0.4.0`.")))]
+    responses((status = 200, description = "The next changes.", body = Changes)))]
 pub(super) async fn by_query(
     State(service): Shared,
     Extension(deadline): Due,
@@ -56,8 +55,7 @@ pub(super) async fn by_query(
 ///
 /// As `GET /v1/changes`.
 #[utoipa::path(post, path = "/v1/changes", operation_id = "post_changes", tag = "records", request_body = ChangesRequest,
-    responses((status = 200, description = "The next changes.", body = Changes),
-        (status = 409, description = "The ring records no changes until `ringkeep require-version 0.4.0`.")))]
+    responses((status = 200, description = "The next changes.", body = Changes)))]
 pub(super) async fn by_body(
     State(service): Shared,
     Extension(deadline): Due,

@@ -69,7 +69,7 @@ pub(super) async fn handle(
         Some(past) => past.judge(refusal, &port.service.node).into_response(),
         None => refusal.into_response(),
     });
-    if (wants_clock || is_keyed) && port.service.node.takes_tags() {
+    if wants_clock || is_keyed {
         tries::tell_life(response.headers_mut());
     }
     if wants_clock {

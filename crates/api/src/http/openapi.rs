@@ -51,7 +51,7 @@ const COMMON_ERRORS: [(&str, &str); 9] = [
 
 const TRY_ERRORS: [(&str, &str); 2] = [
     ("422", "Another write to this key had this `Idempotency-Key`."),
-    ("501", "The ring takes no `Idempotency-Key` until `ringkeep require-version 0.4.0`."),
+    ("501", "A node of 0.4.1 orders the key, in a ring that has never required a version."),
 ];
 
 pub(super) fn routes() -> Router<Arc<Service>> {

@@ -79,11 +79,11 @@ impl Past {
     }
 
     pub fn judge(self, refusal: Refusal, node: &Handle) -> Refusal {
-        let batch_has_keys = || self.body.as_deref().map_or(node.takes_tags(), has_keyed_items);
+        let batch_has_keys = || self.body.as_deref().is_none_or(has_keyed_items);
         let may_be_unseen = || !self.is_tracked && (self.has_key || self.is_batch && batch_has_keys());
-        match refusal.says_not_applied(node) {
+        match refusal.says_not_applied() {
             true if node.may_have_forgotten(self.arrived) => Failure::OutcomeUnknown.into(),
-            true if may_be_unseen() => refusal.for_all_tries(node),
+            true if may_be_unseen() => refusal.for_all_tries(),
             _ => refusal,
         }
     }
@@ -107,14 +107,14 @@ pub(super) fn tell_life(headers: &mut HeaderMap) {
 }
 
 impl Refusal {
-    /// Where the ring takes keys, another owner or entry node may have taken one that is refused here.
-    fn says_not_applied(&self, node: &Handle) -> bool {
-        self.0.status == StatusCode::SERVICE_UNAVAILABLE || self.0.code == NO_TRAILS && node.takes_tags()
+    /// An owner of 0.4.1 may refuse a key that another has taken.
+    fn says_not_applied(&self) -> bool {
+        self.0.status == StatusCode::SERVICE_UNAVAILABLE || self.0.code == NO_TRAILS
     }
 
     /// A proxy may have made an earlier try, so "not applied" could be untrue of the write.
-    pub(super) fn for_all_tries(self, node: &Handle) -> Refusal {
-        if !self.says_not_applied(node) {
+    pub(super) fn for_all_tries(self) -> Refusal {
+        if !self.says_not_applied() {
             return self;
         }
         let detail =

@@ -47,6 +47,17 @@ impl Census {
         self.everyone().filter(move |(used, _)| *used == Some(invitation)).map(|(_, peer)| peer)
     }
 
+    /// Those that joined with the invitation, or may have.
+    pub fn roll_of(&self, invitation: InvitationId) -> impl Iterator<Item = Id> {
+        self.everyone()
+            .filter(move |(used, _)| used.is_none_or(|it| it == invitation))
+            .map(|(_, peer)| peer.id.0)
+    }
+
+    pub fn has_decree(&self, decree: Decree) -> bool {
+        self.decrees.contains(&decree)
+    }
+
     /// Whether the ring is known to have no trace of it. An earlier revocation is one.
     pub fn lacks(&self, subject: Subject) -> bool {
         let is_seen = match subject {

@@ -2,6 +2,7 @@
 
 mod census;
 mod revoker;
+mod roll;
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
@@ -31,7 +32,7 @@ const NODES_STAY: &str = "stopped at the order to admit nobody new, so no node i
   ringkeep revoke node 3fa1c07e --data ./founder
   ringkeep revoke node 3fa1c07e --with-invitation --data ./founder    # a vandal, who could otherwise join again")]
 pub enum Command {
-    /// Stop an invitation from admitting anyone new
+    /// Stop an invitation from making any new node. Those that are seen in the ring stay
     Invitation {
         /// The invitation's file, or the ID that `ringkeep invite` printed
         invitation: String,
@@ -44,6 +45,8 @@ pub enum Command {
         /// Revoke an ID that no node is seen to use, and that was not written with this --data
         #[arg(long)]
         unseen: bool,
+        #[command(flatten)]
+        roll: roll::Args,
         #[command(flatten)]
         handover: Handover,
         #[command(flatten)]
@@ -126,7 +129,15 @@ fn id_span(text: &str) -> Result<Span, &'static str> {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Invitation { invitation, drain_nodes, shut_out_nodes, unseen, handover, signer: args } => {
+        Command::Invitation {
+            invitation,
+            drain_nodes,
+            shut_out_nodes,
+            unseen,
+            roll,
+            handover,
+            signer: args,
+        } => {
             ensure!(shut_out_nodes || !handover.now, "--now goes with --shut-out-nodes");
             let signer = Revoker::new(&args)?;
             let id = invitation_id(&invitation, &signer)?;
@@ -150,6 +161,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 say!("Its nodes are leaving. Finish with --shut-out-nodes, which waits until they have.");
             } else if shut_out_nodes {
                 handover.shut_out_invitees(&signer, id).await?;
+            }
+            if !shut_out_nodes {
+                roll.close(&signer, &census, id).await?;
             }
             signer.finish().await
         }
@@ -213,11 +227,9 @@ async fn revoke_node(
                 || format!("finish with `ringkeep revoke invitation {invitation} --shut-out-nodes`"),
             )?
         }
-        (None, Some(invitation)) => say!(
-            "Its holder can join again, unless you run `ringkeep revoke invitation {invitation}`. \
-             A changed program with this node's key can even then, unless you add --shut-out-nodes, \
-             which shuts the invitation's other nodes out too."
-        ),
+        (None, Some(invitation)) => {
+            say!("Its holder can join again, unless you run `ringkeep revoke invitation {invitation}`.")
+        }
         (None, None) => say!("Its invitation is not known. If that is still valid, revoke it too."),
     }
     Ok(())

@@ -3,10 +3,9 @@
 use std::cell::RefCell;
 use std::ops::Deref;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use ringkeep_client::HttpError;
-use ringkeep_json::Announced;
-use ringkeep_net::Decree;
+use ringkeep_net::{Decree, Notice};
 
 use crate::signer::{Signer, SignerArgs};
 
@@ -14,8 +13,7 @@ const UNSTORED: &str = "run this again once the ring takes writes";
 
 pub struct Revoker {
     signer: Signer,
-    /// Each may have gone through another node, so only its own reply says what came of it.
-    sent: RefCell<Vec<(Decree, Result<Announced, HttpError>)>>,
+    sent: RefCell<Vec<(Notice, Result<(), HttpError>)>>,
 }
 
 impl Deref for Revoker {
@@ -32,24 +30,24 @@ impl Revoker {
     }
 
     pub async fn revoke(&self, decree: Decree) -> Result<(), HttpError> {
-        match self.signer.announce(&self.authority.sign_decree(decree), false).await {
+        self.send(self.authority.sign_decree(decree)).await
+    }
+
+    pub async fn send(&self, notice: Notice) -> Result<(), HttpError> {
+        match self.signer.announce(&notice, false).await {
             Err(error) if !error.has_code("not_stored") => return Err(error),
-            reply => self.sent.borrow_mut().push((decree, reply)),
+            reply => self.sent.borrow_mut().push((notice, reply.map(drop))),
         }
         Ok(())
     }
 
     /// Fails unless the ring has stored them all. If it took the last, it is given the earlier failures again.
     pub async fn finish(self) -> anyhow::Result<()> {
-        for (age, (decree, mut reply)) in self.sent.take().into_iter().rev().enumerate() {
+        for (age, (notice, mut reply)) in self.sent.take().into_iter().rev().enumerate() {
             if age > 0 && reply.is_err() {
-                reply = self.signer.announce(&self.authority.sign_decree(decree), false).await;
+                reply = self.signer.announce(&notice, false).await.map(drop);
             }
-            ensure!(
-                reply.context(UNSTORED)?.stored,
-                "the revocation is in force, but the node at --node runs 0.3.0, and does not store it in the ring; \
-                 run this again through an upgraded node"
-            );
+            reply.context(UNSTORED)?;
         }
         Ok(())
     }

@@ -34,20 +34,6 @@ fn a_killed_ring_of_0_4_1_keeps_its_records_versions_sets_and_notices() {
     assert!(place.exchange(4, "PATCH /v1/keys/set", r#"{"add": ["c"]}"#).contains(r#""count":3"#));
 }
 
-/// Release 0.3.0 reads formats up to 2.
-#[test]
-fn a_lone_node_can_go_back_to_an_earlier_release_only_until_it_is_raised() {
-    let place = Place::unpacked("format-2");
-    let format = || {
-        serde_json::from_str::<serde_json::Value>(&place.read("node0/state.json")).unwrap()["format"].as_u64()
-    };
-    let _founder = place.ring(1);
-    assert_eq!(format(), Some(2));
-    place.ok(&format!("raise-replicas 3 --data node0 {}", place.at(0)));
-    place.ok(&format!("get key2 {}", place.at(0)));
-    assert_eq!(format(), Some(3));
-}
-
 fn check_fixture(name: &str) {
     let place = Place::unpacked(name);
     // The second start is on whatever the first made of the folder.

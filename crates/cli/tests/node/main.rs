@@ -15,5 +15,6 @@ mod orders;
 mod recovery;
 mod restarts;
 mod retirements;
+mod rolls;
 mod space;
 mod trails;

@@ -99,6 +99,27 @@ fn a_retirement_that_a_cut_interrupts_is_not_set_off_by_an_order_after_the_cut()
 }
 
 #[test]
+fn two_keys_that_retire_each_other_by_force_on_two_sides_of_a_cut_do_not_split_the_ring() {
+    let place = Place::founded(3);
+    let _ring = ring_to_cut(&place, 3);
+    let retire_first = add_second_key(&place);
+    place.until("all know the key", || {
+        (0..3).all(|node| has_decree(&place, node, |it| matches!(it, Decree::AddAuthority(_))))
+    });
+    let second = place.ok("authority id --data second");
+    cut(&place, &[0]);
+    place.fails(&format!("{retire_first} --now"), "nothing was changed");
+    let retire_second = format!("authority retire {} --now --data node0 {}", second.trim(), place.at(1));
+    place.until("the side with a quorum takes its order", || place.run(&retire_second).status.success());
+    cut(&place, &[]);
+    place.settle(0..3);
+    let notices =
+        |node| place.exchange(node, "GET /v1/notices", "").split_once("\r\n\r\n").unwrap().1.to_owned();
+    place.until("they agree", || notices(0) == notices(1) && notices(1) == notices(2));
+    place.fails(&format!("{retire_first} --now"), "was retired");
+}
+
+#[test]
 fn orders_through_two_nodes_that_are_cut_off_together_change_nothing() {
     let place = founded_with_no_log(5);
     let _ring = ring_to_cut(&place, 5);

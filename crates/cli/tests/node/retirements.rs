@@ -12,7 +12,7 @@ use serde_json::json;
 use crate::harness::{Place, Process};
 use crate::invitations::edit;
 
-const GATEWAY: u16 = 4;
+pub const GATEWAY: u16 = 4;
 
 #[test]
 fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
@@ -65,7 +65,7 @@ pub fn has_decree(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> bool {
     count_decrees(place, node, is_it) > 0
 }
 
-/// Gives a stopped node revocations that the ring has not stored, as release 0.3.0 made them.
+/// Gives a stopped node revocations that the ring has not stored, as when their command failed.
 fn plant_revocations(place: &Place, node: u16, count: usize) {
     let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
     let revocation =
@@ -88,7 +88,7 @@ pub fn unhear(place: &Place, ring: &mut Vec<Process>, is_unheard: fn(Decree) -> 
     *ring = place.ring(ring.len() as u16);
 }
 
-fn start_gateway(place: &Place) -> Process {
+pub fn start_gateway(place: &Place) -> Process {
     let gateway = place.spawn(&format!("{} --gateway", place.node_line(GATEWAY, GATEWAY)), "gateway");
     place.until("the gateway is ready", || place.status(GATEWAY).is_some_and(|status| status.ready));
     gateway
@@ -192,7 +192,7 @@ fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
     let mut ring = place.ring(4);
     assert!(start_gateway(&place).terminate().success());
     let retire = add_second_key(&place);
-    place.ok(&format!("revoke invitation invite --data node0 {}", place.at(3)));
+    place.ok(&format!("revoke invitation invite --keep-unseen --data node0 {}", place.at(3)));
     ring.pop();
     place.settle(0..3);
     place.until("it has spread", || count_decrees(&place, 0, Decree::is_revocation) == EARLIER + 1);
@@ -203,7 +203,7 @@ fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
     assert_eq!(count_decrees(&place, GATEWAY, Decree::is_revocation), EARLIER + 1);
 }
 
-/// As a ring of 0.3.0 is once every node has been upgraded.
+/// As an upgraded ring is that has never required a version.
 pub fn founded_with_no_log(replicas: u8) -> Place {
     let place = Place::founded(replicas);
     edit(&place, "node0/node.key", |key| key["ledger"]["notices"].as_array_mut().unwrap().truncate(1));
@@ -214,16 +214,16 @@ pub fn founded_with_no_log(replicas: u8) -> Place {
 }
 
 #[test]
-fn with_no_log_a_revocation_reaches_most_of_its_keepers_and_a_retirement_names_the_step() {
+fn in_a_ring_that_requires_no_version_a_revocation_is_stored_and_a_retirement_names_the_step() {
     let place = founded_with_no_log(7);
     let mut ring = place.ring(7);
     let retire = add_second_key(&place);
     place.ok(&format!("revoke invitation invite --data node0 {}", place.at(6)));
     ring.pop();
     place.settle(0..6);
-    place.fails(&retire, "require-version 0.4.0");
+    place.fails(&retire, "require-version 0.4.1");
     assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));
-    place.ok(&format!("require-version 0.4.0 --data node0 {}", place.at(0)));
+    place.ok(&format!("require-version 0.4.1 --data node0 {}", place.at(0)));
     place.ok(&retire);
     assert!(has_revocation(&place, 0));
 }
@@ -246,7 +246,7 @@ fn a_revocation_fails_after_a_retirement_that_no_node_in_reach_has_heard() {
 }
 
 #[test]
-fn without_a_quorum_a_revocation_spreads_and_fails_and_a_retirement_needs_now() {
+fn without_a_quorum_a_revocation_spreads_and_fails_and_a_retirement_waits() {
     let place = Place::founded(5);
     let start = |n| place.spawn(&format!("{} --deadline 3s", place.node_line(n, n)), &format!("node{n}"));
     let mut ring: Vec<_> = (0..5).map(start).collect();
@@ -259,7 +259,11 @@ fn without_a_quorum_a_revocation_spreads_and_fails_and_a_retirement_needs_now() 
     place.until("the other has both", || count_decrees(&place, 1, Decree::is_revocation) == 2);
 
     place.fails(&retire, "--now");
-    assert!(place.ok(&format!("{retire} --now")).contains("repeat any recent `revoke`"));
+    place.fails(&format!("{retire} --now"), "run `ringkeep recover` first");
+    assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RetireAuthority(_))));
+    ring.extend([2, 3, 4].map(start));
+    place.settle(0..5);
+    place.ok(&retire);
     assert_eq!(count_decrees(&place, 0, Decree::is_revocation), 2);
     assert!(has_decree(&place, 0, |it| matches!(it, Decree::RetireAuthority(_))));
 }

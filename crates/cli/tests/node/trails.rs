@@ -1,7 +1,6 @@
-//! When a ring begins to keep trails.
+//! When a ring begins to keep trails, and passes the switch.
 
 use ringkeep_json::Ring;
-use ringkeep_net::Identity;
 
 use crate::harness::Place;
 
@@ -20,19 +19,10 @@ fn a_new_rings_first_roster_keeps_trails() {
 }
 
 #[test]
-fn an_upgraded_ring_keeps_trails_once_it_is_told_to_and_not_before() {
+fn an_upgraded_ring_keeps_trails_unasked_and_passes_the_switch_only_when_told_to() {
     let place = Place::unpacked("format-2");
-    let (_founder, at) = (place.ring(1), place.at(0));
-    place.ok(&format!("revoke invitation invite --data node0 {at}"));
-    place.ok(&format!("put gone 1 {at}"));
-    place.ok(&format!("delete gone {at}"));
+    let (founder, at) = (place.ring(1), place.at(0));
     let before = ring(&place);
-    assert_eq!((before.trails, before.ranges_without_trails), (false, 1));
-    assert!(place.ok(&format!("ring {at}")).contains("require-version 0.4.0"));
-    assert_eq!(Identity::load(&place.path("node0/node.key")).unwrap().release_min(), None);
-    assert!(place.read("node0/state.json").contains(r#""format": 2"#));
-
-    place.ok(&format!("require-version 0.4.0 --data node0 {at}"));
     place.until("it keeps trails", || ring(&place).trails);
     place.ok(&format!("put gone 1 {at}"));
     place.ok(&format!("delete gone {at}"));
@@ -40,4 +30,16 @@ fn an_upgraded_ring_keeps_trails_once_it_is_told_to_and_not_before() {
     assert_eq!((after.keys, after.bytes), (before.keys, before.bytes));
     assert_eq!(place.export(0), place.read("export.jsonl"));
     assert!(place.read("node0/state.json").contains(r#""format": 3"#));
+
+    let awaits_switch =
+        || place.ok(&format!("status {at}")).contains("a revoked invitation makes no new node");
+    assert!(awaits_switch());
+    assert!(
+        place.ok(&format!("revoke invitation invite --data node0 {at}")).contains("Run this again after")
+    );
+    place.ok(&format!("require-version 0.5.0 --data node0 {at}"));
+    assert!(!awaits_switch() && place.read("node0/state.json").contains(r#""format": 4"#));
+    drop(founder);
+    let _founder = place.ring(1);
+    assert!(!awaits_switch());
 }

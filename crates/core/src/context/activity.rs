@@ -76,6 +76,7 @@ impl Activity {
             seconds: (now - self.previous.began).as_secs() as u32,
             requests: self.previous.requests.plus(self.current.requests),
             writers,
+            guests: Vec::new(),
         }
     }
 }

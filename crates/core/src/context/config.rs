@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Lineage, Peer, PeerInfo, RelayTerms, SharedRing, TrailTuning, Tuning};
+use crate::types::{Lineage, Peer, PeerInfo, RelayTerms, Release, SharedRing, TrailTuning, Tuning};
 
 pub const REPLICAS_DEFAULT: u8 = 7;
 /// For a ring of several members. Fewer copies have no minority to lose.
@@ -33,6 +33,8 @@ pub struct Config {
     /// Whether the ring has shut out the releases before 0.5.0, which is never undone. Until then the node begins no
     /// message or row that they would misread. It takes both forms at all times, as nodes hear of this one by one.
     pub requires_0_5: bool,
+    /// Nodes of earlier releases get no seat, even before they have heard that they are to take none.
+    pub release_min: Option<Release>,
     pub relay_terms: RelayTerms,
     /// For a hidden node of a `shared_ring`, whose record names them.
     pub first_relays: Vec<Peer>,
@@ -73,6 +75,7 @@ impl Config {
             was_member: false,
             read_only: false,
             requires_0_5: false,
+            release_min: None,
             relay_terms: RelayTerms::default(),
             first_relays: Vec::new(),
             copy_rate: Some(1_000_000),

@@ -26,13 +26,6 @@ impl Node {
         (!self.cx.is_lone() || self.ring.is_joined()).then(|| self.cx.is_lone())
     }
 
-    /// Whether this was a lone node, and has yet to grow. Release 0.3.0 would take its disk for old, and void its vote for good.
-    pub fn is_raised_and_alone(&self) -> bool {
-        let first = self.replica.disk().slots.held(Span::ALL).next();
-        self.cx.has_signed_for_three()
-            && first.is_some_and(|(_, it)| it.roster.size() == 1 && it.roster.serving)
-    }
-
     /// Changes with this node's copy of the record under a reserved key. Zero if it has none.
     pub fn digest_of_reserved(&self, id: Id) -> u128 {
         self.replica.disk().reserved(Span::point(id)).digest

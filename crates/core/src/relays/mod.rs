@@ -79,7 +79,7 @@ impl Relays {
         let terms = cx.config.relay_terms;
         let needs_relays = terms.is_port_closed && !cx.config.gateway;
         let first = std::mem::take(&mut cx.config.first_relays);
-        let hiring = (needs_relays && terms.may_hide).then(|| Hiring::of(&first, cx.now));
+        let hiring = needs_relays.then(|| Hiring::of(&first, cx.now));
         if hiring.is_some() && !cx.me.is_hidden() {
             cx.config.me.set_relays(Some(addresses(&first)));
             cx.me = Peer::new(cx.config.me.clone());
@@ -124,7 +124,7 @@ impl Relays {
     pub fn status(&self, cx: &Context, ring: &Overlay) -> RelayStatus {
         let host = |tenant: &Contact| ring.record(tenant.id()).map(|it| it.host.clone()).unwrap_or_default();
         let reach = self.reach(cx);
-        let lack = self.hiring.as_ref().map_or(Some(RelayLack::NotAllowed), Hiring::lack);
+        let lack = self.hiring.as_ref().map_or(Some(RelayLack::Looking), Hiring::lack);
         RelayStatus {
             reach,
             relays: self.hiring.as_ref().map(Hiring::sound).unwrap_or_default(),
@@ -199,7 +199,7 @@ impl Relays {
 
     pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) {
         let is_open = self.reach(cx) == Reach::Open;
-        if is_open || !self.terms.may_hide {
+        if is_open {
             self.hiring = None;
             if cx.me.is_hidden() {
                 ring.publish_relays(cx, None);

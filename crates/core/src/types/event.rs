@@ -26,7 +26,7 @@ pub enum Notice {
     #[error("refused {}: it belongs to archive {theirs}, and this node to archive {ours}", peer.addr)]
     OtherArchive { peer: Contact, theirs: Lineage, ours: Lineage },
     #[error(
-        "refused a node at {0}, which runs a release before 0.3.0; upgrade every node to 0.3.0 before any goes further"
+        "refused a node at {0}, which runs a release before 0.4.1; upgrade every node to 0.4.1 before any goes further"
     )]
     Outdated(IpAddr),
     #[error("the disk has stopped answering; this node hands its ranges over until it recovers")]

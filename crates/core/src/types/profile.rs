@@ -42,8 +42,8 @@ pub struct Release(#[n(0)] pub u32);
 impl Release {
     /// A ring that requires this one keeps trails. A new ring does from its start.
     pub const TRAILS: Release = Release(4 << 8);
-    /// In a ring that requires this one, a member may hide behind relays.
-    pub const RELAYS: Release = Release(4 << 8);
+    /// The earliest that shares a ring with this one.
+    pub const OLDEST_FELLOW: Release = Release(4 << 8 | 1);
     /// See [`crate::Config::requires_0_5`].
     pub const SWITCH: Release = Release(5 << 8);
     pub const CURRENT: Release = Release(

@@ -23,8 +23,6 @@ pub enum Reach {
 pub struct RelayTerms {
     /// Strangers' datagrams don't get through.
     pub is_port_closed: bool,
-    /// Every node that holds ranges knows of relays.
-    pub may_hide: bool,
     /// The owner's cap on traffic leaves nothing for others.
     pub is_spent: bool,
     /// A test has just shown room in the router's table.
@@ -35,8 +33,6 @@ pub struct RelayTerms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RelayLack {
     Looking,
-    /// The ring still admits a release that knows no relays.
-    NotAllowed,
     FewOpenHosts,
     AllFull,
 }

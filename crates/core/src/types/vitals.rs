@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::Contact;
+use crate::types::{Contact, Release};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
@@ -13,6 +13,8 @@ pub struct Vitals {
     #[n(2)] pub requests: RequestCounts,
     /// Those whose writes it has ordered most, and likewise their deletes.
     #[n(3)] pub writers: Vec<Writer>,
+    /// Only the transport knows them, and fills them in on the way out.
+    #[cbor(n(4), default, skip_if = "Vec::is_empty")] pub guests: Vec<Guest>,
 }
 
 /// What only the driver knows.
@@ -23,6 +25,10 @@ pub struct HostCondition {
     /// What the disk and its cap leave.
     #[n(1)] pub room_bytes: u64,
     #[n(2)] pub problems: Vec<String>,
+    /// The earliest release that it gives a seat.
+    #[n(3)] pub release_min: Option<Release>,
+    /// The earliest that it talks to.
+    #[n(4)] pub oldest_fellow: Option<Release>,
     /// Since the driver last told. The ports count them, as they refuse some themselves.
     #[cbor(skip)] pub new_requests: RequestCounts,
 }
@@ -55,4 +61,15 @@ pub struct Writer {
     #[n(2)] pub deletes: u64,
     /// The ID of its invitation. Only the transport knows it, and fills it in on the way out.
     #[n(3)] pub invitation: Option<u64>,
+}
+
+/// A node that has called lately, and is not in the table: most often a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Guest {
+    #[n(0)] pub contact: Contact,
+    #[n(1)] pub invitation: Option<u64>,
+    /// Whether it runs a release before [`Release::SWITCH`].
+    #[n(2)] pub is_older: bool,
+    #[n(3)] pub seconds_ago: u32,
 }

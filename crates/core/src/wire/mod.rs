@@ -33,7 +33,7 @@ pub use self::sounding::*;
 pub use self::tidings::Tidings;
 pub use self::time::*;
 pub use self::transfer::*;
-use crate::types::{Contact, Lineage, Sender, Writer};
+use crate::types::{Contact, Lineage, Sender, Vitals};
 use crate::wire::ring::OverlayMessage;
 
 /// Room for this much a message spares most packets from being copied as they grow.
@@ -146,13 +146,12 @@ pub struct Transmit {
 pub struct Malformed(#[from] minicbor::decode::Error);
 
 impl Packet {
-    /// The writers that its statuses name.
-    pub fn writers_mut(&mut self) -> impl Iterator<Item = &mut Writer> {
-        let vitals = self.messages.iter_mut().filter_map(|message| match message {
+    /// Those of its statuses.
+    pub fn vitals_mut(&mut self) -> impl Iterator<Item = &mut Vitals> {
+        self.messages.iter_mut().filter_map(|message| match message {
             Message::Entry(ToEntry::Inspected { status, .. }) => status.vitals.as_mut(),
             _ => None,
-        });
-        vitals.flat_map(|vitals| &mut vitals.writers)
+        })
     }
 
     /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.

@@ -12,7 +12,6 @@ mod identity;
 mod input;
 mod marathon;
 mod membership;
-mod migration;
 mod orderers;
 mod overload;
 mod power;
@@ -113,18 +112,15 @@ pub const ALL: &[Scenario] = &[
     full("cut-long", 5, cuts::outlasting_the_seeds, "a cut of minutes, healed after the seed is gone"),
     full("upgrade", 7, upgrade::under_load, "an earlier release is replaced node by node, with crashes").short().needs(Need::Previous),
     full("upgrade-three-copies", 3, upgrade::under_load, "the same at R = 3").short().needs(Need::Previous),
-    full("upgrade-revocations", 3, upgrade::with_revocations, "a key is retired that revoked before, during and after an upgrade").short().needs(Need::BeforeTrails),
-    full("upgrade-switch", 3, upgrade::with_the_switch, "trails are turned on amid crashes, and old nodes and disks come back").short().needs(Need::BeforeTrails),
-    full("upgrade-switch-seven-copies", 7, upgrade::with_the_switch, "the same at R = 7").needs(Need::BeforeTrails),
-    full("migrate-one-copy", 1, migration::node_by_node, "a ring of one copy is upgraded node by node, with crashes, and gets three").needs(Need::BeforeTrails),
-    full("migrate-two-copies", 2, migration::node_by_node, "the same from two copies").needs(Need::BeforeTrails),
-    full("migrate-one-copy-at-once", 1, migration::all_at_once, "all nodes of a ring of one copy are killed and upgraded at once").short().needs(Need::BeforeTrails),
-    full("migrate-two-copies-at-once", 2, migration::all_at_once, "the same from two copies").short().needs(Need::BeforeTrails),
+    full("upgrade-revocations", 3, upgrade::with_revocations, "a key is retired that revoked before, during and after an upgrade").short().needs(Need::Previous),
+    full("upgrade-switch", 3, upgrade::with_the_switch, "0.4.1 is shut out amid crashes, and its nodes and disks come back").short().needs(Need::Previous),
+    full("upgrade-switch-seven-copies", 7, upgrade::with_the_switch, "the same at R = 7").needs(Need::Previous),
     internet("internet-marathon-gentle", marathon::gentle),
     internet("internet-marathon-restarts", marathon::restarts),
     internet("internet-marathon-rough", marathon::rough).short(),
     internet("internet-cut-long", cuts::outlasting_the_seeds),
     internet("internet-upgrade", upgrade::under_load).needs(Need::Previous),
+    internet("internet-upgrade-switch", upgrade::with_the_switch).needs(Need::Previous),
     internet("internet-handoff-kill-sender", handoff::kill_sender),
     Scenario { story: "the same on the usual uplinks, at a third of the load", ..internet("internet-handoff-narrow", handoff::kill_sender_on_usual_lines).known_issue() },
     internet("internet-handoff-kill-receiver", handoff::kill_receiver),

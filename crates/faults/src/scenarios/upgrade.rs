@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
+use ringkeep_load::Action;
 
+use crate::audit::Service;
 use crate::trial::{HEALING, Trial};
 
 const NODES: usize = 12;
@@ -43,56 +45,39 @@ pub fn under_load(trial: &mut Trial) -> Result<()> {
         .try_for_each(|(turn, &node)| upgrade(trial, node, turn))
 }
 
-/// No client of either release may see the record in which the ring stores revocations.
+/// Revocations through either release outlive their key, and no client sees the record in which the ring stores them.
 pub fn with_revocations(trial: &mut Trial) -> Result<()> {
-    let old = trial.ring.options.binary.clone();
     trial.begin(4)?;
     let [key, second] = ["", "-second"].map(|suffix| format!("{}{suffix}", trial.spec(0).data.display()));
     let key_id = trial.ring.run(&["authority", "id", "--data", &key])?;
     let revoke = |id| ["revoke", "invitation", id, "--unseen", "--data", &key];
     let retire = ["authority", "retire", key_id.trim(), "--data", &second];
+    let require = ["require-version", "0.5.0", "--data", &key];
     order(trial, 0, &["authority", "add", "--data", &key, "--out", &second], None)?;
     order(trial, 0, &revoke("0000000000000001"), None)?;
 
     trial.ring.options.binary = trial.binary.clone();
     (0..2).try_for_each(|node| upgrade(trial, node, node))?;
     order(trial, 0, &revoke("0000000000000002"), None)?;
-    order(trial, 3, &revoke("0000000000000003"), Some("through an upgraded node"))?;
-    order(trial, 0, &retire, Some("upgrade its nodes"))?;
-    order(trial, 3, &retire, Some("upgrade it first"))?;
+    order(trial, 3, &revoke("0000000000000003"), None)?;
+    order(trial, 3, &[&retire[..], &["--now"]].concat(), Some("upgrade it, or name another"))?;
+    order(trial, 3, &require, Some("upgrade it, or name another"))?;
+    order(trial, 0, &require, Some("2 of 4 nodes are older"))?;
     ensure_export_matches_count(trial, 3)?;
 
     (2..4).try_for_each(|node| upgrade(trial, node, 0))?;
+    order(trial, 1, &require, None)?;
     order(trial, 2, &revoke("0000000000000004"), None)?;
-    order(trial, 3, &retire, Some("require-version 0.4.0"))?;
-    ensure!(!has_trails(trial, 0)?, "trails began unasked");
-    order(trial, 1, &["require-version", "0.4.0", "--data", &key], None)?;
-    let latecomer = trial.create()?;
-    trial.barred_binary = Some(old.clone());
-    trial.spec(latecomer).binary = old;
-    trial.start_and_question(latecomer, &trial.sample_keys())?;
-    trial.add_gets_through(latecomer);
-    trial.await_complaint(latecomer, Duration::from_secs(30), &["requires Ringkeep 0.4.0"])?;
-    trial.run_for(2);
-    ensure!(trial.status(latecomer)?.ranges.is_empty(), "a node of the earlier release took ranges");
-    trial.stop_traffic();
-    ensure!(
-        count_exported(trial, latecomer)? == count_exported(trial, 0)?,
-        "the releases export different records"
-    );
-    trial.start_traffic();
-    upgrade(trial, latecomer, 0)?;
-
     order(trial, 3, &retire, None)?;
     let notices: Vec<serde_json::Value> =
         ringkeep_load::http::get_json(trial.spec(3).endpoint.http, "/v1/notices")?;
-    // With the count of copies, the second key, the least version and the retirement.
-    ensure!(notices.len() == 4 + 4, "a revocation was undone: {notices:?}");
-    ensure_export_matches_count(trial, latecomer)
+    // With the count of copies, the second key, two least versions, the switch, the last one's roll and the retirement.
+    ensure!(notices.len() == 4 + 7, "a revocation was undone: {notices:?}");
+    ensure_export_matches_count(trial, 3)
 }
 
-/// The ring begins to keep trails while a node of the earlier release runs, another is away, and a third crashes.
-/// Neither of the two, nor a disk from before, may then show a deleted key.
+/// The ring shuts the earlier release out while a member and a gateway of it run, another member comes back unaware,
+/// and an upgraded one crashes. None of them, nor a disk from before, may then be seated or answer.
 pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     let (old, new) = (trial.ring.options.binary.clone(), trial.binary.clone());
     trial.begin(usize::from(trial.ring.options.replicas) + 4)?;
@@ -101,7 +86,10 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     let (doomed, key) = (&keys[300..1300], trial.spec(0).data.display().to_string());
     let [laggard, away, restored, victim] = [1, 2, 3, 4];
     let old_disk = trial.snapshot(restored)?;
-    trial.ring.options.binary = new;
+    let gateway = trial.ring.create_gateway()?;
+    trial.ring.private_gateway = Some(gateway);
+    trial.start_and_question(gateway, &trial.sample_keys())?;
+    trial.ring.options.binary = new.clone();
     for (turn, node) in trial.all_but(&[laggard, away]).into_iter().enumerate() {
         upgrade(trial, node, turn)?;
     }
@@ -111,76 +99,103 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.start_and_question(victim, &trial.sample_keys())?;
     trial.await_healed()?;
     upgrade(trial, victim, 0)?;
-    ensure!(!has_trails(trial, 0)?, "trails began unasked");
+    ensure!(awaits_switch(trial, 0)?, "the switch was thrown unasked");
 
     trial.kill(&[away]);
     trial.await_healed()?;
     trial.fault("require-version");
     trial.barred_binary = Some(old.clone());
     trial.spare_if_barred(laggard);
+    let outdated = [laggard, away, restored, gateway];
+    trial.expect_available_except_through(&[laggard, away, gateway]);
     trial.add_gets_through(laggard);
-    order(trial, 0, &["require-version", "0.4.0", "--data", &key], None)?;
-    // Nodes act on it within a few seconds.
+    let require = ["require-version", "0.5.0", "--data", &key];
+    order(trial, 0, &[&require[..], &["--wait", "0s"]].concat(), Some("nobody is shut out yet"))?;
+    ensure!(
+        awaits_switch(trial, 0)?,
+        "the switch was thrown while a node of the earlier release held ranges"
+    );
+    trial.start(away)?;
     std::thread::sleep(Duration::from_millis(rand::random_range(0..4000)));
     trial.kill(&[victim]);
-    trial.delete_all(&trial.all_but(&[laggard, away, victim]), &doomed[..500])?;
-    trial.start_and_question(victim, &doomed[..32])?;
-    trial.within(2 * HEALING, "every range keeps trails", |trial| {
-        ensure!(has_trails(trial, 0)?, "some keep none");
-        Ok(())
-    })?;
-    trial.await_healed()?;
-    trial.delete_all(&[0], &doomed[500..])?;
-    let put = trial.command(laggard, &["put", "barred", "value"])?;
-    let get = trial.command(laggard, &["get", "barred"])?;
+    let output = trial.command(0, &[&require[..], &["--wait", "90s"]].concat())?;
+    let named = format!("will refuse gateway {}", trial.status(gateway)?.id);
     ensure!(
-        [put.status.code(), get.status.code()] == [Some(2), Some(1)],
-        "a node that drops idempotency keys must be refused, and still read: {put:?}, {get:?}"
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&named),
+        "{output:?}"
     );
-    order(trial, 0, &["put", "barred", "value"], None)?;
-    order(trial, 0, &["delete", "barred"], None)?;
+    for node in [laggard, away] {
+        ensure!(trial.status(node)?.ranges.is_empty(), "node {node} of the earlier release holds ranges");
+    }
+    let upgraded = trial.all_but(&[laggard, away]);
+    for &node in &upgraded {
+        ensure!(!awaits_switch(trial, node)?, "node {node} has not heard of the switch");
+    }
+    trial.delete_all(&upgraded, &doomed[..500])?;
+    trial.start_and_question(victim, &doomed[..32])?;
+    trial.await_healed_among(&trial.all_but(&[laggard, away]), Duration::ZERO)?;
+    trial.delete_all(&[0], &doomed[500..])?;
 
     trial.stop(victim)?;
     trial.spec(victim).binary = old.clone();
     trial.start(victim)?;
     let (status, log) = (trial.await_exit(victim, HEALING)?, trial.log_of(victim));
-    ensure!(!status.success() && log.contains("disk format 3"), "it took a folder with trails: {log}");
-    trial.spec(victim).binary = trial.binary.clone();
+    ensure!(
+        !status.success() && log.contains("disk format 4"),
+        "it took a folder from after the switch: {log}"
+    );
+    trial.spec(victim).binary = new.clone();
     trial.start_and_question(victim, &doomed[968..])?;
-    trial.await_healed()?;
+    trial.await_healed_among(&trial.all_but(&[laggard, away]), Duration::ZERO)?;
 
-    trial.start_and_question(away, &doomed[968..])?;
-    trial.await_healed()?;
-    for binary in [trial.binary.clone(), old.clone()] {
-        trial.restore(restored, &old_disk)?;
-        trial.spec(restored).binary = binary;
-        trial.start_and_question(restored, &doomed[968..])?;
-        trial.get_all(&[restored], &keys[..1500])?;
-        trial.await_healed()?;
-    }
-    let outdated = [laggard, away, restored];
-    for node in outdated {
-        trial.get_all(&[node], &keys[..1500])?;
-        ensure!(trial.status(node)?.ranges.is_empty(), "node {node} of the earlier release holds ranges");
-    }
+    // That disk has heard neither order.
+    trial.restore(restored, &old_disk)?;
+    trial.start_and_question(restored, &doomed[968..])?;
+    trial.get_all(&[restored], &keys[..1500])?;
+    trial.await_healed_among(&trial.all_but(&[laggard, away]), Duration::ZERO)?;
+    ensure!(!awaits_switch(trial, restored)?, "an old disk has not heard of the switch");
+    trial.expect_available_except_through(&outdated);
+    trial.restore(restored, &old_disk)?;
+    trial.spec(restored).binary = old.clone();
+    trial.start(restored)?;
+    trial.await_healed_among(&trial.all_but(&outdated), Duration::ZERO)?;
+    ensure_refused(trial, &outdated, &doomed[968..])?;
+    let latecomer = trial.create()?;
+    // The refused nodes would let it in among themselves.
+    trial.spec(latecomer).join = vec![trial.spec(0).peer];
+    trial.spec(latecomer).binary = old;
+    trial.start(latecomer)?;
+    let (status, log) = (trial.await_exit(latecomer, HEALING)?, trial.log_of(latecomer));
+    ensure!(!status.success() && log.contains("upgrade"), "a newcomer of the earlier release got in: {log}");
+
     trial.stop_traffic();
-    let counted = trial.within(HEALING, "equal digests, and `check` asks only for upgrades", |trial| {
-        let (survey, said) = (trial.survey()?, trial.command(0, &["check"])?.stdout);
-        let said = String::from_utf8_lossy(&said);
-        ensure!(said.contains("Found 3 problems") && said.matches("upgrade it").count() == 3, "{said}");
-        survey.check_digests().map(|()| survey.keys())
-    })?;
-    trial.ring.options.binary = old;
-    let exported = count_exported(trial, away)?;
-    ensure!(exported == counted, "the earlier release exports {exported} records of {counted}");
-    trial.ring.options.binary = trial.binary.clone();
+    trial.kill(&outdated);
     trial.start_traffic();
-    outdated.into_iter().enumerate().try_for_each(|(turn, node)| upgrade(trial, node, turn))
+    for node in outdated {
+        trial.spec(node).binary = new.clone();
+        trial.start_and_question(node, &doomed[968..])?;
+        trial.await_healed_among(&trial.members(), Duration::ZERO)?;
+    }
+    trial.expect(Service::Available);
+    trial.get_all(&outdated, &keys[..1500])
 }
 
-fn has_trails(trial: &mut Trial, via: usize) -> Result<bool> {
-    let ring: serde_json::Value = ringkeep_load::http::get_json(trial.spec(via).endpoint.http, "/v1/ring")?;
-    ring["trails"].as_bool().context("the node does not say whether the ring keeps trails")
+fn ensure_refused(trial: &mut Trial, nodes: &[usize], keys: &[ringkeep_load::Key]) -> Result<()> {
+    let mut pending = Vec::new();
+    for &node in nodes {
+        trial.await_complaint(node, HEALING, &["requires Ringkeep 0.5.0"])?;
+        pending.extend(trial.force(node, keys, || Action::Get)?);
+        pending.extend(trial.force(node, &trial.sample_keys(), || Action::Delete)?);
+    }
+    let served = Vec::from_iter(trial.collect(pending).into_iter().filter(|it| it.failure().is_none()));
+    ensure!(served.is_empty(), "the ring served a node of the earlier release: {served:?}");
+    Ok(())
+}
+
+fn awaits_switch(trial: &mut Trial, via: usize) -> Result<bool> {
+    let output = trial.command(via, &["status"])?;
+    ensure!(output.status.success(), "{output:?}");
+    Ok(String::from_utf8_lossy(&output.stdout).contains("require-version 0.5.0"))
 }
 
 /// Runs a command that must succeed, or else fail with those words.

@@ -46,7 +46,7 @@ impl Trial {
         Ok(())
     }
 
-    /// A barred release may only read, so the load goes elsewhere.
+    /// A barred release is about to be shut out, so the load goes elsewhere.
     pub fn spare_if_barred(&self, node: usize) {
         let spec = &self.ring.nodes[node].spec;
         if self.barred_binary.as_ref() == Some(&spec.binary) {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ringkeep_core::Boot;
+use ringkeep_core::{Boot, Id};
 use serde::{Deserialize, Serialize};
 
 use super::{AuthorityId, Decree, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file};
@@ -74,6 +74,11 @@ impl Authority {
     /// [`Authority::sign_retirement`].
     pub fn sign_decree(&self, decree: Decree) -> Notice {
         Notice::new(self, decree, &[], None)
+    }
+
+    /// Of those who joined with the invitation, only these nodes stay.
+    pub fn sign_roll(&self, invitation: InvitationId, nodes: Vec<Id>) -> Notice {
+        Notice::of_roll(self, invitation, nodes)
     }
 
     /// Of what `key` signed, only the `known` notices and the members of these invitations stay.

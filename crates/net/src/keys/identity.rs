@@ -150,9 +150,9 @@ impl Identity {
         self.ledger.release_min()
     }
 
-    /// Whether the ring has shut out the releases before [`Release::SWITCH`].
-    pub fn is_past_switch(&self) -> bool {
-        self.ledger.shuts_out_before() >= Some(Release::SWITCH)
+    /// The earliest release that this node talks to.
+    pub fn oldest_fellow(&self) -> Release {
+        if self.ledger.is_past_switch() { Release::SWITCH } else { Release::OLDEST_FELLOW }
     }
 
     pub fn notices(&self) -> &[Notice] {

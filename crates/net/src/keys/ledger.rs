@@ -12,6 +12,7 @@ use super::{AuthorityId, Decree, InvitationId, Notice, RingId, Subject, Unauthor
 use crate::crypto::prefix;
 
 const NOTICES_MAX: usize = 16_384;
+const ALL_STORE_SINCE: Release = Release(4 << 8);
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -31,6 +32,8 @@ pub struct Ledger {
     retired: FxHashMap<AuthorityId, FxHashSet<NoticeId>>,
     /// The invitations of each retired key whose members stay. A later retirement may list more.
     kept_invitations: FxHashMap<AuthorityId, FxHashSet<InvitationId>>,
+    /// The nodes that stay, for each invitation whose roll is closed.
+    rolls: FxHashMap<InvitationId, FxHashSet<Id>>,
     has_shut_out: bool,
     replicas: u8,
     release_min: Option<Release>,
@@ -49,6 +52,7 @@ impl Ledger {
             authorities: vec![ring.founder()],
             retired: FxHashMap::default(),
             kept_invitations: FxHashMap::default(),
+            rolls: FxHashMap::default(),
             has_shut_out: false,
             replicas: 0,
             release_min: None,
@@ -98,6 +102,9 @@ impl Ledger {
         let (id, decree) = (notice.id(), notice.decree());
         match decree {
             Some(Decree::ShutOut(_)) => self.has_shut_out = true,
+            Some(Decree::CloseRoll(invitation)) => {
+                self.rolls.entry(invitation).or_default().extend(notice.roll())
+            }
             Some(Decree::RaiseReplicas(count)) => self.replicas = self.replicas.max(count.min(REPLICAS_MAX)),
             Some(Decree::RequireRelease(release)) => self.release_min = self.release_min.max(Some(release)),
             Some(Decree::ShutOutBefore(release)) => {
@@ -158,8 +165,14 @@ impl Ledger {
         self.release_min
     }
 
-    pub fn shuts_out_before(&self) -> Option<Release> {
-        self.shuts_out_before
+    /// Whether the ring has shut out the releases before [`Release::SWITCH`].
+    pub fn is_past_switch(&self) -> bool {
+        self.shuts_out_before >= Some(Release::SWITCH)
+    }
+
+    /// Whether nodes of 0.4.1 store revocations in the ring too.
+    pub fn do_all_store_revocations(&self) -> bool {
+        self.release_min >= Some(ALL_STORE_SINCE)
     }
 
     pub fn authorities(&self) -> &[AuthorityId] {
@@ -187,9 +200,16 @@ impl Ledger {
         self.names(Decree::ShutOut, node, invitation)
     }
 
+    /// Unlike a shut-out, a later notice can undo that.
+    pub fn is_off_roll(&self, node: Id, invitation: InvitationId) -> bool {
+        self.rolls
+            .get(&invitation)
+            .is_some_and(|roll| !roll.contains(&node) && !self.holds(Decree::Enrol(node)))
+    }
+
     /// Whether anyone who holds the ring's secret has been put out.
     pub fn has_expelled(&self) -> bool {
-        self.has_shut_out || !self.retired.is_empty()
+        self.has_shut_out || !self.retired.is_empty() || !self.rolls.is_empty()
     }
 
     pub fn is_unwanted(&self, node: Id, invitation: InvitationId) -> bool {

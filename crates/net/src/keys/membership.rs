@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use minicbor::{Decode, Encode};
-use ringkeep_core::{Boot, Id, NodeKey};
+use ringkeep_core::{Boot, Guest, Id, NodeKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::invitation::Grant;
@@ -45,7 +45,7 @@ pub enum Refusal {
     },
     /// The caller's own finding. No seed sends it.
     #[n(6)]
-    #[error("the seed runs a release before 0.3.0; upgrade every node to 0.3.0 before any goes further")]
+    #[error("the seed runs a release that is too old for this ring; upgrade it, or name another seed")]
     Outdated,
     /// The caller's own finding too.
     #[n(7)]
@@ -62,6 +62,24 @@ pub enum Refusal {
          and then join from two other hosts"
     )]
     LoneNode,
+    #[n(9)]
+    #[error(
+        "this node was not seen in the ring when its invitation was revoked; ask the ring's operator to run \
+         `ringkeep revoke invitation {invitation} --keep {node}`, or join with an empty data folder and a new invitation"
+    )]
+    OffRoll {
+        #[n(0)]
+        invitation: InvitationId,
+        #[n(1)]
+        node: Id,
+    },
+}
+
+impl Refusal {
+    /// Whether it is for a member that the ring no longer accepts.
+    pub fn puts_out(&self) -> bool {
+        matches!(self, Refusal::NodeRevoked | Refusal::OffRoll { .. })
+    }
 }
 
 /// A node whose credential has been seen.
@@ -73,6 +91,7 @@ pub struct Acquaintance {
     pub is_revoked: bool,
     /// Whether it held just this node's notices when it was last heard.
     pub has_same_notices: bool,
+    pub guest: Option<Guest>,
 }
 
 pub struct Membership {
@@ -157,7 +176,9 @@ impl Membership {
     pub fn is_shut_out(&self, node: &NodeKey, invitation: Option<InvitationId>) -> bool {
         let ledger = &self.identity.ledger;
         match invitation {
-            Some(invitation) => ledger.is_shut_out(node.id(), invitation),
+            Some(invitation) => {
+                ledger.is_shut_out(node.id(), invitation) || ledger.is_off_roll(node.id(), invitation)
+            }
             None => ledger.holds(Decree::ShutOut(Subject::Node(node.id()))),
         }
     }
@@ -172,15 +193,19 @@ impl Membership {
         self.identity.ledger.is_unwanted(node.id(), invitation)
     }
 
-    /// Whether the ring would turn this very node away.
-    pub fn is_put_out(&mut self) -> bool {
+    /// Why the ring would turn this very node away, if it would.
+    pub fn why_put_out(&mut self) -> Option<Refusal> {
         let own = self.identity.credential;
-        self.puts_out(&own)
+        self.judge(&own, true, SystemTime::UNIX_EPOCH).err().filter(Refusal::puts_out)
+    }
+
+    pub fn is_put_out(&mut self) -> bool {
+        self.why_put_out().is_some()
     }
 
     /// Whether the credential is a genuine one that the ring no longer accepts.
     pub fn puts_out(&mut self, credential: &Credential) -> bool {
-        self.judge(credential, true, SystemTime::UNIX_EPOCH) == Err(Refusal::NodeRevoked)
+        self.judge(credential, true, SystemTime::UNIX_EPOCH).is_err_and(|refusal| refusal.puts_out())
     }
 
     /// Whether a node that says hello may come in.
@@ -195,7 +220,11 @@ impl Membership {
             (&self.identity.ledger, credential.node().id(), credential.invitation());
         if is_member {
             let is_out = ledger.is_shut_out(node, invitation) || ledger.has_lapsed(signer, invitation);
-            return if is_out { Err(Refusal::NodeRevoked) } else { Ok(()) };
+            return match is_out {
+                true => Err(Refusal::NodeRevoked),
+                false if ledger.is_off_roll(node, invitation) => Err(Refusal::OffRoll { invitation, node }),
+                false => Ok(()),
+            };
         }
         if ledger.holds(Decree::RevokeInvitation(invitation))
             || ledger.holds(Decree::RetireAuthority(signer))

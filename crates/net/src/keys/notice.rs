@@ -44,11 +44,21 @@ pub enum Decree {
     /// Nobody talks to nodes of earlier releases any more. Those before 0.5.0 pass it on unread.
     #[n(7)]
     ShutOutBefore(#[n(0)] Release),
+    /// Of those who joined with it, only the nodes that the notice lists stay. Whoever has it and the ring's secret
+    /// can make more, which look like any that were admitted in time.
+    #[n(8)]
+    CloseRoll(#[n(0)] InvitationId),
+    /// The node stays, though a roll leaves it out.
+    #[n(9)]
+    Enrol(#[n(0)] Id),
 }
 
 impl Decree {
     pub fn is_revocation(self) -> bool {
-        matches!(self, Decree::RevokeInvitation(_) | Decree::Drain(_) | Decree::ShutOut(_))
+        matches!(
+            self,
+            Decree::RevokeInvitation(_) | Decree::Drain(_) | Decree::ShutOut(_) | Decree::CloseRoll(_)
+        )
     }
 }
 
@@ -80,6 +90,8 @@ struct Body {
     /// The invitations whose members stay. `None`, from an earlier version, means all.
     #[n(2)]
     kept_invitations: Option<Vec<InvitationId>>,
+    #[n(3)]
+    roll: Option<Vec<Id>>,
 }
 
 /// A signed decree, which spreads from node to node. One from a later version is passed on unread.
@@ -103,11 +115,17 @@ impl Notice {
         kept_invitations: Option<Vec<InvitationId>>,
     ) -> Notice {
         let kept = known.iter().filter(|notice| decree == Decree::RetireAuthority(notice.signer));
-        let body = codec::encode(&Body {
-            decree,
-            kept: kept.map(|notice| notice.id().into()).collect(),
-            kept_invitations,
-        });
+        let kept = kept.map(|notice| notice.id().into()).collect();
+        Notice::sign(authority, &Body { decree, kept, kept_invitations, roll: None })
+    }
+
+    pub(super) fn of_roll(authority: &Authority, invitation: InvitationId, nodes: Vec<Id>) -> Notice {
+        let decree = Decree::CloseRoll(invitation);
+        Notice::sign(authority, &Body { decree, kept: Vec::new(), kept_invitations: None, roll: Some(nodes) })
+    }
+
+    fn sign(authority: &Authority, body: &Body) -> Notice {
+        let body = codec::encode(body);
         let signature = authority.secret.sign(Purpose::Notice, &[&authority.ring().0, &body]);
         Notice { signer: authority.id(), body, signature }
     }
@@ -132,6 +150,10 @@ impl Notice {
     /// For a retirement, the invitations whose members stay. `None` means all.
     pub fn kept_invitations(&self) -> Option<Vec<InvitationId>> {
         self.body()?.kept_invitations
+    }
+
+    pub(super) fn roll(&self) -> Vec<Id> {
+        self.body().and_then(|body| body.roll).unwrap_or_default()
     }
 
     pub(super) fn id(&self) -> NoticeId {

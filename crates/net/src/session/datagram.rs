@@ -8,9 +8,7 @@ use crate::crypto::{MAC_LEN, Mac, TAG_LEN, prefix, random};
 use crate::keys::Credential;
 use crate::wire::{AddrBytes, addr_bytes, addr_from, take};
 
-/// Both versions use it.
 pub const CHALLENGE: u8 = 0x13;
-/// Release 0.3.0 drops it.
 const DISMISSAL: u8 = 0x1f;
 
 /// Sealed ahead of the payload: the digest of notices and the frame's kind.

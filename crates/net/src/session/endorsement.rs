@@ -1,7 +1,6 @@
 //! What proves to its receiver who sent a message that a go-between has passed on.
 //!
-//! It is the sender's credential, and a MAC that only those two can make. It follows the encoded message, where
-//! earlier releases pass it on and don't read it.
+//! It is the sender's credential, and a MAC that only those two can make. It follows the encoded message.
 
 use ringkeep_core::{Boot, NodeKey, Sender};
 
@@ -22,11 +21,10 @@ impl Sessions {
         }
     }
 
-    /// Whether that run of that node endorsed the message for this one, and its invitation lets it write. A run
-    /// of an earlier release may be spared that.
+    /// Whether that run of that node endorsed the message for this one, and its invitation lets it write.
     pub fn is_from_writer(&mut self, from: &Sender, message: &[u8], now: Tick) -> bool {
         let endorser = self.endorser(from, message).and_then(|credential| self.admit(&credential, now));
-        endorser.map(|peer| !peer.is_read_only).unwrap_or_else(|| self.needs_no_endorsement(from, now))
+        endorser.is_some_and(|peer| !peer.is_read_only)
     }
 
     fn endorser(&self, from: &Sender, message: &[u8]) -> Option<Credential> {

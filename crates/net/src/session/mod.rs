@@ -11,10 +11,10 @@ mod datagram;
 mod endorsement;
 mod envelope;
 mod holding;
-mod older_runs;
 mod open;
 mod peers;
 mod recent;
+mod releases;
 mod replay;
 mod sounding;
 mod stream_keys;
@@ -31,11 +31,11 @@ pub use datagram::{from_nobody, name_of};
 pub use envelope::{Unwrapped, introduced_by, is_wrapped, sender_of, unwrap, wrap};
 pub use holding::Parked;
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments};
-pub use older_runs::draw_boot;
 pub use open::Output;
 pub use peers::PEERS_MAX;
 use peers::{FormerRun, PEER_LIFE, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
+pub use releases::draw_boot;
 use replay::ReplayWindow;
 use ringkeep_core::{Boot, Contact, Directory, NodeKey};
 use sounding::Soundings;
@@ -55,7 +55,7 @@ const FRAGMENTED_LEN_MAX: usize = 3 * (ROOM_MAX - FRAGMENT_HEADER_LEN);
 const OPENINGS_A_TICK: u8 = 2;
 /// By then every table has heard of this node's run and address.
 const LISTED_AFTER: Tick = 30 * TICKS_A_SECOND;
-const DATAGRAMS_A_SESSION: u32 = 1 << 31;
+const COUNTER_MAX: u32 = 0xf000_0000;
 const RETIRED_MAX: usize = 4096;
 
 pub struct Sessions {
@@ -71,6 +71,8 @@ pub struct Sessions {
     pub unverified: Option<SocketAddr>,
     /// Where a node listens that takes none of this one's datagrams.
     pub dismissed_by: Option<SocketAddr>,
+    /// Where a node has just called from whose release the ring refuses.
+    pub outdated: Option<std::net::IpAddr>,
     /// When a datagram last came from a peer that no NAT would have expected.
     pub stranger_called_at: Option<Tick>,
     soundings: Soundings,
@@ -122,6 +124,7 @@ impl Sessions {
             own_link: OwnLink::default(),
             unverified: None,
             dismissed_by: None,
+            outdated: None,
             stranger_called_at: None,
             soundings: Soundings::default(),
             directory: Directory::default(),
@@ -184,7 +187,7 @@ impl Sessions {
     /// bytes then takes, or `None` if the peer is not to be sent to.
     pub fn prepare(&mut self, to: &Contact, len_max: usize, now: Tick) -> Option<usize> {
         let peer = self.peer_to_call(&to.key, now)?;
-        if peer.counter >= DATAGRAMS_A_SESSION {
+        if peer.counter >= COUNTER_MAX {
             peer.renew_session();
         }
         // Another run of the peer may be listening there.

@@ -196,7 +196,7 @@ impl Sessions {
         peer.is_acknowledged |= header.form == Form::Short;
         let finding = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now);
         finding.into_iter().for_each(|finding| self.own_link.note(finding, source, peer.shares_ip, now));
-        (peer.heard, peer.heard_from, peer.is_done_scouting) = (now, addr_bytes(source), false);
+        (peer.heard, peer.heard_from) = (now, addr_bytes(source));
         if is_stranger && !peer.shares_ip {
             self.stranger_called_at = Some(now);
         }
@@ -228,6 +228,10 @@ impl Sessions {
         let Authentic { from, shared_ip_port, mut plain, .. } = authentic;
         let (digest, [kind]) = (u32::from_be_bytes(take(&mut plain)?), take(&mut plain)?);
         let (kind, source) = (kind_in(kind), from.contact.addr);
+        if self.known(&from.contact.key).is_some_and(|peer| self.is_outdated(peer)) {
+            self.outdated = Some(source.ip());
+            return None;
+        }
         if authentic.ends_doubt {
             for parked in self.parked.release(authentic.subject, source, now) {
                 // One that is still in doubt is dropped, or it would earn challenges without end.
@@ -240,9 +244,6 @@ impl Sessions {
             }
             if authentic.is_proof {
                 self.tell(&from.contact, &Control::Seen(source.ip()), now, out)?;
-            }
-            if self.may_be_first_older_writer(&from.contact.key) {
-                self.tell(&from.contact, &Control::ShowCredential, now, out)?;
             }
         }
         self.peers.touch(name_of(&from.contact.key), now)?.digest = Some(digest.to_be_bytes());

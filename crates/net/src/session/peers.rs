@@ -4,9 +4,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ringkeep_core::{Boot, Contact, NodeKey};
+use ringkeep_core::{Boot, Contact, Guest, NodeKey, Release};
 
 use super::datagram::{SessionId, name_of};
+use super::releases::FIRST_COUNTER;
 use super::width::Width;
 use super::{Recent, ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
 use crate::crypto::{Cipher, Secret, random};
@@ -22,6 +23,10 @@ const FRESH_FOR: Tick = 5 * TICKS_A_SECOND;
 const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
 /// How long one may go on letting in whoever was called.
 pub const MAPPING_LIFE_MAX: Tick = 300 * TICKS_A_SECOND;
+/// A gateway calls some member far more often, even when it is idle.
+const GUEST_LIFE: Tick = 120 * TICKS_A_SECOND;
+/// So many fit in a status.
+const GUESTS_MAX: usize = 128;
 
 pub struct Peer {
     pub key: NodeKey,
@@ -30,8 +35,6 @@ pub struct Peer {
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
     pub is_read_only: bool,
-    /// Whether its last word was that its key is thrown away.
-    pub is_done_scouting: bool,
 
     /// Our session to the peer.
     pub session: SessionId,
@@ -85,11 +88,11 @@ impl Peer {
     }
 
     pub fn is_scout(&self) -> bool {
-        self.is_done_scouting || self.boot.0 >> 32 == SCOUTS_MARK
+        self.boot.0 >> 32 == SCOUTS_MARK
     }
 
     pub fn renew_session(&mut self) {
-        (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), 0);
+        (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), FIRST_COUNTER);
         (self.is_acknowledged, self.openings) = (false, 0);
     }
 }
@@ -108,7 +111,6 @@ impl Sessions {
                 cipher: None,
                 invitation: None,
                 is_read_only: false,
-                is_done_scouting: false,
                 session: 0,
                 counter: 0,
                 is_acknowledged: false,
@@ -201,6 +203,15 @@ impl Sessions {
         Some((addr_from(peer.heard_from), peer.boot))
     }
 
+    pub(super) fn is_outdated(&self, peer: &Peer) -> bool {
+        peer.release().is_some_and(|release| release < self.membership.identity().oldest_fellow())
+    }
+
+    /// That of the run which has just been heard, if any has.
+    pub fn release_of(&self, key: &NodeKey, now: Tick) -> Option<Release> {
+        self.known(key).filter(|peer| peer.heard + FRESH_FOR >= now)?.release()
+    }
+
     pub fn has_twin(&self, key: &NodeKey, now: Tick) -> bool {
         self.former_runs.peek(name_of(key)).is_some_and(|(run, at)| run.is_twin && now < at + MAPPING_LIFE)
     }
@@ -228,13 +239,15 @@ impl Sessions {
 
     /// Where this node has been sending to, the last heard first.
     pub fn called_since(&self, since: Tick) -> impl Iterator<Item = Contact> {
-        let mut called: Vec<&Peer> = self.peers.used_since(since).filter(|peer| peer.counter > 0).collect();
+        let mut called: Vec<&Peer> =
+            self.peers.used_since(since).filter(|peer| peer.counter > FIRST_COUNTER).collect();
         called.sort_unstable_by_key(|peer| std::cmp::Reverse(peer.heard));
         called.into_iter().map(|peer| Contact { key: peer.key, addr: addr_from(peer.sent_to) })
     }
 
     fn heard_since(&self, since: Tick) -> impl Iterator<Item = (Contact, u16)> {
-        let is_wanted = |peer: &&Peer| peer.key != self.me.key && peer.heard >= since.max(1);
+        let is_wanted =
+            |peer: &&Peer| peer.key != self.me.key && peer.heard >= since.max(1) && !self.is_outdated(peer);
         let mut heard: Vec<&Peer> = self.peers.used_since(since).filter(is_wanted).collect();
         fastrand::shuffle(&mut heard);
         heard.into_iter().map(|it| (Contact { key: it.key, addr: addr_from(it.heard_from) }, it.listen_port))
@@ -252,19 +265,37 @@ impl Sessions {
         self.known(key)?.invitation
     }
 
-    pub fn note_done_scouting(&mut self, key: &NodeKey, now: Tick) {
-        self.peer(key, now).into_iter().for_each(|peer| peer.is_done_scouting = true);
+    fn as_guest(&self, peer: &Peer, now: Tick) -> Option<Guest> {
+        let silence = now.saturating_sub(peer.heard);
+        let is_guest = silence <= GUEST_LIFE
+            && peer.key != self.me.key
+            && !peer.is_scout()
+            && !self.is_member(&peer.key)
+            && !self.membership.is_shut_out(&peer.key, peer.invitation);
+        is_guest.then_some(Guest {
+            contact: Contact { key: peer.key, addr: addr_from(peer.heard_from) },
+            invitation: peer.invitation.map(u64::from),
+            is_older: peer.release()? < Release::SWITCH,
+            seconds_ago: silence / TICKS_A_SECOND,
+        })
     }
 
-    pub fn acquaintances(&self) -> Vec<Acquaintance> {
+    /// Of too many, each node names others.
+    pub fn guests(&self, now: Tick) -> Vec<Guest> {
+        let recent = self.peers.used_since(now.saturating_sub(GUEST_LIFE));
+        fastrand::choose_multiple(recent.filter_map(|peer| self.as_guest(peer, now)), GUESTS_MAX)
+    }
+
+    pub fn acquaintances(&self, now: Tick) -> Vec<Acquaintance> {
         let peers = self.peers.used_since(0).filter(|peer| !peer.is_scout());
-        let met = peers.filter_map(|peer| Some((peer.key, peer.invitation?)));
-        let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
-        let describe = |(key, invitation): (NodeKey, _)| Acquaintance {
+        let met = peers.filter_map(|peer| Some((peer.key, peer.invitation?, self.as_guest(peer, now))));
+        let nodes = met.chain([(self.me.key, self.membership.credential().invitation(), None)]);
+        let describe = |(key, invitation, guest): (NodeKey, _, _)| Acquaintance {
             id: key.id(),
             invitation,
             is_revoked: self.membership.is_revoked(&key, invitation),
             has_same_notices: key == self.me.key || self.has_same_notices(&key),
+            guest,
         };
         nodes.map(describe).collect()
     }

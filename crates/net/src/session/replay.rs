@@ -8,6 +8,10 @@ pub struct ReplayWindow {
 }
 
 impl ReplayWindow {
+    pub fn highest(&self) -> u32 {
+        self.highest
+    }
+
     pub fn is_fresh(&self, counter: u32) -> bool {
         let Some(age) = self.highest.checked_sub(counter) else { return true };
         u128::from_ne_bytes(self.seen).checked_shr(age).is_some_and(|seen| seen & 1 == 0)

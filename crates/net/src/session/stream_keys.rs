@@ -7,8 +7,6 @@ use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, random};
 use crate::wire::{Introduction, Salt};
 
 pub const PREFACE_LEN: usize = Introduction::LEN + MAC_LEN;
-/// Release 0.3.0 takes no stream whose salt ends otherwise.
-const SALT_END: &[u8] = b"gcmsiv";
 
 fn cipher(secret: &Secret, from: &NodeKey, to: &NodeKey, salt: &Salt) -> Cipher {
     Cipher::siv(&secret.derive(Purpose::Stream, from, to, salt))
@@ -17,8 +15,7 @@ fn cipher(secret: &Secret, from: &NodeKey, to: &NodeKey, salt: &Salt) -> Cipher 
 impl Sessions {
     /// The preface and key for our direction of a stream.
     pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
-        let (mut salt, me, credential): (Salt, _, _) = (random(), self.me, self.membership.credential());
-        salt[size_of::<Salt>() - SALT_END.len()..].copy_from_slice(SALT_END);
+        let (salt, me, credential): (Salt, _, _) = (random(), self.me, self.membership.credential());
         let cipher = cipher(&self.peer(to, now)?.secret, &me.key, to, &salt);
         let mut preface = Vec::new();
         Introduction { salt, credential, boot: self.boot, addr: me.addr }.write(&mut preface);

@@ -252,7 +252,7 @@ fn restarts_and_forgetting_each_bring_a_new_key() {
     datagrams.push(a.one(b.me, &[0; 32]));
     let mut keystreams = std::collections::BTreeSet::new();
     for datagram in &datagrams {
-        assert_eq!(datagram[1..5], [0; 4]);
+        assert_eq!(datagram[1..5], releases::FIRST_COUNTER.to_be_bytes());
         assert!(keystreams.insert(datagram[datagram.len() - 48..][..32].to_vec()));
         assert_eq!(b.hear(a.me.addr, datagram).payloads(), [[0; 32]]);
     }
@@ -310,7 +310,7 @@ fn members_in_each_others_tables_show_no_credentials() {
     let reply = b.sealed(a.me, b"y", LATER).remove(0);
     assert_eq!((reply.len(), a.hear(b.me.addr, &reply).payloads()), (58 + 1, vec![&b"y"[..]]));
     assert_eq!(a.sealed(b.me, b"", LATER)[0].len(), 34);
-    assert_eq!((a.acquaintances().len(), b.acquaintances().len()), (1, 1), "no credential was checked");
+    assert_eq!((a.acquaintances(1).len(), b.acquaintances(1).len()), (1, 1), "no credential was checked");
 }
 
 #[test]
@@ -354,7 +354,7 @@ fn a_listed_member_shows_its_credential_when_that_is_required() {
         assert!(b.require_credential(&a.me.key, 1));
         let (source, answer) = (a.me.addr, a.sealed(b.me, b"z", LATER).remove(0));
         assert_eq!(after_proof(&mut a, source, &mut b, &answer).payloads(), [b"z"]);
-        assert_eq!(b.acquaintances().len(), 2);
+        assert_eq!(b.acquaintances(1).len(), 2);
     }
 }
 
@@ -534,4 +534,30 @@ fn a_key_of_small_order_gets_no_session() {
 #[test]
 fn a_full_table_holds_six_megabytes() {
     assert!(PEERS_MAX * (size_of::<Peer>() + size_of::<(u64, Tick)>()) < 6_300_000);
+}
+
+#[test]
+fn a_run_before_0_4_1_is_never_heard_nor_one_of_0_4_1_after_the_switch() {
+    use ringkeep_core::Release;
+    let ring = Ring::new();
+    let is_heard = |is_past_switch: bool, is_marked: bool, first_counter: Option<u32>| {
+        let (mut a, mut b) = (ring.start(1), ring.start(2));
+        if is_past_switch {
+            b.membership.learn(ring.authority.sign_decree(Decree::ShutOutBefore(Release::SWITCH))).unwrap();
+        }
+        let marked = draw_boot(&a.me.key);
+        a.boot = if is_marked { marked } else { Boot(!marked.0) };
+        first_counter.into_iter().for_each(|first| a.peer(&b.me.key, 1).unwrap().counter = first);
+        let is_heard = b.hear(a.me.addr, &a.one(b.me, b"ask")).payloads() == [b"ask"];
+        assert_eq!((b.outdated.is_none(), b.live_peers(1).len()), (is_heard, usize::from(is_heard)));
+        assert_eq!(Vec::from_iter(b.guests(1).iter().map(|it| it.is_older)), [first_counter.is_some()]);
+        is_heard
+    };
+    for is_past_switch in [false, true] {
+        assert!(is_heard(is_past_switch, true, None));
+        for counter in [0, (1 << 31) + 8] {
+            assert!(!is_heard(is_past_switch, false, Some(counter)));
+            assert_eq!(is_heard(is_past_switch, true, Some(counter)), !is_past_switch);
+        }
+    }
 }

@@ -379,6 +379,9 @@ impl Shared {
         if !state.held_writes.is_empty() {
             state.release_writes(sender_of(datagram).unwrap_or_default(), now);
         }
+        if let Some(ip) = state.sessions.outdated.take() {
+            state.report_outdated(ip, now);
+        }
         if let Some(peer) = state.sessions.dismissed_by.take() {
             self.ask_why_dismissed(state, peer);
         }
@@ -403,7 +406,6 @@ impl Shared {
                 state.sessions.offer_credential(&from.contact.key, self.now());
                 self.send_control(state, from.contact, &Control::Ping);
             }
-            Control::DoneScouting => state.sessions.note_done_scouting(&from.contact.key, self.now()),
             Control::Knocking(number) => state.probes.note(number, |it| it.knockers += 1),
         }
     }

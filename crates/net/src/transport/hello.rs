@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use minicbor::bytes::{ByteArray, ByteVec};
 use minicbor::{Decode, Encode};
-use ringkeep_core::{Contact, REPLICAS_MIN, codec};
+use ringkeep_core::{Contact, NodeKey, REPLICAS_MIN, Release, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use super::address::{Scope, scope};
 use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
 use super::housemates::is_across_router;
 use super::reach::ProbeRequest;
-use super::{Incoming, Shared, State};
+use super::{Shared, State};
 use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, fingerprint, random};
 use crate::keys::{Credential, InvitationId, Membership, Notice, Refusal, RingId};
 use crate::session::{TICKS_A_SECOND, Tick};
@@ -68,6 +68,11 @@ pub enum HelloError {
         any = if .0.is_ipv4() { "0.0.0.0" } else { "[::]" },
     )]
     OtherFamily(SocketAddr),
+    #[error(
+        "it answers, but the ring needs {family}, and this machine does not reach the seed there, at {announced}: {cause}",
+        family = if .announced.is_ipv4() { "IPv4" } else { "IPv6" },
+    )]
+    RingOutOfReach { announced: SocketAddr, cause: io::Error },
 }
 
 #[derive(Encode, Decode)]
@@ -80,15 +85,18 @@ struct Hello {
     nonce: ByteArray<16>,
     #[n(3)]
     probe: Option<ProbeRequest>,
-    /// Of the caller's notices. Releases before 0.3.0 are known by the lack of it.
+    /// Of the caller's notices.
     #[n(4)]
     digest: Option<u32>,
     /// For a seed that has not heard of the key that invited the caller.
     #[n(5)]
     pedigree: Option<Vec<Notice>>,
-    /// Release 0.3.0 does not say.
+    /// Releases before 0.4.0 are known by the lack of it.
     #[n(6)]
     is_gateway: Option<bool>,
+    /// From 0.5.0 on.
+    #[n(7)]
+    release: Option<Release>,
 }
 
 #[derive(Encode, Decode)]
@@ -135,6 +143,9 @@ struct Welcome {
     /// How many copies the seed keeps. Releases before 0.3.0 are known by the lack of it.
     #[n(4)]
     replicas: Option<u8>,
+    /// From 0.5.0 on.
+    #[n(5)]
+    release: Option<Release>,
 }
 
 /// A seed may be greeted at an address that the rest of the ring can't use.
@@ -189,7 +200,10 @@ impl Shared {
     ) -> Result<Greeting, HelloError> {
         let (mut greeting, Directions { announced, outsiders }) = self.hello(seed, None).await?;
         if is_other_family(greeting.contact.addr, announced) && self.state.lock().votes.is_open {
-            return Ok(self.hello(announced, None).await?.0);
+            return match self.hello(announced, None).await {
+                Err(HelloError::Unreachable(cause)) => Err(HelloError::RingOutOfReach { announced, cause }),
+                greeted => Ok(greeted?.0),
+            };
         }
         if needs_witness || scope(self.me().addr.ip()) < scope(announced.ip()) {
             greeting.witness = self.first_to_answer(outsiders).await.unwrap_or(seed);
@@ -235,6 +249,7 @@ impl Shared {
                 digest,
                 pedigree,
                 is_gateway,
+                release: Some(Release::CURRENT),
             });
             let mac = membership.ring_mac().map(|key| key.mac(Purpose::Admitted, &[&hello]).into());
             Request { hello: hello.into(), mac, seeds_mac: None }
@@ -253,8 +268,13 @@ impl Shared {
                 let plain = cipher.and_then(|cipher| cipher.open((0, 0), &request.hello, &mut sealed));
                 let mut welcome: Welcome =
                     decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
-                let Some((directions, replicas)) = welcome.directions.take().zip(welcome.replicas) else {
-                    state.inbox.push(Incoming::Outdated(seed.ip()));
+                // Notices come first: they speak for themselves, and may name the authority that invited the seed.
+                self.learn(state, std::mem::take(&mut welcome.notices)).unwrap_or_default();
+                let terms = welcome.directions.take().zip(welcome.replicas);
+                let Some((directions, replicas)) =
+                    terms.filter(|_| !self.is_outdated(state, &key, welcome.release))
+                else {
+                    state.report_outdated(seed.ip(), self.now());
                     return Err(Refusal::Outdated.into());
                 };
                 let seen = welcome.seen;
@@ -298,15 +318,20 @@ impl Shared {
         Ok((stream, len))
     }
 
+    /// The hellos of 0.4.0 and 0.4.1 are alike, so only their datagrams tell the two apart.
+    fn is_outdated(&self, state: &State, node: &NodeKey, told: Option<Release>) -> bool {
+        let heard = || state.sessions.release_of(node, self.now()).filter(|it| *it < Release::SWITCH);
+        told.or_else(heard).unwrap_or(Release::OLDEST_FELLOW)
+            < state.sessions.membership.identity().oldest_fellow()
+    }
+
     fn take_welcome(
-        self: &Arc<Self>,
+        &self,
         state: &mut State,
         seed: &Credential,
         welcome: Welcome,
         replicas: u8,
     ) -> Result<(), HelloError> {
-        // Notices come first: they speak for themselves, and may name the authority that invited the seed.
-        self.learn(state, welcome.notices).unwrap_or_default();
         let membership = &mut state.sessions.membership;
         if membership.verify(seed).is_none() || membership.is_shut_out(&seed.node(), Some(seed.invitation()))
         {
@@ -407,14 +432,16 @@ impl Shared {
         let lacked = digest.and_then(|digest| membership.notices_after(digest));
         let notices = lacked.unwrap_or(membership.identity().notices()).to_vec();
         if let Err(refusal) = verdict {
-            let proof = (refusal == Refusal::NodeRevoked).then_some(notices);
+            let proof = refusal.puts_out().then_some(notices);
             return Ok(Reply::Refused(refusal, proof));
         }
-        if hello.digest.is_none() {
-            state.inbox.push(Incoming::Outdated(ip));
-            // Of the refusals that it can read, this one tells it to upgrade.
-            return Ok(Reply::Refused(Refusal::IncompatibleVersion { ours: 1, theirs: 2 }, None));
+        if hello.is_gateway.is_none() || self.is_outdated(state, &caller.node(), hello.release) {
+            state.report_outdated(ip, self.now());
+            // Of the refusals that it can read, this one tells it to upgrade. The notices name the release.
+            let refusal = Refusal::IncompatibleVersion { ours: 1, theirs: 2 };
+            return Ok(Reply::Refused(refusal, is_member.then_some(notices)));
         }
+        let membership = &state.sessions.membership;
         let would_hold = !is_member && hello.is_gateway != Some(true);
         if would_hold
             && membership.identity().replicas() < REPLICAS_MIN
@@ -427,7 +454,9 @@ impl Shared {
         let secret =
             membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
         let (ring_secret, replicas) = (ring_secret.0.into(), Some(membership.identity().replicas()));
-        let welcome = codec::encode(&Welcome { ring_secret, seen: ip, notices, directions, replicas });
+        let release = Some(Release::CURRENT);
+        let welcome =
+            codec::encode(&Welcome { ring_secret, seen: ip, notices, directions, replicas, release });
         let mut sealed = [&request.hello[..], &welcome].concat();
         // Even if the random bytes repeat, two different texts never share a key.
         let nonce = fingerprint(&[&random::<32>()[..], &secret.0, &sealed].concat());

@@ -65,6 +65,7 @@ use crate::keys::{Acquaintance, Identity, Ledger, Membership, Notice, Unauthoriz
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick, draw_boot};
 
 const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
+const OUTDATED_REPORT_GAP: Tick = 20 * TICKS_A_SECOND;
 
 pub struct TransportConfig {
     pub identity: Identity,
@@ -122,10 +123,12 @@ pub enum Incoming {
     AddressChanged(SocketAddr),
     /// This node was revoked, and should leave. Repeated at every start.
     Revoked,
-    /// [`Transport::is_put_out`] has changed. A later retirement may keep an invitation that had lapsed.
+    /// [`Transport::why_put_out`] has changed. A later retirement may keep an invitation that had lapsed.
     PutOut(bool),
     ReplicasRaised(u8),
-    /// A hello to or from a node of the ring has shown it to be of a release before 0.3.0.
+    /// [`Transport::release_min`] or [`Transport::oldest_fellow`] has changed.
+    ReleaseRequired,
+    /// A node of the ring was refused, as its release is before [`Transport::oldest_fellow`].
     Outdated(IpAddr),
 }
 
@@ -174,10 +177,20 @@ struct State {
     repairs: notices::Repairs,
     is_ring_lone: Option<bool>,
     tidy_due: Tick,
+    outdated_report_due: Tick,
     batch: udp::Batch,
     /// Whether the last read left the socket empty, which spares the next.
     is_drained: bool,
     run: udp::Run,
+}
+
+impl State {
+    fn report_outdated(&mut self, ip: IpAddr, now: Tick) {
+        if now >= self.outdated_report_due {
+            self.outdated_report_due = now + OUTDATED_REPORT_GAP;
+            self.inbox.push(Incoming::Outdated(ip));
+        }
+    }
 }
 
 struct StopTasks(Arc<Shared>);
@@ -240,6 +253,7 @@ impl Transport {
             repairs: notices::Repairs::default(),
             is_ring_lone: None,
             tidy_due: 0,
+            outdated_report_due: 0,
             batch: udp::Batch::default(),
             is_drained: false,
             run: udp::Run::default(),
@@ -337,9 +351,12 @@ impl Transport {
     /// Fills in what the protocol knows nothing of.
     fn add_credentials(&self, packet: &mut Packet) {
         self.shared.endorse_writes(packet);
-        for writer in packet.writers_mut() {
-            writer.invitation =
-                self.shared.state.lock().sessions.invitation_of(&writer.entry.key).map(u64::from);
+        for vitals in packet.vitals_mut() {
+            let sessions = &self.shared.state.lock().sessions;
+            vitals.guests = sessions.guests(self.shared.now());
+            for writer in &mut vitals.writers {
+                writer.invitation = sessions.invitation_of(&writer.entry.key).map(u64::from);
+            }
         }
     }
 
@@ -394,9 +411,13 @@ impl Transport {
         }
     }
 
-    /// Whether no peer that has heard the notices accepts this node.
+    /// Why no peer that has heard the notices accepts this node, if none does.
+    pub fn why_put_out(&self) -> Option<crate::Refusal> {
+        self.shared.state.lock().sessions.membership.why_put_out()
+    }
+
     pub fn is_put_out(&self) -> bool {
-        self.shared.state.lock().sessions.membership.is_put_out()
+        self.why_put_out().is_some()
     }
 
     /// The address that this node dials for a peer, which for one behind the same router is on the LAN.
@@ -504,18 +525,9 @@ impl Transport {
         }
     }
 
-    /// Tells those that it has called to list this key no more. Releases before 0.4.1 don't know a scout by its boot.
-    pub fn end_scouting(&self) {
-        let state = &mut *self.shared.state.lock();
-        // Twice, as nothing answers it.
-        for peer in state.sessions.called_since(0).collect::<Vec<_>>().repeat(2) {
-            self.shared.send_control(state, peer, &crate::wire::Control::DoneScouting);
-        }
-    }
-
     /// This node, and those whose credentials it has seen.
     pub fn acquaintances(&self) -> Vec<Acquaintance> {
-        self.shared.state.lock().sessions.acquaintances()
+        self.shared.state.lock().sessions.acquaintances(self.shared.now())
     }
 
     pub fn notices(&self) -> Vec<Notice> {
@@ -526,8 +538,9 @@ impl Transport {
         self.shared.state.lock().sessions.membership.identity().release_min()
     }
 
-    pub fn is_past_switch(&self) -> bool {
-        self.shared.state.lock().sessions.membership.identity().is_past_switch()
+    /// The earliest release that this node talks to.
+    pub fn oldest_fellow(&self) -> ringkeep_core::Release {
+        self.shared.state.lock().sessions.membership.identity().oldest_fellow()
     }
 
     /// The ring's count of copies, which its welcome may have raised above the invitation's.

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Contact, Release, codec};
+use ringkeep_core::{Contact, codec};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Incoming, Shared, State};
-use crate::keys::{Decree, Notice, Unauthorized};
+use crate::keys::{Decree, Identity, Notice, Unauthorized};
 use crate::session::{TICKS_A_SECOND, Tick};
 use crate::wire::{Control, frame};
 
@@ -46,8 +46,7 @@ impl Shared {
         let (mut versions, mut is_failing) = (self.versions.subscribe(), false);
         while let Ok(version) = versions.wait_for(|it| it.saved < it.learned).await.map(|it| it.learned) {
             let identity = self.state.lock().sessions.membership.identity().clone();
-            let (digest, has_log) =
-                (identity.ledger.digest(), identity.release_min() >= Some(Release::TRAILS));
+            let (digest, has_log) = (identity.ledger.digest(), identity.ledger.do_all_store_revocations());
             let Ok(saved) = spawn_blocking(move || identity.save()).await else { return };
             // Where the ring stores revocations, one full disk need not hold up every retirement.
             if saved.is_ok() || has_log {
@@ -97,6 +96,8 @@ impl Shared {
         let membership = &mut state.sessions.membership;
         let (was_revoked, replicas) = (membership.identity().is_revoked(), membership.identity().replicas());
         let was_put_out = membership.is_put_out();
+        let required = |it: &Identity| it.is_admitted().then(|| (it.release_min(), it.oldest_fellow()));
+        let was_required = required(membership.identity());
         let (mut news, mut result) = (Vec::new(), Ok(()));
         for notice in notices {
             match membership.learn(notice.clone()) {
@@ -121,6 +122,9 @@ impl Shared {
         }
         if membership.identity().replicas() > replicas {
             state.inbox.push(Incoming::ReplicasRaised(membership.identity().replicas()));
+        }
+        if required(membership.identity()) != was_required {
+            state.inbox.push(Incoming::ReleaseRequired);
         }
         let peers = state.sessions.live_peers(self.now());
         if news.iter().any(|notice| matches!(notice.decree(), Some(Decree::RetireAuthority(_)))) {

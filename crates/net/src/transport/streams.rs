@@ -171,6 +171,7 @@ impl Shared {
             // A retirement can undo a credential that held when the stream opened.
             let has_news = verified_under.replace(membership.digest()) != Some(membership.digest());
             if membership.is_shut_out(&credential.node(), Some(credential.invitation()))
+                || inlet.peer.release() < membership.identity().oldest_fellow()
                 || has_news && membership.verify(&credential).is_none()
             {
                 return Err(invalid("the peer is shut out"));

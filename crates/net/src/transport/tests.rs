@@ -32,18 +32,11 @@ fn socket() -> UdpSocket {
 impl Scene {
     /// The node's table lists the caller, and they have not met.
     fn new(invite: fn(&Authority, Terms) -> Invitation) -> Scene {
-        Scene::with_boot(invite, crate::session::draw_boot)
-    }
-
-    fn with_boot(
-        invite: fn(&Authority, Terms) -> Invitation,
-        draw_boot: fn(&ringkeep_core::NodeKey) -> Boot,
-    ) -> Scene {
         let (folder, authority, socket) = (tempfile::tempdir().unwrap(), Authority::found(3), socket());
         let founder = Identity::found(&folder.path().join("node"), &authority).unwrap();
         let mut caller = Identity::create(&folder.path().join("caller"), &invite(&authority, TERMS)).unwrap();
         (caller.ring_secret, caller.ledger) = (founder.ring_secret, founder.ledger.clone());
-        let boot = draw_boot(&caller.key());
+        let boot = crate::session::draw_boot(&caller.key());
         let mut caller = Sessions::new(Membership::new(caller), boot, socket.local_addr().unwrap());
         let node = Transport::bind(TransportConfig::new(founder, ([127, 0, 0, 1], 0).into())).unwrap();
         let listed = [(node.contact(), node.boot()), (caller.me, boot)];
@@ -166,20 +159,6 @@ async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
         }
     }
     assert_eq!(scene.node.traffic().rejected, 4);
-}
-
-#[tokio::test]
-async fn an_older_member_is_asked_for_its_credential_before_its_path_can_break() {
-    let scenes = [
-        Scene::new(Authority::invite),
-        Scene::with_boot(Authority::invite, |key| Boot(!crate::session::draw_boot(key).0)),
-    ];
-    let are_asked = scenes.map(|mut scene| {
-        let datagram = scene.seal(Message::DirectPathWorks);
-        assert_eq!(scene.send(&datagram).len(), 1);
-        scene.hear()
-    });
-    assert_eq!(are_asked, [false, true]);
 }
 
 #[tokio::test]

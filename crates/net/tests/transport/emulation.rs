@@ -139,7 +139,6 @@ async fn a_key_that_was_thrown_away_on_a_dead_line_is_not_listed() {
     scout.deliver(&ring.founder, &packet(1)).await;
     Emulation { cut_pair_percent: 100.0, ..open.clone() }.write(&folder.path().join("net.json")).unwrap();
     sleep(Duration::from_millis(500)).await;
-    scout.end_scouting();
     open.write(&folder.path().join("net.json")).unwrap();
     let began = Instant::now();
     crate::ring::run_until(&[&ring.founder, &scout], || began.elapsed() > Duration::from_secs(1)).await;

@@ -76,23 +76,22 @@ async fn another_wire_version_is_refused_by_name_on_both_sides() {
     assert_eq!(reply, [b'R', b'K', b'N', b'P', WIRE_VERSION, 0]);
 }
 
-#[tokio::test]
-async fn a_hello_of_a_release_before_0_3_0_is_refused_and_reported() {
+/// The seed's refusal of a newcomer whose hello has only so many of its fields.
+async fn refusal_of_short_hello(ring: &Ring, fields: u64) -> Option<Refusal> {
     use minicbor::bytes::ByteVec;
     use minicbor::{Decode, Encode};
     #[derive(Encode, Decode)]
     struct Request(#[n(0)] ByteVec);
-    /// The ring, the credential and the nonce, which is all that it had.
-    #[derive(Encode, Decode)]
-    struct Hello(#[n(0)] ByteVec, #[n(1)] ByteVec, #[n(2)] ByteVec);
     #[derive(Decode)]
     enum Reply {
         #[n(0)]
         Refused(#[n(0)] Refusal),
+        #[n(1)]
+        Welcome,
     }
 
-    let (ring, tap) = (Ring::found(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let newcomer = ring.newcomer(&ring.invitation, |_| {});
+    let (newcomer, tap) =
+        (ring.newcomer(&ring.invitation, |_| {}), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let overhear = async {
         let (mut stream, mut banner) = (tap.accept().await.unwrap().0, [0; 6]);
         stream.read_exact(&mut banner).await.unwrap();
@@ -101,14 +100,39 @@ async fn a_hello_of_a_release_before_0_3_0_is_refused_and_reported() {
         (banner, minicbor::decode::<Request>(&request).unwrap())
     };
     let (_, (banner, Request(hello))) = tokio::join!(newcomer.hello(tap.local_addr().unwrap()), overhear);
-    let request = codec::encode(&Request(codec::encode(&minicbor::decode::<Hello>(&hello).unwrap()).into()));
+    let mut reader = minicbor::Decoder::new(&hello);
+    reader.array().unwrap();
+    (0..fields).for_each(|_| reader.skip().unwrap());
+    let short = [&[0x80 + fields as u8], &hello[1..reader.position()]].concat();
+    let request = codec::encode(&Request(short.into()));
 
     let (mut stream, mut reply) = (TcpStream::connect(ring.founder.local_addr()).await.unwrap(), Vec::new());
     stream.write_all(&[&banner[..], &(request.len() as u32).to_be_bytes(), &request].concat()).await.unwrap();
     stream.read_to_end(&mut reply).await.unwrap();
-    let Reply::Refused(refusal) = minicbor::decode(&reply[10..]).expect("a refusal");
-    assert!(refusal.to_string().contains("upgrade"), "{refusal}");
-    assert_eq!(ring.founder.next().await, Incoming::Outdated([127, 0, 0, 1].into()));
+    match minicbor::decode(&reply[10..]).unwrap() {
+        Reply::Refused(refusal) => Some(refusal),
+        Reply::Welcome => None,
+    }
+}
+
+#[tokio::test]
+async fn a_hello_of_0_3_0_is_refused_and_reported_and_so_is_one_of_0_4_1_after_the_switch() {
+    let (of_0_2, of_0_3, of_0_4) = (3, 6, 7);
+    for (is_past_switch, fields, is_refused) in
+        [(false, of_0_2, true), (false, of_0_3, true), (false, of_0_4, false), (true, of_0_4, true)]
+    {
+        let ring = Ring::found_with(|config| {
+            let mut key = serde_json::to_value(&config.identity).unwrap();
+            key["ledger"]["notices"].as_array_mut().unwrap().truncate(2 + usize::from(is_past_switch));
+            config.identity = serde_json::from_value(key).unwrap();
+        });
+        let refusal = refusal_of_short_hello(&ring, fields).await;
+        assert_eq!(refusal.is_some(), is_refused, "{fields} fields: {refusal:?}");
+        if let Some(refusal) = refusal {
+            assert!(refusal.to_string().contains("upgrade"), "{refusal}");
+            assert_eq!(ring.founder.next().await, Incoming::Outdated([127, 0, 0, 1].into()));
+        }
+    }
 }
 
 #[tokio::test]
@@ -380,19 +404,6 @@ async fn neither_a_hello_nor_one_more_notice_costs_the_whole_list() {
 }
 
 #[tokio::test]
-async fn a_key_that_was_thrown_away_is_not_listed_unless_it_is_used_again() {
-    let ring = Ring::found();
-    let scout = ring.join().await;
-    let is_listed = || ring.founder.acquaintances().iter().any(|met| met.id == scout.contact().id());
-    scout.deliver(&ring.founder, &packet(1)).await;
-    assert!(is_listed());
-    scout.end_scouting();
-    run_until(&[&ring.founder], || !is_listed()).await;
-    scout.deliver(&ring.founder, &packet(1)).await;
-    assert!(is_listed());
-}
-
-#[tokio::test]
 async fn a_seed_that_was_away_admits_nobody_with_an_invitation_that_was_revoked_meanwhile() {
     let ring = Ring::found();
     let seed = ring.join_with(|config| config.remembered_peers = vec![ring.founder.contact()]).await;
@@ -449,38 +460,35 @@ async fn known_issue_a_last_survivor_that_missed_a_raise_admits_with_a_later_inv
 
 /// The seed is a past member's folder, kept from the ring. To the founder, its newcomer looks just like the sleeper.
 #[tokio::test]
-#[should_panic(expected = "a node that was made after the revocation is taken for a member")]
-async fn known_issue_a_past_members_key_makes_no_node_with_a_revoked_invitation() {
+async fn a_past_members_key_makes_no_node_with_a_revoked_invitation() {
     let ring = Ring::found();
-    let (past, sleeper) = (ring.join().await, ring.newcomer(&ring.invitation, |_| {}));
-    assert_eq!(refusal(&sleeper, &past).await, None);
-    for order in
-        [Decree::RevokeInvitation(ring.invitation.id()), Decree::ShutOut(Subject::Node(past.contact().id()))]
-    {
-        decree(&ring.authority, &ring.founder, order).unwrap();
-    }
+    let (past, member, sleeper) = (ring.join().await, ring.join().await, ring.join().await);
+    let invitation = ring.invitation.id();
+    decree(&ring.authority, &ring.founder, Decree::RevokeInvitation(invitation)).unwrap();
+    ring.founder.publish(ring.authority.sign_roll(invitation, vec![member.contact().id()])).unwrap();
     let late = ring.newcomer(&ring.invitation, |_| {});
-    refusal(&late, &past).await;
+    assert_eq!(refusal(&late, &past).await, None);
+    // A datagram, and a stream.
+    for len in [10, 100_000] {
+        let due = ring.founder.traffic().rejected + 1;
+        late.tell(ring.founder.contact(), &packet(len));
+        assert_eq!(run_until(&[&ring.founder], || ring.founder.traffic().rejected >= due).await, [[]]);
+    }
+    for unseen in [&late, &sleeper] {
+        let node = unseen.contact().id();
+        assert_eq!(refusal(unseen, &ring.founder).await, Some(Refusal::OffRoll { invitation, node }));
+    }
+    assert_eq!(refusal(&member, &ring.founder).await, None);
+    member.deliver(&ring.founder, &packet(10)).await;
+
+    assert_eq!(sleeper.next().await, Incoming::PutOut(true));
+    decree(&ring.authority, &ring.founder, Decree::Enrol(sleeper.contact().id())).unwrap();
     assert_eq!(refusal(&sleeper, &ring.founder).await, None);
-    let is_refused = refusal(&late, &ring.founder).await.is_some();
-    assert!(is_refused, "a node that was made after the revocation is taken for a member");
+    assert_eq!(sleeper.next().await, Incoming::PutOut(false));
+    sleeper.deliver(&ring.founder, &packet(10)).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "each follows the one that it heard first")]
-async fn known_issue_nodes_agree_after_two_keys_have_retired_each_other_by_force() {
-    let ring = Ring::found();
-    let (one, other) = (&ring.authority, ring.authority.another());
-    decree(one, &ring.founder, Decree::AddAuthority(other.id())).unwrap();
-    let member = ring.join().await;
-    let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
-    retire(one, &other, &ring.founder, &kept).unwrap();
-    retire(&other, one, &member, &kept).unwrap();
-    assert_eq!((refusal(&member, &ring.founder).await, refusal(&ring.founder, &member).await), (None, None));
-    assert!(member.notices() == ring.founder.notices(), "each follows the one that it heard first");
-}
-
-/// The thief's node has been kept from the ring, so to the founder this is just the case above.
+/// The thief's node has been kept from the ring.
 #[tokio::test]
 async fn a_retired_key_cannot_strike_back() {
     for is_older_stolen in [true, false] {
@@ -536,9 +544,12 @@ async fn in_a_ring_with_no_log_a_member_confirms_no_notice_that_it_failed_to_sav
     assert!(is_confirmed().await);
     for (order, has_log) in [
         (Decree::RevokeInvitation(ring.invitation.id()), false),
-        (Decree::RequireRelease(Release::TRAILS), true),
+        (Decree::RequireRelease(Release::OLDEST_FELLOW), true),
     ] {
         [&founder, &member].iter().for_each(|node| decree(&ring.authority, node, order).unwrap());
+        for node in [&founder, &member].into_iter().filter(|_| has_log) {
+            assert_eq!(node.next().await, Incoming::ReleaseRequired);
+        }
         assert!(!member.notices_saved(Duration::from_secs(3)).await);
         let began = std::time::Instant::now();
         while is_confirmed().await != has_log {

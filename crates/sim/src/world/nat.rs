@@ -73,7 +73,7 @@ impl Machine {
     }
 
     pub(crate) fn relay_terms(&self) -> RelayTerms {
-        RelayTerms { is_port_closed: self.is_hidden(), may_hide: true, ..RelayTerms::default() }
+        RelayTerms { is_port_closed: self.is_hidden(), ..RelayTerms::default() }
     }
 }
 

@@ -167,8 +167,10 @@ impl Claim {
         let situation = self.situation(env, &members);
         let staying = members.iter().filter(|member| !member.is_broken).count();
         let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying);
+        let release_min = env.cx.config.release_min;
         let is_available = |peer: &Peer| {
-            self.fills.is_willing(peer) && !peer.is_outdated() && !candidates.is_shunned(peer.id())
+            let is_allowed = !peer.is_outdated() && Some(peer.release()) >= release_min;
+            self.fills.is_willing(peer) && is_allowed && !candidates.is_shunned(peer.id())
         };
         let has_copy = |peer: &Peer| self.witnesses.iter().any(|witness| witness.id() == peer.id());
         let goals = |nodes: &[Peer]| situation.goals(self.span.first, nodes, is_available, has_copy);
