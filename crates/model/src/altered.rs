@@ -1,4 +1,4 @@
-//! Rule 23: one key whose second write may be anywhere on its way, and one member that restarts on an altered disk.
+//! Rule 25: one key whose second write may be anywhere on its way, and one member that restarts on an altered disk.
 //!
 //! The edit leaves every hash on that disk right. In each state a get is made, and a new owner fetches the key, from
 //! every subset of the members. The other models show that passing over a reply is safe, as any may be lost.
@@ -26,11 +26,12 @@ enum Edit {
     ValueAndHistory,
     /// Nothing but the other members can tell this from a write.
     Everything,
+    Removal,
 }
 
-const EDITS: [Edit; 7] = {
+const EDITS: [Edit; 8] = {
     use Edit::*;
-    [Value, Kind, Grave, Version, Writer, ValueAndHistory, Everything]
+    [Value, Kind, Grave, Version, Writer, ValueAndHistory, Everything, Removal]
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -81,8 +82,8 @@ fn put(serial: u64, tip: Option<Record>) -> Record {
     applied.ok().and_then(|(record, _)| record).expect("a put leaves a record")
 }
 
-fn altered(mut record: Record, edit: Edit) -> Record {
-    let mut trail = Trail::clone(record.trail.as_ref().expect("a put leaves a trail"));
+fn altered(mut record: Record, edit: Edit) -> Option<Record> {
+    let mut trail = record.trail.as_deref().cloned().unwrap_or_else(Trail::default);
     let (value, version) = ("forged".into(), Version { boot: Boot(9), serial: 9 });
     match edit {
         Edit::Value => record.value = value,
@@ -91,9 +92,10 @@ fn altered(mut record: Record, edit: Edit) -> Record {
         Edit::Version => record.version = version,
         Edit::Writer => trail.writer = Some("mallory".into()),
         Edit::ValueAndHistory => (record.value, trail.salt) = (value, 9),
-        Edit::Everything => return Record { value, ..put(9, Some(record)) },
+        Edit::Everything => return Some(Record { value, ..put(9, Some(record)) }),
+        Edit::Removal => return None,
     }
-    Record { trail: Some(codec::Shared::new(trail)), ..record }
+    Some(Record { trail: record.trail.map(|_| codec::Shared::new(trail)), ..record })
 }
 
 /// What a member shows.
@@ -113,10 +115,10 @@ impl Altered {
     fn copies(&self, world: &World) -> Vec<Copy> {
         let copy = |(place, &seat): (u8, &Seat)| {
             let record = self.written[usize::from(seat.write)].clone();
-            let record = seat.edit.into_iter().fold(record, altered);
+            let record = seat.edit.into_iter().try_fold(record, altered);
             let stamp = Stamp { seq: seat.seq, ..Stamp::first(1) };
             let vote = Vote { fresh: !seat.has_restarted, ..Vote::fresh(place) };
-            Copy { seat, vote, cell: Cell { stamp, record: (!seat.is_hollow).then_some(record) } }
+            Copy { seat, vote, cell: Cell { stamp, record: record.filter(|_| !seat.is_hollow) } }
         };
         (0..).zip(&world.seats).map(copy).collect()
     }
@@ -173,13 +175,23 @@ impl Altered {
             let is_served = can_do_without && sound().all(|it| it.vote.fresh);
             return is_served.then_some("an altered disk holds up a fresh quorum");
         };
-        let tip = tip.record?;
+        let Some(tip) = tip.record else {
+            let is_stamp_seconded = |bad: &&Copy| {
+                sound().filter(|it| !it.seat.is_hollow && it.cell.stamp == bad.cell.stamp).count() > 1
+            };
+            let could_tell =
+                can_do_without || heard.iter().filter(|it| it.seat.edit.is_some()).any(is_stamp_seconded);
+            return could_tell.then_some("an owner drops a record that one disk lacks");
+        };
         // What is left is a state that no other member which answers has, while the range can't do without this one.
         let is_beyond_telling = |bad: &&Copy| {
             let is_shared = sound().any(|it| !it.seat.is_hollow && it.seat.write == bad.seat.write);
             match bad.seat.edit {
                 None => false,
-                Some(Edit::Everything) => true,
+                Some(Edit::Everything | Edit::Removal) => true,
+                Some(Edit::Version) if self.written[usize::from(bad.seat.write)].trail.is_none() => {
+                    sound().filter(|it| it.cell.record == Some(self.written[0].clone())).count() < 2
+                }
                 Some(Edit::ValueAndHistory | Edit::Writer) if is_shared => {
                     self.written.iter().any(|it| it.sum() == tip.sum())
                 }
@@ -213,8 +225,9 @@ impl Subject for Altered {
         for place in 0..world.seats.len() {
             events.extend([Event::Write(place), Event::Sweep(place), Event::Restart(place)]);
         }
-        // The first seat is the owner's, and the other full ones are alike.
-        events.extend([0, 1].into_iter().flat_map(|place| EDITS.map(|edit| Event::Alter(place, edit))));
+        // The first seat is the owner's, and the last wins among equal stamps.
+        let ends = [0, world.seats.len() - 1];
+        events.extend(ends.into_iter().flat_map(|place| EDITS.map(|edit| Event::Alter(place, edit))));
     }
 
     fn after(&self, world: &World, event: Event) -> Option<World> {
@@ -243,15 +256,17 @@ impl Subject for Altered {
     }
 
     fn is_complete(&self, world: &World) -> bool {
-        world.seats.iter().all(|it| it.seq == 3 && it.has_restarted) && world.seats[1].edit.is_some()
+        world.seats.iter().all(|it| it.seq == 3 && it.has_restarted) && world.seats[0].edit.is_some()
     }
 }
 
 /// As [`crate::explore`]. The last `hollow` seats have yet to be sent the first write, which is the epoch's first state.
-pub fn explore(size: u8, hollow: u8, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+/// That has no trail if an early release stored it.
+pub fn explore(size: u8, hollow: u8, has_trail: bool, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
     let seats = (0..size).map(|place| Member::new(place).me).collect();
     let roster = RosterInfo::first(seats).with_ticks(Some(TickBounds::default()));
     let first = put(1, None);
+    let first = Record { trail: first.trail.clone().filter(|_| has_trail), ..first };
     let subject = Altered { roster, written: [first.clone(), put(2, Some(first))] };
     let seats =
         (0..size).map(|place| Seat { is_hollow: place + hollow >= size, ..Seat::default() }).collect();

@@ -242,9 +242,13 @@ fn a_reverted_owners_own_client_creates_a_key_twice_without_any_of_these_clauses
 
 #[test]
 fn an_altered_disk_is_believed_without_any_of_these_clauses() {
-    for clause in ["a-restarted-disk-needs-a-second", "a-tie-of-bytes-waits", "most-holders-decide-the-bytes"]
-    {
-        let finding = ringkeep_model::altered::explore(3, 0, move || remove_clause(Some(clause)));
+    for clause in [
+        "a-restarted-disk-needs-a-second",
+        "a-stamp-names-a-state-without-a-trail",
+        "a-tie-of-bytes-waits",
+        "most-holders-decide-the-bytes",
+    ] {
+        let finding = ringkeep_model::altered::explore(3, 0, false, move || remove_clause(Some(clause)));
         assert!(finding.fault.is_some(), "safe without {clause}");
     }
 }

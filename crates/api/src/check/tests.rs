@@ -470,3 +470,13 @@ async fn a_range_that_moves_between_two_looks_has_its_quorum() {
     .await;
     assert!(!check.ok && check.no_quorum.is_empty(), "{:?}", check.problems);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_altered_records_is_named_and_fails_no_check() {
+    let mut ring = settled_ring(30, 6, 3);
+    tenth(&mut ring).altered = 5;
+    let id = tenth(&mut ring).me.id();
+    let check = check_while(ring, |_, _| ()).await;
+    assert_eq!(Vec::from_iter(check.altered.iter().map(|it| (it.node.id.0, it.records))), [(id, 5)]);
+    assert!(check.ok);
+}

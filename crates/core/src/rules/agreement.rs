@@ -1,4 +1,4 @@
-//! Rule 23: one disk's word does not make bytes true.
+//! Rule 25: one disk's word does not make bytes true.
 //!
 //! A run guards what it has once read, and is seated only with records that match a quorum's. So a fresh member's
 //! records are as they were written. Those of a member that has restarted are whatever its disk says, with every hash

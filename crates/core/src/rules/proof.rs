@@ -58,7 +58,7 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         .map(|report| report.content)
 }
 
-/// Rule 23. Hollow members vote for whatever the first state is, so one report could otherwise prove itself.
+/// Rule 25. Hollow members vote for whatever the first state is, so one report could otherwise prove itself.
 fn has_second(reports: &[KeyState], report: &KeyState) -> bool {
     let is_other = |other: &&KeyState| other.vote.seat != report.vote.seat;
     let word = |it: &KeyState| Word { says: it.content, is_fresh: it.vote.fresh };

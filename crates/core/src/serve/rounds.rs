@@ -177,19 +177,21 @@ impl Rounds {
         self.rounds.update(tag, |round| round.has_begun = true);
         let round = self.rounds.get(tag)?;
         env.grants.note_round(round.id, env.cx.now);
-        Some((tag, round, self.memory(round.id, env.cx.now)))
+        Some((tag, round, self.memory(env, round.id)))
     }
 
     pub fn cached_records(&mut self) -> impl Iterator<Item = &mut Record> {
         self.cache.values_mut().map(|cached| &mut cached.record)
     }
 
-    pub fn memory(&self, id: Id, now: Time) -> Memory {
+    /// A record from before the switch has no sum to vouch for it.
+    pub fn memory(&self, env: &Env, id: Id) -> Memory {
+        let is_sound = |it: &Record| it.is_sound() && (it.sum.is_some() || !env.cx.config.requires_0_5);
         let cached = self
             .cache
             .peek(&id)
-            .filter(|cached| cached.record.is_sound() || !kept("a-cached-answer-is-checked"));
-        let is_steady = cached.is_some_and(|cached| now - cached.since >= STEADY_AFTER);
+            .filter(|cached| is_sound(&cached.record) || !kept("a-cached-answer-is-checked"));
+        let is_steady = cached.is_some_and(|cached| env.cx.now - cached.since >= STEADY_AFTER);
         Memory { record: cached.map(|cached| cached.record.clone()), is_steady }
     }
 
@@ -253,4 +255,18 @@ impl Rounds {
     pub fn next_timer(&self) -> Time {
         self.rounds.next_timer()
     }
+}
+
+#[test]
+fn a_cached_record_is_offered_only_while_it_matches_its_sum() {
+    use super::bench::{Bench, key, record};
+
+    let is_offered = |record: Record| {
+        let (mut bench, mut rounds) = (Bench::new(), Rounds::default());
+        bench.cx.config.requires_0_5 = true;
+        rounds.cache.touch(key(), 1, || Cached { record, since: Time(0) }, |_| 1);
+        rounds.memory(&bench.env(), key()).record.is_some()
+    };
+    let altered = Record { value: "2".into(), ..record(1).with_sum() };
+    assert_eq!([record(1).with_sum(), altered, record(1)].map(is_offered), [true, false, false]);
 }

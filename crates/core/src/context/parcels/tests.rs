@@ -123,3 +123,12 @@ fn a_node_keeps_only_so_many_of_the_values_that_it_has_put() {
     (0..10).for_each(|key| _ = Parcel::new(cx, Id(key), &value).unwrap().spread(cx, &[]));
     assert_eq!(cx.parcels.0.len(), 4);
 }
+
+#[test]
+fn a_cover_decodes_though_its_record_had_a_sum() {
+    let Letter::Accept(mut accept) = letter() else { unreachable!() };
+    accept.record = accept.record.map(Record::with_sum);
+    let parcel = Parcel::new(&Net::new(None).nodes[0], Id(1), &value());
+    let cover = Parcel::wrap(parcel.as_ref(), Letter::Accept(accept));
+    assert_eq!(crate::types::codec::decode(&crate::types::codec::encode(&cover)), Some(cover));
+}

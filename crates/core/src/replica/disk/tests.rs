@@ -199,3 +199,31 @@ fn summaries_stay_right_through_writes_removals_joins_and_lost_fetches() {
         }
     }
 }
+
+/// What a read of the first of three records gives, and whether it is damage, once the rows have been changed.
+fn read_after(restarts: bool, change: impl Fn(&mut BTreeMap<Row, Bytes>)) -> (Option<Record>, bool) {
+    let mut case = Case::new(false, 128);
+    (1..=3).for_each(|number| case.write(Id(number), Some(10)));
+    change(&mut case.store.shelf().rows);
+    if restarts {
+        case.disk =
+            Disk::open(Box::new(case.store.clone()), &Config::new((*test_peer(1, "a")).clone(), 3, 1));
+    }
+    (case.disk.cell(Id(1)).unwrap().record, case.disk.fault().is_some())
+}
+
+#[test]
+fn a_row_with_no_sum_that_is_changed_swapped_or_removed_is_damage_in_its_run_and_the_next() {
+    let row = |number| Row { table: Table::Records, id: Id(number) };
+    for restarts in [false, true] {
+        assert!(matches!(read_after(restarts, |_| ()), (Some(_), false)));
+        let flip = |rows: &mut BTreeMap<Row, Bytes>| {
+            let mut stored: Stored = rows::decode(&rows[&row(1)]).unwrap();
+            stored.record.value = vec![2; 10].into();
+            rows.insert(row(1), codec::encode(&stored).into());
+        };
+        assert!(read_after(restarts, flip).1);
+        assert!(read_after(restarts, |rows| _ = rows.insert(row(1), rows[&row(2)].clone())).1);
+        assert!(read_after(restarts, |rows| _ = rows.remove(&row(1))).1);
+    }
+}

@@ -32,7 +32,7 @@ pub(super) struct Source {
     queue: Vec<(Contact, Pull, Time)>,
 }
 
-/// Rule 23: until a run has been swept, its records are only its own disk's word.
+/// Rule 25: until a run has been swept, its records are only its own disk's word.
 fn has_every_record(env: &Env, span: Span) -> bool {
     let is_swept = env.disk.swept.gaps(&span.range()).next().is_none();
     (is_swept || !env.disk.has_sums || !kept("only-a-swept-run-is-copied"))
@@ -127,4 +127,18 @@ fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, have, .. }: Pull, (span, 
     let stale = stale.into_iter().collect();
     let chunk = ToTransfer::Chunk(Chunk { tag, span, stale, records, is_deflated, dates });
     if len <= SHORT_CHUNK_LEN { env.cx.send(to, chunk) } else { env.cx.send_bulk(to, chunk) }
+}
+
+#[test]
+fn a_run_is_no_source_until_it_has_been_swept() {
+    use crate::types::{Roster, RosterInfo, test_peer};
+
+    let mut bench = crate::replica::env::Bench::new();
+    bench.cx.config.requires_0_5 = true;
+    let env = &mut bench.env();
+    let roster = Roster::new(RosterInfo::first(vec![test_peer(1, "a"), test_peer(2, "b")]));
+    env.disk.slots.set(Span::ALL, Slot::Held(crate::rules::Holding::new(roster, false)));
+    assert!(!has_every_record(env, Span::ALL));
+    env.disk.swept.insert(Span::ALL.range());
+    assert!(has_every_record(env, Span::ALL));
 }

@@ -69,7 +69,7 @@ impl Evidence {
         }
     }
 
-    /// Rule 23: `None` while a version's holders are evenly split on its bytes, and otherwise their sum, if any has given one.
+    /// Rule 25: `None` while a version's holders are evenly split on its bytes, and otherwise their sum, if any has given one.
     fn sum(&self, version: Version) -> Option<Option<Sum>> {
         let words = Vec::from_iter(self.sums.iter().filter(|it| it.1 == version).filter_map(|it| it.2));
         if words.is_empty() || !kept("a-get-compares-sums") {
