@@ -1,5 +1,6 @@
 //! The scenarios. Each is a script of faults; [`Trial::conclude`] then holds its record to every promise.
 
+mod altered;
 mod bad_lines;
 mod bare_majorities;
 mod churn;
@@ -136,6 +137,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-cut-one-way", cuts::one_way).short(),
     internet("internet-cut-neighbours", cuts::neighbours),
     internet("internet-disk-wiped", disks::wiped).short(),
+    Scenario { story: "an orderer's records are altered, with every hash on its disk and without", ..internet("internet-disk-altered", altered::orderer).short() },
     internet("internet-disk-old", disks::old),
     internet("internet-address-new", identity::new_address),
     internet("internet-address-swap", identity::swapped_addresses),
