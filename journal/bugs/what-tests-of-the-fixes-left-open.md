@@ -15,14 +15,14 @@ A reader failed to refute [the four limits on old disks](../decisions/four-limit
 
 - `a_flash_crowd_on_slow_lines_is_served_*` met its figures in 7 seeds of 20 before 0.4.0. It did in 1 of 12 at d35f627d, and in 1 of 18 since. It passes on one of 52, so it hid what may be a regression.
 - Three recorded loads at f5f5e600, rough, across an internet and through an upgrade, had no wrong answer in 172,550 tries. Each had failed or late requests, on a busy machine.
-- In one run of `feed-recover` on an overloaded machine, a get through a survivor gave an old member's value 0.5 s after the cut was mended. That may be the stated limit, as nodes were starved for over a second.
+- In one run of `feed-recover` on an overloaded machine, a get through a survivor gave an old member's value 0.5 s after the cut was mended. It was [a race, since closed](../decisions/every-node-hears-of-a-recovery.md).
 - Of 12,000 seeds from 31000000 at d35f627d, 53 failed by one bug that 8c9ee994 mends. None had a wrong answer. These failed a request or settled late: 31000411, 31004384, 31005680, 31008905, 31009030, 31010074, 31010654 and 31010812.
 - The model's first 31 scenarios were safe at feb3d09b, up to `heard-fork-withdrawn-seal-and-another` with 12.8 million states. The run was stopped in the next. [All have since been run](../figures/checking-0.4.1.md).
 - `internet-retries-narrow` failed four runs of five at d4d1bfbb, and one of five with 0.4.0, on an overloaded machine.
 - `internet-join-storm` and `internet-leave-together` failed requests once, at e2ab5e2a, beside several builds. With cores to spare they passed, in two runs and one.
 - `internet-cut-one-way` failed two requests in two runs of five on an overloaded machine, and none in five with cores to spare.
 - Recorded loads at 24df1281 had no wrong answer. Across an internet and through upgrades, 18 to 631 requests a run failed beside a quorum, on four shared cores.
-- A labelled node that joins an unlabelled office is never seated, and `check` says "1 host" while puts succeed. An outsider that stops an office's writes was once refused `leave`.
+- A labelled node that joins an unlabelled office is never seated, and `check` says "1 host" while puts succeed. An outsider that stops an office's writes was once refused `leave`. Both came from [a rule that is gone](../decisions/private-addresses-part-no-hosts.md).
 - With one node of 0.4.0 among five, `revert` exits 4 after a power cut. Behind a router that rewrites sources, `check` once counted 3 nodes of 5.
 
 ## Tests that second readers found less strict

@@ -76,10 +76,12 @@ fn describe(ring: &Ring) -> Vec<String> {
             words::records(ring.keys, ring.bytes)
         ),
     );
-    row(
-        "space",
-        format!("{} used, {} to spare", HumanBytes(ring.disk_used_bytes), HumanBytes(ring.disk_room_bytes)),
-    );
+    let (used, room) = (ring.disk_used_bytes, ring.disk_room_bytes);
+    let percent = 100.0 * used as f64 / (used as f64 + room as f64).max(1.0);
+    row("space", format!("{} used, {} to spare: {percent:.0}% full", HumanBytes(used), HumanBytes(room)));
+    if ring.deleted_bytes > 0 {
+        row("", words::deleted_names(ring.deleted_bytes));
+    }
     let Ring {
         ranges,
         ranges_short_of_copies: short,

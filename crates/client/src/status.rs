@@ -45,6 +45,7 @@ fn describe(status: &Status) -> Vec<String> {
         (false, true) => "is in the ring and takes requests",
         (false, false) => "takes no requests at present",
     };
+    let deleted_bytes = status.ranges.iter().map(|range| range.deleted_bytes).fold(0, u64::saturating_add);
     let mut lines = vec![
         format!("Node {} at {}, on host {}, {state}.", words::short(status.id), status.addr, status.host),
         format!("It holds {}.", holdings(&status.ranges)),
@@ -54,6 +55,7 @@ fn describe(status: &Status) -> Vec<String> {
             count(status.replicas.into(), "host")
         ),
     ];
+    lines.extend((deleted_bytes > 0).then(|| words::deleted_names(deleted_bytes)));
     for (phase, activity) in [
         (Phase::Copying, "Still receiving"),
         (Phase::HandingOver, "Handing over"),

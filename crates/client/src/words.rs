@@ -61,6 +61,13 @@ pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
 }
 
+pub fn deleted_names(bytes: u64) -> String {
+    let size = indicatif::HumanBytes(bytes);
+    format!(
+        "The names of deleted keys take {size}. They go within three days, and sooner where room is short."
+    )
+}
+
 pub fn records(number: u64, bytes: u64) -> String {
     format!("{} ({})", count(number, "record"), HumanBytes(bytes))
 }

@@ -34,6 +34,9 @@ pub struct Ring {
     pub keys: u64,
     pub bytes: u64,
     pub disk_used_bytes: u64,
+    /// About how much of that the names of deleted keys take, in all their copies.
+    #[serde(default)]
+    pub deleted_bytes: u64,
     /// What the nodes' disks and caps leave.
     pub disk_room_bytes: u64,
     /// Nodes that take no more ranges.

@@ -225,6 +225,9 @@ pub struct Range {
     pub settled: bool,
     pub bytes: u64,
     pub tombstones: u64,
+    /// About what the names of deleted keys take on a disk, until they are purged.
+    #[serde(default)]
+    pub deleted_bytes: u64,
     pub phase: Phase,
     pub epoch: u64,
     /// Whether its records note their latest writes, and its deleted keys stay a while.
@@ -349,6 +352,7 @@ impl From<&core::RangeStatus> for Range {
             settled: range.settled,
             bytes: range.bytes,
             tombstones: range.tombstones,
+            deleted_bytes: range.grave_bytes,
             phase: match range.phase {
                 RangePhase::Settled => Phase::Settled,
                 RangePhase::Moving => Phase::Moving,

@@ -44,6 +44,66 @@ fn a_range_that_would_not_fit_goes_to_another_node_until_there_is_room() -> Chec
     Ok(())
 }
 
+/// The ring then keeps 10 records, and the graves of so many other keys.
+fn leave_graves(ring: &mut Ring, graves: usize) -> Checked {
+    ring.fill(10)?;
+    let tags = Vec::from_iter((0..graves).map(|n| ring.begin_write(0, &format!("{n:0>200}"), false)));
+    assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+    ring.run_for(400 * SECOND)?;
+    assert_eq!(held(ring, 0), 10 + graves);
+    Ok(())
+}
+
+#[test]
+fn graves_that_keep_a_range_from_its_third_copy_are_purged() -> Checked {
+    for seed in 0..4 {
+        let mut ring = three_nodes(seed)?;
+        leave_graves(&mut ring, 200)?;
+        let grave_bytes = |ring: &mut Ring| -> u64 {
+            ring.world.machines[0].status().unwrap().ranges.iter().map(|it| it.grave_bytes).sum()
+        };
+        assert_eq!(grave_bytes(&mut ring), 200 * 300);
+        let small = ring.join_at(Id(ring.world.machines[2].id().0 + 1), 3);
+        ring.world.machines[small].set_room(16 * VALUE_LEN as u64);
+        ring.world.destroy(2);
+        ring.run_for(60 * SECOND)?;
+        let keys: u64 = ring.world.machines[small].status().unwrap().ranges.iter().map(|it| it.keys).sum();
+        assert_eq!(keys, 10, "seed {seed}");
+        assert!(grave_bytes(&mut ring) < 200 * 300 / 2);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn graves_go_for_a_node_that_has_closed_for_want_of_room_and_not_for_a_leaver() -> Checked {
+    for is_leaver in [false, true] {
+        let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };
+        let mut ring = Ring::formed(1, Settings { replicas: 7, tuning, ..Settings::default() }, 0..4)?;
+        leave_graves(&mut ring, 200)?;
+        if is_leaver {
+            ring.world.leave(3)
+        } else {
+            ring.world.set_intake(3, Intake::Closed)
+        }
+        ring.run_for(90 * SECOND)?;
+        assert_eq!(held(&ring, 0), if is_leaver { 210 } else { 10 });
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_member_has_its_graves_purged_unless_they_would_free_little() -> Checked {
+    for (graves, left) in [(200, 0), (2, 2)] {
+        let mut ring = three_nodes(1)?;
+        leave_graves(&mut ring, graves)?;
+        ring.world.set_intake(1, Intake::Full);
+        ring.run_for(50 * SECOND)?;
+        assert_eq!(held(&ring, 1), 10 + left);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_spent_member_that_is_hollow_does_not_copy_its_ranges() -> Checked {
     for seed in 0..8 {

@@ -52,6 +52,8 @@ fn add_node(ring: &mut Ring, status: &Status) {
         *ring.zones.entry(zone.to_owned()).or_default() += 1;
     }
     ring.full_nodes += u64::from(status.me.intake != Intake::Open && !status.leaving);
+    ring.deleted_bytes =
+        status.ranges.iter().map(|it| it.grave_bytes).fold(ring.deleted_bytes, u64::saturating_add);
     ring.hidden_nodes += u64::from(status.me.is_hidden());
     ring.altered_nodes += u64::from(status.altered > 0);
     let mut problems = Vec::new();

@@ -53,6 +53,7 @@ pub(super) fn settled_range((start, end): (Id, Id), members: Vec<Peer>) -> Range
         keys: 10,
         bytes: 100,
         tombstones: 0,
+        grave_bytes: 0,
         digest: end.0,
         settled: true,
         phase: RangePhase::Settled,

@@ -2,6 +2,7 @@
 
 use rangemap::RangeInclusiveSet;
 
+use crate::replica::disk::Room;
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
@@ -73,6 +74,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             waiting_for: waiting_for.unwrap_or_default(),
             stall,
             standing,
+            grave_bytes: if env.cx.config.requires_0_5 { Room::taken_by_graves(summary) } else { 0 },
         };
         let next = (holding.roster, range);
         match ranges.last_mut().filter(|last| continues(last, &next)) {
@@ -153,6 +155,7 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.keys = range.keys.saturating_add(next.keys);
     range.bytes = range.bytes.saturating_add(next.bytes);
     range.tombstones += next.tombstones;
+    range.grave_bytes += next.grave_bytes;
     range.digest = range.digest.wrapping_add(next.digest);
     range.settled &= next.settled;
     range.phase = range.phase.max(next.phase);

@@ -147,6 +147,9 @@ pub struct RangeStatus {
     pub stall: Option<Stall>,
     #[n(13)]
     pub standing: Standing,
+    /// The room that the names of deleted keys take. It is told once the ring requires 0.5.0.
+    #[cbor(n(14), default, skip_if = "crate::types::codec::is_zero")]
+    pub grave_bytes: u64,
 }
 
 /// What one copy counts for.

@@ -31,6 +31,10 @@ impl Room {
         len(wanted).saturating_sub(len(own))
     }
 
+    pub fn taken_by_graves(summary: Summary) -> u64 {
+        summary.grave_bytes.saturating_add(summary.graves.saturating_mul(ROW_LEN))
+    }
+
     pub fn taken_by(record: &Record) -> u64 {
         ROW_LEN + (record.len() + record.trail.as_deref().map_or(0, codec::encoded_len)) as u64
     }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::Claim;
+use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::replica::owner::requests::Requests;
 use crate::rules::apply::may_purge;
-use crate::types::{Id, Mode, Past, Span, Tick, ms, secs};
+use crate::types::{Id, Mode, Past, Span, Summary, Tick, ms, secs};
 use crate::wire::Class;
 
 /// Long enough for a resend, and for a follower that is keeping up.
@@ -16,12 +17,28 @@ const RISES_A_LIFE: u32 = 24;
 const RISE_MIN: Duration = secs(5);
 const STEP_GRAVES: usize = 32;
 const STEP_GAP: Duration = ms(50);
+/// Followers read a span again whole if they miss its graves, so it must be worth that: a part of the range, and of a reserve.
+const CROWDING_PARTS: u64 = 16;
+/// A leaver is closed too. With no heir it has nothing to copy, and has gone by then.
+const SHORTAGE_MIN: Duration = secs(20);
 
 impl Claim {
+    fn is_crowded_by_graves(&self, env: &Env) -> bool {
+        self.bearings.short_of_room_since.is_some_and(|since| env.cx.now - since > SHORTAGE_MIN) && {
+            let summary = env.disk.rough_summary(self.span);
+            let whole = Room::needed(summary, Summary::default()).max(env.cx.config.tuning.spent_reserve);
+            Room::taken_by_graves(summary) >= whole / CROWDING_PARTS
+        }
+    }
+
     /// A higher horizon, if some grave might outstay its time under the present one.
     pub fn horizon_due(&self, env: &Env) -> Option<Tick> {
         let (ticks, life) = (self.ticker.ticks, env.cx.config.trails.grave_life);
-        let life = if self.lacks_room(env) { life.min(LIFE_WITHOUT_ROOM) } else { life };
+        let life = if self.lacks_room(env) || self.is_crowded_by_graves(env) {
+            life.min(LIFE_WITHOUT_ROOM)
+        } else {
+            life
+        };
         // The horizon is every absent key's floor, so one that leapt with the ticks would stop their tagged writes.
         let [rested, old] = [Past::RECENT_AGE, Past::OLD_AGE]
             .map(|age| self.ticker.dates.closed_before(age.min(life * 2 / 3), env.cx.pace.real_now()));

@@ -180,6 +180,20 @@ impl Claim {
             situation.goals(self.span.first, &around.successors, if_willing, has_copy).best.contains(full)
         });
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
+        let is_full = |peer: &Peer| peer.intake == Intake::Full;
+        let with_full = || {
+            situation.goals(
+                self.span.first,
+                &around.successors,
+                |it| is_full(it) || is_available(it),
+                has_copy,
+            )
+        };
+        let is_short_of_room = around.successors.iter().any(is_full) && with_full().best.iter().any(is_full)
+            || due.len() < situation.replicas.into()
+                && around.successors.iter().any(|it| it.intake.is_closed());
+        let since = self.bearings.short_of_room_since.unwrap_or(env.cx.now);
+        self.bearings.short_of_room_since = is_short_of_room.then_some(since);
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);

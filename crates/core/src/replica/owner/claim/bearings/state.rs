@@ -36,6 +36,8 @@ pub struct Bearings {
     /// When the node that entry nodes expect to order the writes is next told the route.
     pub show_at: Time,
     pub is_ring_short_of_hosts: bool,
+    /// Since when a node that the range belongs on has been full, or a closed one has had no heir.
+    pub short_of_room_since: Option<Time>,
     /// A hash of the best holders and of what makes them so, and since when it has stood.
     pub best: (u64, Time),
     /// Those that the best holders were last chosen from.
@@ -57,6 +59,7 @@ impl Bearings {
             show_at: now,
             steer_at: now + ms(5),
             is_ring_short_of_hosts: false,
+            short_of_room_since: None,
             best: (0, now),
             candidates: Vec::new(),
             reboot: None,
@@ -66,6 +69,7 @@ impl Bearings {
 
     /// For the claim that follows a seal.
     pub fn inherit(&mut self, old: &Bearings) {
+        self.short_of_room_since = old.short_of_room_since;
         (self.neighbourhood, self.is_ring_short_of_hosts, self.best) =
             (old.neighbourhood.clone(), old.is_ring_short_of_hosts, old.best);
         self.candidates.clone_from(&old.candidates);
