@@ -1,10 +1,10 @@
 //! An owner of three is put back with its memory and both clocks, and its own clients go on creating one key.
 //!
-//! Either member may miss any write, and any write may come late. A restore takes a second at least. Both members
-//! answer the owner's audit.
+//! Either member may miss any write, and any write may come late. A restore takes a second at least. No member
+//! answers the owner's inquiry.
 
-use ringkeep_core::rules::proof::logbook::{Audit, Logbook, Sightings};
-use ringkeep_core::wire::{Lag, Leg, Postmark, RingTime};
+use ringkeep_core::rules::lost_time::is_cleared;
+use ringkeep_core::wire::{Lag, Postmark, RingTime};
 
 use crate::exploration::{Finding, Subject};
 
@@ -15,14 +15,14 @@ pub enum Event {
     Create,
     Deliver { write: usize, to: usize },
     Challenge { by: usize },
-    Audit,
+    Conclude,
     Snapshot,
     Revert,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Owner {
-    book: Logbook,
+    has_created: bool,
     clock: u64,
     is_in_doubt: bool,
     has_ended: bool,
@@ -32,7 +32,6 @@ struct Owner {
 struct Member {
     /// Rule 22 has it refuse another creation.
     taken: Option<usize>,
-    seen: Sightings,
     held: Option<usize>,
 }
 
@@ -42,29 +41,27 @@ pub struct World {
     snapshot: Option<Owner>,
     members: [Member; 2],
     clock: u64,
-    writes: Vec<(Leg, Postmark)>,
+    writes: Vec<Postmark>,
     /// Before the revert.
     acknowledged: Option<usize>,
 }
 
 impl World {
     fn take(&mut self, write: usize, at: usize) {
-        let member = &mut self.members[at];
-        member.taken.get_or_insert(write);
-        member.seen.note(self.writes[write].0);
+        self.members[at].taken.get_or_insert(write);
     }
 
     fn apply(&mut self, event: Event) -> Option<()> {
         let (owner, now) = (&mut self.owner, RingTime(self.clock));
         match event {
             Event::Create => {
-                (owner.book.count() == 0 && !owner.is_in_doubt && !owner.has_ended).then_some(())?;
-                owner.book.enter(&self.writes.len().to_le_bytes());
-                self.writes.push((owner.book.next_leg(), Postmark::new(Some(RingTime(owner.clock)), None)));
+                (!owner.has_created && !owner.is_in_doubt && !owner.has_ended).then_some(())?;
+                owner.has_created = true;
+                self.writes.push(Postmark::new(Some(RingTime(owner.clock)), None));
             }
             Event::Deliver { write, to } => {
                 self.members[to].held.is_none().then_some(())?;
-                match self.writes[write].1.lag(now)?.may_be_lost_time(Lag::default()) {
+                match self.writes[write].lag(now)?.may_be_lost_time(Lag::default()) {
                     true => self.members[to].held = Some(write),
                     false => self.take(write, to),
                 }
@@ -77,10 +74,9 @@ impl World {
                     self.take(write, by);
                 }
             }
-            Event::Audit => {
+            Event::Conclude => {
                 std::mem::take(&mut owner.is_in_doubt).then_some(())?;
-                let ends = Vec::from_iter(self.members.iter().filter_map(|it| it.seen.ends()).flatten());
-                (owner.has_ended, owner.clock) = (owner.book.audit(&ends) == Audit::Forgotten, self.clock);
+                (owner.has_ended, owner.clock) = (!is_cleared([].into_iter(), &[]), self.clock);
             }
             Event::Snapshot => self.snapshot = Some(owner.clone()).filter(|_| self.clock == 0),
             Event::Revert => {
@@ -99,7 +95,7 @@ impl Subject for RevertedOwner {
     type Event = Event;
 
     fn list_events(&self, world: &World, events: &mut Vec<Event>) {
-        events.extend([Event::Create, Event::Audit, Event::Snapshot, Event::Revert]);
+        events.extend([Event::Create, Event::Conclude, Event::Snapshot, Event::Revert]);
         for member in 0..2 {
             events.push(Event::Challenge { by: member });
             events.extend((0..world.writes.len()).map(|write| Event::Deliver { write, to: member }));
@@ -117,9 +113,8 @@ impl Subject for RevertedOwner {
         taken.any(|write| write != acknowledged).then_some("a key is created twice")
     }
 
-    /// An owner that had forgotten nothing has gone on to create the key.
     fn is_complete(&self, world: &World) -> bool {
-        world.clock > 0 && world.acknowledged.is_none() && world.members.iter().all(|it| it.taken.is_some())
+        world.acknowledged.is_some() && world.owner.has_ended
     }
 }
 

@@ -1,151 +1,162 @@
-//! A member of three is put back with its memory and both clocks, and gets go on through any two members.
+//! Some members of a range are put back together, with their memory and both clocks, to before a put. Gets go on through
+//! any members.
 //!
-//! The other member may miss any write. The owner answers the member's question, and a restore takes a second at least.
-//! A vote is heard as it is given, or never.
+//! A restore takes a second at least. Any question may be lost, any inquiry may end at any moment, and any other member
+//! may restart and take its time from one that was put back.
 
+use ringkeep_core::rules::lost_time::{Word, is_cleared};
 use ringkeep_core::rules::proof::proven;
 use ringkeep_core::wire::{Content, KeyState, Postmark, RingTime};
-use ringkeep_core::{Boot, Stamp, Version, Vote};
+use ringkeep_core::{Boot, Peer, RosterInfo, Stamp, Version, Vote};
 
 use crate::exploration::{Finding, Subject};
+use crate::member::Member;
 
-const PUTS: u64 = 3;
-const SECOND: u64 = 1_000_000;
-const OWNER: usize = 0;
-const MEMBER: usize = 1;
-const LAGGARD: usize = 2;
+const NOW: RingTime = RingTime(1_000_000);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Story {
+    pub name: &'static str,
+    seats: usize,
+    /// The first seats. These and the next make up the bare majority that has the put.
+    reverted: usize,
+    /// Whether the members that remember the put are heard, and answer a new run. They never hear the old one.
+    are_informed_in_reach: bool,
+    restarts: u8,
+}
+
+pub const STORIES: &[Story] = &[
+    Story { name: "one-of-three", seats: 3, reverted: 1, are_informed_in_reach: false, restarts: 2 },
+    Story { name: "one-of-five", seats: 5, reverted: 1, are_informed_in_reach: false, restarts: 1 },
+    // Two old disks are more than rule 1 pays for, so these need a fellow that gives them away.
+    Story { name: "two-of-five", seats: 5, reverted: 2, are_informed_in_reach: true, restarts: 0 },
+    Story { name: "two-of-three", seats: 3, reverted: 2, are_informed_in_reach: true, restarts: 0 },
+];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {
-    Put,
-    Deliver {
-        put: u64,
-        to: usize,
-        is_vote_heard: bool,
-    },
     Get {
-        without: usize,
+        members: u8,
     },
-    /// The member syncs a batch for a client of its own, in another range.
-    SyncAlone,
-    AnswerInquiry,
-    Snapshot,
-    Revert,
+    /// `is_known` if the asker has met that run before its doubt.
+    Answer {
+        from: usize,
+        to: usize,
+        is_known: bool,
+    },
+    Conclude(usize),
+    Restart(usize),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Node {
-    put: u64,
-    batches: u64,
-    votes: u64,
-    clock: u64,
-    is_inquiring: bool,
-    has_restarted: bool,
+    has_put: bool,
+    lags: bool,
+    inquiry: Option<Vec<Word>>,
+    vote: Vote,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
-    nodes: [Node; 3],
-    snapshot: Option<Node>,
-    is_reverted: bool,
-    /// The member's batches and votes, as the owner remembers them.
-    remembered: [u64; 2],
-    acknowledged: u64,
-    has_served_since: bool,
+    nodes: Vec<Node>,
+    restarts: u8,
     broken: Option<&'static str>,
 }
 
-impl World {
-    /// Whether a node acts on a packet from one whose clock is right.
-    fn admits(&mut self, at: usize) -> bool {
-        let postmark = Postmark::new(Some(RingTime(self.nodes[OWNER].clock)), None);
-        let node = &mut self.nodes[at];
-        node.is_inquiring |= postmark.is_after(RingTime(node.clock));
-        !node.is_inquiring
-    }
-
-    fn report(&mut self, at: usize) -> Option<KeyState> {
-        let Node { put, has_restarted, .. } = self.nodes[at];
-        self.admits(at).then(|| KeyState {
-            size: 3,
-            vote: Vote { fresh: !has_restarted, ..Vote::fresh(at as u8) },
-            stamp: Stamp { seq: put, ..Stamp::first(1) },
-            content: Content::Present { version: Version { boot: Boot(1), serial: put }, len: 1 },
+impl Node {
+    /// The entry node's clock is right.
+    fn report(&mut self, story: &Story, unanswered: &[Word]) -> Option<KeyState> {
+        if Postmark::new(Some(NOW), None).is_after(if self.lags { RingTime(0) } else { NOW }) {
+            self.inquiry.get_or_insert_with(|| unanswered.to_vec());
+        }
+        let seq = self.has_put.into();
+        (self.inquiry.is_none() && !self.vote.blank).then(|| KeyState {
+            size: story.seats as u8,
+            vote: self.vote,
+            stamp: Stamp { seq, ..Stamp::first(1) },
+            content: Content::Present { version: Version { boot: Boot(1), serial: seq }, len: 1 },
         })
     }
+}
 
-    fn deliver(&mut self, put: u64, to: usize, is_vote_heard: bool) {
-        let node = &mut self.nodes[to];
-        (node.put, node.batches, node.votes) = (put, node.batches + 1, node.votes + 1);
-        if is_vote_heard {
-            if to == MEMBER {
-                let told = Postmark::new(None, Some(node.batches)).with_vote_number(Some(node.votes));
-                self.remembered = [told.batches, told.vote_number].map(Option::unwrap_or_default);
-            }
-            self.acknowledged = self.acknowledged.max(put);
-        }
+impl Story {
+    fn peers(&self) -> Vec<Peer> {
+        (0..self.seats as u8).map(|seat| Member::new(seat).me).collect()
     }
 
-    fn apply(&mut self, event: Event) -> Option<()> {
+    fn is_informed(&self, seat: usize) -> bool {
+        (self.reverted..=self.seats / 2).contains(&seat)
+            || self.reverted > self.seats / 2 && seat == self.reverted
+    }
+
+    fn apply(&self, world: &mut World, event: Event) -> Option<()> {
         match event {
-            Event::Put => self.nodes[OWNER].put = PUTS.min(self.nodes[OWNER].put + 1),
-            Event::Deliver { put, to, is_vote_heard } => {
-                if self.admits(to) {
-                    self.deliver(put, to, is_vote_heard);
-                }
-            }
-            Event::Get { without } => {
-                let reports =
-                    Vec::from_iter((0..3).filter(|at| *at != without).filter_map(|at| self.report(at)));
+            Event::Get { members } => {
+                // Among five, two that are cut off from the rest must do without that sign.
+                let is_heard = |seat| self.is_informed(seat) && self.reverted > self.seats / 2;
+                let unanswered = Vec::from_iter((0..self.seats).map(|seat| match is_heard(seat) {
+                    true => Word::IsDeaf,
+                    false => Word::IsSilent,
+                }));
+                let asked = (0..).zip(&mut world.nodes).filter(|(seat, _)| members >> seat & 1 == 1);
+                let reports = Vec::from_iter(asked.filter_map(|(_, node)| node.report(self, &unanswered)));
                 for content in proven(&reports) {
-                    if matches!(content, Content::Present { version, .. } if version.serial < self.acknowledged)
-                    {
-                        self.broken = Some("a get is stale");
+                    if matches!(content, Content::Present { version, .. } if version.serial == 0) {
+                        world.broken = Some("a get is stale");
                     }
-                    self.has_served_since = self.is_reverted;
                 }
             }
-            Event::AnswerInquiry => {
-                let (clock, member) = (self.nodes[OWNER].clock, &mut self.nodes[MEMBER]);
-                member.is_inquiring.then_some(())?;
-                let [batches, votes] = self.remembered;
-                let has_restarted = batches > member.batches || votes > member.votes;
-                *member = Node { clock, is_inquiring: false, has_restarted, ..*member };
+            Event::Answer { from, to, is_known } => {
+                let Node { lags, vote, .. } = world.nodes[from];
+                (from != to && (!self.is_informed(from) || !vote.fresh)).then_some(())?;
+                let boot = Boot(self.peers()[from].boot.0 + u64::from(!vote.fresh));
+                world.nodes[to].inquiry.as_mut()?[from] = match (is_known, lags) {
+                    (false, _) => Word::IsNew(boot),
+                    (true, true) => Word::Vouches(boot),
+                    (true, false) => Word::Declines,
+                };
             }
-            Event::SyncAlone => {
-                let member = &mut self.nodes[MEMBER];
-                member.batches = (member.batches + 1).min(member.votes + PUTS);
+            Event::Conclude(seat) => {
+                let (node, roster) = (&mut world.nodes[seat], RosterInfo::first(self.peers()));
+                let mut words =
+                    Vec::from_iter(roster.seats.iter().map(|it| it.id()).zip(node.inquiry.take()?));
+                words.remove(seat);
+                node.lags = false;
+                if !is_cleared([&roster].into_iter().filter(|_| node.vote.fresh), &words) {
+                    let remembered = Postmark::new(None, Some(1)).batches;
+                    node.vote.fresh = false;
+                    node.vote.blank =
+                        seat < self.reverted && self.are_informed_in_reach && remembered.is_some();
+                }
             }
-            Event::Snapshot => self.snapshot = Some(self.nodes[MEMBER]),
-            Event::Revert => {
-                (self.nodes[MEMBER], self.is_reverted) = (self.snapshot.take()?, true);
-                [OWNER, LAGGARD].into_iter().for_each(|at| self.nodes[at].clock += SECOND);
+            Event::Restart(seat) => {
+                world.restarts = world.restarts.checked_sub(1)?;
+                let node = &mut world.nodes[seat];
+                (node.vote.fresh, node.lags, node.inquiry) = (false, true, None);
             }
         }
         Some(())
     }
 }
 
-struct RevertedMember;
-
-impl Subject for RevertedMember {
+impl Subject for Story {
     type World = World;
     type Event = Event;
 
-    fn list_events(&self, world: &World, events: &mut Vec<Event>) {
-        events.extend([Event::Put, Event::SyncAlone, Event::AnswerInquiry, Event::Revert]);
-        events.extend((!world.is_reverted && world.snapshot.is_none()).then_some(Event::Snapshot));
-        events.extend((0..3).map(|without| Event::Get { without }));
-        for to in [MEMBER, LAGGARD] {
-            for put in world.nodes[to].put + 1..=world.nodes[OWNER].put {
-                events.extend([false, true].map(|is_vote_heard| Event::Deliver { put, to, is_vote_heard }));
+    fn list_events(&self, _: &World, events: &mut Vec<Event>) {
+        events.extend((1..1 << self.seats).map(|members| Event::Get { members }));
+        events.extend((self.reverted..self.seats).map(Event::Restart));
+        for to in 0..self.seats {
+            events.push(Event::Conclude(to));
+            for is_known in [false, true] {
+                events.extend((0..self.seats).map(|from| Event::Answer { from, to, is_known }));
             }
         }
     }
 
     fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
-        next.apply(event).map(|()| next)
+        self.apply(&mut next, event).map(|()| next)
     }
 
     fn broken(world: &World) -> Option<&'static str> {
@@ -153,21 +164,27 @@ impl Subject for RevertedMember {
     }
 
     fn is_complete(&self, world: &World) -> bool {
-        world.has_served_since && world.acknowledged == PUTS && world.nodes[MEMBER].has_restarted
+        world.nodes[..self.reverted].iter().all(|node| !node.vote.fresh)
     }
 }
 
 /// As [`crate::explore`].
-pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    RevertedMember.explore(World::default(), 1, prepare)
+pub fn explore(story: Story, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+    let node = |seat| Node {
+        has_put: story.is_informed(seat),
+        lags: seat < story.reverted,
+        inquiry: None,
+        vote: Vote::fresh(seat as u8),
+    };
+    let nodes = (0..story.seats).map(node).collect();
+    story.explore(World { nodes, restarts: story.restarts, broken: None }, 1, prepare)
 }
 
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn no_get_misses_an_acknowledged_put() {
-        let finding = super::explore(|| ());
-        println!("{} states", finding.states);
-        assert_eq!((finding.fault, finding.is_complete), (None, true));
+#[test]
+fn no_get_misses_an_acknowledged_put() {
+    for story in STORIES {
+        let finding = explore(*story, || ());
+        println!("{}: {} states", story.name, finding.states);
+        assert_eq!((finding.fault, finding.is_complete), (None, true), "{}", story.name);
     }
 }

@@ -222,8 +222,17 @@ fn a_write_is_late_as_a_cut_heals_without_any_of_these_clauses() {
 
 #[test]
 fn a_reverted_member_proves_an_old_value_without_any_one_clause() {
-    for clause in ["a-later-postmark-opens-an-inquiry", "a-vote-tells-its-progress", "a-vote-has-a-number"] {
-        let fault = ringkeep_model::postmarks::explore(move || remove_clause(Some(clause))).fault;
+    use ringkeep_model::postmarks::{STORIES, explore};
+    for (name, clause) in [
+        ("one-of-three", "a-later-postmark-opens-an-inquiry"),
+        ("one-of-three", "silence-clears-no-lost-time"),
+        ("one-of-three", "a-restarted-fellow-clears-nobody"),
+        ("two-of-five", "most-members-clear-lost-time"),
+        ("two-of-five", "a-vote-tells-its-progress"),
+        ("two-of-three", "a-deaf-fellow-clears-nobody"),
+    ] {
+        let story = STORIES.iter().find(|story| story.name == name).expect("a story");
+        let fault = explore(*story, move || remove_clause(Some(clause))).fault;
         assert!(fault.is_some_and(|it| it.starts_with("a get is stale")), "safe without {clause}");
     }
 }
@@ -233,7 +242,7 @@ fn a_reverted_owners_own_client_creates_a_key_twice_without_any_of_these_clauses
     for clause in [
         "a-late-postmark-draws-a-challenge",
         "a-later-postmark-opens-an-inquiry",
-        "an-owner-remembers-what-it-sent",
+        "silence-clears-no-lost-time",
     ] {
         let fault = ringkeep_model::challenges::explore(move || remove_clause(Some(clause))).fault;
         assert!(fault.is_some_and(|it| it.starts_with("a key is created twice")), "safe without {clause}");

@@ -165,6 +165,7 @@ pub(crate) struct Process {
     /// Those that other threads would be running.
     pub shifts: Vec<ringkeep_core::Shift>,
     pub switchboard: Switchboard,
+    pub counters: crate::world::replay::Counters,
     pub boot: Boot,
     /// The inputs that wait for a paused process.
     pub paused: Option<Vec<Input>>,

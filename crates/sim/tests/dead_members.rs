@@ -49,9 +49,13 @@ fn the_rest_may_reboot_in_turn_or_together() -> Checked {
 fn one_of_the_rest_may_come_back_on_an_old_disk() -> Checked {
     let mut ring = two_left(3, 3)?;
     let backup = ring.world.machines[1].disk.copy();
+    // Were it given away, it would be blank, and leave no quorum.
+    ring.world.screen([0], is!(Postmark(_) | Pulse(_)));
     let written = ring.put(0, "k0")?;
     assert!(written.is_ok());
     ring.world.replace_disk(1, backup);
+    ring.world.crash(0);
+    ring.world.lift_snares();
     reboot(&mut ring, &[0, 1])?;
     serve_every_key(&mut ring, 1)?;
     ring.finish()

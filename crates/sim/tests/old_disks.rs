@@ -361,10 +361,12 @@ fn one_old_disk_that_is_found_late_costs_only_its_own_run() -> Checked {
     let backup = ring.world.machines[1].disk.copy();
     // Only machine 0 hears how far that disk goes on.
     ring.world.cuts = (2..5).map(|m| Cut::Pair(1, m)).collect();
+    ring.world.screen(2..5, is!(Postmark(_) | Pulse(_)));
     for _ in 0..20 {
         assert!(ring.put(0, &key)?.is_ok());
         ring.run_for(200 * MS)?;
     }
+    ring.world.lift_snares();
     ring.world.cuts = vec![Cut::Apart(vec![0])];
     ring.world.replace_disk(1, backup);
     ring.world.start(1);

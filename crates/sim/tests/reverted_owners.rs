@@ -32,7 +32,7 @@ fn forked_in(
         ring.run_for(4_500 * MS)?;
         Ok((ring, key, other))
     };
-    let ((mut ring, key, other), snapshot) = (story()?, story()?.0.world.into_snapshot(0));
+    let ((mut ring, key, other), snapshot) = (story()?, story()?.0.world.into_snapshot(0).heard());
     ring.world.cuts = vec![Cut::Apart(laggards.to_vec())];
     assert!(ring.put(0, &key)?.is_ok());
     let version = ring.version(0, &key)?;
@@ -142,7 +142,7 @@ fn version_after_restarts(ring: &mut Ring, key: &str, restarted: &[usize]) -> Ch
 fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
     for (seed, restarts) in (1..=36).zip([1, 2, 6].into_iter().cycle()) {
         let (mut ring, key, others) = with_a_key(seed, 7)?;
-        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0).heard();
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         ring.world.cuts = vec![Cut::Apart(vec![0])];
@@ -159,7 +159,7 @@ fn a_reverted_owner_undoes_no_write_while_six_others_are_up() -> Checked {
 fn a_reverted_owner_that_is_heard_before_it_is_found_out_undoes_no_write() -> Checked {
     for seed in 1..=24 {
         let (mut ring, key, _) = with_a_key(seed, 7)?;
-        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0).heard();
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         ring.world.revert(snapshot, Clocks::GoBack);
@@ -179,7 +179,7 @@ fn a_reverted_owner_that_the_quorum_needs_undoes_no_write() -> Checked {
 /// Machine 0 goes back to before so many puts of its key, which `laggards` of the other six miss. No pulse reaches it.
 fn put_back(seed: u64, puts: usize, laggards: usize) -> Checked<(Forked, Vec<usize>)> {
     let (mut ring, key, others) = with_a_key(seed, 7)?;
-    let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+    let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0).heard();
     ring.world.screen(others[..laggards].to_vec(), is!(Member(Accept(_))));
     // Its own would have the versions that it will give out again.
     for _ in 0..puts {
@@ -198,7 +198,7 @@ fn put_back(seed: u64, puts: usize, laggards: usize) -> Checked<(Forked, Vec<usi
 fn a_reverted_owner_gets_no_vote_for_a_write_and_repairs_nobody() -> Checked {
     for (seed, (puts, writes)) in (1..).zip([(30, 1), (1, 1), (1, 40), (1, 0), (30, 0)].repeat(2)) {
         let ((mut ring, key, version), others) = put_back(seed, puts, 0)?;
-        let other_key = ring.keys_of(0).nth(1).unwrap();
+        let other_keys = Vec::from_iter(ring.keys_of(0).skip(1).take(200));
         ring.world.screen(others, is!(Member(Accept(_))));
         let mut sent: Vec<u64> = (1..writes).map(|_| ring.begin_write(0, &key, true)).collect();
         ring.run_for(20 * MS)?;
@@ -206,8 +206,8 @@ fn a_reverted_owner_gets_no_vote_for_a_write_and_repairs_nobody() -> Checked {
         ring.world.screen([0], is!(Pulse(_)));
         sent.extend((writes > 0).then(|| ring.begin_write(0, &key, true)));
         // Its serials pass the forgotten ones.
-        for _ in (0..200).filter(|_| writes == 0) {
-            ring.begin_write(0, &other_key, true);
+        for other_key in other_keys.iter().filter(|_| writes == 0) {
+            ring.begin_write(0, other_key, true);
         }
         assert!(
             ring.wait_for(&sent)?.iter().all(Result::is_err) || ring.version(1, &key)? != version,
@@ -266,7 +266,7 @@ fn a_reverted_owner_and_a_quorum_of_laggards_leave_one_history() -> Checked {
 fn a_reverted_owner_undoes_no_write_under_a_seal_that_it_forgot() -> Checked {
     for (seed, restarts) in (1..=36).zip([1, 2, 6].into_iter().cycle()) {
         let (mut ring, key, others) = with_a_key(seed, 7)?;
-        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0);
+        let snapshot = with_a_key(seed, 7)?.0.world.into_snapshot(0).heard();
         assert!(ring.put(0, &key)?.is_ok());
         let version = ring.version(0, &key)?;
         // The others take the seal that seats a restarted member again, and never hear that it is installed.

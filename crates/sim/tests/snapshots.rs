@@ -173,7 +173,7 @@ fn a_run_that_ends_on_waking_leaves_none_of_its_inputs_to_the_next() -> Checked 
 /// No pulse reaches it, so it stays the run that it was.
 fn put_back_unnoticed(ring: &mut Ring, snapshot: Snapshot) {
     ring.world.screen([REVERTED], is!(Pulse(_)));
-    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.revert(snapshot.heard(), Clocks::GoBack);
 }
 
 #[test]
@@ -259,6 +259,6 @@ fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_i
 /// The same get comes in the same microsecond of both histories, with the same random bytes.
 #[test]
 #[should_panic(expected = "a get took an old reply")]
-fn known_issue_a_reverted_node_whose_history_repeats_takes_an_old_reply() {
+fn stated_limit_a_reverted_node_whose_history_repeats_takes_an_old_reply() {
     get_beside_forgotten_reports(false).unwrap();
 }

@@ -154,6 +154,11 @@ impl RingClock {
         self.is_set
     }
 
+    /// Whether this run has the ring's time. One that follows a lost run begins with that one's, which may lag.
+    pub fn is_learned(&self) -> bool {
+        self.is_set && self.checked_at > RealTime::default()
+    }
+
     /// Sets it, to a time that has yet to be proven.
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));

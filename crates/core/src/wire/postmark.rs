@@ -16,11 +16,11 @@ pub struct Postmark {
     #[n(0)] time: Option<u32>,
     /// How many the sender's disk has synced. Only fellows are told.
     #[n(1)] pub batches: Option<u64>,
-    /// Rises with each packet in which the sender votes for an owner.
+    /// Rises with each packet in which a node of 0.4.1 votes for an owner.
     #[n(2)] pub vote_number: Option<u64>,
 }
 
-/// A member asks an owner whose postmark was late whether it has lost time. One that has forgotten anything never answers.
+/// A member asks an owner whose postmark was late whether it has lost time. One that has lost any never answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Challenge {
@@ -63,13 +63,6 @@ impl Postmark {
         }
     }
 
-    pub fn with_vote_number(self, number: Option<u64>) -> Postmark {
-        Postmark {
-            vote_number: number.filter(|_| self.batches.is_some() && kept("a-vote-has-a-number")),
-            ..self
-        }
-    }
-
     pub fn lead(self, steady_micros: u64) -> Option<Lead> {
         Some(Lead(self.time?.wrapping_sub(in_units(RingTime(steady_micros)))))
     }
@@ -86,7 +79,7 @@ impl Postmark {
 }
 
 impl Message {
-    /// Word of the time counts, as it would set the receiver's clock right and hide the loss.
+    /// Word of the time counts, and so does a pulse. Either would set a clock of the receiver's right, and hide the loss.
     pub(crate) fn needs_postmark(&self) -> bool {
         matches!(
             self,
@@ -94,6 +87,7 @@ impl Message {
                 | Message::Owner(_)
                 | Message::Election(_)
                 | Message::Time(_)
+                | Message::Pulse(_)
                 | Message::Challenge(_)
                 | Message::Relayed { .. }
                 | Message::Parcel(ToParcels::Cover { .. })

@@ -25,7 +25,7 @@ pub struct Pulse {
     #[cbor(n(8), default, skip_if = "crate::types::codec::is_false")] pub has_lost_seats: bool,
     /// The sender's predecessor, and the last ID before its own range, if other ranges lie between.
     #[n(9)] pub gap: Option<(Id, Id)>,
-    /// What its reading's whole seconds leave out. Releases up to 0.4.0 don't say.
+    /// What its reading's whole seconds leave out.
     #[n(10)] pub millis: Option<u16>,
     /// The sender's wall clock, if that has lately been set.
     #[n(16)] pub set_clock: Option<crate::types::Tick>,

@@ -18,6 +18,14 @@ pub struct Snapshot {
     taken_at: Micros,
     /// Whether the hypervisor tells the machine of a restore, so that its random bytes differ.
     pub reseeds: bool,
+    /// Whether its packets get past replay windows at once, as those of a busy node soon do.
+    pub is_heard: bool,
+}
+
+impl Snapshot {
+    pub fn heard(self) -> Snapshot {
+        Snapshot { is_heard: true, ..self }
+    }
 }
 
 /// What a reverted node's clocks show. In every other case the real driver ends the run, which leaves an old disk.
@@ -34,11 +42,21 @@ pub enum Clocks {
 
 impl World {
     pub fn into_snapshot(mut self, m: usize) -> Snapshot {
-        Snapshot { m, machine: self.machines.swap_remove(m), taken_at: self.now, reseeds: true }
+        Snapshot {
+            m,
+            machine: self.machines.swap_remove(m),
+            taken_at: self.now,
+            reseeds: true,
+            is_heard: false,
+        }
     }
 
     /// The snapshot must be of a running node, at the address that it has now.
-    pub fn revert(&mut self, Snapshot { m, machine: old, taken_at, reseeds }: Snapshot, clocks: Clocks) {
+    pub fn revert(
+        &mut self,
+        Snapshot { m, machine: old, taken_at, reseeds, is_heard }: Snapshot,
+        clocks: Clocks,
+    ) {
         self.replace_disk(m, old.disk.copy());
         self.lateness.has_wild_clock = true;
         self.thaw(m);
@@ -46,6 +64,9 @@ impl World {
         let mut process = old.process.expect("a snapshot is of a running node");
         if reseeds {
             process.node.set_noise(self.now);
+        }
+        if is_heard {
+            process.counters.leap();
         }
         process.open.values_mut().for_each(|open| *open = (ABANDONED, Time(Micros::MAX / 2)));
         process.paused.get_or_insert_default().retain(|input| !matches!(input, Input::Request(..)));

@@ -7,6 +7,7 @@ use ringkeep_core::{Contact, Kind, Message, Packet, Sender, Time, Transmit, code
 
 use super::drive::Happening;
 use super::nat::{ENVELOPE_LEN, Wrapping};
+use super::replay::Counter;
 use super::{World, trace};
 use crate::line::Way;
 use crate::machine::Input;
@@ -24,6 +25,7 @@ pub(crate) struct Flight {
     /// Set if its receiver acknowledges it.
     flow: Option<Shape>,
     wrapping: Option<Box<Wrapping>>,
+    counter: Option<Counter>,
 }
 
 impl Flight {
@@ -53,7 +55,8 @@ impl Flight {
 impl World {
     pub(super) fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, bulk }: Transmit) {
         let sent = self.now;
-        let flight = |packet| Flight { source, sent, from, to, packet, flow: None, wrapping: None };
+        let flight =
+            |packet| Flight { source, sent, from, to, packet, flow: None, wrapping: None, counter: None };
         if self.machines[source].uplink.is_some() {
             return self.split(flight(packet), bulk);
         }
@@ -83,7 +86,10 @@ impl World {
     }
 
     /// `len` is known only if the sender has an uplink.
-    fn route(&mut self, flight: Flight, len: usize, bulk: bool) {
+    fn route(&mut self, mut flight: Flight, len: usize, bulk: bool) {
+        // A large ring puts no node back, and has no memory to spare.
+        let process = self.machines[flight.source].process.as_mut().filter(|_| self.shared_ring.is_none());
+        flight.counter = process.map(|process| process.counters.draw(flight.to.key, self.now));
         let cargo = match Shape::of(len, bulk).lane {
             Lane::Datagram => Cargo::Short,
             Lane::Value => Cargo::Value,
@@ -229,6 +235,11 @@ impl World {
             return;
         }
         let Machine { uplink, process, .. } = &mut self.machines[m];
+        if let Some((process, counter)) = process.as_mut().zip(flight.counter)
+            && !process.counters.admits(flight.from.boot, counter)
+        {
+            return self.trace_flight(&flight, "REPLAY ");
+        }
         uplink.iter_mut().zip(flight.flow).for_each(|(uplink, shape)| uplink.acknowledge(shape));
         if let Some(process) = process.as_mut().filter(|it| passed.is_some() || !it.switchboard.is_idle()) {
             let passed = passed.as_ref().map(|passed| (source, passed));

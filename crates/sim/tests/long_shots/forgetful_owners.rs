@@ -33,7 +33,7 @@ fn put_back(
     laggards: &[usize],
 ) -> Checked<(Story, Option<Version>)> {
     let (mut it, snapshot) =
-        (story(seed, hosts, before)?, story(seed, hosts, before)?.ring.world.into_snapshot(0));
+        (story(seed, hosts, before)?, story(seed, hosts, before)?.ring.world.into_snapshot(0).heard());
     it.ring.world.screen(laggards.to_vec(), is!(Member(Accept(_))));
     let write = it.ring.begin_write(1, &it.key, after);
     assert!(it.ring.wait_for(&[write])?[0].is_ok());
@@ -142,7 +142,8 @@ fn laggards_that_missed_a_put_and_its_delete_too_undo_no_creation() -> Checked {
         // A pass follows a delete by 5 s.
         it.ring.run_for(4_800 * MS).map(|()| it)
     };
-    let (mut it, snapshot) = (before_the_creation()?, before_the_creation()?.ring.world.into_snapshot(0));
+    let (mut it, snapshot) =
+        (before_the_creation()?, before_the_creation()?.ring.world.into_snapshot(0).heard());
     assert!(it.ring.put(1, &it.key)?.is_ok());
     let version = it.ring.version(1, &it.key)?;
     it.ring.world.cuts = vec![Cut::Apart(vec![0, 5, 6])];

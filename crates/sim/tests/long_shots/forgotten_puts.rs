@@ -19,7 +19,7 @@ fn with_snapshot(seed: u64) -> Checked<(Ring, Snapshot, [String; 2])> {
         Ok((ring, keys))
     };
     let (ring, keys) = story()?;
-    Ok((ring, story()?.0.world.into_snapshot(0), keys))
+    Ok((ring, story()?.0.world.into_snapshot(0).heard(), keys))
 }
 
 fn put(ring: &mut Ring, key: &str) -> Checked<Option<Version>> {

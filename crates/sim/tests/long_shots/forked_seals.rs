@@ -51,7 +51,7 @@ fn finish_a_forked_seal(restart_lead: Micros) -> Checked {
         ring.run_for(restart_lead)?;
         Checked::Ok(ring)
     };
-    let (mut ring, snapshot) = (story()?, story()?.world.into_snapshot(0));
+    let (mut ring, snapshot) = (story()?, story()?.world.into_snapshot(0).heard());
     let Ok(Response::Written(put)) = ring.put(0, &key)? else { panic!("the set-up failed") };
     ring.run_for(5 * MS)?;
     let mut fills = ring.world.lift_snares();

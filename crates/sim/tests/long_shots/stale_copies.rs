@@ -64,7 +64,7 @@ fn put_and_revert(ring: &mut Ring, key: &str) -> Checked<Version> {
     let version = put(ring, key)?;
     ring.run_for(20 * MS)?;
     ring.world.screen([0], is!(Pulse(_)));
-    ring.world.revert(with_a_key()?.0.world.into_snapshot(0), Clocks::GoBack);
+    ring.world.revert(with_a_key()?.0.world.into_snapshot(0).heard(), Clocks::GoBack);
     Ok(version)
 }
 

@@ -43,7 +43,7 @@ fn bid_and_put(ring: &mut Ring, key: &str) -> Checked {
 
 /// Returns the version of the put that the owner has forgotten.
 fn reverted() -> Checked<(Ring, String, Option<Version>)> {
-    let ((mut ring, key, answer), snapshot) = (sealed()?, sealed()?.0.world.into_snapshot(OWNER));
+    let ((mut ring, key, answer), snapshot) = (sealed()?, sealed()?.0.world.into_snapshot(OWNER).heard());
     bid_and_put(&mut ring, &key)?;
     let version = ring.version(MEMBER, &key)?;
     ring.world.screen([OWNER], is!(Owner(Refused { .. })));
@@ -79,7 +79,7 @@ fn has_one_intact_copy(ring: &mut Ring, key: &str) -> bool {
 
 #[test]
 fn a_reverted_owner_does_not_withdraw_a_seal_that_it_had_installed() -> Checked {
-    let ((mut ring, key, answer), snapshot) = (sealed()?, sealed()?.0.world.into_snapshot(OWNER));
+    let ((mut ring, key, answer), snapshot) = (sealed()?, sealed()?.0.world.into_snapshot(OWNER).heard());
     let id = Id::of_key(key.as_bytes());
     ring.world.snare([NEWCOMER, MEMBER], is!(Member(Installed { span, .. }) if span.contains(id)));
     ring.world.deliver(answer);

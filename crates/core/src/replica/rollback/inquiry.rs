@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::lost_time::LostTime;
 use super::sole::neighbours_to_ask;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Votes};
@@ -20,12 +21,8 @@ pub(super) struct Inquiry {
     /// Those that find this node's clock behind.
     pub accusers: Vec<Id>,
     pub leap: Option<Leap>,
-    /// Whether a packet has come from this node's future.
-    pub has_lost_time: bool,
-    /// Whether a fellow that has restarted has been heard since.
-    pub has_forgetful_witness: bool,
-    /// The members that have yet to audit this node as their owner, each with its span's first ID. `None` until asked.
-    pub auditors: Option<Vec<(Id, Id)>>,
+    /// Set if a packet has come from this node's future.
+    pub lost_time: Option<LostTime>,
     pub deferred: Vec<(Sender, Message)>,
     pub ask_at: Time,
     pub end_at: Time,
@@ -67,9 +64,7 @@ impl Inquiry {
             answered,
             accusers,
             leap: None,
-            has_lost_time: false,
-            has_forgetful_witness: false,
-            auditors: None,
+            lost_time: None,
             deferred,
             ask_at: now,
             end_at: now + INQUIRY_TIME_MAX,
@@ -81,13 +76,13 @@ impl Inquiry {
 
     /// The answers so far may be from before the node was put back.
     pub fn begin_again(&mut self, now: Time, nonce: u32) {
-        (self.nonce, self.ask_at, self.end_at) = (nonce, now, now + INQUIRY_TIME_MAX);
+        self.prolong(now, nonce);
         self.answered.clear();
-        self.auditors = None;
     }
 
-    pub fn audit_tag(&self) -> u64 {
-        u64::from(self.nonce) | 1 << 63
+    /// A new nonce keeps an answer that was long on its way from passing for a clock that lags.
+    pub fn prolong(&mut self, now: Time, nonce: u32) {
+        (self.nonce, self.ask_at, self.end_at) = (nonce, now, now + INQUIRY_TIME_MAX);
     }
 
     /// Returns whether it answers this inquiry.
@@ -111,7 +106,7 @@ impl Inquiry {
             holding.superseded.is_some() || heard.count() >= least
         });
         has_heard_roster
-            && self.auditors.as_ref().is_none_or(Vec::is_empty)
+            && self.lost_time.as_ref().is_none_or(|it| it.has_heard_all(env))
             && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
     }
 

@@ -109,8 +109,9 @@ impl Feed {
         time_left: Duration,
     ) -> Option<Answer> {
         let refusal = |why| Some(Ok(Response::Changes(Err(why))));
-        let Some(lineage) = lineage.filter(|_| env.ring.is_joined()) else {
-            return Some(Err(if env.ring.is_joined() { Failure::TooFewHosts } else { Failure::NotJoined }));
+        let is_joined = env.ring.is_joined() && super::may_read(env.cx);
+        let Some(lineage) = lineage.filter(|_| is_joined) else {
+            return Some(Err(if is_joined { Failure::TooFewHosts } else { Failure::NotJoined }));
         };
         match &follow.start {
             FeedStart::At(cursor) if !cursor.is_well_formed() => return refusal(FeedRefusal::DamagedCursor),

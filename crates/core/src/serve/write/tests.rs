@@ -38,6 +38,14 @@ impl Case {
         (case, submit)
     }
 
+    /// An owner of 0.4.1 whose range keeps no trails takes none with a birth.
+    fn put_without_birth() -> (Case, Submit) {
+        let (mut case, born) = Case::put();
+        assert_eq!(case.hear(node(0), &born, Outcome::Misborn { due: None, clock: None }), None);
+        let submit = case.submit().or_else(|| (0..5).find_map(|_| case.next_write_to(0))).unwrap();
+        (case, submit)
+    }
+
     fn submit(&mut self) -> Option<Submit> {
         self.bench.sent().into_iter().find_map(|(_, message)| match message {
             Message::Owner(ToOwner::Submit(submit)) => Some(submit),
@@ -195,8 +203,7 @@ fn a_quorum_of_receipts_ends_the_write() {
 
 #[test]
 fn another_run_of_the_owner_cannot_refuse_a_write() {
-    let mut case = Case::begin(Change::Delete, true);
-    let submit = case.submit().unwrap();
+    let (mut case, submit) = Case::put_without_birth();
     assert_eq!(case.hear(node(1), &submit, Outcome::Refused(None)), None);
     let other_run = Sender { boot: Boot(5), ..node(0) };
     assert_eq!(case.hear(other_run, &submit, Outcome::Refused(None)), failed(Failure::OutcomeUnknown));
@@ -304,7 +311,7 @@ impl Case {
 
 #[test]
 fn a_write_with_no_birth_goes_to_no_heir_and_ends_in_doubt_once_it_is_lost() {
-    let (mut case, first) = Case::put();
+    let (mut case, first) = Case::put_without_birth();
     case.bench.cx.clocks.note((node(1).id(), node(1).boot), RealTime::default(), RealTime::default());
     assert_eq!((first.resend, (0..5).find_map(|_| case.next_write_to(1))), (None, None));
     assert_eq!(case.hear(node(0), &first, Outcome::Lost), failed(Failure::OutcomeUnknown));
