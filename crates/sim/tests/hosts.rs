@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ringkeep_core::{Failure, Table, rules::succession::count_hosts};
-use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Ring, SECOND, Settings, is};
 
 const KEYS: usize = 60;
 /// A simulated port names a region, from this one up.
@@ -135,8 +135,7 @@ fn join_from_elsewhere(ring: &mut Ring) -> Checked {
 
 #[test]
 fn guests_are_one_host_of_three_once_two_members_are_elsewhere() -> Checked {
-    let mut ring = office_without_labels()?;
-    learn_routers_address(&mut ring, 1, 0..5)?;
+    let mut ring = guests_behind_one_router()?;
     join_from_elsewhere(&mut ring)?;
     demand_of_puts(&mut ring, Some(Failure::TooFewHosts))?;
     assert!(copies(&ring).iter().sum::<usize>() >= 4 * KEYS, "copies were dropped");
@@ -144,6 +143,61 @@ fn guests_are_one_host_of_three_once_two_members_are_elsewhere() -> Checked {
     demand_of_puts(&mut ring, None)?;
     assert_eq!([copies(&ring).iter().sum(), records_of(&ring, 5), records_of(&ring, 6)], [KEYS; 3]);
     Ok(())
+}
+
+fn guests_behind_one_router() -> Checked<Ring> {
+    let mut ring = office_without_labels()?;
+    learn_routers_address(&mut ring, 1, 0..5).map(|()| ring)
+}
+
+#[test]
+fn guests_take_no_write_alone_while_a_member_elsewhere_waits_for_its_copy() -> Checked {
+    let mut ring = guests_behind_one_router()?;
+    ring.world.screen(0..6, is!(Transfer(_)));
+    join_from_elsewhere(&mut ring)?;
+    assert_eq!(records_of(&ring, 5), 0);
+    demand_of_puts(&mut ring, Some(Failure::TooFewHosts))
+}
+
+#[test]
+fn guests_stay_one_host_when_their_outsider_is_gone_and_after_restarts() -> Checked {
+    let mut ring = guests_behind_one_router()?;
+    join_from_elsewhere(&mut ring)?;
+    ring.world.crash(5);
+    for m in 0..5 {
+        restart(&mut ring, m)?;
+        demand_of_puts(&mut ring, Some(Failure::TooFewHosts))?;
+    }
+    Ok(())
+}
+
+/// The guests are asked after the one that moved has gone.
+fn lose_a_guest_that_moved_away(are_all_off_meanwhile: bool) -> Checked {
+    let mut ring = guests_behind_one_router()?;
+    move_to(&mut ring, 4, [204, 0, 0, 1], PORT_FIRST);
+    ring.run_for(15 * SECOND)?;
+    ring.world.crash(4);
+    for m in (0..4).filter(|_| are_all_off_meanwhile) {
+        ring.world.crash(m);
+        ring.world.start(m);
+    }
+    for wait in [0, 60, 600] {
+        ring.run_for(wait * SECOND)?;
+        for key in 0..KEYS {
+            assert!(ring.put(0, &format!("k{key}"))?.is_err(), "one machine took a write");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn guests_stay_one_host_when_one_that_moved_away_is_lost() -> Checked {
+    lose_a_guest_that_moved_away(false)
+}
+
+#[test]
+fn guests_that_restart_stay_one_host_when_one_that_moved_away_is_lost() -> Checked {
+    lose_a_guest_that_moved_away(true)
 }
 
 #[test]
@@ -158,8 +212,7 @@ fn guests_that_learn_their_routers_addresses_one_by_one_never_pass_for_three_hos
 
 #[test]
 fn no_put_succeeds_while_check_counts_one_host_beside_a_labelled_newcomer() -> Checked {
-    let mut ring = office_without_labels()?;
-    learn_routers_address(&mut ring, 1, 0..5)?;
+    let mut ring = guests_behind_one_router()?;
     let newcomer = ring.join();
     learn_routers_address(&mut ring, 1, newcomer..newcomer + 1)?;
     ring.run_for(60 * SECOND)?;

@@ -66,26 +66,36 @@ fn a_range_survives_a_newcomer_and_a_minority_of_its_members() -> Checked {
 }
 
 /// The newcomer is seated without a key that was made after its copy, so the new roster has one copy of it less than the old.
+/// At worst only a bare majority took the put, with the member that makes way among them, and that one is leaving.
 #[test]
 fn a_key_that_is_made_during_a_copy_survives_as_many_losses_once_the_newcomer_is_seated() -> Checked {
-    for replicas in [3, 7] {
+    for case in 0..8 {
+        let (replicas, is_bare, leaves) = ([3, 7][case % 2], case & 2 != 0, case & 4 != 0);
         let (size, nodes) = (usize::from(replicas), usize::from(replicas) + 2);
         let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..nodes)?;
         let key = ring.keys_of(1).next().unwrap();
         let id = Id::of_key(key.as_bytes());
         ring.world.snare([1], is!(Owner(Reply { reply: Filling { is_done: true, .. }, .. })));
-        let newcomer = ring.join_at(ring.world.machines[size].id().previous(), nodes);
+        let newcomer = match leaves {
+            true => {
+                ring.world.leave(size);
+                size + 1
+            }
+            false => ring.join_at(ring.world.machines[size].id().previous(), nodes),
+        };
         let copied = ring.await_snared(1)?;
+        let left_out = Vec::from_iter((size / 2 + 1..size).filter(|_| is_bare));
+        ring.world.screen(left_out.clone(), is!(Member(Accept(_))));
         assert!(ring.put(0, &key)?.is_ok());
-        let version = ring.version(0, &key)?;
+        let version = ring.version(1, &key)?;
         ring.world.lift_snares();
-        ring.world.screen([newcomer], is!(Member(Sweep(_))));
-        ring.world.screen([newcomer], is!(Transfer(Chunk(_))));
+        ring.world.screen(left_out, is!(Member(Accept(_))));
+        ring.world.screen([newcomer], is!(Member(Sweep(_)) | Transfer(Chunk(_))));
         ring.world.deliver(copied);
         ring.wait(|ring| ring.range_at(newcomer, &key).is_some())?;
         ring.run_for(45 * SECOND)?;
-        let holders = ring.world.select(|it| it.disk.ids(Table::Records).contains(&id));
-        assert_eq!(holders, Vec::from_iter(1..=size), "the member that made way keeps its copy");
+        let holders = ring.world.select(|it| it.is_running() && it.disk.ids(Table::Records).contains(&id));
+        assert_eq!(holders, Vec::from_iter(1..=size), "{replicas} copies, bare {is_bare}, leaves {leaves}");
         (1..=size / 2).for_each(|m| ring.world.destroy(m));
         ring.world.lift_snares();
         ring.run_for(10 * SECOND)?;
