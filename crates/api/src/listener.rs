@@ -101,6 +101,8 @@ impl Activity {
 }
 
 pub(crate) struct Listener {
+    /// The queues are marked at once then, or fresh writes would share the fate of those that have waited.
+    pub dates_voided: Arc<tokio::sync::Notify>,
     pub credentials: Current,
     /// Present on a port with no tokens.
     pub local_users: Option<LocalUsers>,
@@ -150,6 +152,7 @@ impl Listener {
             sleep(SEARCH_INTERVAL).await;
         };
         let (mut stop, mut strain) = (pin!(stop), pin!(next_strain()));
+        let mut voided = pin!(self.dates_voided.notified());
         loop {
             self.metrics.open.set(open.len() as i64);
             let accepted = tokio::select! {
@@ -158,6 +161,11 @@ impl Listener {
                 _ = marking.tick() => {
                     entrance.mark();
                     open.values().for_each(|connection| connection.socket.mark());
+                    continue;
+                }
+                () = &mut voided => {
+                    voided.set(self.dates_voided.notified());
+                    marking.reset_immediately();
                     continue;
                 }
                 () = &mut strain => {

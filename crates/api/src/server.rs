@@ -151,6 +151,7 @@ impl Server {
             credentials: self.credentials.clone(),
             clients_max,
             pool: service.pool.clone(),
+            dates_voided: service.node.dates_voided(),
             metrics: service.metrics.port(protocol),
         };
         let http = async {

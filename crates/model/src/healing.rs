@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::rules::lateness::{Term, is_vouched_for, lead_over};
+use ringkeep_core::rules::lateness::{Term, is_vouched_for, lead_over, may_lead_a_break, may_pass_a_break};
 use ringkeep_core::wire::{Break, Outset, Rank, RingTime, Timeline};
 use ringkeep_core::{Boot, Span};
 
@@ -18,8 +18,12 @@ const RESTARTS: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
+    /// One search has owners' terms, and the other members that restart onto a lagging time before the write arrives.
+    is_of_lags: bool,
     /// The members', and then the entry node's.
     clocks: [Clock; MEMBERS + 1],
+    /// The breaks that each may be ahead of, with a bit for each rank.
+    led: [u8; MEMBERS + 1],
     runs: [Boot; MEMBERS],
     /// For how long the entry node has run since it last found each member in time with it.
     apart: [Duration; MEMBERS],
@@ -63,11 +67,24 @@ enum Event {
 
 impl World {
     fn catch_up(&mut self, node: usize, with: usize) {
+        let lead = self.clocks[with].time.lead_over(self.clocks[node].time);
+        if may_pass_a_break(lead) {
+            self.led[node] = self.clocks[node].timeline.ranks().map(|it| 1 << it.0).sum();
+        }
         self.clocks[node].time = self.clocks[node].time.or_later(self.clocks[with].time);
     }
 
     fn gossip(&mut self, node: usize, from: usize) {
         let theirs = self.clocks[from].timeline.clone();
+        let lead = self.clocks[node].time.lead_over(self.clocks[from].time);
+        for rank in theirs.ranks() {
+            let is_new = !self.clocks[node].timeline.ranks().any(|it| it == rank);
+            if !may_lead_a_break(has(self.led[from], rank.0 as usize), lead) {
+                self.led[node] &= !(1 << rank.0);
+            } else if is_new {
+                self.led[node] |= 1 << rank.0;
+            }
+        }
         self.clocks[node].timeline.learn(&theirs);
     }
 
@@ -98,19 +115,24 @@ impl World {
         }
     }
 
-    fn restart(&mut self, member: usize, time_of: usize, asked: Group) {
+    fn restart(&mut self, member: usize, time_of: usize, asked: Group) -> Option<()> {
+        let lags = self.write.is_none() && self.clocks[time_of].time < self.clocks[ENTRY].time;
         (self.restarts, self.seen) = (self.restarts + 1, self.seen & !(1 << member));
         self.runs[member].0 += 1;
-        self.clocks[member] = self.clocks[time_of].clone();
+        (self.clocks[member], self.led[member]) = (self.clocks[time_of].clone(), self.led[time_of]);
         (0..MEMBERS).filter(|it| has(asked, *it)).for_each(|it| self.gossip(member, it));
         let vouches = |it: usize| has(asked, it) && self.clocks[it].time <= self.clocks[member].time;
         if !is_vouched_for((0..MEMBERS).map(vouches)) {
             let rank = Rank(self.restarts.into());
             self.clocks[member].timeline.add(Break { rank, span: Span::point(KEY) });
+        } else if lags && self.is_of_lags {
+            // Assumed: a quorum that was paused, and so vouches for a lagging time, has caught up before the write arrives.
+            return None;
         }
         if self.owner == Some(member) {
             (self.owner, self.term) = (None, None);
         }
+        Some(())
     }
 
     fn begin(&mut self) -> Option<()> {
@@ -127,7 +149,8 @@ impl World {
             Event::Send => {
                 let (own, lead) = (&self.clocks[ENTRY], lead_over(self.apart.into_iter()));
                 let left = DEADLINE.checked_sub(lead.as_micros() as u64).filter(|it| *it > 0)?;
-                self.write = Some((own.timeline.outset(|_| true), RingTime(own.time.0 + left)));
+                let outset = own.timeline.outset(|it| !has(self.led[ENTRY], it.0 as usize));
+                self.write = Some((outset, RingTime(own.time.0 + left)));
             }
             Event::Wait(running) => self.wait(running),
             Event::Meet(member) => {
@@ -137,10 +160,9 @@ impl World {
             Event::CatchUp(node, with) => self.catch_up(node, with),
             Event::Gossip(node, from) => self.gossip(node, from),
             Event::Restart { member, time_of, asked } => {
-                // Assumed: one that took up a lagging time has caught up before the write arrives.
-                (self.write.is_some() || self.clocks[time_of].time >= self.clocks[member].time)
-                    .then_some(())?;
-                self.restart(member, time_of, asked)
+                let goes_back = self.write.is_none() && self.clocks[time_of].time < self.clocks[member].time;
+                (self.is_of_lags || !goes_back).then_some(())?;
+                self.restart(member, time_of, asked)?
             }
             Event::StepBack(member, to) => {
                 let is_broken = !self.clocks[to].timeline.covers(KEY, &self.write.as_ref()?.0);
@@ -164,6 +186,9 @@ impl World {
         if self.write.is_some() {
             self.apart = Default::default();
         }
+        if self.write.is_some() || !self.is_of_lags {
+            self.led = Default::default();
+        }
         Some(())
     }
 }
@@ -178,7 +203,8 @@ impl Subject for Healing {
         if world.is_begun {
             return;
         }
-        events.extend([Event::BeginTerm, if world.write.is_none() { Event::Send } else { Event::Begin }]);
+        events.push(if world.write.is_none() { Event::Send } else { Event::Begin });
+        events.extend((!world.is_of_lags).then_some(Event::BeginTerm));
         events.extend((0..2 << ENTRY).filter(|_| world.waits < WAITS).map(Event::Wait));
         for member in 0..MEMBERS {
             if world.write.is_none() {
@@ -186,7 +212,8 @@ impl Subject for Healing {
             }
             for other in (0..=ENTRY).filter(|it| *it != member) {
                 events.extend([Event::CatchUp(member, other), Event::Gossip(member, other)]);
-                events.extend((other != ENTRY).then_some(Event::Elect(member, other)));
+                let may_elect = other != ENTRY && (world.write.is_some() || !world.is_of_lags);
+                events.extend(may_elect.then_some(Event::Elect(member, other)));
                 if world.restarts < RESTARTS {
                     let asked = (0..1 << MEMBERS).filter(|it| !has(*it, member));
                     events.extend(asked.map(|asked| Event::Restart { member, time_of: other, asked }));
@@ -206,18 +233,31 @@ impl Subject for Healing {
     }
 
     fn is_complete(&self, world: &World) -> bool {
-        world.has_passed_a_break && (world.waits, world.restarts) == (WAITS, RESTARTS)
+        let has_named_a_break = || world.is_begun && world.write.iter().any(|it| !it.0.breaks.is_empty());
+        (world.has_passed_a_break || world.is_of_lags && has_named_a_break())
+            && (world.waits, world.restarts) == (WAITS, RESTARTS)
     }
 }
 
 /// As [`crate::explore`].
 pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+    search(false, prepare)
+}
+
+/// The same with no terms, where members may restart onto a lagging time before the write arrives.
+pub fn explore_lags(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
+    search(true, prepare)
+}
+
+fn search(is_of_lags: bool, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
     let clock = Clock { time: RingTime(0), timeline: Timeline::default(), is_proven: true };
     let first = World {
+        is_of_lags,
         clocks: std::array::from_fn(|_| clock.clone()),
         runs: std::array::from_fn(|member| Boot(10 * member as u64)),
         apart: Default::default(),
-        owner: Some(0),
+        led: Default::default(),
+        owner: Some(0).filter(|_| !is_of_lags),
         term: None,
         setbacks: 0,
         write: None,

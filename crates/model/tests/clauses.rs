@@ -206,10 +206,25 @@ fn a_write_begins_late_without_any_one_clause() {
 }
 
 #[test]
-fn a_stranger_hides_a_cut_without_its_clause() {
-    let finding =
-        ringkeep_model::strangers::explore(|| remove_clause(Some("a-stranger-names-its-time-apart")));
-    assert!(finding.fault.is_some());
+fn a_cut_is_hidden_without_any_one_clause() {
+    for clause in [
+        "a-stranger-counts-as-apart",
+        "a-date-names-the-roster-that-it-allows-for",
+        "an-owner-that-was-apart-asks-for-a-charge",
+    ] {
+        let finding = ringkeep_model::strangers::explore(move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "{clause}");
+    }
+}
+
+#[test]
+fn a_write_is_late_ahead_of_a_broken_time_without_any_one_clause() {
+    for clause in
+        ["a-lagging-break-is-not-named", "a-break-carries-its-lag", "a-step-forward-may-pass-a-break"]
+    {
+        let finding = ringkeep_model::healing::explore_lags(move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "{clause}");
+    }
 }
 
 #[test]

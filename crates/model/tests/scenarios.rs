@@ -36,6 +36,14 @@ fn no_write_begins_late_as_a_cut_heals() {
 
 #[test]
 #[ignore = "takes minutes; CI runs it beside the rest"]
+fn no_write_begins_late_ahead_of_a_broken_time() {
+    let finding = ringkeep_model::healing::explore_lags(|| ());
+    println!("lags: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}
+
+#[test]
+#[ignore = "takes minutes; CI runs it beside the rest"]
 fn no_write_begins_once_a_quorum_has_seen_its_deadline_pass() {
     let finding = ringkeep_model::lateness::explore(|| ());
     println!("lateness: {} states", finding.states);

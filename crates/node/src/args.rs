@@ -61,9 +61,9 @@ pub struct Args {
     #[arg(long, env = "RINGKEEP_GATEWAY")]
     pub gateway: bool,
 
-    /// The most peers to keep for one-hop routing. With 0, every lookup goes by fingers
-    #[arg(long, env = "RINGKEEP_TABLE_CAPACITY", value_name = "N", help_heading = "Tuning")]
-    pub table_capacity: Option<usize>,
+    /// No longer has any effect
+    #[arg(long, env = "RINGKEEP_TABLE_CAPACITY", value_name = "N", hide = true)]
+    pub table_capacity: Option<String>,
 
     /// How many IDs a new node compares, to take the one that best evens out the ring
     #[arg(long, env = "RINGKEEP_ID_CHOICES", value_name = "N", default_value_t = 32, help_heading = "Tuning",

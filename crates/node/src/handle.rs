@@ -301,6 +301,11 @@ impl Handle {
         self.board.witness_changes.load(Ordering::Relaxed)
     }
 
+    /// It tells the ports when a write that they date to an earlier moment would be refused.
+    pub fn dates_voided(&self) -> Arc<tokio::sync::Notify> {
+        Arc::clone(&self.board.dates_voided)
+    }
+
     /// Whether the node refuses every write, by the terms of its invitation.
     pub fn is_read_only(&self) -> bool {
         self.board.is_read_only.load(Ordering::Relaxed)

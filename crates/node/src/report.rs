@@ -139,6 +139,8 @@ pub(crate) struct Board {
     /// When the node last found that it may have been put back with its memory.
     pub put_back_at: std::sync::RwLock<Option<crate::Moment>>,
     pub witness_changes: std::sync::atomic::AtomicU64,
+    /// Writes that are dated to before now have just become void.
+    pub dates_voided: std::sync::Arc<tokio::sync::Notify>,
     pub is_read_only: AtomicBool,
     /// The ring's log may have notices that are not in force here.
     pub log_changed: tokio::sync::Notify,
@@ -158,6 +160,7 @@ impl Board {
             has_been_ready: false.into(),
             put_back_at: Default::default(),
             witness_changes: Default::default(),
+            dates_voided: Default::default(),
             is_read_only: false.into(),
             log_changed: Default::default(),
             started: Instant::now(),

@@ -59,6 +59,11 @@ impl Runner {
         let (handle, inbox) = Handle::new(args.deadline - DEADLINE_MARGIN);
         inbox.update_report(|report| (report.gateway, report.disk_cap) = (args.gateway, Some(args.max_disk)));
         look_for_authority_key(&folder, &inbox);
+        if args.table_capacity.is_some() {
+            tracing::warn!(
+                "--table-capacity and RINGKEEP_TABLE_CAPACITY are ignored: a node lists every peer"
+            );
+        }
         let (policy, board) = (IntakePolicy::new(args.max_disk), Arc::clone(&inbox.board));
         let allowance = Allowance::load(&folder.path, args.max_traffic);
         inbox.update_report(|report| {
@@ -68,6 +73,7 @@ impl Runner {
             Runner {
                 life: Life {
                     ring_time: None,
+                    last_table: Default::default(),
                     was_member: folder.state.stage == Stage::Member,
                     args,
                     allowance,

@@ -4,4 +4,6 @@
 pub const AWAITING_SWITCH: &[&str] = &[
     "a revoked invitation makes no new node, even with a past member's key",
     "two authority keys that retire each other with --now can't split the ring",
+    "a write that waited at a paused node is refused, even if that node was cut off with the member that orders its key",
+    "a write that waited at a paused node is refused, even if that node heard of its members' restart at second hand",
 ];

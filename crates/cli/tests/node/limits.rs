@@ -40,3 +40,18 @@ fn a_node_with_no_descriptor_left_goes_on_storing_and_does_not_blame_its_disk() 
     assert_eq!(place.records(1), records);
     assert!(!place.read("node1.log").contains("disk"));
 }
+
+/// A capped table could not tell a cut, and so let a write begin late.
+#[test]
+fn an_old_setting_of_the_tables_capacity_caps_nothing_and_stops_no_node() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let _by_flag = place.spawn(&format!("{} --table-capacity 0", place.node_line(3, 3)), "node3");
+    let mut command = place.command(&place.node_line(4, 4));
+    command.env("RINGKEEP_TABLE_CAPACITY", "2");
+    let _by_variable = Process::spawn(command);
+    place.settle(0..5);
+    let lists_all = |slot| place.status(slot).is_some_and(|it| it.known_peers == 5);
+    place.until("whole tables", || lists_all(3) && lists_all(4));
+    assert!(place.read("node3.log").contains("are ignored"));
+}

@@ -40,7 +40,8 @@ pub struct Config {
     pub first_relays: Vec<Peer>,
     /// Bytes a second for copying ranges, or `None` for no cap.
     pub copy_rate: Option<u64>,
-    /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
+    /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers. A capped table can't tell
+    /// a cut, and so may let a write begin late: it is for tests of fingers, and for a node that has no clients.
     pub table_capacity: usize,
     /// For a process that runs many nodes.
     pub shared_ring: Option<SharedRing>,
@@ -79,7 +80,7 @@ impl Config {
             relay_terms: RelayTerms::default(),
             first_relays: Vec::new(),
             copy_rate: Some(1_000_000),
-            table_capacity: 262_144,
+            table_capacity: usize::MAX,
             shared_ring: None,
             deadline: Duration::from_secs(10),
             drain_time: Duration::ZERO,

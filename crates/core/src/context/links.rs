@@ -170,9 +170,12 @@ impl Links {
         link
     }
 
-    pub fn note_heard_directly(&mut self, from: &Sender, now: Time) {
+    /// Returns whether it has just been found to have restarted.
+    pub fn note_heard_directly(&mut self, from: &Sender, now: Time) -> bool {
         self.has_heard = true;
-        self.note_heard(from, now).heard_directly = Some(now);
+        let link = self.note_heard(from, now);
+        link.heard_directly = Some(now);
+        link.run_changed == Some(now)
     }
 
     /// When that run of a node was last heard, unless another has been since.

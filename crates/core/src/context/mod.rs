@@ -98,7 +98,7 @@ impl Context {
             links: Links::new(&config.tuning),
             clocks: Clocks::default(),
             demand: Demand::default(),
-            ring_clock: RingClock::new(config.drain_time),
+            ring_clock: RingClock::new(&config),
             config,
             signed_replicas,
             modes: Modes::default(),

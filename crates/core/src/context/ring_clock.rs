@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::config::Config;
 use super::pace::RealTime;
-use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
+use crate::rules::lateness::{LEAD_UNHEEDED_MICROS, may_lead_a_break, may_pass_a_break};
 use crate::types::{Boot, Id, Mark, Span, kept, least_elsewhere, ms, secs};
 use crate::wire::{
     Break, Date, Outset, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName,
@@ -18,7 +19,12 @@ const PROBATION: Duration = secs(5);
 /// No write is taken to be on its way for longer.
 const WAY_TIME_MAX: Duration = secs(600);
 /// Few writes are older, so a break need not say for longer which keys it is for.
-const BREAK_LIFE_MICROS: i64 = 60_000_000;
+const BREAK_LIFE: Duration = secs(60);
+/// Two times have met within this, or else a cut between them has been noticed.
+const MEETING_TIME: Duration = secs(5);
+/// A hypervisor has delivered all that it held for a paused machine within this of the first packet.
+const DELIVERY_TIME: Duration = ms(50);
+const NAME_SPREAD: u64 = 1_000_000;
 const RANK_SPREAD: u64 = 100_000;
 /// No machine is saved and put back within this.
 const WAY_TIME_UNREMARKED: Duration = ms(1800);
@@ -65,12 +71,26 @@ pub(crate) struct Doubt {
     pub renewed_at: RealTime,
 }
 
+/// How a node has heard of a break.
+#[derive(Clone, Copy, Debug)]
+struct News {
+    at: RingTime,
+    /// Its clock may be ahead of the one that was broken. Its writes don't name the break while that is so.
+    may_lead: bool,
+}
+
+impl News {
+    fn is_within(&self, time: Duration, now: RingTime) -> bool {
+        now.lead_over(self.at) < time.as_micros() as i64
+    }
+}
+
 /// What a run's clock hands to the next, which takes over its requests.
 #[derive(Clone, Debug)]
 pub struct KeptTime {
     pub time: RingTime,
     timeline: Timeline,
-    learned_at: BTreeMap<Rank, RingTime>,
+    news: BTreeMap<Rank, News>,
     seconded: Option<RingTime>,
     voided_at: Option<RingTime>,
     is_proven: bool,
@@ -83,20 +103,26 @@ pub(crate) struct RingClock {
     /// Until it is, its corrections are no sign that time was missed.
     is_set: bool,
     timeline: Timeline,
-    /// When this node heard of each of its breaks.
-    learned_at: BTreeMap<Rank, RingTime>,
+    /// Of each of its breaks.
+    news: BTreeMap<Rank, News>,
+    /// By then a lead over a broken time is gone, or a cut has cost a write its whole deadline.
+    lead_life: Duration,
+    /// Whether peers understand [`Timeline::led`].
+    pub tells_leads: bool,
     /// The highest that it has heard of, in any run.
     pub top_rank: Rank,
     /// When it came to its timeline from another, or may have woken from a pause. The writes that it had by then are void.
     voided_at: Option<RingTime>,
     /// Whether all that this node has saved lies in its past, or before a break.
     is_proven: bool,
-    /// How long the ports take to read what has waited.
+    /// [`DELIVERY_TIME`], for a driver that has sockets.
     drain_time: Duration,
     /// When it may first date a write.
     dates_from: Option<RealTime>,
     /// The latest time that two hosts have agreed on. One wild clock can't have made it up.
     seconded: Option<RingTime>,
+    /// The latest time that it has stepped back from.
+    given_up: Option<RingTime>,
     pub missed: Duration,
     /// How often this node has set it anew, put it back or broken it.
     pub setbacks: u32,
@@ -121,8 +147,9 @@ pub(crate) struct RingClock {
 }
 
 impl RingClock {
-    pub fn new(drain_time: Duration) -> RingClock {
-        RingClock { drain_time, ..RingClock::default() }
+    pub fn new(config: &Config) -> RingClock {
+        let (drain_time, lead_life) = (config.drain_time.min(DELIVERY_TIME), config.deadline + MEETING_TIME);
+        RingClock { drain_time, lead_life, tells_leads: config.requires_0_5, ..RingClock::default() }
     }
 
     pub fn at(&self, time: RealTime) -> RingTime {
@@ -134,7 +161,14 @@ impl RingClock {
     }
 
     pub fn if_proven(&self, now: RealTime) -> Option<(RingTime, Timeline)> {
-        self.is_proven.then(|| (self.at(now), self.timeline.clone()))
+        self.told().filter(|_| self.is_proven).map(|timeline| (self.at(now), timeline))
+    }
+
+    /// Its timeline, for a peer.
+    pub fn told(&self) -> Option<Timeline> {
+        let led = Vec::from_iter(self.news.iter().filter(|(_, it)| it.may_lead).map(|(rank, _)| *rank));
+        let led = Some(led).filter(|it| !it.is_empty() && self.tells_leads);
+        self.timeline().map(|timeline| Timeline { led, ..timeline.clone() })
     }
 
     pub fn timeline(&self) -> Option<&Timeline> {
@@ -143,6 +177,17 @@ impl RingClock {
 
     pub fn name(&self) -> Option<TimelineName> {
         self.timeline().map(|it| it.name)
+    }
+
+    /// A name for a time that is set now. The run's number keeps apart two nodes, or two starts of one, whose wall
+    /// clocks show the same.
+    pub fn new_name(&self, run: Boot, now: RealTime) -> TimelineName {
+        TimelineName(self.at(now).0.wrapping_add(1 + run.0 % NAME_SPREAD))
+    }
+
+    /// Whether writes may yet come that were dated by the time which this clock had before it stepped back.
+    pub fn has_been_ahead(&self, life: Duration, now: RealTime) -> bool {
+        self.given_up.is_some_and(|it| self.at(now).lead_over(it) < life.as_micros() as i64)
     }
 
     /// Whether a peer's time can't be compared with this one. An earlier release names none, and is believed.
@@ -162,6 +207,7 @@ impl RingClock {
     /// Sets it, to a time that has yet to be proven.
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));
+        (self.news, self.given_up) = Default::default();
         self.setbacks += 1;
         self.void_own_writes(now);
         self.doubt = Some(Doubt {
@@ -196,32 +242,38 @@ impl RingClock {
             self.timeline.add(Break { rank, span });
             self.setbacks += 1;
         }
-        self.note_new_breaks(now);
+        self.note_breaks(|it| it == rank, now);
     }
 
     pub fn settle_doubt(&mut self) {
         (self.doubt, self.is_proven) = (None, true);
     }
 
-    /// A machine that has just woken has read what waited for it by then. Until the clock is open, it has taken nothing.
+    /// A machine that has just woken has in its sockets what waited for it by then, and the ports date that to before
+    /// its pause. Until the clock is open, it has taken nothing.
     fn drained_at(&self, now: RealTime) -> RingTime {
         if self.is_open() { self.latest(now + self.drain_time) } else { self.at(now) }
     }
 
-    /// A dispute has this node ask several others, which passes the news on.
-    fn note_new_breaks(&mut self, now: RealTime) {
-        if self.timeline.ranks().any(|rank| !self.learned_at.contains_key(&rank)) {
+    /// Takes which breaks this clock is not ahead of. A dispute has the node ask several others, which passes news on.
+    fn note_breaks(&mut self, is_level: impl Fn(Rank) -> bool, now: RealTime) {
+        if self.timeline.ranks().any(|rank| !self.news.contains_key(&rank)) {
             self.dispute();
         }
-        let learned_at = |rank| (rank, self.learned_at.get(&rank).copied().unwrap_or(self.drained_at(now)));
-        self.learned_at = self.timeline.ranks().map(learned_at).collect();
+        let news_of = |rank| match self.news.get(&rank) {
+            Some(old) if !old.may_lead || !is_level(rank) && old.is_within(self.lead_life, self.at(now)) => {
+                *old
+            }
+            old => News { at: self.drained_at(now), may_lead: old.is_none() && !is_level(rank) },
+        };
+        self.news = self.timeline.ranks().map(|rank| (rank, news_of(rank))).collect();
         self.top_rank = self.timeline.ranks().fold(self.top_rank, Rank::max);
     }
 
     /// News by a clock that was far ahead would void all writes until the ring got there.
     fn bring_news_forward(&mut self, now: RealTime) {
         let latest = self.drained_at(now);
-        for time in self.learned_at.values_mut().chain(&mut self.voided_at) {
+        for time in self.news.values_mut().map(|it| &mut it.at).chain(&mut self.voided_at) {
             if time.lead_over(latest) > 0 {
                 *time = latest;
             }
@@ -229,7 +281,7 @@ impl RingClock {
     }
 
     pub fn has_news_within(&self, time: Duration, now: RealTime) -> bool {
-        self.learned_at.values().any(|at| self.at(now).lead_over(*at) < time.as_micros() as i64)
+        self.news.values().any(|it| it.is_within(time, self.at(now)))
     }
 
     pub fn has_break_beyond(&self, theirs: &Timeline, span: Span) -> bool {
@@ -238,20 +290,25 @@ impl RingClock {
             && kept("an-heir-tells-its-breaks-first")
     }
 
-    /// Takes in a peer's timeline.
-    pub fn learn(&mut self, theirs: &Timeline, now: RealTime) {
+    /// Takes in a peer's timeline, and its time if it has told that.
+    pub fn learn(&mut self, theirs: &Timeline, their_time: Option<RingTime>, now: RealTime) {
         if !self.is_set {
             return;
         }
-        if self.is_foreign(Some(theirs.name)) {
+        let (time, is_foreign) = (self.at(now), self.is_foreign(Some(theirs.name)));
+        if is_foreign {
             self.dispute();
         }
-        let time = self.at(now);
-        for (rank, _) in self.learned_at.iter().take_while(|it| time.lead_over(*it.1) >= BREAK_LIFE_MICROS) {
+        for (rank, _) in self.news.iter().take_while(|(_, it)| !it.is_within(BREAK_LIFE, time)) {
             self.timeline.raise_floor(*rank);
         }
         self.timeline.learn(theirs);
-        self.note_new_breaks(now);
+        let lead = their_time.filter(|_| !is_foreign).map_or(i64::MAX, |it| time.lead_over(it));
+        let is_level = |rank| {
+            theirs.ranks().any(|it| it == rank)
+                && !may_lead_a_break(theirs.led.iter().flatten().any(|it| *it == rank), lead)
+        };
+        self.note_breaks(is_level, now);
     }
 
     pub fn tell(&self, nonce: u32, with_seconded: bool, now: RealTime) -> TimeCheck {
@@ -260,7 +317,7 @@ impl RingClock {
             time: self.at(now),
             is_set: self.is_set,
             seconded: self.seconded.filter(|_| with_seconded),
-            timeline: self.timeline().cloned(),
+            timeline: self.told(),
             is_unproven: (!self.is_proven).then_some(true),
         }
     }
@@ -271,7 +328,7 @@ impl RingClock {
 
     /// None of this node's own writes is void if its time began from then on.
     pub fn covered_from(&self) -> Option<RingTime> {
-        self.learned_at.values().copied().chain(self.voided_at).reduce(RingTime::or_later)
+        self.news.values().map(|it| it.at).chain(self.voided_at).reduce(RingTime::or_later)
     }
 
     /// Lets it date writes from then on. Whatever is to show a pause for the first of them must be in place by now.
@@ -330,7 +387,7 @@ impl RingClock {
             true => self.raise_doubt(now),
             false => self.hear(time, now),
         }
-        timeline.iter().for_each(|theirs| self.learn(theirs, now));
+        timeline.iter().for_each(|theirs| self.learn(theirs, Some(time), now));
     }
 
     fn hear(&mut self, time: RingTime, now: RealTime) {
@@ -382,8 +439,8 @@ impl RingClock {
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
         let RingClock { seconded, voided_at, is_proven, .. } = *self;
-        let (timeline, learned_at) = (self.timeline.clone(), self.learned_at.clone());
-        KeptTime { time: self.at(now), timeline, learned_at, seconded, voided_at, is_proven }
+        let (timeline, news) = (self.timeline.clone(), self.news.clone());
+        KeptTime { time: self.at(now), timeline, news, seconded, voided_at, is_proven }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
@@ -391,7 +448,7 @@ impl RingClock {
         self.open(now);
         KeptTime {
             timeline: self.timeline,
-            learned_at: self.learned_at,
+            news: self.news,
             seconded: self.seconded,
             voided_at: self.voided_at,
             is_proven: self.is_proven,
@@ -412,7 +469,14 @@ impl RingClock {
             }
         }
         self.setbacks += u32::from(by < -(TOLERANCE.as_micros() as i64));
+        let before = self.at(now);
+        if self.is_set && by < -LEAD_UNHEEDED_MICROS && kept("a-step-back-may-end-a-cut") {
+            self.given_up = Some(self.given_up.map_or(before, |it| it.or_later(before)));
+        }
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
+        let (at, life) = (self.at(now), self.lead_life);
+        let passed = self.news.values_mut().filter(|it| may_pass_a_break(by) && it.is_within(life, before));
+        passed.for_each(|news| *news = News { at, may_lead: true });
         self.bring_news_forward(now);
     }
 
@@ -475,8 +539,9 @@ impl RingClock {
     }
 
     fn outset(&self, due: Due) -> Outset {
-        let was_known =
-            |rank: &Rank| self.learned_at.get(rank).is_some_and(|at| at.lead_over(self.began(due)) <= 0);
+        let was_known = |rank: &Rank| {
+            self.news.get(rank).is_some_and(|it| !it.may_lead && it.at.lead_over(self.began(due)) <= 0)
+        };
         let outset = self.timeline.outset(was_known);
         let is_broken = due.key.is_some_and(|key| !self.timeline.covers(key, &outset));
         Outset { is_broken: is_broken.then_some(true), ..outset }
@@ -498,6 +563,7 @@ impl RingClock {
             way_ms_max: (self.checked_at <= due.named_at)
                 .then(|| (WAY_TIME_UNREMARKED + due.sending_time).as_millis() as u32),
             left_ms: left.as_millis() as u32,
+            epoch: None,
             // The receiver needs some of the time for its own error.
             error_ms: error
                 .filter(|error| *error < left / 2)
@@ -508,7 +574,7 @@ impl RingClock {
     /// The time until a date by this clock, and the part of it that is certainly left.
     pub fn time_until(&mut self, key: Id, date: &Date, now: RealTime) -> (Duration, Duration) {
         if let Some(outset) = date.outset.as_ref().filter(|it| self.is_foreign(Some(it.timeline))) {
-            self.learn(&Timeline::named(outset.timeline), now);
+            self.learn(&Timeline::named(outset.timeline), None, now);
             return (Duration::ZERO, Duration::ZERO);
         }
         if self.is_set && !self.voids(key, date) && kept("a-date-tells-the-time") {
@@ -535,7 +601,8 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
     clock.start_from(Mark(0), now);
     let mut left_of = |seconds: u64| {
         let begin_by = RingTime(seconds * 1_000_000);
-        let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None };
+        let date =
+            Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
         clock.time_until(Id::MIN, &date, now).0.as_secs()
     };
     assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);

@@ -8,7 +8,7 @@ use crate::types::{Id, Peer, SHARDS, Span, Time, secs, shard_of};
 
 const ABSENCE_LIFE: Duration = secs(3600);
 /// No write is in hand for longer.
-pub(super) const RETURN_LIFE: Duration = secs(600);
+const RETURN_LIFE: Duration = secs(600);
 /// Two rounds of questions, and about as long as a listed node's silence goes unnoticed.
 const WORD_LIFE: Duration = secs(3);
 const FORGOTTEN_MAX: usize = 1 << 16;
@@ -137,11 +137,6 @@ impl Absent {
     pub fn returned_within(&self, span: Span, now: Time, time: Duration) -> impl Iterator<Item = (Id, Time)> {
         let spells = self.returned.range((span.first, Time(0))..=(span.last, Time::NEVER));
         spells.filter(move |((_, end), _)| now - *end <= time).map(|((id, _), since)| (*id, *since))
-    }
-
-    /// The length of all of a node's spells apart that have lately ended.
-    pub fn time_lately_apart(&self, id: Id) -> Duration {
-        self.returned.range((id, Time(0))..=(id, Time::NEVER)).map(|((_, end), since)| *end - *since).sum()
     }
 
     fn forget(&mut self, id: Id, since: Time) {

@@ -158,14 +158,17 @@ impl Chord {
 
     /// Works if the successor list goes all the way round without gaps.
     pub fn guess_in_small_ring(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        let list = &self.successors;
-        if list.len() >= UNBROKEN || list.last()? != self.predecessor.as_ref()? {
-            return None;
-        }
+        let list = self.lists_whole_ring().then_some(&self.successors)?;
         let owner = list.iter().position(|peer| id.is_within(cx.me.id(), peer.id()))?;
         let clockwise = list[owner..].iter().chain([&cx.me]).chain(&list[..owner]);
         let predecessor = list[..owner].last().unwrap_or(&cx.me).id();
         Some(Neighbourhood { predecessor, successors: Selection::of(cx.config.replicas, 0, clockwise).peers })
+    }
+
+    /// Whether the successors go all the way round.
+    pub fn lists_whole_ring(&self) -> bool {
+        let list = &self.successors;
+        list.len() < UNBROKEN && list.last().is_some_and(|last| Some(last) == self.predecessor.as_ref())
     }
 
     /// Asks a node to be the successor, if it is closer than the present one.

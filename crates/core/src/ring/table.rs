@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::absent::Absent;
+use super::chord::UNBROKEN;
 use super::selection::Selection;
 use super::strangers::Strangers;
 use crate::types::{Id, Neighbourhood, Peer, SHARDS, Shard, SharedRing, Span, Time, shard_of};
@@ -32,6 +33,11 @@ impl Directory {
         shard.peers.get(shard.place_of(lowest)).filter(|peer| (peer.id().0 >> 64) as u64 == prefix)
     }
 
+    pub(super) fn lists(&self, id: Id) -> bool {
+        let shard = self.shards.get(usize::from(shard_of(id)));
+        shard.and_then(|it| it.peers.get(it.place_of(id))).is_some_and(|peer| peer.id() == id)
+    }
+
     pub fn members(&self) -> impl Iterator<Item = &Peer> {
         self.shards.iter().flat_map(|shard| &shard.peers)
     }
@@ -52,8 +58,7 @@ pub(super) struct Table {
     /// When it last grew from one node or none.
     first_met_at: Time,
     has_been_filled: bool,
-    /// `None` until the run's first table is complete. That is its peers' word on who is on their side of any cut.
-    pub strangers: Option<Strangers>,
+    pub strangers: Strangers,
     pub absent: Absent,
     /// How many absent nodes have been listed again, since this was last taken.
     pub returns: usize,
@@ -72,7 +77,7 @@ impl Table {
             shared,
             first_met_at: Time::default(),
             has_been_filled: false,
-            strangers: None,
+            strangers: Strangers::default(),
             absent: Absent::new(),
             returns: 0,
         }
@@ -112,6 +117,11 @@ impl Table {
         self.reach < REACH_ALL
     }
 
+    /// The small tables of tests don't, and may never be whole.
+    pub fn can_tell_cuts(&self) -> bool {
+        !self.is_capped() && self.capacity > UNBROKEN
+    }
+
     pub fn is_enabled(&self) -> bool {
         self.capacity > 0
     }
@@ -148,7 +158,7 @@ impl Table {
         let listed = self.shards.iter().flat_map(|shard| &shard.peers);
         *self = Table {
             absent: self.absent.all_forgotten(listed, now),
-            strangers: self.strangers.take(),
+            strangers: std::mem::take(&mut self.strangers),
             ..empty
         };
     }
@@ -163,14 +173,18 @@ impl Table {
         self.absent.was_apart_since(id, then).or_else(still_apart)
     }
 
-    /// Whether it had room for a node at that time, and neither listed nor missed it.
+    /// Whether it neither listed nor missed a node at that time, for all that it can tell.
     pub fn was_unknown(&self, id: Id, then: Time) -> bool {
-        let is_unknown = || {
-            self.distance(shard_of(id)) < self.reach
-                && self.get(id).is_none()
-                && self.absent.apart_since(id).is_none()
-        };
-        self.strangers.as_ref().is_some_and(|it| it.was_met_since(id, then) || is_unknown())
+        let is_unknown = || self.get(id).is_none() && self.absent.apart_since(id).is_none();
+        self.can_tell_cuts() && (self.strangers.may_include(id, then) || is_unknown())
+    }
+
+    /// Takes this for the run's first table, unless it has had one.
+    pub fn begin_telling_strangers(&mut self, now: Time) {
+        if self.strangers.first_table_at.is_none() {
+            self.strangers.first_table_at = Some(now);
+            self.absent.returned_at = Some(now);
+        }
     }
 
     pub fn shard(&self, shard: u8) -> &[Peer] {
@@ -208,8 +222,8 @@ impl Table {
         let is_listed = self.get(peer.id()).is_some_and(|listed| listed == peer && !peer.restores(listed));
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             if self.get(peer.id()).is_none() {
-                if let (Some(strangers), None) = (&mut self.strangers, self.absent.apart_since(peer.id())) {
-                    strangers.note_listed(peer.id(), now);
+                if self.strangers.first_table_at.is_some() && self.absent.apart_since(peer.id()).is_none() {
+                    self.strangers.note_listed(peer.id(), now);
                     self.absent.returned_at = Some(now);
                 }
                 self.absent.note_listed(peer.id(), now);

@@ -110,7 +110,7 @@ impl Weather {
     }
 
     /// For how long that had been so at `then`, if it was.
-    pub fn cut_off_for(&self, then: Time) -> Option<Duration> {
+    pub(super) fn cut_off_for(&self, then: Time) -> Option<Duration> {
         self.cut_off.contains(&then).then(|| then - self.cut_off.start)
     }
 

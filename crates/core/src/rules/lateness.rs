@@ -130,6 +130,18 @@ impl Term {
     }
 }
 
+/// Whether a node that hears of a break may be ahead of the time that was broken, given its `lead` over the teller.
+/// Its writes must not name that break yet: a pause as long as the lead would leave no sign.
+pub fn may_lead_a_break(does_teller: bool, lead: i64) -> bool {
+    does_teller && kept("a-break-carries-its-lag")
+        || lead > LEAD_UNHEEDED_MICROS && kept("a-lagging-break-is-not-named")
+}
+
+/// The same for the breaks that a node has lately heard of, as its clock steps forward.
+pub fn may_pass_a_break(step: i64) -> bool {
+    step > LEAD_UNHEEDED_MICROS && kept("a-step-forward-may-pass-a-break")
+}
+
 /// Takes how long an entry node had been apart from each member of a range, at a write's outset. Its time can be no
 /// further ahead of theirs than it had run without most of them.
 pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
@@ -139,14 +151,20 @@ pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     lead.copied().unwrap_or_default()
 }
 
-/// An entry node that neither listed nor missed a member at a write's outset has no sign that they shared one time.
-pub fn needs_introduction(was_unknown: bool) -> bool {
-    was_unknown && kept("a-stranger-names-its-time-apart")
+/// For a member that the entry node neither listed nor missed at a write's outset, so that any cut may have lain between
+/// them. That is ruled out only if most members of an earlier roster, all known and near, have held the range since.
+pub fn time_apart_of_stranger(was_held_nearby: bool) -> Duration {
+    if was_held_nearby || !kept("a-stranger-counts-as-apart") { Duration::ZERO } else { Duration::MAX }
 }
 
-/// Takes how long a member has lately been apart from each of an entry node's sponsors, if it knew that one before.
-pub fn time_apart_from_all(sponsors: impl Iterator<Item = Option<Duration>>) -> Duration {
-    sponsors.flatten().min().unwrap_or(Duration::MAX)
+/// Whether a date is good for an owner's roster. An entry node may know a stale roster, or none. So unless it names the
+/// epoch that it has charged by, it was near the owner at the outset, and the owner must since have been near the rest.
+pub fn allows_for_cuts(named: Option<u64>, epoch: u64, were_apart: impl Iterator<Item = bool>) -> bool {
+    let lead = || lead_over(were_apart.map(|it| if it { Duration::MAX } else { Duration::ZERO }));
+    match named {
+        Some(named) => named == epoch || !kept("a-date-names-the-roster-that-it-allows-for"),
+        None => lead().is_zero() || !kept("an-owner-that-was-apart-asks-for-a-charge"),
+    }
 }
 
 /// Takes whether each member of a range vouches. Any majority has one that saved the range's latest write.

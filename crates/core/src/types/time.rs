@@ -9,6 +9,10 @@ pub struct Time(pub u64);
 
 impl Time {
     pub const NEVER: Time = Time(u64::MAX);
+
+    pub(crate) fn before(self, time: Duration) -> Time {
+        Time(self.0.saturating_sub(time.as_micros() as u64))
+    }
 }
 
 impl Add<Duration> for Time {

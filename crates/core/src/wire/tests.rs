@@ -230,6 +230,10 @@ fn a_question_to_a_hub_and_its_refusal_mean_the_same_to_release_0_3() {
 fn the_messages_of_release_0_4_1_are_read_as_their_kinds_and_lose_nothing() {
     for line in include_str!("messages-of-0.4.1.txt").lines() {
         let (kind, frozen) = line.split_once(' ').unwrap();
+        if kind.starts_with("Entry.Introduce") {
+            // These are skipped, as any unknown message is. The entry node that asked then refuses its write.
+            continue;
+        }
         let message: Message = crate::types::codec::assert_keeps(frozen);
         let shown = format!("{message:?}");
         let names = shown.split(['(', ')', ' ']);

@@ -14,11 +14,6 @@ pub struct RingTime(#[n(0)] pub u64);
 #[cbor(transparent)]
 pub struct TimelineName(#[n(0)] pub u64);
 
-impl TimelineName {
-    /// For a time that is shared with nodes of 0.4.0 or earlier, which pass no name on.
-    pub const NAMELESS: TimelineName = TimelineName(0);
-}
-
 /// A time that nodes have handed on to one another. [Its rule](crate::rules::lateness) says which writes it can judge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
@@ -28,6 +23,8 @@ pub struct Timeline {
     #[n(1)] pub breaks: Vec<Break>,
     /// A break of the whole ring, which stands for all up to its rank.
     #[n(2)] pub floor: Rank,
+    /// Only as it is told, and from the switch on: the ranks of breaks whose time the teller may be ahead of.
+    #[n(3)] pub led: Option<Vec<Rank>>,
 }
 
 /// Names a break. It is past its maker's wall clock, and past every rank that its maker's disk has known.
@@ -94,4 +91,6 @@ pub struct Date {
     /// If it seems to take longer on its way, the sender may have been put back to before it first sent this write.
     /// `None` once the sender has checked its clock since the write got its ID.
     #[n(4)] pub way_ms_max: Option<u32>,
+    /// That of the roster by which the sender has allowed for a cut, if its owner must know. From the switch on.
+    #[n(5)] pub epoch: Option<u64>,
 }

@@ -83,7 +83,7 @@ pub struct Options {
     #[arg(long, value_name = "MBIT/S", value_parser = value_parser!(u64).range(1..))]
     pub uplink: Option<u64>,
     /// The most peers in a node's table. With 0, every lookup goes by fingers
-    #[arg(long, default_value_t = 262_144)]
+    #[arg(long, default_value_t = usize::MAX, hide_default_value = true)]
     pub table: usize,
     #[arg(long, default_value_t = 7, value_parser = value_parser!(u8).range(3..=7))]
     pub replicas: u8,

@@ -67,12 +67,6 @@ fn a_side_that_has_gained_time_and_kept_its_table_begins_no_write_late() -> Chec
 }
 
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_side_with_capped_tables_that_has_gained_time_begins_a_write_late() {
-    gain_time_behind_a_cut(Settings { table_capacity: 0, ..settings() }, 6, &[ENTRY, ENTRY + 1]).unwrap();
-}
-
-#[test]
 fn a_node_that_restarts_on_a_side_that_has_gained_time_begins_no_write_late() -> Checked {
     [settings(), settings_with_lanes()].into_iter().try_for_each(|settings| {
         gain_time_after(settings, 6, &[ENTRY, ENTRY + 1], 8, |ring| {
@@ -103,9 +97,8 @@ fn a_side_that_has_gained_time_begins_no_write_late_at_the_other_sides_newcomers
 }
 
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_stranger_with_a_capped_table_begins_a_write_late() {
-    gain_time_as_the_other_side_grows(0).unwrap();
+fn a_stranger_with_a_capped_table_begins_no_write_late() -> Checked {
+    gain_time_as_the_other_side_grows(0)
 }
 
 #[test]
@@ -136,8 +129,9 @@ fn each_side_of_a_cut_keeps_a_time_and_they_settle_on_one() -> Checked {
     Ok(())
 }
 
-/// The gateway started behind the cut. Its questions are lost until a member has restarted, with a table of both sides.
-fn restart_a_stranger_as_the_cut_heals() -> Checked {
+/// The gateway started behind the cut. Its write is lost until a member has restarted, with a table of both sides.
+#[test]
+fn a_stranger_that_starts_as_a_cut_heals_begins_no_write_late() -> Checked {
     for seed in 0..8 {
         let (mut ring, key) = ring(seed, 0..3)?;
         let side = [3, 0];
@@ -148,7 +142,7 @@ fn restart_a_stranger_as_the_cut_heals() -> Checked {
         ring.run_for(200 * SECOND)?;
         freeze_with_a_put(&mut ring, &side, &key)?;
         ring.world.cuts.clear();
-        ring.world.screen(0..gateway, is!(Entry(Introduce { .. })));
+        ring.world.screen(0..=gateway, is!(Entry(_)));
         ring.world.offer_seed(0, OWNER);
         ring.run_for(5 * SECOND)?;
         ring.world.crash(1);
@@ -159,8 +153,68 @@ fn restart_a_stranger_as_the_cut_heals() -> Checked {
     Ok(())
 }
 
+/// The gateway has its side's time, but no table until the cut has healed. The table then has both sides.
 #[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_stranger_that_starts_as_a_cut_heals_begins_a_write_late() {
-    restart_a_stranger_as_the_cut_heals().unwrap();
+fn a_write_from_before_the_first_table_is_not_begun_late() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let side = [6, 0, 1];
+        ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        side[1..].iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
+        ring.run_for(200 * SECOND)?;
+        let gateway = add_gateway(&mut ring);
+        ring.world.screen([gateway], is!(Overlay(wire::ring::OverlayMessage::Pulled(_))));
+        ring.run_for(3 * SECOND)?;
+        assert!(!ring.world.machines[gateway].is_ready());
+        freeze_with_a_put(&mut ring, &side, &key)?;
+        ring.world.cuts.clear();
+        ring.world.offer_seed(0, OWNER);
+        ring.run_for(4 * SECOND)?;
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(OWNER, &key)?, None, "seed {seed}");
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The gateway has no route, and its side has the key's first owner, which takes the range back as the cut heals.
+/// That one wakes so long before the gateway, and the put is then held up for so long.
+fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64) -> Checked {
+    for (seed, latency) in (0..8).zip([MS, 80 * MS].into_iter().cycle()) {
+        let (mut ring, key) =
+            ring_with(seed, 0..3, Settings { latency: Latency::Flat(latency), ..settings() })?;
+        let side = [add_gateway(&mut ring), OWNER];
+        ring.run_for(10 * SECOND)?;
+        ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
+        ring.run_for(200 * SECOND)?;
+        side.iter().for_each(|&m| ring.world.freeze(m));
+        ring.begin_write(side[0], &key, true);
+        ring.run_for(15 * SECOND - head_start)?;
+        ring.world.cuts.clear();
+        side.iter().for_each(|&m| ring.world.offer_seed(m, 0));
+        ring.world.resume(OWNER);
+        ring.run_for(head_start)?;
+        ring.world.resume(side[0]);
+        if delay > 0 {
+            ring.world.screen(0..3, is!(Owner(Submit(_))));
+            ring.run_for(delay)?;
+            ring.world.lift_snares();
+        }
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(0, &key)?, None, "seed {seed}");
+        assert_eq!(ring.put(side[0], &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_was_cut_off_with_a_gateway_begins_none_of_its_writes_late() -> Checked {
+    write_to_an_owner_of_the_same_side(0, 2 * SECOND)
+}
+
+#[test]
+fn an_owner_that_has_stepped_back_from_a_gateways_time_begins_none_of_its_writes_late() -> Checked {
+    write_to_an_owner_of_the_same_side(15 * SECOND, 0)
 }

@@ -113,9 +113,9 @@ fn a_range_that_moves_back_as_a_cut_heals_refuses_no_write() -> Checked {
     Ok(())
 }
 
-/// The gateway hears no news, so it knows the key's members only from their route.
+/// The gateway hears no news, so it knows the key's members only from their route. They may have been behind a cut.
 #[test]
-fn newcomers_that_an_entry_node_has_not_heard_of_take_its_writes() -> Checked {
+fn newcomers_take_an_entry_nodes_writes_only_once_it_has_heard_of_them() -> Checked {
     for (seed, settings) in [settings(), settings_with_lanes()].into_iter().enumerate() {
         let (mut ring, key) = ring_with(seed as u64, 0..6, settings)?;
         let gateway = add_gateway(&mut ring);
@@ -123,17 +123,36 @@ fn newcomers_that_an_entry_node_has_not_heard_of_take_its_writes() -> Checked {
         let is_news = |it: &Message| it.kind() == ringkeep_core::Kind::News;
         ring.world.screen([gateway], is_news);
         let owner = ring.world.machines[OWNER].id();
-        let newcomers = [1, 2].map(|n| ring.join_at(ringkeep_core::Id(owner.0 - n), 6 + n as usize));
+        (1..3).for_each(|n| _ = ring.join_at(ringkeep_core::Id(owner.0 - n), 6 + n as usize));
         ring.run_for(15 * SECOND)?;
-        ring.world.screen(newcomers, is!(Entry(Introduce { .. })));
         let put = ring.begin_write(gateway, &key, true);
         ring.watch(put);
         ring.run_for(2 * SECOND)?;
-        assert_eq!(ring.take_watched(put), None, "the set-up failed: it needed no introduction");
+        assert_eq!(ring.take_watched(put).map(Result::err), Some(Some(Failure::Unavailable)));
         ring.world.lift_snares();
-        ring.world.screen([gateway], is_news);
-        ring.run_for(3 * SECOND)?;
-        assert_eq!(ring.take_watched(put).map(Result::err), Some(None));
+        ring.run_for(15 * SECOND)?;
+        assert_eq!(ring.version(gateway, &key)?, None);
+        assert_eq!(ring.put(gateway, &key)?.err(), None);
+    }
+    Ok(())
+}
+
+/// Their ranges wait for the news to go round.
+#[test]
+fn a_storm_of_joins_costs_no_write() -> Checked {
+    for seed in 0..3 {
+        let settings = Settings { table_capacity: 1000, latency: Latency::Flat(MS), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..10)?;
+        ring.run_for(40 * SECOND)?;
+        (0..200).for_each(|_| _ = ring.join());
+        ring.forbid_failures(true);
+        for step in 0..400 {
+            ring.run_for(20 * MS)?;
+            let ready = ring.world.select(|it| it.is_ready());
+            let entry = ready[step % ready.len()];
+            ring.begin_write(entry, &format!("k{step}"), true);
+        }
+        ring.run_for(10 * SECOND)?;
     }
     Ok(())
 }

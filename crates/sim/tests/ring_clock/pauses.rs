@@ -178,7 +178,7 @@ fn a_ring_that_wakes_with_leapt_wall_clocks_begins_no_write_from_before() -> Che
 /// No clock shows this pause.
 #[test]
 #[should_panic(expected = "a late write undid a newer one")]
-fn known_issue_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
+fn stated_limit_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
     let (mut ring, key) = ring(0, 0..6).unwrap();
     (0..6).for_each(|m| ring.world.freeze(m));
     ring.begin_write(ENTRY, &key, true);

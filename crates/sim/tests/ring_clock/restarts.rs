@@ -156,6 +156,26 @@ fn an_entry_node_that_has_missed_a_break_hears_of_it_with_its_first_refusal() ->
     Ok(())
 }
 
+/// All members restart, or most. The gateway is idle meanwhile.
+#[test]
+fn a_gateway_serves_fresh_writes_once_the_restarted_members_do() -> Checked {
+    for seed in 0..48 {
+        let settings = Settings { latency: Latency::Flat(MS), ..settings() };
+        let (mut ring, key) = ring_with(seed, 0..3, settings)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        let restarted = seed as usize % 2..3;
+        restarted.clone().for_each(|m| ring.world.crash(m));
+        ring.run_for([0, 300 * MS, 2 * SECOND, 20 * SECOND][seed as usize / 2 % 4])?;
+        restarted.for_each(|m| ring.world.start(m));
+        while ring.put(OWNER, &key)?.is_err() {
+            ring.run_for(20 * MS)?;
+        }
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_stopped_ring_can_be_started_one_ready_node_after_another() -> Checked {
     for seed in 0..4 {
@@ -173,7 +193,8 @@ fn a_stopped_ring_can_be_started_one_ready_node_after_another() -> Checked {
 
 /// Two members restart onto the time of a third, which was paused. A gateway that ran on hears of their break, and is
 /// paused for as long with a put in hand, before it has told them its later time.
-fn pause_ahead_of_a_broken_time() -> Checked {
+#[test]
+fn a_node_that_is_paused_ahead_of_a_broken_time_begins_no_write_late() -> Checked {
     for seed in 0..4 {
         let (mut ring, key) = ring(seed, 0..3)?;
         let gateway = add_gateway(&mut ring);
@@ -201,10 +222,4 @@ fn pause_ahead_of_a_broken_time() -> Checked {
         assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "a write began after its deadline")]
-fn known_issue_a_node_that_is_paused_ahead_of_a_broken_time_begins_a_write_late() {
-    pause_ahead_of_a_broken_time().unwrap();
 }

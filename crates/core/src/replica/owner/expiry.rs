@@ -8,11 +8,29 @@ use super::claim::Claim;
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;
-use crate::types::{Id, Sender, kept};
-use crate::wire::{Expiry, Outcome};
+use crate::rules::lateness::allows_for_cuts;
+use crate::types::{Id, Sender, kept, ms};
+use crate::wire::{Expiry, Outcome, Route};
 
 pub(super) fn expired(cx: &Context) -> Outcome {
-    Outcome::Expired { clock: cx.ring_clock.reading(cx.pace.real_now()).as_micros() }
+    expired_with(cx, None)
+}
+
+pub(super) fn expired_with(cx: &Context, route: Option<Route>) -> Outcome {
+    Outcome::Expired { clock: cx.ring_clock.reading(cx.pace.real_now()).as_micros(), route }
+}
+
+/// Whether a cut may have lain between a write's entry node and most of these members, which its date does not allow for.
+pub(super) fn may_hide_a_cut(env: &Env, claim: &Claim, expiry: Option<&Expiry>) -> bool {
+    let Some(Expiry::At { date: Some(date), .. }) = expiry else { return false };
+    let life = env.cx.config.deadline.max(ms(date.left_ms.into()));
+    let (outset, was_ahead) =
+        (env.cx.now.before(life), env.cx.ring_clock.has_been_ahead(life, env.cx.pace.real_now()));
+    let were_apart =
+        claim.roster.seats.iter().map(|it| was_ahead || env.ring.was_apart_after(env.cx, it.id(), outset));
+    // An entry node of 0.4.1 could not name an epoch.
+    (env.cx.config.requires_0_5 || date.epoch.is_some())
+        && !allows_for_cuts(date.epoch, claim.roster.epoch, were_apart)
 }
 
 /// A node that is put back with its memory takes its sockets' writes again. Only its clock shows that, by lagging.

@@ -195,6 +195,7 @@ impl Sync {
             env.view.table.set_whole(shard, true);
             self.differing.retain(|other| *other != shard);
         }
+        self.note_if_filled(env);
     }
 
     pub fn handle_pulled(&mut self, env: &mut Env, pulled: Pulled) {

@@ -38,11 +38,15 @@ pub(crate) struct View {
 
 impl View {
     pub(super) fn new(cx: &mut Context, has_joined: bool) -> View {
+        let mut table = Table::new(cx.me.id(), cx.config.table_capacity, cx.config.shared_ring.clone());
+        if !table.can_tell_cuts() {
+            table.begin_telling_strangers(cx.now);
+        }
         View {
             me: cx.me.clone(),
             chord: Chord::new(cx, has_joined),
             members: Members::default(),
-            table: Table::new(cx.me.id(), cx.config.table_capacity, cx.config.shared_ring.clone()),
+            table,
             table_is_stale_until: cx.now,
             unlisted_absent: None,
             weather: Weather::default(),
@@ -67,6 +71,7 @@ impl View {
             }
         }
         table.set_capacity(cx.config.table_capacity);
+        table.begin_telling_strangers(cx.now);
         self.table = table;
         true
     }
@@ -75,6 +80,7 @@ impl View {
         self.chord.has_joined = true;
         self.table.insert(&cx.me, cx.now);
         (0..=u8::MAX).for_each(|shard| self.table.set_whole(shard, true));
+        self.table.begin_telling_strangers(cx.now);
     }
 
     pub(super) fn is_ring_large(&self, cx: &Context) -> bool {

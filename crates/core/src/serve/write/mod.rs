@@ -2,7 +2,6 @@
 
 mod attempt;
 mod forward;
-mod introductions;
 mod resends;
 mod scans;
 mod target;
@@ -102,7 +101,7 @@ impl<Caller> Forwards<Caller> {
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, from: &Sender, serial: u64, outcome: Outcome) {
-        if let Outcome::Expired { clock } = outcome {
+        if let Outcome::Expired { clock, .. } = outcome {
             env.cx.clocks.note((from.id(), from.boot), RealTime::from_micros(clock), env.cx.pace.real_now());
             let awaiting = self.open.iter().filter(|(_, (_, forward))| forward.awaits_clock_of(from));
             for tag in awaiting.map(|(tag, _)| tag).collect::<Vec<_>>() {
@@ -110,10 +109,6 @@ impl<Caller> Forwards<Caller> {
             }
         }
         self.step(env, serial, |forward, env| forward.handle_outcome(env, serial, from, outcome));
-    }
-
-    pub fn handle_introduced(&mut self, env: &mut Env, from: &Sender, tag: u64, apart_ms: Option<u32>) {
-        self.step(env, tag, |forward, env| forward.handle_introduced(env, from, apart_ms));
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {

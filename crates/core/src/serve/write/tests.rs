@@ -213,12 +213,15 @@ fn another_run_of_the_owner_cannot_refuse_a_write() {
 fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time() {
     let (mut case, first) = Case::put();
     case.bench.go_to(Time(0) + secs(4));
-    case.hear(node(0), &first, Outcome::Expired { clock: 500 });
+    case.hear(node(0), &first, Outcome::Expired { clock: 500, route: None });
     let second = case.submit().unwrap();
     assert!(second.serial > first.serial);
     assert_eq!(second.expiry, Some(Expiry::At { owners_clock: 500 + 6_000_000 * 11 / 13, date: None }));
     case.bench.go_to(Time(0) + secs(10));
-    assert_eq!(case.hear(node(0), &second, Outcome::Expired { clock: 900 }), failed(Failure::Unavailable));
+    assert_eq!(
+        case.hear(node(0), &second, Outcome::Expired { clock: 900, route: None }),
+        failed(Failure::Unavailable)
+    );
     assert_eq!(case.submit(), None);
 }
 
@@ -232,10 +235,10 @@ fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile
         forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
         let question = case.submit().unwrap();
         assert!(matches!(question.command, Command::Get(_)));
-        case.hear(Sender { boot: Boot(5), ..node(0) }, &question, Outcome::Expired { clock: 7 });
+        case.hear(Sender { boot: Boot(5), ..node(0) }, &question, Outcome::Expired { clock: 7, route: None });
         assert_eq!(case.submit(), None, "another run's clock says nothing");
         if is_answered {
-            case.hear(node(0), &question, Outcome::Expired { clock: 7 });
+            case.hear(node(0), &question, Outcome::Expired { clock: 7, route: None });
             assert!(matches!(case.submit().unwrap().command, Command::Write(_)));
         }
         assert_eq!(
@@ -257,7 +260,7 @@ fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
     assert_eq!(submit.expiry, Some(Expiry::At { owners_clock: 9_000_000 * 11 / 13, date: None }));
     case.bench.go_to(Time(0) + ms(9200));
     assert_eq!(
-        case.hear(node(0), &submit, Outcome::Expired { clock: 9_200_000 }),
+        case.hear(node(0), &submit, Outcome::Expired { clock: 9_200_000, route: None }),
         failed(Failure::Unavailable)
     );
     assert_eq!(case.submit(), None);
@@ -353,7 +356,7 @@ fn a_write_takes_another_birth_only_once_every_attempt_is_refused() {
         let due = Birth { at: Tick(birth.at.0 + 5), recovered_at: 0 };
         case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
         let outcome = if is_late {
-            Outcome::Expired { clock: 0 }
+            Outcome::Expired { clock: 0, route: None }
         } else {
             Outcome::Misborn { due: Some(due), clock: None }
         };

@@ -133,10 +133,13 @@ impl Claim {
     }
 
     /// Writes that arrived while most of their members were away lose that time. So they are left to end first.
+    /// Likewise, entry nodes refuse the writes of members most of which they have yet to hear of.
     fn turn_to_move_back(&self, env: &Env, members: &[Member], due: &[Peer]) -> Option<Time> {
         let changed = self.bearings.best.1;
         let before = Time(changed.0.saturating_sub(RETURN_TIME.as_micros() as u64));
         let apart = |peer: &Peer| env.ring.time_apart(peer.id(), before);
+        let is_new = |peer: &Peer| env.ring.was_unknown(peer.id(), before) && kept("a-range-waits-for-news");
+        let apart_or_new = |peer: &Peer| if is_new(peer) { Duration::MAX } else { apart(peer) };
         let is_sound = |it: &Member| {
             !it.is_broken && it.peer.intake == Intake::Open && it.peer.fitness() == Fitness::Good
         };
@@ -146,7 +149,7 @@ impl Claim {
             && !self.followers.iter().any(|it| it.is_silent(env))
             && !self.has_stale_seat(env, 0)
             && lead_over(members.iter().map(|it| apart(&it.peer))).is_zero()
-            && !lead_over(due.iter().map(apart)).is_zero();
+            && !lead_over(due.iter().map(apart_or_new)).is_zero();
         (may_wait && kept("a-range-waits-to-move-back")).then(|| changed + RETURN_TIME)
     }
 
