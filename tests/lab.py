@@ -17,6 +17,8 @@ class Lab:
         self.folder, self.stack = folder, stack
         self.nodes: list[Node] = []
         self.processes: list[subprocess.Popen[bytes]] = []
+        # By a node's index.
+        self.environments: dict[int, list[str]] = {}
         self.founder, self.invitation = folder / "n0", folder / "ring.invite"
         stack.callback(run, "rm", "-rf", folder)
         run(RINGKEEP, "init", "--data", self.founder, f"--replicas={replicas}")
@@ -32,7 +34,8 @@ class Lab:
     def start(self, index: int, *flags: object) -> subprocess.Popen[bytes]:
         node, data = self.nodes[index], self.folder / f"n{index}"
         command = [
-            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", RINGKEEP, "node"),
+            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", *self.environments.get(index, [])),
+            *(RINGKEEP, "node"),
             *(f"--data={data}", f"--host=h{index}", f"--listen={node.peer_addr}"),
             *(f"--http=127.0.0.1:{node.http_port}", f"--resp=127.0.0.1:{node.resp_port}", *flags),
         ]

@@ -1,5 +1,7 @@
 # A new gateway's postmarks had no time
 
+> Superseded by [Silence clears no node that has lost time](../decisions/silence-clears-no-lost-time.md).
+
 **Found by** an independent test of [postmarks](three-ways-past-a-postmark.md), on real processes.
 
 **How it showed.** A gateway that had just started got old values from a reverted member and a laggard, though the owner was in that member's reach.

@@ -1,5 +1,7 @@
 # A receipt is a vote with no number
 
+> Superseded by [Silence clears no node that has lost time](../decisions/silence-clears-no-lost-time.md).
+
 **Open. Found by** an independent test of [vote numbers](three-ways-past-a-postmark.md), on real processes.
 
 **How it showed.** A gateway acknowledged puts on a member's receipts, while that member's packets to the owner were lost. The member was put back with its memory and clocks, and proved old values with the laggard.

@@ -1,5 +1,7 @@
 # A reverted owner answers a batch
 
+> Superseded by [Silence clears no node that has lost time](../decisions/silence-clears-no-lost-time.md).
+
 This is open. No fix was tried, and it has no test.
 
 **Found by** an independent check of the promises at 0e4d474d, on real processes.

@@ -22,10 +22,10 @@ fn relieved(ring: &mut Ring) -> Vec<usize> {
     (0..NODES).filter(is_relieved).collect()
 }
 
-fn write_for(ring: &mut Ring, time: Micros) -> Checked {
+fn mean_wait(ring: &mut Ring, time: Micros) -> Checked<Micros> {
     let keys = Vec::from_iter((0..500).map(|n| format!("k{n}")));
     let tags = ring.stream(&Stream::of_puts(&Vec::from_iter(0..NODES), &keys, 20 * MS), time)?;
-    ring.waits(&tags).map(drop)
+    Ok(ring.waits(&tags)?.0.iter().sum::<Micros>() / tags.len() as Micros)
 }
 
 #[test]
@@ -66,16 +66,19 @@ fn waits_before_and_after(seed: u64) -> Checked<[Micros; 2]> {
     let mut ring = Ring::formed(seed, settings, 0..NODES)?;
     ring.forbid_failures(true);
     // Positions are learned meanwhile.
-    write_for(&mut ring, 120 * SECOND)?;
+    mean_wait(&mut ring, 120 * SECOND)?;
     ring.settle()?;
     let earlier = ring.world.totals().claims;
-    write_for(&mut ring, 20 * SECOND)?;
+    let measured = mean_wait(&mut ring, 20 * SECOND)?;
+    assert_ne!(relieved(&mut ring), [0; 0]);
     // A node may yet revise its position.
     assert!(ring.world.totals().claims - earlier < NODES as u64 / 2);
     let before = network_time(&mut ring, |_, _, members| members[0]);
     let after = network_time(&mut ring, |ring, key, members| {
         *members.iter().find(|m| ring.range_at(**m, key).unwrap().owning).unwrap()
     });
+    let reckoned = after / (NODES * NODES) as Micros;
+    assert!(measured.abs_diff(reckoned) < reckoned / 8, "puts take {measured}, not {reckoned}");
     ring.finish().map(|()| [before, after])
 }
 

@@ -52,28 +52,33 @@ fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
     Ok(())
 }
 
-/// Answers to a poll that it has forgotten may come only now, and would bear out the time that it has gone back to.
+/// The answer to a poll that it has forgotten comes only now, and would bear out the time that it has gone back to.
 #[test]
-fn a_reverted_node_repeats_no_forgotten_polls_nonce() -> Checked {
-    let next_nonce = |ring: &mut Ring, gateway| {
+fn a_reverted_node_heeds_no_answer_to_a_forgotten_poll() -> Checked {
+    let next_answer = |ring: &mut Ring, gateway| {
+        ring.world.screen([gateway], is!(Postmark(_) | Pulse(_)));
         ring.world.snare([gateway], is!(Time(wire::TimeCheck::Tell { .. })));
-        let answers = ring.await_snared(gateway)?;
-        let Message::Time(wire::TimeCheck::Tell { nonce, .. }) = *answers[0].message() else {
-            unreachable!()
-        };
-        Checked::Ok(nonce)
+        let mut held = ring.await_snared(gateway)?;
+        held.retain(|it| matches!(it.message(), Message::Time(_)));
+        Checked::Ok(held)
+    };
+    let nonce_of = |held: &[ringkeep_sim::Snared]| match held[0].message() {
+        Message::Time(wire::TimeCheck::Tell { nonce, .. }) => *nonce,
+        other => panic!("{other:?} is no answer"),
     };
     for seed in 0..4 {
         let story = || {
             let (mut ring, _) = ring(seed, 0..6)?;
             let gateway = add_gateway(&mut ring);
-            ring.run_for(30 * SECOND)?;
-            Checked::Ok((ring, gateway))
+            ring.run_for(30 * SECOND).map(|()| (ring, gateway))
         };
         let (mut ring, gateway) = story()?;
-        let forgotten = next_nonce(&mut ring, gateway)?;
-        ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
-        assert_ne!(next_nonce(&mut ring, gateway)?, forgotten, "seed {seed}");
+        let forgotten = next_answer(&mut ring, gateway)?;
+        ring.world.revert(story()?.0.world.into_snapshot(gateway).heard(), Clocks::GoBack);
+        let poll = nonce_of(&next_answer(&mut ring, gateway)?);
+        ring.world.deliver(forgotten);
+        // A poll that has had no answer goes on to other peers.
+        assert_eq!(nonce_of(&next_answer(&mut ring, gateway)?), poll, "seed {seed}");
     }
     Ok(())
 }
