@@ -9,10 +9,21 @@ A superseded entry says so under its title, as `> Superseded by [title](path).`
 
 Each design: its problem, the options that were tried, and why one was chosen.
 
+- 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md)
+- 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
+- 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
+- 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
+- 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
+- 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
+- 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
+- 2027-01-09 [Which rows a stray line break costs](decisions/which-rows-a-stray-line-break-costs.md)
+- 2027-01-09 [The Python client](decisions/the-python-client.md)
 - 2027-01-09 [Releases in stages](decisions/releases-in-stages.md)
+- 2027-01-09 [Private addresses part no hosts](decisions/private-addresses-part-no-hosts.md)
 - 2027-01-09 [One rule for late writes](decisions/one-rule-for-late-writes.md)
 - 2027-01-09 [Four limits on old disks and clocks, looked at again](decisions/four-limits-on-old-disks-looked-at-again.md)
 - 2027-01-09 [Collecting by the rules of puts](decisions/collecting-by-the-rules-of-puts.md)
+- 2027-01-09 [An export has a mark at each end](decisions/an-export-has-a-mark-at-each-end.md)
 - 2027-01-08 [`follow --once` ends at a mark](decisions/once-ends-at-a-mark.md)
 - 2027-01-08 [Which old disks no rule can tell](decisions/old-disks-that-no-rule-can-tell.md)
 - 2027-01-08 [What a recovery can't know](decisions/what-a-recovery-cannot-know.md)
@@ -29,7 +40,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-08 [Sending a write to the next orderer](decisions/resending-writes.md)
 - 2027-01-08 [Revocations are stored in the ring](decisions/revocations-in-the-ring.md)
 - 2027-01-08 [Recovery drafts first, and decides once](decisions/draft-then-decide.md)
-- 2027-01-08 [Pedigrees: rule 22 without trails](decisions/pedigrees.md)
+- 2027-01-08 [Pedigrees: rule 22 without trails](decisions/pedigrees.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-08 [One record format for resends, the feed and sets](decisions/one-record-format.md)
 - 2027-01-08 [Old tags need no dates](decisions/old-tags-need-no-dates.md)
 - 2027-01-08 [Members behind NAT](decisions/relays.md)
@@ -157,6 +168,9 @@ Measurements and campaigns of tests, as they stood on their day.
 
 Each fault: how it showed, its cause, and what was done about it.
 
+- 2027-01-10 [Valid files were doubted, and odd keys were not](bugs/valid-files-were-doubted-and-odd-keys-were-not.md)
+- 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
+- 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
 - 2027-01-09 [`set-aside` printed one key's oldest value last](bugs/set-aside-put-an-old-value-last.md)
 - 2027-01-09 [`revert` undid edits that found their work done](bugs/revert-undid-edits-that-found-their-work-done.md)
 - 2027-01-09 [`revert` undid another writer's delete](bugs/revert-took-a-second-deletion-for-the-first.md)
@@ -188,6 +202,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [Two scripted tests raced](bugs/two-scripted-tests-raced.md)
 - 2027-01-09 [Two rules against late writes refused sound ones](bugs/two-rules-refuse-writes-as-a-cut-heals.md)
 - 2027-01-09 [Two queues of a busy gateway were too loosely bounded](bugs/a-gateways-queues-had-no-bound.md)
+- 2027-01-09 [Two keys that retire each other by force](bugs/two-keys-retire-each-other.md) ([superseded](decisions/every-retirement-is-stored-first.md))
 - 2027-01-09 [Two imports shared a checkpoint](bugs/two-imports-shared-a-checkpoint.md)
 - 2027-01-09 [Twenty-eight places where the pages disagreed](bugs/pages-that-disagreed.md)
 - 2027-01-09 [Three ways past a postmark](bugs/three-ways-past-a-postmark.md)
@@ -225,17 +240,14 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [Piped changes lost their base](bugs/piped-changes-lost-their-base.md)
 - 2027-01-09 [Overlapping digests hung a recovery](bugs/overlapping-digests-hung-a-recovery.md)
 - 2027-01-09 [Orders through a node that was cut off skipped their guards](bugs/orders-through-a-node-that-is-cut-off.md)
-- 2027-01-09 [Open: two keys that retire each other by force](bugs/two-keys-retire-each-other.md)
-- 2027-01-09 [Open: an earlier damaged store keeps deleted values](bugs/an-earlier-damaged-store-keeps-deleted-values.md)
-- 2027-01-09 [Open: a revoked invitation makes new nodes through a seed that is cut off](bugs/a-past-members-key-makes-new-nodes.md)
 - 2027-01-09 [One visit from outside made an office's machines one host](bugs/a-visitor-made-an-office-one-host.md)
 - 2027-01-09 [One token could take every follower's place, or the table of write IDs](bugs/one-token-took-every-place.md)
-- 2027-01-09 [One machine's guests stayed three hosts](bugs/guests-of-one-machine-stayed-apart.md)
+- 2027-01-09 [One machine's guests stayed three hosts](bugs/guests-of-one-machine-stayed-apart.md) ([superseded](decisions/private-addresses-part-no-hosts.md))
 - 2027-01-09 [One long write to a dead range stopped the rest of its batch](bugs/a-dead-range-stopped-other-writes.md)
 - 2027-01-09 [Old members outlived a recovery](bugs/old-members-outlived-a-recovery.md)
 - 2027-01-09 [Old disks that left no trace](bugs/old-disks-that-left-no-trace.md)
 - 2027-01-09 [Nodes that left were counted as lost](bugs/leavers-were-counted-as-lost.md)
-- 2027-01-09 [Nobody asked a reverted owner of 0.3.0](bugs/nobody-asked-an-owner-of-0.3.0.md)
+- 2027-01-09 [Nobody asked a reverted owner of 0.3.0](bugs/nobody-asked-an-owner-of-0.3.0.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [Merged puts left no gap in `revision`](bugs/merged-puts-left-no-gap.md)
 - 2027-01-09 [Members whose wall clocks all leapt began their old writes](bugs/wall-clocks-leapt-together.md)
 - 2027-01-09 [Later guards hid two clauses](bugs/later-guards-hid-two-clauses.md)
@@ -268,7 +280,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [Behind a NAT that rewrites ports, lookups of several hops got no answer](bugs/lookups-behind-a-rewriting-nat.md)
 - 2027-01-09 [Batches of sets were refused short of their limits](bugs/batches-of-sets.md)
 - 2027-01-09 [Batches for one hot key had other batches refused](bugs/a-hot-key-took-the-batches-room.md)
-- 2027-01-09 [Backups that passed for whole](bugs/backups-that-pass-for-whole.md)
+- 2027-01-09 [Backups that passed for whole](bugs/backups-that-pass-for-whole.md) ([superseded](decisions/an-export-has-a-mark-at-each-end.md))
 - 2027-01-09 [An unprinted summary failed an import](bugs/an-unprinted-summary-failed-an-import.md)
 - 2027-01-09 [An undo file undoes a write that its writer repeats](bugs/an-undo-file-undoes-a-repeated-write.md)
 - 2027-01-09 [An undo file revived a later delete](bugs/an-undo-file-revived-a-later-delete.md)
@@ -292,6 +304,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [An export replaced a link or a larger part](bugs/an-export-replaced-a-link-or-a-larger-part.md)
 - 2027-01-09 [An edit shielded a vandal's members](bugs/an-edit-shielded-a-vandals-members.md)
 - 2027-01-09 [An earlier release's undo file revived later deletes](bugs/an-earlier-undo-file-revived-deletes.md)
+- 2027-01-09 [An earlier damaged store keeps deleted values](bugs/an-earlier-damaged-store-keeps-deleted-values.md) ([superseded](decisions/an-earlier-damaged-store-goes-on-proof.md))
 - 2027-01-09 [About 10,000 early refusals ended an HTTP/2 connection](bugs/refusals-ended-an-http2-connection.md)
 - 2027-01-09 [A witness that was cut short passed for an earlier release's](bugs/a-cut-witness-passed-for-an-old-one.md)
 - 2027-01-09 [A withdrawn token's waiting writes still began](bugs/a-withdrawn-tokens-writes-began-later.md)
@@ -299,9 +312,10 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A waking gateway's refusal passed for a dropped request](bugs/a-goaway-passed-for-a-dropped-request.md)
 - 2027-01-09 [A trimmed archive vouched for its deleted files](bugs/a-trimmed-archive-vouched-for-its-past.md)
 - 2027-01-09 [A title passed for the header](bugs/a-title-passed-for-the-header.md)
+- 2027-01-09 [A third `revert` doubted the first](bugs/a-third-revert-doubted-the-first.md)
 - 2027-01-09 [A test of central orderers failed by chance](bugs/one-ring-gained-too-little-by-chance.md)
 - 2027-01-09 [A suspended export passed for fresh](bugs/a-suspended-export-passed-for-fresh.md)
-- 2027-01-09 [A stray carriage return cut a value](bugs/a-stray-return-cut-a-value.md)
+- 2027-01-09 [A stray carriage return cut a value](bugs/a-stray-return-cut-a-value.md) ([superseded](decisions/which-rows-a-stray-line-break-costs.md))
 - 2027-01-09 [A store that had filled its disk never opened again](bugs/an-overfilled-store-never-opened.md)
 - 2027-01-09 [A spare node ended the example index](bugs/a-spare-node-ended-the-example-index.md)
 - 2027-01-09 [A slow disk passed for silence](bugs/a-slow-disk-passed-for-silence.md)
@@ -309,11 +323,12 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A seed drew one number for several choices](bugs/tied-draws.md)
 - 2027-01-09 [A seed admitted on its own notices and clock](bugs/a-seed-admitted-on-its-own-word.md)
 - 2027-01-09 [A second `revert` doubted what the first had undone](bugs/a-second-revert-doubted-the-first.md)
-- 2027-01-09 [A router's new address stopped an office](bugs/a-routers-new-address-stopped-an-office.md)
+- 2027-01-09 [A router's new address stopped an office](bugs/a-routers-new-address-stopped-an-office.md) ([superseded](decisions/private-addresses-part-no-hosts.md))
 - 2027-01-09 [A rival finished a reverted owner's seal with other contents](bugs/a-rival-finished-a-forked-seal.md)
 - 2027-01-09 [A ring with many notices admitted nobody over a slow line](bugs/a-long-welcome-outlasted-its-hello.md)
 - 2027-01-09 [A ring on one LAN stopped when one node learned the router's new address](bugs/a-new-public-address-split-an-office.md)
 - 2027-01-09 [A ring of hidden nodes on slow lines may not recover from a crush](bugs/a-crush-behind-relays.md)
+- 2027-01-09 [A revoked invitation makes new nodes through a seed that is cut off](bugs/a-past-members-key-makes-new-nodes.md) ([superseded](decisions/a-revoked-invitation-has-a-roll.md))
 - 2027-01-09 [A reverted owner's own client outran the postmarks](bugs/an-owners-own-client-outran-the-postmarks.md)
 - 2027-01-09 [A reverted owner answers a batch](bugs/a-reverted-owner-answers-a-batch.md)
 - 2027-01-09 [A reverted member and a laggard served old values](bugs/a-reverted-member-proved-old-values.md)
@@ -322,14 +337,14 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A resumed import undid an edit that matched a key's earlier line](bugs/resumed-repeated-key-undid-edit.md)
 - 2027-01-09 [A resumed `--if-absent` called missing keys existing](bugs/resumed-if-absent-skipped-keys.md)
 - 2027-01-09 [A restarted owner cleared a reverted member](bugs/a-restarted-owner-cleared-a-reverted-member.md)
-- 2027-01-09 [A restart stopped a mixed roster's seal](bugs/a-restart-stopped-a-mixed-rosters-seal.md)
+- 2027-01-09 [A restart stopped a mixed roster's seal](bugs/a-restart-stopped-a-mixed-rosters-seal.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [A resent batch ran backwards](bugs/a-resent-batch-ran-backwards.md)
 - 2027-01-09 [A remembered silence skipped the audit](bugs/a-remembered-silence-skipped-the-audit.md)
 - 2027-01-09 [A remembered quiet hid a revert](bugs/a-remembered-quiet-hid-a-revert.md)
 - 2027-01-09 [A relay served a node that was shut out](bugs/a-relay-served-a-node-that-was-shut-out.md)
 - 2027-01-09 [A recovery went on without an emptied member](bugs/a-recovery-went-on-without-an-emptied-member.md)
 - 2027-01-09 [A recovery went on after its listed copies had expired](bugs/a-listed-copy-expired.md)
-- 2027-01-09 [A recovery never heard members of 0.3.0](bugs/a-recovery-never-heard-members-of-0.3.0.md)
+- 2027-01-09 [A recovery never heard members of 0.3.0](bugs/a-recovery-never-heard-members-of-0.3.0.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [A recovery never called full members](bugs/a-recovery-never-called-full-members.md)
 - 2027-01-09 [A recovery guessed at undated records](bugs/a-recovery-guessed-at-undated-records.md)
 - 2027-01-09 [A receipt is a vote with no number](bugs/a-receipt-is-a-vote-with-no-number.md)
@@ -368,8 +383,8 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A key that is its column's name passed for a header](bugs/a-key-passed-for-a-header.md)
 - 2027-01-09 [A joined table passed for rows](bugs/a-joined-table-passed-for-rows.md)
 - 2027-01-09 [A join made a hot key refuse fresh idempotency keys](bugs/an-heir-lacked-a-hot-keys-notes.md)
-- 2027-01-09 [A half-healed cut hid a recovery](bugs/a-half-healed-cut-hid-a-recovery.md)
-- 2027-01-09 [A guest that moved away was no outsider](bugs/a-guest-that-moved-away-was-no-outsider.md)
+- 2027-01-09 [A half-healed cut hid a recovery](bugs/a-half-healed-cut-hid-a-recovery.md) ([superseded](decisions/every-node-hears-of-a-recovery.md))
+- 2027-01-09 [A guest that moved away was no outsider](bugs/a-guest-that-moved-away-was-no-outsider.md) ([superseded](decisions/private-addresses-part-no-hosts.md))
 - 2027-01-09 [A guarded put merged with a plain one](bugs/a-guarded-put-merged-with-a-plain-one.md)
 - 2027-01-09 [A gateway of 0.3.0 applied a keyed write twice](bugs/old-entry-nodes-dropped-keys.md)
 - 2027-01-09 [A gateway loses the far side of a cut](bugs/a-gateway-loses-the-far-side-of-a-cut.md)
@@ -389,9 +404,10 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A delayed pulse passed for lost time](bugs/a-delayed-pulse-passed-for-lost-time.md)
 - 2027-01-09 [A damaged survivor never joined its newcomers](bugs/a-damaged-survivor-never-joined-its-newcomers.md)
 - 2027-01-09 [A cut-off node silenced an alert](bugs/a-cut-off-node-silenced-an-alert.md)
-- 2027-01-09 [A cut made one machine's guests three hosts again](bugs/a-cut-made-guests-three-hosts-again.md)
+- 2027-01-09 [A cut made one machine's guests three hosts again](bugs/a-cut-made-guests-three-hosts-again.md) ([superseded](decisions/private-addresses-part-no-hosts.md))
 - 2027-01-09 [A crowd's TLS handshakes timed out together](bugs/a-crowds-handshakes-timed-out.md)
 - 2027-01-09 [A copy of a folder that ran in the same home was never found out](bugs/a-twin-in-one-home.md)
+- 2027-01-09 [A copy missed a key that was made again](bugs/a-copy-missed-a-key-that-was-made-again.md)
 - 2027-01-09 [A contested get asked its owner only once](bugs/a-refused-get-never-asked-again.md)
 - 2027-01-09 [A clock that was set 60 days forward stopped an import with a false error](bugs/set-clock-stopped-import.md)
 - 2027-01-09 [A client with no token took the ports' memory](bugs/stranger-takes-the-memory.md)

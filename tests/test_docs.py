@@ -1,4 +1,4 @@
-"""The pages' links lead somewhere, and the journal's index is whole."""
+"""The pages' links lead somewhere, and their lists are whole."""
 
 import re
 import subprocess
@@ -23,3 +23,16 @@ def test_the_journals_index_names_every_entry() -> None:
     index = ROOT / "journal/README.md"
     unlisted = set(index.parent.rglob("*.md")) - linked_files(index) - {index}
     assert unlisted == set(), "put it in a folder of the journal, and run journal/index.py"
+
+
+def test_the_known_issues_and_the_expected_failures_name_each_other() -> None:
+    def tests(prefix: str, *files: str) -> set[str]:
+        search = ["git", "grep", "-ohP", rf"\b(fn|def) {prefix}\K\w+", "--", *files]
+        return set(subprocess.check_output(search, cwd=ROOT, text=True).split())
+
+    rows = re.findall(r"^\| .* \| (.*) \|$", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    named = tuple(re.findall(r"`([a-z0-9]+(?:_[a-z0-9]+)+)`", " ".join(rows)))
+    expected = tests("known_issue_", "*.rs") | tests("test_", "tests/test_known_issues.py")
+    assert {test for test in expected if not test.startswith(named)} == set()
+    every = expected | tests("", "*.rs") | tests("test_", "*.py")
+    assert {name for name in named if not any(test.startswith(name) for test in every)} == set()
