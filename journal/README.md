@@ -11,6 +11,8 @@ Each design: its problem, the options that were tried, and why one was chosen.
 
 - 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
+- 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
+- 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
@@ -170,7 +172,9 @@ Each fault: how it showed, its cause, and what was done about it.
 
 - 2027-01-10 [Valid files were doubted, and odd keys were not](bugs/valid-files-were-doubted-and-odd-keys-were-not.md)
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
+- 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
+- 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
 - 2027-01-09 [`set-aside` printed one key's oldest value last](bugs/set-aside-put-an-old-value-last.md)
 - 2027-01-09 [`revert` undid edits that found their work done](bugs/revert-undid-edits-that-found-their-work-done.md)
 - 2027-01-09 [`revert` undid another writer's delete](bugs/revert-took-a-second-deletion-for-the-first.md)
@@ -330,7 +334,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A ring of hidden nodes on slow lines may not recover from a crush](bugs/a-crush-behind-relays.md)
 - 2027-01-09 [A revoked invitation makes new nodes through a seed that is cut off](bugs/a-past-members-key-makes-new-nodes.md) ([superseded](decisions/a-revoked-invitation-has-a-roll.md))
 - 2027-01-09 [A reverted owner's own client outran the postmarks](bugs/an-owners-own-client-outran-the-postmarks.md)
-- 2027-01-09 [A reverted owner answers a batch](bugs/a-reverted-owner-answers-a-batch.md)
+- 2027-01-09 [A reverted owner answers a batch](bugs/a-reverted-owner-answers-a-batch.md) ([superseded](decisions/silence-clears-no-lost-time.md))
 - 2027-01-09 [A reverted member and a laggard served old values](bugs/a-reverted-member-proved-old-values.md)
 - 2027-01-09 [A revert that only the peers' clocks show](bugs/a-revert-that-only-peers-clocks-show.md)
 - 2027-01-09 [A retirement waited only 5 s for notices to spread](bugs/a-retirement-waited-only-five-seconds.md)
@@ -347,7 +351,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A recovery never heard members of 0.3.0](bugs/a-recovery-never-heard-members-of-0.3.0.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [A recovery never called full members](bugs/a-recovery-never-called-full-members.md)
 - 2027-01-09 [A recovery guessed at undated records](bugs/a-recovery-guessed-at-undated-records.md)
-- 2027-01-09 [A receipt is a vote with no number](bugs/a-receipt-is-a-vote-with-no-number.md)
+- 2027-01-09 [A receipt is a vote with no number](bugs/a-receipt-is-a-vote-with-no-number.md) ([superseded](decisions/silence-clears-no-lost-time.md))
 - 2027-01-09 [A read-only member could write by posing as a go-between](bugs/a-read-only-go-between-made-up-writes.md)
 - 2027-01-09 [A read of a set ignored its conditions](bugs/set-read-ignores-conditions.md)
 - 2027-01-09 [A quorum that needs a slow disk refused writes](bugs/a-quorum-that-needs-a-slow-disk.md)
@@ -357,7 +361,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A page of the ring's log could get into an export, which `import` then refused](bugs/a-page-of-the-log-in-an-export.md)
 - 2027-01-09 [A padded title was stored as a record](bugs/padded-title-stored.md)
 - 2027-01-09 [A node whose port had opened was called only through its old relays](bugs/an-opened-port-was-called-through-old-relays.md)
-- 2027-01-09 [A new gateway's postmarks had no time](bugs/a-new-gateway-sent-no-time.md)
+- 2027-01-09 [A new gateway's postmarks had no time](bugs/a-new-gateway-sent-no-time.md) ([superseded](decisions/silence-clears-no-lost-time.md))
 - 2027-01-09 [A missed promise hid a later breach from the simulator's judge](bugs/a-miss-hid-a-later-breach.md)
 - 2027-01-09 [A merge voided cursors and undo files](bugs/a-merge-voided-cursors.md)
 - 2027-01-09 [A merge passed for a recovery](bugs/a-merge-passed-for-a-recovery.md)

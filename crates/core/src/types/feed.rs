@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Boot, Era, Id, Lineage, Record, Span, Tick};
+use crate::types::{Era, Id, Lineage, Record, Span, Tick};
 
 /// No cursor has more steps.
 pub const CURSOR_STEPS_MAX: usize = 1024;
@@ -14,7 +14,7 @@ pub const CURSOR_STEPS_MAX: usize = 1024;
 pub enum Since {
     /// Every record.
     #[n(0)] Ever,
-    /// The changes above a tick. That holds only within one history: a recovery's, or one run's of an only member.
+    /// The changes above a tick. That holds only since one recovery.
     /// And only within one era, of which release 0.4.0 says nothing.
     #[n(1)] Tick { #[n(0)] tick: Tick, #[n(1)] recovered_at: u64, #[n(2)] era: Option<Era> },
     /// What changes once its orderer has been asked. No cursor has this.
@@ -25,20 +25,14 @@ pub enum Since {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TickHistory {
     pub recovered_at: u64,
-    /// An only member's disk may have been put back while it was off. This tells a cursor that has no era.
-    pub sole_run: Option<Boot>,
     pub era: Era,
 }
 
 impl TickHistory {
-    /// What a cursor has as its `recovered_at`. The lower half names the recovery alone.
-    pub fn name(self) -> u64 {
-        self.recovered_at ^ self.sole_run.map_or(0, |run| run.0 << u32::BITS)
-    }
-
     /// The tick of `since`, if it is of this history. One with no era outlasts any restart.
     pub fn tick_of(self, since: Since) -> Option<Tick> {
         let Since::Tick { tick, recovered_at, era } = since else { return None };
+        // In the upper half, a stored place may name the run of an only member.
         let has_same_recovery = recovered_at as u32 == self.recovered_at as u32;
         (has_same_recovery && era.is_none_or(|era| era.covers(self.era))).then_some(tick)
     }

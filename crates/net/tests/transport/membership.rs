@@ -256,7 +256,7 @@ async fn a_retirement_undoes_what_a_thief_signed_elsewhere() {
 /// To the founder, this is just the case above.
 #[tokio::test]
 #[should_panic(expected = "the revocation was undone")]
-async fn known_issue_a_revocation_that_only_absent_nodes_have_outlives_its_key() {
+async fn stated_limit_a_revocation_that_only_absent_nodes_have_outlives_its_key() {
     let ring = Ring::found();
     let (old, new, absent) = (&ring.authority, ring.authority.another(), ring.join().await);
     let revocation = Decree::ShutOut(Subject::Node(ring.join().await.contact().id()));

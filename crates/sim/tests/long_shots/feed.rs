@@ -274,10 +274,9 @@ fn a_lone_nodes_cursor_outlasts_its_growth_and_no_restart() -> Checked {
     })
 }
 
-/// A gateway of 0.4.0 makes such cursors.
+/// A follower may have kept such a cursor from 0.4.0.
 #[test]
-#[should_panic(expected = "the restore is missed")]
-fn known_issue_a_cursor_with_no_era_misses_a_restore() {
+fn a_cursor_with_no_era_misses_no_restore() -> Checked {
     on_some_seeds(3, settings(), |ring| {
         ring.fill(1)?;
         let backups = Vec::from_iter((0..3).map(|m| ring.world.machines[m].disk.copy()));
@@ -296,7 +295,6 @@ fn known_issue_a_cursor_with_no_era_misses_a_restore() {
         assert_eq!(catch_up(ring, 0, cursor)?.0, 1, "the restore is missed");
         Ok(())
     })
-    .unwrap();
 }
 
 #[test]

@@ -116,11 +116,9 @@ fn changes_above(since: Since, ticks: &Ticks, history: TickHistory) -> Option<Ti
     match since {
         Since::Ever => None,
         Since::Now => Some(Tick(u64::MAX)),
-        Since::Tick { tick, recovered_at: followed, era } => {
-            // Ticks go back only with a whole ring that is restored, or in a recovery.
-            let is_same_history = history.tick_of(since).is_some()
-                && tick <= ticks.now()
-                && (era.is_some() || followed == history.name());
+        Since::Tick { tick, era, .. } => {
+            // Ticks go back only with a whole ring that is restored, or in a recovery. Only an era shows the former.
+            let is_same_history = era.is_some() && history.tick_of(since).is_some() && tick <= ticks.now();
             let has_its_graves = tick >= ticks.offered().horizon;
             let is_told = (is_same_history || !kept("a-recovery-is-read-again"))
                 && (has_its_graves || !kept("a-cursor-under-the-horizon-reads-again"));
@@ -162,7 +160,7 @@ impl Job {
         }
         // The horizon may have passed the follower while the disk was waited for.
         let former = claim.former_era(self.poll.since, self.poll.span.first);
-        let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.timeline(env, former));
+        let above = changes_above(self.poll.since, &claim.ticker.ticks, claim.timeline(former));
         self.draft.take_if(|draft| {
             draft.ballot != claim.ballot || !claim.span.covers(draft.span) || draft.above > above
         });
@@ -204,7 +202,7 @@ impl Job {
             return Err(None);
         }
         claim.ticker.wind(env.cx.pace.real_now());
-        let (ticks, history) = (claim.ticker.ticks, claim.timeline(env, former));
+        let (ticks, history) = (claim.ticker.ticks, claim.timeline(former));
         if ticks.closed() < ticks.now() && !env.cx.is_due(self.arrived + CEILING_WAIT) {
             return Err(None);
         }
@@ -231,7 +229,7 @@ impl Job {
                 cut_at: None,
                 ordered: None,
                 closed,
-                recovered_at: history.name(),
+                recovered_at: history.recovered_at,
                 is_whole,
                 records: Vec::new(),
                 forgotten_until: Some(forgotten_until),

@@ -135,7 +135,6 @@ fn no_key_is_unwritten_since_a_tick_of_another_history() {
     for (timeline, expected) in [
         (same, [true, true]),
         (TickHistory { recovered_at: 9, ..same }, [false, false]),
-        (TickHistory { recovered_at: 9, sole_run: Some(Boot(9)), ..same }, [false, false]),
         (TickHistory { era: same.era.next(Tick(TODAY), Boot(9)), ..same }, [false, true]),
     ] {
         assert_eq!([Some(same.era), None].map(|era| applies(era, timeline)), expected, "{timeline:?}");
