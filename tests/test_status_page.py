@@ -198,7 +198,9 @@ def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page,
 
 
 @pytest.mark.parametrize("spares_one", [True, False])
-def test_every_node_of_a_large_ring_shows_a_narrow_outage(page: Page, tmp_path: Path, spares_one: bool) -> None:
+def test_every_node_of_a_large_ring_shows_a_narrow_outage(
+    page: Page, tmp_path: Path, spares_one: bool
+) -> None:
     with dev_ring(tmp_path, 40, 3, "--id-choices=1") as ring:
         ring.wait_until_sound(40)
         pids, others = members_of_the_narrowest_range(ring, spares_one)
