@@ -46,4 +46,5 @@ Batches stay in postmarks, since they give old disks away, and a new run after a
 **Wrong guess.** A story that ran out of memory looked like a loop in the inquiry. It was the linearizability checker, on 151 unknown puts of one key.
 
 **Tests.** `tests/test_snapshots.py` puts real processes back with their clocks and their memfd's position, so no detector of the node's own can tell.
+Release 0.4.1 failed 6 of its 10 cases in one run. 1,000 seeds of cuts and reverts with both clocks put back and no quarantine all passed, and plain seeds now draw such reverts.
 `reverted_members.rs` has the stories, and `crates/model/src/postmarks.rs` the model.

@@ -200,10 +200,11 @@ impl Faults<'_> {
             self.reverts += 1;
             // Peers whose clocks all but stood still can't show that time was lost.
             let is_long = self.ring.world.now - taken_at > LEAP_DISTRUSTED_MIN && !self.has(FaultKind::Clock);
-            let clocks = if is_long && self.rng().u8(..4) > 0 {
-                Clocks::WallLeaps
-            } else {
-                Clocks::GoBackInQuarantine
+            let may_all_lag = self.has(FaultKind::Freeze) || self.has(FaultKind::Slew);
+            let clocks = match is_long.then(|| self.rng().u8(..4)) {
+                Some(1) if !may_all_lag => Clocks::GoBack,
+                Some(1..) => Clocks::WallLeaps,
+                _ => Clocks::GoBackInQuarantine,
             };
             self.ring.world.revert((self.replay)(fault).into_snapshot(m), clocks);
             self.later(Undo::Quarantine(m));

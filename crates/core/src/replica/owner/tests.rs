@@ -384,6 +384,11 @@ fn a_write_that_arrives_again_is_dropped_in_its_senders_window_and_below_it() {
         matches!(sessions.arrive(&mut bench.env(), Boot(2), &submit), Arrival::First)
     });
     assert_eq!(are_first, [true, false, true, false]);
+
+    let (owner, command) =
+        ((Boot(9), owner.1), Command::Write(Write::new("k".into(), Change::Delete, Vec::new())));
+    let for_another_run = Submit { serial: 3, open_from: 3, owner, command, resend: None, expiry: None };
+    assert!(!matches!(sessions.arrive(&mut bench.env(), Boot(2), &for_another_run), Arrival::First));
 }
 
 #[test]
