@@ -65,10 +65,13 @@ fn hold_a_put_beside_a_clock_at(wild: usize, percent: u64) -> Checked {
         assert!(ring.put(ENTRY, &key)?.is_ok());
         ring.world.set_clock_rate(wild, percent);
         ring.run_for(seed * 100 * MS)?;
-        ring.world.snare(0..6, is!(Owner(Submit(_))));
+        ring.world.screen(0..6, is!(Owner(Submit(_))));
         ring.begin_write(ENTRY, &key, true);
         ring.run_for(11 * SECOND)?;
         let held = ring.world.lift_snares();
+        // An entry node that has lost half a second may have ended its run, and so refuse the put.
+        let lost_ms = if wild == ENTRY { seed * 100u64.saturating_sub(percent) } else { 0 };
+        assert!(!held.is_empty() || lost_ms >= 500, "seed {seed}, node {wild} at {percent}%");
         let newer = ring.put([OWNER, OWNER + 3][seed as usize % 2], &key)?;
         ring.world.deliver(held);
         ring.run_for(5 * SECOND)?;
