@@ -609,6 +609,17 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
 }
 
 #[test]
+fn a_write_that_is_late_by_a_postmark_waits_for_a_poll_of_the_fellows() {
+    let (now, mut clock) = (RealTime::from_micros(1), RingClock { is_set: true, ..RingClock::default() });
+    let begin_by = RingTime(5_000_000);
+    let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
+    clock.hear_postmark(Postmark::new(Some(RingTime(60_000_000)), None), now);
+    assert!(clock.holds_for_postmark(&date, now));
+    clock.note_poll(now, true);
+    assert!(!clock.holds_for_postmark(&date, now));
+}
+
+#[test]
 fn a_clock_dates_no_write_until_it_is_opened() {
     let (mut clock, now) = (RingClock::default(), RealTime::default());
     assert!(!clock.can_date(now));

@@ -146,10 +146,12 @@ fn an_entry_node_that_has_missed_a_break_hears_of_it_with_its_first_refusal() ->
     let (mut ring, key) = ring(0, 0..6)?;
     let gateway = add_gateway(&mut ring);
     ring.run_for(10 * SECOND)?;
-    ring.world.screen([gateway], is!(Time(wire::TimeCheck::Tell { nonce: 1.., .. })));
+    ring.world.screen([gateway], is!(Time(_)));
     (OWNER..OWNER + 2).for_each(|m| ring.world.crash(m));
     (OWNER..OWNER + 2).for_each(|m| ring.world.start(m));
     ring.run_for(10 * SECOND)?;
+    ring.world.lift_snares();
+    ring.world.screen([gateway], is!(Time(wire::TimeCheck::Tell { nonce: 1.., .. })));
     assert!(ring.put(gateway, &key)?.is_err());
     ring.run_for(SECOND)?;
     assert_eq!(ring.put(gateway, &key)?.err(), None);
