@@ -78,6 +78,15 @@ pub fn orderer(trial: &mut Trial) -> Result<()> {
         })?;
         trial.await_complaint(node, NAMING, &["has altered records"])?;
         trial.await_healed()?;
+        let ring = trial.command(trial.all_but(&[node])[0], &["ring"])?;
+        ensure!(String::from_utf8(ring.stdout)?.contains("has altered records"), "`ring` does not say so");
+        if !fits_hashes {
+            trial.stop(node)?;
+            let data = trial.spec(node).data.display().to_string();
+            trial.ring.run(&["set-aside", "--data", &data, "--discard-altered"])?;
+            trial.start_and_question(node, &trial.sample_keys())?;
+            ensure!(!trial.status(node)?.problems.concat().contains("has altered"), "the warning stays");
+        }
     }
     Ok(())
 }

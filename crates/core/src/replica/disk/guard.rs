@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Stored;
+use super::prints::Prints;
 use super::rows::Rows;
 use crate::types::{Fetch, Id, Record, Span, StoreError, Summary, Table, codec, kept};
 
@@ -28,23 +29,18 @@ pub(super) struct Guard {
     key: u64,
     /// By their first IDs.
     unread: BTreeMap<Id, Unread>,
-    /// By a hash of the ID, which takes half the room.
-    prints: BTreeMap<u64, u32>,
+    prints: Prints,
 }
 
 impl Guard {
     pub fn new(key: u64) -> Guard {
-        Guard { key, unread: BTreeMap::new(), prints: BTreeMap::new() }
+        Guard { key, unread: BTreeMap::new(), prints: Prints::default() }
     }
 
     pub fn expect(&mut self, bucket: Span, summary: Summary) {
         if (summary.count, summary.sum) != (0, 0) {
             self.unread.insert(bucket.first, Unread { rest: bucket, summary });
         }
-    }
-
-    fn place(&self, id: Id) -> u64 {
-        xxh3_64_with_seed(&id.0.to_be_bytes(), self.key)
     }
 
     /// It leaves the sum out, which a record may gain in memory.
@@ -57,10 +53,7 @@ impl Guard {
     /// For a record that this run has written, or hashed for the index.
     pub fn note(&mut self, id: Id, record: Option<&Record>) {
         debug_assert!(self.first_unread(Span::point(id)).is_none(), "a key was written before it was read");
-        match record {
-            Some(record) => self.prints.insert(self.place(id), self.print(record)),
-            None => self.prints.remove(&self.place(id)),
-        };
+        self.prints.set(id, record.map(|record| self.print(record)));
     }
 
     fn first_unread(&self, span: Span) -> Option<Id> {
@@ -75,7 +68,7 @@ impl Guard {
             let (found, read) = scan(rows, Fetch::records(rest, STEP_RECORDS, STEP_LEN))?;
             for (id, Stored { record, .. }) in &found {
                 summary = summary.minus(Summary::of(*id, record));
-                self.prints.insert(self.place(*id), self.print(record));
+                self.prints.set(*id, Some(self.print(record)));
             }
             if let Some(rest) = rest.without(read).next() {
                 self.unread.insert(first, Unread { rest, summary });
@@ -99,7 +92,7 @@ impl Guard {
 
     /// Returns whether that is what the key has.
     fn check(&self, rows: &mut Rows, id: Id, stored: Option<&Stored>) -> bool {
-        let is_kept = self.prints.get(&self.place(id)).copied() == stored.map(|it| self.print(&it.record))
+        let is_kept = self.prints.get(id) == stored.map(|it| self.print(&it.record))
             || !kept("records-match-their-prints");
         if !is_kept {
             note_altered(rows, Span::point(id));
@@ -120,6 +113,9 @@ impl Guard {
         self.vet(rows, Span::point(fetch.span.first))?;
         let (mut found, read) = scan(rows, fetch)?;
         self.vet(rows, read)?;
+        if found.len() < self.prints.count(read) && kept("records-match-their-prints") {
+            note_altered(rows, read);
+        }
         found.retain(|(id, stored)| self.check(rows, *id, Some(stored)));
         Some((found, read))
     }

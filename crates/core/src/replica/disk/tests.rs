@@ -227,3 +227,14 @@ fn a_row_with_no_sum_that_is_changed_swapped_or_removed_is_damage_in_its_run_and
         assert!(read_after(restarts, |rows| _ = rows.remove(&row(1))).1);
     }
 }
+
+#[test]
+fn a_listing_that_passes_a_row_which_has_gone_finds_damage() {
+    let mut case = Case::new(false, 128);
+    (1..=3).for_each(|number| case.write(Id(number), Some(10)));
+    case.store.shelf().rows.remove(&Row { table: Table::Records, id: Id(2) });
+    case.disk.records_up_to(Span::ALL, 1, usize::MAX);
+    assert_eq!(case.disk.fault(), None);
+    case.disk.records_up_to(Span::ALL, 2, usize::MAX);
+    assert!(matches!(case.disk.fault(), Some(StoreError::Damaged(_))));
+}
