@@ -48,9 +48,11 @@ Prints take about 22 bytes of memory a record, by calculation: 15 MB for 700,000
 - A long value travels apart from its record, which then no longer matched its sum, so no member could have decoded it. Only seeds that run the codec on long values showed that.
 - A record with no trail, or none at all, has no history to compare. After a power cut of three members, its altered version or its removal could win by seat order. Equal stamps now decide there.
 - An altered key among the ring's own left a node's count of bytes wrong after the record was replaced.
+- An independent test raised the stamps of altered rows. The owner's own disk then kept them over the true tip, and the key was marked known all the same, so every honest copy was overwritten. A stamp above its promise is now damage, and a key is known only once its tip is stored.
+- The same test made rows up as later writes. They looked like a fork, so each honest owner began a new run, and with no fresh quorum left they won. Such a report from a restarted member now brings only a new bid. That is as safe as a lost report: a forgotten write is then dropped only if the members that lack it are a quorum, which the limits already say.
 
 ## What is left
 
-[The internals](../../docs/internals/altered-records.md#what-is-left) list it. The first two items can't be mended: rule 1 must believe one restarted member that has a write which an old disk has forgotten,
+[The internals](../../docs/internals/altered-records.md#what-is-left) list it. The first three items can't be mended: rule 1 must believe one restarted member that has a write which an old disk has forgotten,
 and its disk then looks exactly like one with a made-up write. The last two can. A digest that no edit can fit would take a multiset hash of about 2 KB a bucket, or a salted reading of every copy at each restart.
 Against a changed program, a report's sum already outvotes one forger of a value. A seat can still speak twice, and a reporter still sets the quorum's size.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
-use ringkeep_core::{Boot, Id, Record, RecordKind, Row, Summary, Table, Trail, codec};
+use ringkeep_core::{Boot, Id, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
 
 use crate::violation::demand;
 use crate::world::trace;
@@ -18,6 +18,8 @@ pub enum Alteration {
     Grave,
     Version,
     Writer,
+    /// The value, version and trail of a later write that nobody made.
+    History,
 }
 
 /// Which hashes are made to fit. The store's own checksums always are.
@@ -33,6 +35,7 @@ impl Cover {
 }
 
 impl Alteration {
+    /// But for [`Alteration::History`], which only fresh fellows can tell from a write.
     pub const ALL: [Alteration; 6] = {
         use Alteration::*;
         [Value, Key, Kind, Grave, Version, Writer]
@@ -43,6 +46,12 @@ impl Alteration {
         let spoilt = |bytes: &Bytes| bytes.iter().map(|byte| byte.wrapping_add(1)).collect();
         match (self, record.kind) {
             (Alteration::Value, RecordKind::Plain | RecordKind::Set) => record.value = spoilt(&record.value),
+            (Alteration::History, _) => {
+                let mut trail = record.trail.as_deref().cloned().unwrap_or_else(Trail::default);
+                (trail.salt, trail.tick) = (trail.salt ^ 1, Tick(trail.tick.0 + 20_000_000));
+                record.trail = Some(codec::Shared::new(trail));
+                [Alteration::Value, Alteration::Version].into_iter().for_each(|it| it.apply(record));
+            }
             (Alteration::Key, _) => record.key = spoilt(&record.key),
             (Alteration::Kind, RecordKind::Plain) => record.kind = RecordKind::Set,
             (Alteration::Grave, RecordKind::Plain | RecordKind::Set) => {
@@ -118,6 +127,23 @@ impl World {
         self.machines[m].was_altered = true;
         self.disks_replaced += 1;
         count
+    }
+
+    /// Moves the stamp of each of a machine's records to a later epoch.
+    pub fn raise_stamps(&mut self, m: usize) {
+        let raised = |(row, value): (Row, Bytes)| {
+            let mut decoder = Decoder::new(&value);
+            decoder.array().and_then(|_| decoder.skip()).ok().filter(|()| row.table == Table::Records)?;
+            let (start, mut stamp): (_, Stamp) = (decoder.position(), decoder.decode().ok()?);
+            stamp.ballot.epoch += 100;
+            Some((
+                row,
+                Some([&value[..start], &codec::encode(&stamp), &value[decoder.position()..]].concat().into()),
+            ))
+        };
+        let changes = self.machines[m].disk.copy().into_iter().filter_map(raised).collect();
+        self.machines[m].disk.apply(&changes);
+        self.machines[m].was_altered = true;
     }
 
     /// Changes every record that a running node has cached. Returns how many.

@@ -220,3 +220,32 @@ fn a_recovery_names_the_keys_whose_true_bytes_it_cannot_tell() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn raised_stamps_keep_no_altered_record_in_place() -> Checked {
+    let mut ring = filled(one_network())?;
+    let m = orderer(&mut ring);
+    ring.world.crash(m);
+    alter(&mut ring, m, Alteration::Value, Cover::SumsAndIndex);
+    ring.world.raise_stamps(m);
+    ring.world.start(m);
+    (0..6).try_for_each(|_| ring.run_for(SECOND / 2).and_then(|()| use_every_key(&mut ring)))?;
+    expect_mended(ring, m)
+}
+
+#[test]
+fn made_up_writes_on_one_disk_end_no_fellows_run_and_give_way() -> Checked {
+    for settings in [one_network, internet] {
+        let mut ring = filled(settings())?;
+        let boot = |ring: &mut Ring, m: usize| ring.world.machines[m].status().unwrap().me.boot;
+        let boots = [1, 2].map(|m| boot(&mut ring, m));
+        ring.world.crash(0);
+        alter(&mut ring, 0, Alteration::History, Cover::SumsAndIndex);
+        ring.world.start(0);
+        ring.run_for(10 * SECOND)?;
+        use_every_key(&mut ring)?;
+        ring.finish()?;
+        assert_eq!(([1, 2].map(|m| boot(&mut ring, m)), ring.world.forgeries(0)), (boots, Vec::new()));
+    }
+    Ok(())
+}

@@ -15,7 +15,7 @@ use crate::replica::rollback::old_runs::OldRuns;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
-use crate::types::{Contact, Id, Mode, Peer, Span, Time, kept};
+use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, kept};
 use crate::wire::{Message, Reply, Route, ToOwner};
 
 const SHORT_LISTING_MAX: usize = 32;
@@ -187,6 +187,19 @@ impl Env<'_> {
         let lag = self.lags.allowance(member.id(), self.cx.now);
         let is_gone = || member.intake.is_closed() || self.ring.dead_since(member.id()).is_some();
         if lag.is_zero() || is_gone() { Duration::ZERO } else { lag }
+    }
+
+    /// Rule 25: whether a fellow has restarted since it was seated, so that its records may be anything.
+    pub fn is_lone_word(&self, from: &Sender, span: Span) -> bool {
+        let vote = self
+            .disk
+            .slots
+            .holding(span.first)
+            .and_then(|(_, it)| it.roster.vote_of_run(from.id(), from.boot));
+        self.disk.has_sums
+            && from.id() != self.cx.me.id()
+            && vote.is_some_and(|vote| !vote.fresh)
+            && kept("a-restarted-disk-ends-no-run")
     }
 
     pub fn is_in_outage(&self) -> bool {

@@ -121,9 +121,9 @@ impl Buckets {
                 continue;
             }
             let mut summary = Summary { newest: stored.newest, ..Summary::default() };
-            rows.scan(Table::Records, bucket, |id, Stored { record, .. }| {
-                summary = summary.plus(Summary::of(id, &record));
-                self.guard.note(id, Some(&record));
+            rows.scan(Table::Records, bucket, |id, stored: Stored| {
+                summary = summary.plus(Summary::of(id, &stored.record));
+                self.guard.note(id, Some(&stored));
                 ControlFlow::Continue(())
             });
             self.set(first, summary);
@@ -145,9 +145,9 @@ impl Buckets {
 
     fn rebuild(&mut self, rows: &mut Rows) {
         let (mut first, mut previous, mut sum) = (Id::MIN, Id::MIN, Summary::default());
-        rows.scan(Table::Records, Span::ALL, |id, Stored { record, .. }| {
-            let one = Summary::of(id, &record);
-            self.guard.note(id, Some(&record));
+        rows.scan(Table::Records, Span::ALL, |id, stored: Stored| {
+            let one = Summary::of(id, &stored.record);
+            self.guard.note(id, Some(&stored));
             if sum.plus(one).buckets(self.records_max) > 1 {
                 self.set(first, std::mem::take(&mut sum));
                 first = roundest_between(previous, id);
@@ -189,7 +189,6 @@ impl Buckets {
     pub fn note_write(&mut self, rows: &mut Rows, id: Id, old: Option<&Record>, new: Option<&Record>) {
         let summary_of =
             |record: Option<&Record>| record.map(|record| Summary::of(id, record)).unwrap_or_default();
-        self.guard.note(id, new);
         match new.filter(|record| is_reserved(&record.key)) {
             Some(_) => self.reserved.insert(id, summary_of(new)),
             None => self.reserved.remove(&id),

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Stored;
 use super::prints::Prints;
 use super::rows::Rows;
-use crate::types::{Fetch, Id, Record, Span, StoreError, Summary, Table, codec, kept};
+use crate::types::{Fetch, Id, Span, StoreError, Summary, Table, codec, kept};
 
 /// One step ends after about so many bytes, which is more than any one record.
 const STEP_LEN: usize = 2 << 20;
@@ -44,16 +44,20 @@ impl Guard {
     }
 
     /// It leaves the sum out, which a record may gain in memory.
-    pub fn print(&self, record: &Record) -> u32 {
-        let rest = codec::encode(&(record.version, record.kind, &record.trail));
+    pub fn print(&self, Stored { record, stamp, generation, copied_at, .. }: &Stored) -> u32 {
+        let rest = codec::encode(&(record.version, record.kind, &record.trail, stamp, generation, copied_at));
         [&rest[..], &record.key, &record.value].iter().fold(self.key, |key, it| xxh3_64_with_seed(it, key))
             as u32
     }
 
     /// For a record that this run has written, or hashed for the index.
-    pub fn note(&mut self, id: Id, record: Option<&Record>) {
+    pub fn note(&mut self, id: Id, stored: Option<&Stored>) {
         debug_assert!(self.first_unread(Span::point(id)).is_none(), "a key was written before it was read");
-        self.prints.set(id, record.map(|record| self.print(record)));
+        self.prints.set(id, stored.map(|stored| self.print(stored)));
+    }
+
+    pub fn has_record(&self, id: Id) -> bool {
+        self.prints.get(id).is_some()
     }
 
     fn first_unread(&self, span: Span) -> Option<Id> {
@@ -66,9 +70,9 @@ impl Guard {
         while let Some(first) = self.first_unread(span) {
             let Unread { rest, mut summary } = self.unread[&first];
             let (found, read) = scan(rows, Fetch::records(rest, STEP_RECORDS, STEP_LEN))?;
-            for (id, Stored { record, .. }) in &found {
-                summary = summary.minus(Summary::of(*id, record));
-                self.prints.set(*id, Some(self.print(record)));
+            for (id, stored) in &found {
+                summary = summary.minus(Summary::of(*id, &stored.record));
+                self.prints.set(*id, Some(self.print(stored)));
             }
             if let Some(rest) = rest.without(read).next() {
                 self.unread.insert(first, Unread { rest, summary });
@@ -92,8 +96,8 @@ impl Guard {
 
     /// Returns whether that is what the key has.
     fn check(&self, rows: &mut Rows, id: Id, stored: Option<&Stored>) -> bool {
-        let is_kept = self.prints.get(id) == stored.map(|it| self.print(&it.record))
-            || !kept("records-match-their-prints");
+        let is_kept =
+            self.prints.get(id) == stored.map(|it| self.print(it)) || !kept("records-match-their-prints");
         if !is_kept {
             note_altered(rows, Span::point(id));
         }
