@@ -238,3 +238,60 @@ fn a_listing_that_passes_a_row_which_has_gone_finds_damage() {
     case.disk.records_up_to(Span::ALL, 2, usize::MAX);
     assert!(matches!(case.disk.fault(), Some(StoreError::Damaged(_))));
 }
+
+/// Whether the node, as it reads a key, or its fellows, by its digest, could tell of an edit that was made while it was off.
+fn shows_after_restart(mut case: Case, id: Id, edit: impl FnOnce(&mut BTreeMap<Row, Bytes>)) -> bool {
+    let mut config = Config::new((*test_peer(1, "a")).clone(), 3, 1);
+    (config.requires_0_5, case.disk.has_sums) = (true, true);
+    let before = case.disk.rough_summary(Span::ALL);
+    edit(&mut case.store.shelf().rows);
+    let mut disk = Disk::open(Box::new(case.store.clone()), &config);
+    disk.cell(id);
+    disk.fault().is_some() || disk.rough_summary(Span::ALL) != before
+}
+
+fn edit_row<T: Encode<()> + for<'a> Decode<'a, ()>>(row: &mut Bytes, edit: impl FnOnce(&mut T)) {
+    let mut item = rows::decode(row).unwrap();
+    edit(&mut item);
+    *row = codec::encode(&item).into();
+}
+
+#[test]
+#[should_panic(expected = "unseen")]
+fn known_issue_an_edit_of_a_trails_notes_is_unseen() {
+    use crate::types::{Note, Tick, Trail};
+
+    let (mut case, id) = (Case::new(false, 128), Version { boot: Boot(1), serial: 1 });
+    let record = |applied| {
+        let (born_below, version, tag, edited) = Default::default();
+        let note = Note { id, tick: Tick(1), born_below, applied, existed: false, version, tag, edited };
+        Record::new("k".into(), "v".into(), id).with_trail(Trail::above(Tick(0)), vec![note])
+    };
+    case.disk.replace_record(Id(1), None, Some((Stamp::default(), record(true))));
+    case.store.sync(&mut case.disk);
+    let edit = |rows: &mut BTreeMap<Row, Bytes>| {
+        let row = rows.get_mut(&Row { table: Table::Records, id: Id(1) }).unwrap();
+        edit_row(row, |stored: &mut Stored| stored.record = record(false));
+    };
+    assert!(shows_after_restart(case, Id(1), edit), "unseen");
+}
+
+#[test]
+#[should_panic(expected = "unseen")]
+fn known_issue_an_edit_that_another_bucket_makes_up_for_is_unseen_at_first() {
+    let mut case = Case::new(false, 1);
+    [Id(1), Id::MAX].into_iter().for_each(|id| case.write(id, Some(10)));
+    let edit = |rows: &mut BTreeMap<Row, Bytes>| {
+        let mut change = 0;
+        edit_row(rows.get_mut(&Row { table: Table::Records, id: Id(1) }).unwrap(), |it: &mut Stored| {
+            let before = it.record.full_name().bits();
+            it.record.value = vec![2; 10].into();
+            change = it.record.full_name().bits().wrapping_sub(before);
+        });
+        let buckets = rows.iter_mut().filter(|(row, _)| row.table == Table::Buckets);
+        for ((_, row), change) in buckets.zip([change, change.wrapping_neg()]) {
+            edit_row(row, |it: &mut as_of::BucketRow| it.summary.sum = it.summary.sum.wrapping_add(change));
+        }
+    };
+    assert!(shows_after_restart(case, Id(1), edit), "unseen");
+}
