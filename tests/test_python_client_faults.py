@@ -2,10 +2,12 @@
 
 import random
 import signal
+import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection
 from threading import Event
 
 import pytest
@@ -119,6 +121,24 @@ def test_a_refusal_after_a_lost_reply_leaves_the_write_in_doubt(
         with pytest.raises(OutcomeUnknownError, match="bad_token"):
             client.increment(key)
     assert small_ring.nodes[0].http("GET", f"/v1/keys/{key}").body == b"1"
+
+
+def test_a_later_try_that_breaks_off_does_not_speak_for_the_first(node: Node, key: str) -> None:
+    def break_off(request: Passing) -> Reply:
+        with closing(HTTPConnection("127.0.0.1", node.http_port)) as upstream:
+            upstream.request(request.method, request.path, (request.body or b"")[:-1], request.headers)
+            upstream.sock.shutdown(socket.SHUT_WR)
+            reply = upstream.getresponse()
+            return Reply(reply.status, reply.headers, reply.read())
+
+    turns: Iterator[Callable[[Passing], Reply | None]] = iter([lose_reply, break_off])
+
+    def decide(request: Passing) -> Reply | None:
+        return next(turns, Passing.forward)(request) if request.is_write else request.forward()
+
+    with Relay(node, decide) as relay, suppress(OutcomeUnknownError):
+        assert Client(relay.url).increment(key) == 1
+    assert (next(turns, None), node.http("GET", f"/v1/keys/{key}").body) == (None, b"1")
 
 
 @pytest.mark.parametrize("second", [0, 1])
@@ -252,6 +272,14 @@ def test_every_answer_is_right_while_nodes_die_freeze_and_return(lab: Lab, stack
                 lab.processes[index] = lab.start(index)
                 # Of three copies, a dead one and one that has yet to catch up would stop their range.
                 wait_for(lambda: has_caught_up(nodes[4]), "the node to catch up")
+            # Now each dies as soon as the last is ready. Calls may stall until it is back, and none may fail.
+            for index in range(3):
+                lab.processes[index].kill()
+                time.sleep(5)
+                lab.processes[index] = lab.start(index)
+                wait_for(nodes[index].is_ready, "the node to be ready")
+            let_all_work()
+            wait_for(lambda: has_caught_up(nodes[4]), "the nodes to catch up")
             lab.processes[3].send_signal(signal.SIGSTOP)
             let_all_work()
             lab.processes[3].send_signal(signal.SIGCONT)

@@ -129,8 +129,11 @@ class Call:
             self.is_in_doubt |= error.may_have_arrived
             self._is_first_try_fixed |= error.may_have_arrived
             raise
-        if not _is_answer(reply):
+        # A 400 may be for a copy that broke off on its way, and says nothing of another.
+        if reply.status == 400 or not _is_answer(reply):
             self.is_in_doubt |= self.may_have_applied(reply, reply.status)
+            if self.is_in_doubt:
+                raise refusal(reply.json())
         return _answer(reply)
 
     def _fenced(self, node: Node, request: Request) -> Request:
