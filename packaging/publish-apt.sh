@@ -68,6 +68,8 @@ withdraw() {
     if ! echo "${1:-}" | grep -Eqx '[0-9][A-Za-z0-9.+~-]*' || [ -z "$(published "$1")" ]; then
         fail "name a version that is published"
     fi
+    # Its machines take the next release at once, and these would be all of them.
+    cut -d ' ' -f 1 "$shares" | grep -Fqx "$1" || fail "$1 has reached everyone; publish its fix, which goes in stages"
     set_share "$1" 0
 }
 

@@ -154,6 +154,15 @@ def test_a_release_that_only_crashes_is_not_promoted_and_its_fix_reaches_those_w
     assert machine.after_a_night() == CURRENT
 
 
+def test_the_fix_for_a_release_that_all_have_goes_in_stages(repository: Repository, machine: Machine) -> None:
+    repository.release("0.9.0")
+    machine.subscribe("0.9.0")
+    withdrawal = repository.publish("--withdraw", "0.9.0")
+    repository.release("0.9.1")
+    assert len(machine.offered("0.9.1")) < 8
+    assert (withdrawal.returncode, "has reached everyone" in withdrawal.stderr) == (2, True)
+
+
 def test_a_machine_that_is_behind_takes_one_release_a_night(repository: Repository, machine: Machine) -> None:
     repository.release("0.9.0", "0.9.1", "0.10.0")
     machine.subscribe("0.9.0")
