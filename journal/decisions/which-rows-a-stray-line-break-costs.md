@@ -15,7 +15,10 @@ A stricter rule would have replaced the counting in `pieces.rs`. Each that was w
 | Leave out both neighbours of every line that doesn't fit | A row with one unquoted comma, the commonest fault, costs two sound rows. It was tried before, and an independent test reported that. |
 | Count cells exactly, with no allowance for punctuation | It stores `1,Eliot,The Mill` above `on the Floss, 1860`, which the present rule leaves out. |
 
-**What is no bug.** `1,The Mill` above `on the Floss, 1860` is a valid table of two rows. In a table of three, `1,Eliot,The Mill` above `1,200 pages` is byte for byte a valid row above one that lacks a cell, which is named with exit 4.
-Either takes two faults in one unquoted cell, a line break and a delimiter.
+**What is no bug.** `1,The Mill` above `on the Floss, 1860` is a valid table of two rows. In a table of three, `1,Eliot,The Mill` above `on,the Floss` is byte for byte a valid row above one that lacks a cell, which is named with exit 4.
+Either takes two faults in one unquoted cell, a line break and a delimiter. No rule short of refusing the file stores no such piece: one cell may hold any number of lines that fit, before the one that does not.
 
-**Tests.** `a_stray_line_break_in_padded_rows_cuts_no_value_whatever_the_header_has`, and `a_table_that_is_valid_as_other_rows_is_read_as_those`.
+**Numbers.** `1,200 pages` was first put among those. A second reading found that too wide, as numbers are where prose has a comma with no space after it.
+A comma between one to three digits and just three now counts as punctuation. Beside a bad line, that can cost two sound rows of such numbers, which are named.
+
+**Tests.** `a_comma_in_a_number_*`, `a_stray_line_break_in_padded_rows_cuts_no_value_whatever_the_header_has`, and `a_table_that_is_valid_as_other_rows_is_read_as_those`.

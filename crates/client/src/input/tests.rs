@@ -478,6 +478,19 @@ fn a_short_line_costs_the_rows_beside_it_and_no_others() {
 }
 
 #[test]
+fn a_comma_in_a_number_beside_a_stray_line_break_cuts_no_value() {
+    for cut in
+        ["1,Eliot,The Mill\n1,200 pages", "1,Eliot 12,000 sold\nso far,The Mill", "1,Eliot,The Mill\n$1,200"]
+    {
+        let file = format!("id,author,title\n0,Austen,Emma\n{cut}\n2,Kipling,Kim\n3,Soseki,Kokoro\n");
+        let rows = try_read("a.csv", file, &index("id", "title")).unwrap();
+        assert_eq!(rows[..3], ["0=Emma", "3 bad", "4 bad"], "{cut:?}");
+        // The short line may as well begin the row below.
+        assert!(["5 bad", "2=Kim"].contains(&&*rows[3]) && rows[4..] == ["3=Kokoro"], "{rows:?}");
+    }
+}
+
+#[test]
 fn a_table_that_is_valid_as_other_rows_is_read_as_those() {
     let rows = read("a.csv", "key,value\n1,The Mill\non the Floss, 1860\n");
     assert_eq!(rows, ["1=The Mill", "on the Floss= 1860"]);
