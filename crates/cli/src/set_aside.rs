@@ -56,7 +56,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     written.and_then(|()| print_json_lines(&mut out, is_shown, &order.held)).and_then(|()| out.flush())?;
-    Ok(read?)
+    read?;
+    ringkeep_client::vouch_for_output();
+    Ok(())
 }
 
 /// In the order of their IDs, the records could pass for an export that was cut short. So the first goes last, unless

@@ -24,7 +24,7 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-pub use backup::{Line, Seen};
+pub use backup::{Line, Seen, vouch_for_output};
 pub use check::{WALK_TIME_MAX, walk};
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};
@@ -166,14 +166,14 @@ pub fn run(command: Command) -> ExitCode {
         Command::Ring(call) => call.run(ring::run),
         Command::Leave(call) => call.run(leave::run),
         Command::Recover(call) => call.run(recover::run),
-        Command::Import(call) => call.run(import::run),
-        Command::Export(call) if call.args.prints_records() => marking_failure(call.run(export::run)),
+        Command::Import(call) => marking_success(call.run(import::run)),
+        Command::Export(call) if call.args.prints_records() => marking_end(call.run(export::run)),
         Command::Export(call) => call.run(export::run),
-        Command::Diff(call) if call.args.undo => marking_failure(call.run(export::diff::run)),
+        Command::Diff(call) if call.args.undo => marking_end(call.run(export::diff::run)),
         Command::Diff(call) => call.run(export::diff::run),
         Command::Follow(call) => call.run(feed::follow::run),
         Command::History(call) => call.run(feed::history::run),
-        Command::Revert(call) => call.run(feed::revert::run),
+        Command::Revert(call) => marking_success(call.run(feed::revert::run)),
         Command::Verify(args) => backup::verify::run(args),
     };
     ExitCode::from(exit.unwrap_or_else(|error| report(&error)) as u8)
@@ -187,10 +187,18 @@ impl<A: clap::Args> Call<A> {
     }
 }
 
-/// A pipe hides the exit code, and no records at all would pass for an empty ring's. So it gets half a line.
-fn marking_failure(ended: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+/// A pipe hides the exit code, so a failure ends in half a line.
+fn marking_end(ended: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
     if !matches!(ended, Ok(Exit::Done | Exit::Problems)) && !io::stdout().is_terminal() {
         let _ = io::stdout().write_all(b"{").and_then(|()| io::stdout().flush());
+    }
+    marking_success(ended)
+}
+
+/// For a command whose output `import` may read, as that of a dry run.
+fn marking_success(ended: anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+    if matches!(ended, Ok(Exit::Done)) {
+        vouch_for_output();
     }
     ended
 }

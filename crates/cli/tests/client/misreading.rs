@@ -1,7 +1,10 @@
 //! Nothing is stored or deleted from input that may be misread.
 
+use std::fs::File;
+use std::process::Stdio;
+
 use crate::pipes::run_piped;
-use crate::shell::{Shell, records};
+use crate::shell::{Ran, Shell, records};
 use crate::stand_in::StandIn;
 
 #[test]
@@ -162,7 +165,40 @@ fn white_space_in_an_ordinary_file_is_no_mark() {
     for (before, after) in [(" ", "\n"), ("\t", "\r"), ("", " \n"), ("", "\t\n"), ("\n \n", "\n\t")] {
         shell.run_with_input("import --dry-run", format!("{before}{first}\n{second}{after}")).exits(0);
     }
-    run_piped(&shell, "import --dry-run", "").exits(0);
+}
+
+#[test]
+fn an_export_that_is_cut_to_nothing_is_named_however_it_arrives() {
+    let (_node, shell) = StandIn::start();
+    run_piped(&shell, "import", "").exits(4).says("cut short");
+    shell.run("export --out none.gz").exits(0);
+    run_piped(&shell, "import", std::fs::read(shell.path("none.gz")).unwrap()).exits(4).says("cut short");
+    shell.write("cut", "");
+    Ran::of(shell.command(["import"]).stdin(File::open(shell.path("cut")).unwrap()))
+        .exits(4)
+        .says("cut short");
+    for flags in ["--ignore-manifest", "--ignore-base", "--key-field id", "--format csv"] {
+        run_piped(&shell, &format!("import {flags}"), "").exits(0);
+    }
+}
+
+#[test]
+fn what_a_command_printed_imports_as_whole_though_it_has_no_line() {
+    let (_node, shell) = StandIn::start();
+    shell.run("export --out all").exits(0);
+    for line in ["export", "diff all --undo", "import --dry-run all"] {
+        let print_to = |output: Stdio| Ran::of(shell.command(line.split(' ')).stdout(output)).exits(0);
+        print_to(File::create(shell.path("none")).unwrap().into());
+        assert_eq!(shell.read("none"), "");
+        shell.run("import none").exits(0);
+        // As a copy over it does, which then fails.
+        shell.write("none", "");
+        shell.run("import none").exits(4);
+
+        let (reader, writer) = std::io::pipe().unwrap();
+        print_to(writer.into());
+        Ran::of(shell.command(["import"]).stdin(reader)).exits(0);
+    }
 }
 
 #[test]

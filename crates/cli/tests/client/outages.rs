@@ -40,7 +40,7 @@ fn lose(node: &StandIn, span: Option<Span>) {
 
 fn loaded(count: usize) -> (StandIn, Shell, String) {
     let ((node, shell), input) = (StandIn::start(), records("k", count));
-    shell.run_with_input("import", &input).exits(0);
+    shell.run_with_input("import --ignore-manifest", &input).exits(0);
     (node, shell, input)
 }
 

@@ -7,6 +7,7 @@ mod known;
 mod manifest;
 mod marks;
 mod missing;
+mod nothing;
 pub mod verify;
 
 use std::ffi::OsString;
@@ -19,6 +20,7 @@ pub use known::Known;
 pub use manifest::{COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Seam, Trust};
 pub use marks::{MARK, Marks};
 pub use missing::Missing;
+pub use nothing::{is_vouched_for, vouch_for_output};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::{Blob, FeedPlace, Value};
 use serde::{Deserialize, Serialize};

@@ -23,7 +23,7 @@ use super::ledger::{Entry, Mark, Trouble};
 use super::resume::Done;
 use super::returned::Returned;
 use super::{Job, Mode, base};
-use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen};
+use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen, is_vouched_for};
 use crate::compression::{self, WINDOW_MAX, unpacked};
 use crate::feed::Moment;
 use crate::input::{Pair, Parsed, Reader};
@@ -74,6 +74,8 @@ pub struct Source {
     pub returned: Option<Returned>,
     /// Should it be an export, nothing says that it is whole.
     pub may_end_early: bool,
+    /// Whether to take it for such an export if it is empty.
+    pub wants_lines: bool,
     /// Should it hold changes, nothing says what they build on.
     pub lacks_base: bool,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
@@ -112,6 +114,7 @@ impl Source {
             tally: Arc::default(),
             returned: None,
             may_end_early: false,
+            wants_lines: false,
             lacks_base: false,
             unchecked: None,
             seams: None,
@@ -192,7 +195,8 @@ pub struct Feed {
     is_set: bool,
     returned: Option<Returned>,
     may_end_early: bool,
-    is_empty_file: bool,
+    /// The file or pipe, if it may be an export and has had no line yet.
+    silent_input: Option<File>,
     extent: Option<Extent>,
     key_prefix_len: usize,
     /// Until the first record has shown that this is no file of changes.
@@ -207,7 +211,9 @@ pub struct Feed {
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
-        let Source { is_pipe, may_end_early, lacks_base, size, .. } = source;
+        let Source { is_pipe, may_end_early, lacks_base, .. } = source;
+        let silent_input = source.unchecked.as_ref().filter(|_| source.wants_lines);
+        let silent_input = silent_input.map(File::try_clone).transpose()?;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -225,7 +231,7 @@ impl Feed {
             is_set: false,
             returned,
             may_end_early,
-            is_empty_file: size == Some(0),
+            silent_input,
             extent: may_end_early.then(Extent::default),
             key_prefix_len: job.input.key_prefix.as_ref().map_or(0, String::len),
             lacks_base,
@@ -242,6 +248,7 @@ impl Feed {
                 let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
                 let (before, next) = (*before, reader.next_line()?);
                 let may_be_cut = self.is_pipe && reader.may_be_cut_short();
+                self.silent_input.take_if(|_| reader.has_had_a_line());
                 match next {
                     Some((line, _)) if may_be_cut => {
                         self.take_line(before + line, Parsed::Bad(UNENDED.into()));
@@ -318,7 +325,9 @@ impl Feed {
                 self.line,
                 (missing * 1e4).ceil() / 100.0
             ),
-            _ if self.is_empty_file => "The file is empty, as a copy is that was cut short at once.".into(),
+            _ if self.silent_input.as_ref().is_some_and(|input| !is_vouched_for(input)) => {
+                "The input is empty, as an export is that was cut short at once.".into()
+            }
             _ => return,
         };
         self.tally.is_incomplete.store(true, Ordering::Relaxed);

@@ -121,6 +121,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let wants_base = is_restore && !args.ignore_base;
     source.lacks_base = manifest.is_none() && wants_base;
     source.may_end_early = manifest.is_none() && !job.trust.ignore_manifest;
+    // A quiet night's changes are empty, and `--ignore-base` asks after no missing ones.
+    source.wants_lines = job.input.may_read_an_export() && !args.ignore_base;
     if let Some((file, manifest)) = file.zip(manifest.as_ref()) {
         // Whatever its name says.
         job.input.format.get_or_insert(Format::Jsonl);

@@ -68,6 +68,10 @@ pub struct InputOptions {
 }
 
 impl InputOptions {
+    pub fn may_read_an_export(&self) -> bool {
+        self.key_field.is_none() && !self.no_header && self.format.is_none_or(|it| it == Format::Jsonl)
+    }
+
     /// Checkpoints hold this, so the options of 0.4.1 keep their text.
     pub fn text(&self) -> String {
         format!("{self:?}").replace(", trust_rows: false", "")
@@ -168,6 +172,11 @@ impl Reader {
     /// Whether the latest line could be the start of a longer one. JSON shows its own end.
     pub fn may_be_cut_short(&mut self) -> bool {
         !matches!(self.layout, Layout::Json) && self.lines.took_unended()
+    }
+
+    /// Blank ones count.
+    pub fn has_had_a_line(&self) -> bool {
+        self.lines.count() > 0
     }
 
     /// At the input's end: why it is no whole export, if it has the marks of one.
