@@ -3,6 +3,7 @@
 /// The protections that need a message or a row which 0.4.1 would misread, or that any node of 0.4.1 would undo.
 pub const AWAITING_SWITCH: &[&str] = &[
     "a record that one node's disk or memory has altered is not served or spread",
+    "any node that has heard of a recovery stops the range's old members, a gateway or a newcomer too",
     "a revoked invitation makes no new node, even with a past member's key",
     "two authority keys that retire each other with --now can't split the ring",
     "a write that waited at a paused node is refused, even if that node was cut off with the member that orders its key",
