@@ -1,5 +1,8 @@
 //! A lone node, and rings that 0.3.0 stored with one or two copies. `fixtures/make-ring.sh` made those.
 
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use crate::harness::Place;
 
 #[test]
@@ -58,6 +61,49 @@ fn a_stored_ring_gets_three_copies_with_no_operator() {
         assert_eq!(place.status(0).unwrap().replicas, 3);
         drop(ring.remove(0));
         assert_has_every_record(&place, 1);
+    }
+}
+
+/// One try, through a node that may be down.
+fn try_to_put(place: &Place, slot: u16, key: &str) -> std::io::Result<bool> {
+    std::thread::sleep(std::time::Duration::from_millis(10));
+    let mut stream = std::net::TcpStream::connect(("127.0.0.1", place.base_port + 3 * slot))?;
+    write!(stream, "PUT /v1/keys/{key} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{key}", key.len())?;
+    Ok(matches!(std::io::read_to_string(stream)?.split(' ').nth(1), Some("201" | "204")))
+}
+
+#[test]
+fn a_stored_ring_that_is_killed_again_and_again_as_it_gets_its_copies_keeps_every_write() {
+    for (fixture, nodes) in [("one-copy-on-three-hosts", 3), ("two-copies-on-four-hosts", 4)] {
+        let (place, mut saved) = (Place::unpacked(fixture), Vec::new());
+        // The kills fall among the copies and changes of members that the starts begin.
+        for (round, life_ms) in [300, 700, 1500, 3000, 5000, 8000].into_iter().enumerate() {
+            let ring = Vec::from_iter((0..nodes).map(|node| place.node(node)));
+            let is_over = AtomicBool::new(false);
+            let write = |slot: u16| {
+                let keys = (0..).map(|n| format!("new-{round}-{slot}-{n}"));
+                let is_saved = |key: &String| try_to_put(&place, slot, key).unwrap_or(false);
+                Vec::from_iter(keys.take_while(|_| !is_over.load(Ordering::Relaxed)).filter(is_saved))
+            };
+            std::thread::scope(|scope| {
+                let writers = Vec::from_iter((0..nodes).map(|slot| scope.spawn(move || write(slot))));
+                std::thread::sleep(std::time::Duration::from_millis(life_ms));
+                is_over.store(true, Ordering::Relaxed);
+                drop(ring);
+                saved.extend(writers.into_iter().flat_map(|writer| writer.join().unwrap()));
+            });
+        }
+        let mut ring = place.ring(nodes);
+        drop(ring.remove(0));
+        let (new, old): (Vec<_>, Vec<_>) =
+            place.records(1).into_iter().partition(|line| line.contains("new-"));
+        let mut stored = Vec::from_iter(place.read("export.jsonl").lines().map(String::from));
+        stored.sort();
+        assert_eq!(old, stored);
+        assert!(!saved.is_empty(), "no write was taken");
+        for key in saved {
+            assert!(new.contains(&format!(r#"{{"key":"{key}","value":"{key}"}}"#)), "{key} is lost");
+        }
     }
 }
 

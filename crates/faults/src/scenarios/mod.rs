@@ -113,6 +113,7 @@ pub const ALL: &[Scenario] = &[
     full("cut-long", 5, cuts::outlasting_the_seeds, "a cut of minutes, healed after the seed is gone"),
     full("upgrade", 7, upgrade::under_load, "an earlier release is replaced node by node, with crashes").short().needs(Need::Previous),
     full("upgrade-three-copies", 3, upgrade::under_load, "the same at R = 3").short().needs(Need::Previous),
+    full("upgrade-no-trails", 3, upgrade::without_trails, "the same in a ring that has never required a version").short().needs(Need::Previous),
     full("upgrade-revocations", 3, upgrade::with_revocations, "a key is retired that revoked before, during and after an upgrade").short().needs(Need::Previous),
     full("upgrade-switch", 3, upgrade::with_the_switch, "0.4.1 is shut out amid crashes, and its nodes and disks come back").short().needs(Need::Previous),
     full("upgrade-switch-seven-copies", 7, upgrade::with_the_switch, "the same at R = 7").needs(Need::Previous),

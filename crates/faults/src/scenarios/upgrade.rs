@@ -45,6 +45,44 @@ pub fn under_load(trial: &mut Trial) -> Result<()> {
         .try_for_each(|(turn, &node)| upgrade(trial, node, turn))
 }
 
+/// As a ring is that began before 0.4.0. Nodes of 0.4.1 keep no trails there until an upgraded owner begins them.
+pub fn without_trails(trial: &mut Trial) -> Result<()> {
+    trial.kill(&[0]);
+    let (data, invitation) = (trial.spec(0).data.clone(), trial.ring.invitation.clone());
+    std::fs::remove_dir_all(&data)?;
+    std::fs::remove_file(&invitation)?;
+    let [folder, out] = [&data, &invitation].map(|path| path.display().to_string());
+    trial.ring.run(&["init", "--data", &folder, "--replicas", &trial.ring.options.replicas.to_string()])?;
+    trial.ring.run(&["invite", "--data", &folder, "--out", &out])?;
+    let mut key: serde_json::Value = serde_json::from_slice(&std::fs::read(data.join("node.key"))?)?;
+    // The first is the count of copies.
+    key["content"]["ledger"]["notices"].as_array_mut().context("the key file has no notices")?.truncate(1);
+    key.sort_all_objects();
+    // A key file's checksum is the hash that gives a key its ID.
+    key["checksum"] = crate::survey::id_of_key(&key["content"].to_string()).into();
+    std::fs::write(data.join("node.key"), key.to_string())?;
+    trial.start(0)?;
+    let has_trails = |trial: &mut Trial, via: usize| {
+        let ring: serde_json::Value =
+            ringkeep_load::http::get_json(trial.spec(via).endpoint.http, "/v1/ring")?;
+        ring["trails"].as_bool().context("the node does not say whether the ring keeps trails")
+    };
+    trial.within(HEALING, "a founder with no trails", |trial| {
+        ensure!(
+            !trial.status(0)?.ranges.is_empty() && !has_trails(trial, 0)?,
+            "it holds nothing, or has trails"
+        );
+        Ok(())
+    })?;
+
+    under_load(trial)?;
+    let via = trial.members()[0];
+    trial.ring.options.binary = trial.binary.clone();
+    order(trial, via, &["require-version", "0.5.0", "--data", &folder], None)?;
+    ensure!(has_trails(trial, via)?, "some range keeps no trails");
+    Ok(())
+}
+
 /// Revocations through either release outlive their key, and no client sees the record in which the ring stores them.
 pub fn with_revocations(trial: &mut Trial) -> Result<()> {
     trial.begin(4)?;
