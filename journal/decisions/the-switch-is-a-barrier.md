@@ -44,3 +44,9 @@ The scenarios that upgraded rings of one or two copies node by node went too, si
 Messages and rows of 0.4.1 were recorded from 152 seeds, and the fewest kept that cover each field that was seen. Six rare kinds were written by hand. `SendPage` has no sample, and only the stored ring has `Meta` rows.
 
 **Tests.** `upgrade-switch`, `upgrade-switch-seven-copies`, `internet-upgrade-switch` and `upgrade-revocations`, all from a build of 0.4.1.
+
+**What those found.** Neither was a wrong answer.
+
+- A node on an old disk broke the ring's time for a stale roster whose other members were shut out, and fresh writes to the live roster were refused: 3 runs of 3, with nine restores each. It now waits longer before it breaks a range in which it is blank.
+  My first thought was to leave such ranges out. That node would then vouch for a time that nobody had vouched for.
+- In a ring without trails (`upgrade-no-trails`), writes stalled for 4 s after the first upgrade: 2 runs of 2. A range's wait before it moves also held back the seal that begins its trails. It no longer does.

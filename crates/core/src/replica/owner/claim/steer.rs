@@ -212,8 +212,9 @@ impl Claim {
         }
         let is_steady = !awaits_reboot && self.bearings.is_steady(&best, &around.successors, env.cx.now);
         let turn = self.turn_to_move(env, &members).filter(|_| !situation.is_seated_as(&best));
-        let awaits_turn =
-            turn.max(self.turn_to_move_back(env, &members, &due)).is_some_and(|at| !env.cx.is_due(at));
+        // Writes wait for the seal that begins trails.
+        let awaits_turn = self.roster.keeps_trails()
+            && turn.max(self.turn_to_move_back(env, &members, &due)).is_some_and(|at| !env.cx.is_due(at));
         let is_at_leisure = (is_placed || turn.is_some()) && is_steady && best != due;
         let wanted = if is_at_leisure { &best } else { &due };
         for peer in full_nodes.into_iter().filter(|peer| awaits_turn || !wanted.contains(peer)) {
