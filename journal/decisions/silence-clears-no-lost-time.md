@@ -16,7 +16,7 @@ The price is that a freeze of 0.5 s counts as a restart, where it took 2 s.
 | Ask the fellows' ring clocks, which needs no history | 6 of 300 seeds ended runs for no loss, as timelines merged. Worse, when a cut heals the fellows step their clocks before they answer, so a whole side restarted. |
 | A majority in every roster, and nothing else | After a long cut, outdated rosters are mostly of clocks that have drifted, and their other members restarted. Most of all its fellows will now do too. |
 | Count a restarted fellow as a voucher | It may have taken its time from the reverted node. The model loses a put. |
-| Count restarted fellows against the node | 8 of 1,000 seeds restarted the one survivor of a power cut. It is cleared now if too few seats are fresh for a quorum, since rule 1 then pays for it. 3 of 1,000 are left, of young runs that know too few clocks. |
+| Count restarted fellows against the node | 8 of 1,000 seeds restarted the one survivor of a power cut. It is cleared now if too few seats are fresh for a quorum, since rule 1 then pays for it. 3 of 1,000 are left, of young runs that know too few clocks. That is a known issue, and the simulator excuses it only for 10 s after two timelines were told or a node was put back. |
 | Exempt gateways | One that is put back with a member would ask with the old time, and count that member's reports. |
 | End a gateway's run at once | Writes that a frozen gateway held ended unknown, where they had been refused. It now asks for all three rounds. |
 | Vote blank after a loss | A freeze looks the same, so a frozen quorum would lose its range. |

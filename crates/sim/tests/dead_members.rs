@@ -61,6 +61,24 @@ fn one_of_the_rest_may_come_back_on_an_old_disk() -> Checked {
     ring.finish()
 }
 
+/// One that is given away is blank, and leaves no quorum.
+#[test]
+fn an_old_disk_among_the_rest_that_may_be_given_away_shows_no_old_value() -> Checked {
+    let mut ring = two_left(3, 3)?;
+    let backup = ring.world.machines[1].disk.copy();
+    assert!(ring.put(0, "k0")?.is_ok());
+    let version = ring.version(0, "k0")?;
+    ring.world.replace_disk(1, backup);
+    reboot(&mut ring, &[0, 1])?;
+    for entry in 0..2 {
+        match ring.get(entry, "k0")? {
+            Ok(ringkeep_core::Response::Value(record)) => assert_eq!(record.map(|it| it.version), version),
+            refusal => assert_eq!(refusal, Err(Failure::Unavailable)),
+        }
+    }
+    Ok(())
+}
+
 /// If it could make a quorum with machine 1, machine 0 and an old disk of machine 1 would not know what they wrote.
 #[test]
 fn a_member_that_was_only_cut_off_has_no_vote_until_it_is_seated_again() -> Checked {

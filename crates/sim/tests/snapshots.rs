@@ -262,3 +262,27 @@ fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_i
 fn stated_limit_a_reverted_node_whose_history_repeats_takes_an_old_reply() {
     get_beside_forgotten_reports(false).unwrap();
 }
+
+/// Two nodes restart behind a cut, and take their time from wall clocks that may be ahead. A third fellow is down.
+/// Machine 1 then hears just what it would if it had been put back.
+#[test]
+#[should_panic(expected = "a sound node has restarted")]
+fn known_issue_neighbours_that_start_on_a_later_time_restart_a_sound_node() {
+    let boots_differ = |seed| {
+        let mut ring =
+            Ring::formed(seed, Settings { wall_clock_error: 600 * SECOND, ..Settings::default() }, 0..5)?;
+        ring.run_for(10 * SECOND)?;
+        let boot = |ring: &mut Ring| ring.world.machines[1].status().unwrap().me.boot;
+        let before = boot(&mut ring);
+        (2..5).for_each(|m| ring.world.crash(m));
+        ring.world.cuts = vec![Cut::Apart(vec![3, 4])];
+        (3..5).for_each(|m| ring.world.start(m));
+        ring.world.offer_seed(3, 4);
+        ring.run_for(10 * SECOND)?;
+        ring.world.cuts.clear();
+        ring.world.offer_seed(3, 1);
+        ring.run_for(10 * SECOND)?;
+        Checked::Ok(boot(&mut ring) != before)
+    };
+    assert!(!(0..12).any(|seed| boots_differ(seed).expect("a promise broke")), "a sound node has restarted");
+}

@@ -206,7 +206,9 @@ impl Faults<'_> {
                 Some(1..) => Clocks::WallLeaps,
                 _ => Clocks::GoBackInQuarantine,
             };
-            self.ring.world.revert((self.replay)(fault).into_snapshot(m), clocks);
+            let mut snapshot = (self.replay)(fault).into_snapshot(m);
+            snapshot.is_heard = taken_at % 2 == 0;
+            self.ring.world.revert(snapshot, clocks);
             self.later(Undo::Quarantine(m));
         }
     }

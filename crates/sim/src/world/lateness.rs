@@ -6,7 +6,7 @@
 //! A write is known by its writer, if it has one of its own. Of the others, only puts that travel whole are judged.
 
 use bytes::Bytes;
-use ringkeep_core::wire::{Command, Submit, ToMember, ToOwner, ToParcels};
+use ringkeep_core::wire::{Command, Submit, TimeCheck, TimelineName, ToMember, ToOwner, ToParcels};
 use ringkeep_core::{Ballot, Boot, Message, Request, Row, Table, Version, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,6 +34,9 @@ pub(super) struct Lateness {
     thawed_at: FxHashMap<usize, Micros>,
     /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
     pub has_wild_clock: bool,
+    last_timeline: Option<TimelineName>,
+    /// Until shortly after two timelines were last told, or a node was put back.
+    pub times_differ_until: Micros,
 }
 
 fn name_of(write: &Write) -> Option<&[u8]> {
@@ -47,6 +50,11 @@ impl World {
         self.pause(m);
         self.machines[m].clock.set_rate(self.now, 0);
         self.lateness.thawed_at.insert(m, Micros::MAX);
+    }
+
+    /// A sound node may then get a postmark from its future, and know too few of its fellows' clocks to be cleared.
+    pub(super) fn note_times_differ(&mut self) {
+        self.lateness.times_differ_until = self.now + 10 * SECOND;
     }
 
     pub(super) fn thaw(&mut self, m: usize) {
@@ -81,6 +89,12 @@ impl World {
 
     pub(super) fn note_received(&mut self, m: usize, from: Boot, message: &Message) {
         match message {
+            Message::Time(TimeCheck::Tell { timeline: Some(timeline), .. }) => {
+                let last = self.lateness.last_timeline.replace(timeline.name);
+                if last.is_some_and(|it| it != timeline.name) {
+                    self.note_times_differ();
+                }
+            }
             _ if self.lateness.sent_at.is_empty() => {}
             Message::Relayed { from, message } => {
                 ringkeep_core::codec::decode(message).inspect(|it| self.note_received(m, from.boot, it));

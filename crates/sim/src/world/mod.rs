@@ -164,7 +164,6 @@ pub struct World {
     lateness: lateness::Lateness,
     addresses: FxHashMap<SocketAddr, usize>,
     addresses_drawn: u32,
-    last_start: Micros,
     events_this_second: (u64, u64),
     queue: Queue<Happening>,
     answers: VecDeque<(u64, Answer)>,
@@ -205,7 +204,6 @@ impl World {
             lateness: Default::default(),
             addresses: FxHashMap::default(),
             addresses_drawn: 0,
-            last_start: 0,
             events_this_second: (0, 0),
             queue: Queue::new(),
             answers: VecDeque::new(),
@@ -221,14 +219,6 @@ impl World {
     /// Whether a copy of its folder is about.
     pub fn has_twin(&self, m: usize) -> bool {
         self.select(|other| other.id() == self.machines[m].id() && other.fate == Fate::Present).len() > 1
-    }
-
-    /// A run that has just begun may take its time from its wall clock, or from a node that was put back. Those that it
-    /// then seems ahead of may have too few fellows whose clocks they know.
-    fn may_have_times_apart(&self) -> bool {
-        let has_another_time =
-            self.settings.wall_clock_error > crate::SECOND / 4 || self.lateness.has_wild_clock;
-        has_another_time && self.now - self.last_start < 10 * crate::SECOND
     }
 
     pub(crate) fn has_had_wrong_clocks(&self) -> bool {
@@ -356,7 +346,6 @@ impl World {
             Ok(mut node) => {
                 let wall_clock = self.now + self.rng.u64(..=self.settings.wall_clock_error);
                 node.set_wall_clock(machine.clock.read(self.now), Duration::from_micros(wall_clock));
-                self.last_start = self.now;
                 machine.process = Some(Process {
                     node,
                     switchboard: Default::default(),
