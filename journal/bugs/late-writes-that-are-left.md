@@ -1,5 +1,7 @@
 # Late writes that are left
 
+> Its open cases are superseded by [A write is refused if most of its members were strangers](../decisions/strangers-are-refused.md).
+
 What [the rule on late writes](../decisions/one-rule-for-late-writes.md) does not mend. Nobody but their author has tried to refute these arguments.
 
 ## No fix

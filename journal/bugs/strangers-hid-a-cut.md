@@ -1,5 +1,7 @@
 # Strangers hid a cut
 
+> Superseded by [A write is refused if most of its members were strangers](../decisions/strangers-are-refused.md).
+
 **Found by** an independent test of late writes, on real processes.
 
 **How it showed.** Two of six hosts were cut off, gained 13 s, and were paused for 13 s with 40 puts in hand. The other side saved newer values, and the cut healed.

@@ -8,4 +8,5 @@ pub const AWAITING_SWITCH: &[&str] = &[
     "two authority keys that retire each other with --now can't split the ring",
     "a write that waited at a paused node is refused, even if that node was cut off with the member that orders its key",
     "a write that waited at a paused node is refused, even if that node heard of its members' restart at second hand",
+    "a member's slow clock dates no write for `revert` while another member is down",
 ];

@@ -342,3 +342,30 @@ fn graves_go_after_most_clocks_were_years_ahead() -> Checked {
     assert_eq!(rows_of_records(&ring), [0; 3], "graves outstay their life");
     Ok(())
 }
+
+/// The owner dies, and leaves two members whose clocks differ by less than the ticks leap. `revert` goes by these dates.
+#[test]
+fn a_wrong_clock_dates_no_change_beside_one_right_one() -> Checked {
+    const RIGHT: u64 = 3600 * SECOND;
+    for (seed, wrong) in
+        (0..12).zip([RIGHT - 60 * SECOND, RIGHT - 500 * SECOND, RIGHT + 300 * SECOND].iter().cycle())
+    {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        let key = ring.keys_of(0).next().unwrap();
+        (0..3).for_each(|m| {
+            ring.world.set_wall_clock(m, if m == 1 + seed as usize % 2 { *wrong } else { RIGHT })
+        });
+        ring.run_for(60 * SECOND + seed * 40 * SECOND)?;
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.world.crash(0);
+        ring.run_for(2 * SECOND)?;
+        assert!(ring.put(1, &key)?.is_ok());
+        let date = stored(&ring, 1, &key).and_then(|it| it.trail?.time()).unwrap();
+        assert!(
+            date.0.abs_diff(ring.world.now + RIGHT) < 5 * SECOND,
+            "seed {seed}: {date:?} at {}",
+            ring.world.now
+        );
+    }
+    Ok(())
+}

@@ -93,6 +93,7 @@ pub struct KeptTime {
     news: BTreeMap<Rank, News>,
     seconded: Option<RingTime>,
     voided_at: Option<RingTime>,
+    given_up: Option<RingTime>,
     is_proven: bool,
 }
 
@@ -438,9 +439,9 @@ impl RingClock {
     }
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
-        let RingClock { seconded, voided_at, is_proven, .. } = *self;
+        let RingClock { seconded, voided_at, given_up, is_proven, .. } = *self;
         let (timeline, news) = (self.timeline.clone(), self.news.clone());
-        KeptTime { time: self.at(now), timeline, news, seconded, voided_at, is_proven }
+        KeptTime { time: self.at(now), timeline, news, seconded, voided_at, given_up, is_proven }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
@@ -451,6 +452,7 @@ impl RingClock {
             news: self.news,
             seconded: self.seconded,
             voided_at: self.voided_at,
+            given_up: self.given_up,
             is_proven: self.is_proven,
             ..
         } = kept;

@@ -30,11 +30,14 @@ impl Strangers {
         self.met.push_back((id, now));
     }
 
+    pub fn handed_at(&self, then: Time) -> Option<&Directory> {
+        self.handed.as_ref().filter(|(_, at)| then <= *at + HANDED_TABLE_LIFE).map(|(table, _)| table)
+    }
+
     /// Whether a node may have been met only since that time.
     pub fn may_include(&self, id: Id, then: Time) -> bool {
-        let is_handed = |(table, at): &(Directory, Time)| then <= *at + HANDED_TABLE_LIFE && table.lists(id);
         if self.first_table_at.is_none_or(|at| then < at) && kept("a-first-table-tells-nothing-of-before") {
-            return !self.handed.as_ref().is_some_and(is_handed);
+            return !self.handed_at(then).is_some_and(|table| table.lists(id));
         }
         self.dropped_at.is_some_and(|at| at >= then)
             || self.met.iter().rev().take_while(|(_, at)| *at >= then).any(|(met, _)| *met == id)

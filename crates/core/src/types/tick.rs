@@ -53,9 +53,28 @@ pub struct TickBounds {
     #[n(1)] pub horizon: Tick,
     #[cbor(n(2), default)] pub past: Past,
     #[cbor(n(3), default, skip_if = "codec::is_zero")] pub era: Era,
+    /// From the switch on.
+    #[n(4)] pub dating: Option<Dating>,
 }
 
-/// Release 0.4.0 passes a roster on without the era, and that is still the same roster.
+/// The date that an orderer gave changes, against the ring's clock. By it the next tells which of two clocks is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Dating {
+    /// The name of the ring's time.
+    #[n(0)] pub timeline: u64,
+    /// How far the date was ahead of it, in microseconds.
+    #[n(1)] pub lead: i64,
+}
+
+impl Dating {
+    /// By more than the ring's clock wanders.
+    pub fn differs_from(self, other: Dating) -> bool {
+        self.timeline != other.timeline || Duration::from_micros(self.lead.abs_diff(other.lead)) > secs(2)
+    }
+}
+
+/// Release 0.4.0 passes a roster on without the era, and 0.4.1 without the dating, and that is still the same roster.
 impl PartialEq for TickBounds {
     fn eq(&self, other: &TickBounds) -> bool {
         (self.ceiling, self.horizon, self.past) == (other.ceiling, other.horizon, other.past)
@@ -96,6 +115,11 @@ impl TickBounds {
             horizon: of_bounds(self.horizon, other.horizon),
             past: Past { recent, old },
             era: self.era.later(other.era),
+            dating: if other.ceiling >= self.ceiling {
+                other.dating.or(self.dating)
+            } else {
+                self.dating.or(other.dating)
+            },
         }
     }
 }

@@ -165,11 +165,14 @@ fn a_write_from_before_the_first_table_is_not_begun_late() -> Checked {
         let gateway = add_gateway(&mut ring);
         ring.world.screen([gateway], is!(Overlay(wire::ring::OverlayMessage::Pulled(_))));
         ring.run_for(3 * SECOND)?;
-        assert!(!ring.world.machines[gateway].is_ready());
         freeze_with_a_put(&mut ring, &side, &key)?;
         ring.world.cuts.clear();
         ring.world.offer_seed(0, OWNER);
-        ring.run_for(4 * SECOND)?;
+        ring.world.screen([gateway], is!(Overlay(_) | Entry(_)));
+        ring.run_for(2500 * MS)?;
+        ring.world.lift_snares();
+        ring.world.screen([gateway], is!(Entry(_) | Overlay(wire::ring::OverlayMessage::Pong(..))));
+        ring.run_for(3 * SECOND)?;
         ring.world.lift_snares();
         ring.run_for(20 * SECOND)?;
         assert_eq!(ring.version(OWNER, &key)?, None, "seed {seed}");
@@ -180,25 +183,30 @@ fn a_write_from_before_the_first_table_is_not_begun_late() -> Checked {
 
 /// The gateway has no route, and its side has the key's first owner, which takes the range back as the cut heals.
 /// That one wakes so long before the gateway, and the put is then held up for so long.
-fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64) -> Checked {
-    for (seed, latency) in (0..8).zip([MS, 80 * MS].into_iter().cycle()) {
+fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64, restarts: bool) -> Checked {
+    for (seed, latency) in (0..12).zip([MS, 80 * MS].into_iter().cycle()) {
         let (mut ring, key) =
             ring_with(seed, 0..3, Settings { latency: Latency::Flat(latency), ..settings() })?;
         let side = [add_gateway(&mut ring), OWNER];
         ring.run_for(10 * SECOND)?;
         ring.world.cuts.push(Cut::Apart(side.to_vec()));
+        if restarts {
+            ring.run_for(60 * SECOND)?;
+            ring.world.crash(side[0]);
+            ring.world.start(side[0]);
+        }
         side.iter().for_each(|&m| ring.world.set_clock_rate(m, 108));
         ring.run_for(200 * SECOND)?;
         side.iter().for_each(|&m| ring.world.freeze(m));
         ring.begin_write(side[0], &key, true);
         ring.run_for(15 * SECOND - head_start)?;
         ring.world.cuts.clear();
-        side.iter().for_each(|&m| ring.world.offer_seed(m, 0));
         ring.world.resume(OWNER);
+        ring.world.offer_seed(OWNER, 0);
         ring.run_for(head_start)?;
         ring.world.resume(side[0]);
         if delay > 0 {
-            ring.world.screen(0..3, is!(Owner(Submit(_))));
+            ring.world.screen(0..3, is!(Owner(Submit(it)) if matches!(it.command, wire::Command::Write(_))));
             ring.run_for(delay)?;
             ring.world.lift_snares();
         }
@@ -211,10 +219,11 @@ fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64) -> Checked {
 
 #[test]
 fn an_owner_that_was_cut_off_with_a_gateway_begins_none_of_its_writes_late() -> Checked {
-    write_to_an_owner_of_the_same_side(0, 2 * SECOND)
+    write_to_an_owner_of_the_same_side(0, 2 * SECOND, false)?;
+    write_to_an_owner_of_the_same_side(1400 * MS, 2 * SECOND, true)
 }
 
 #[test]
 fn an_owner_that_has_stepped_back_from_a_gateways_time_begins_none_of_its_writes_late() -> Checked {
-    write_to_an_owner_of_the_same_side(15 * SECOND, 0)
+    [11, 13, 15].into_iter().try_for_each(|it| write_to_an_owner_of_the_same_side(it * SECOND, 0, false))
 }

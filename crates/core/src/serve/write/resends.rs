@@ -43,12 +43,20 @@ impl Resends {
         self.birth
     }
 
-    /// Takes in an owner's word on what birth would do. Returns whether the present one will, in time.
-    pub fn note_misborn(&mut self, env: &mut Env, due: Option<Birth>, clock: Option<Tick>) -> bool {
+    /// Takes in an owner's word on what birth would do. Returns whether the present one will, within `left`.
+    pub fn note_misborn(
+        &mut self,
+        env: &mut Env,
+        due: Option<Birth>,
+        clock: Option<Tick>,
+        left: Duration,
+    ) -> bool {
         if let Some(skew) = clock.map(|clock| clock.0.wrapping_sub(env.cx.mark().0) as i64) {
             env.cx.birth_skew = if u128::from(skew.unsigned_abs()) < SKEW_MIN.as_micros() { 0 } else { skew };
         }
         self.due = Some(due);
-        self.birth.zip(due).is_some_and(|(own, due)| own.at > due.at && !own.is_parted_from(due.recovered_at))
+        self.birth.zip(due).is_some_and(|(own, due)| {
+            own.at > due.at && own.at - due.at < left && !own.is_parted_from(due.recovered_at)
+        })
     }
 }

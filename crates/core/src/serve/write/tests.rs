@@ -286,7 +286,12 @@ fn route_to(owner: u8) -> Route {
 impl Case {
     /// A put that has gone to the owner, and then to its heir as well. Gives both attempts.
     fn put_to_a_silent_owner() -> (Case, Submit, Submit) {
+        Case::put_to_a_silent_owner_at(secs(0))
+    }
+
+    fn put_to_a_silent_owner_at(wall_clock: std::time::Duration) -> (Case, Submit, Submit) {
         let mut case = Case::put().0;
+        case.bench.cx.set_wall_clock(crate::types::Mark(wall_clock.as_micros() as u64));
         case.forwards = Forwards::default();
         case.bench.env().hints.learn(&route_to(0), Time(0));
         case.bench.cx.clocks.note((node(1).id(), node(1).boot), RealTime::default(), RealTime::default());
@@ -364,6 +369,20 @@ fn a_write_takes_another_birth_only_once_every_attempt_is_refused() {
         assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), is_late.then_some(birth));
         assert_eq!(case.hear(node(1), &standby, Outcome::Refused(None)), None);
         assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), (!is_late).then_some(due));
+    }
+}
+
+/// Its node's wall clock is ahead of the members'.
+#[test]
+fn a_write_waits_for_its_birth_only_if_that_comes_before_its_deadline() {
+    for (ahead, waits) in [(secs(5), true), (secs(5 * 3600), false)] {
+        let (mut case, first, standby) = Case::put_to_a_silent_owner_at(ahead);
+        let (birth, due) = (first.resend.unwrap().birth, Birth { at: Tick(1), recovered_at: 0 });
+        case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
+        assert_eq!(case.hear(node(0), &first, Outcome::Misborn { due: Some(due), clock: None }), None);
+        assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), waits.then_some(birth));
+        assert_eq!(case.hear(node(1), &standby, Outcome::Refused(None)), None);
+        assert_eq!(case.submit().map(|it| it.resend.unwrap().birth), (!waits).then_some(due));
     }
 }
 

@@ -10,8 +10,9 @@ use smallvec::SmallVec;
 
 use self::dates::Dates;
 use crate::context::pace::RealTime;
+use crate::context::ring_clock::RingClock;
 use crate::rules::{Ticks, Votes};
-use crate::types::{Boot, Id, Roster, Span, Tick, TickBounds, Time, Vote, majority};
+use crate::types::{Boot, Dating, Id, Roster, Span, Tick, TickBounds, Time, Vote, kept, majority};
 
 #[derive(Clone, Debug, Default)]
 pub struct Ticker {
@@ -92,19 +93,32 @@ impl Ticker {
     }
 
     /// Ticks never go back, so one clock that is years ahead must not set them.
-    pub fn note_clock(&mut self, roster: &Roster, member: Id, clock: Tick, now: RealTime, leap: Duration) {
+    pub fn note_clock(&mut self, roster: &Roster, member: Id, clock: Tick, now: RealTime, expected: Tick) {
         self.leads.insert(member, clock.0.wrapping_sub(now.as_micros()) as i64);
         let mut leads: SmallVec<[i64; 8]> = self.leads.values().copied().collect();
         leads.sort_unstable();
         let majority = majority(roster.seats.len());
         let Some(lowest) = leads.len().checked_sub(majority) else { return };
         self.median_lead = Some(leads[lowest]);
-        // Silent seats could make any of these the median. The ticks show where it was under earlier owners,
-        // but for the leap that they took with this one.
-        let of_ticks = self.ticks.now().0.wrapping_sub((self.wound_at + leap).as_micros()) as i64;
-        let earlier = self.dating_lead.unwrap_or(of_ticks);
+        // Silent seats could make any of these the median.
+        let earlier = self.dating_lead.unwrap_or(expected.0.wrapping_sub(now.as_micros()) as i64);
         let medians = leads[lowest..majority.max(lowest + 1)].iter().copied();
         self.dating_lead = medians.min_by_key(|lead| lead.abs_diff(earlier));
+    }
+
+    /// Where earlier owners had the median. After a restart of the whole ring only the ticks show that, but for the
+    /// `leap` that they may have taken with this owner.
+    pub fn expected_date(&self, clock: &RingClock, now: RealTime, leap: Duration) -> Tick {
+        let is_of_this_time = |it: &Dating| clock.name().is_some_and(|name| name.0 == it.timeline);
+        match self.ticks.offered().dating.filter(is_of_this_time).filter(|_| kept("a-dating-is-handed-on")) {
+            Some(dating) => Tick(clock.at(now).0.wrapping_add_signed(dating.lead)),
+            None => self.ticks.now() + (now - self.wound_at) - leap,
+        }
+    }
+
+    pub fn dating(&self, clock: &RingClock) -> Option<Dating> {
+        let lead = self.date()?.0.wrapping_sub(clock.at(self.wound_at).0) as i64;
+        Some(Dating { timeline: clock.name()?.0, lead })
     }
 
     /// The time that a change is given.
@@ -168,7 +182,9 @@ mod tests {
         let roster = Roster::new(RosterInfo::first(seats).with_ticks(Some(bounds)));
         let mut ticker = Ticker::of(&roster, RealTime::from_micros(7_000));
         for (seat, clock) in roster.seats.iter().zip(clocks) {
-            ticker.note_clock(&roster, seat.id(), Tick(*clock), RealTime::from_micros(7_000), LEAP);
+            let now = RealTime::from_micros(7_000);
+            let expected = ticker.expected_date(&RingClock::default(), now, LEAP);
+            ticker.note_clock(&roster, seat.id(), Tick(*clock), now, expected);
         }
         ticker.wind(RealTime::from_micros(7_100));
         ticker
