@@ -29,7 +29,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-08 [`follow --once` ends at a mark](decisions/once-ends-at-a-mark.md)
 - 2027-01-08 [Which old disks no rule can tell](decisions/old-disks-that-no-rule-can-tell.md)
 - 2027-01-08 [What a recovery can't know](decisions/what-a-recovery-cannot-know.md)
-- 2027-01-08 [Turning trails on](decisions/turning-trails-on.md)
+- 2027-01-08 [Turning trails on](decisions/turning-trails-on.md) ([superseded in part](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-08 [Tokens that are confined to prefixes](decisions/confined-tokens.md)
 - 2027-01-08 [Three limits that stand](decisions/three-limits-that-stand.md)
 - 2027-01-08 [The horizon waits for a match](decisions/the-horizon-waits-for-a-match.md)
@@ -60,7 +60,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-08 [A state replaces only its ancestors](decisions/a-state-replaces-only-its-ancestors.md)
 - 2027-01-08 [A salvaged copy proves its absences](decisions/a-salvaged-copy-proves-absences.md)
 - 2027-01-08 [A ring of several members keeps three copies or more](decisions/three-copies-or-more.md)
-- 2027-01-08 [A ring mixes with 0.3.0 only](decisions/mixing-with-one-release.md)
+- 2027-01-08 [A ring mixes with 0.3.0 only](decisions/mixing-with-one-release.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-08 [A recovery names its doubts](decisions/a-recovery-names-its-doubts.md)
 - 2027-01-08 [A page from before a request is polled again](decisions/pages-from-before-a-request.md)
 - 2027-01-08 [A new owner hears the rest before it believes a former owner](decisions/a-new-owner-hears-the-rest.md)
@@ -113,7 +113,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-05 [Import and export](decisions/import-and-export.md)
 - 2027-01-05 [Hot keys](decisions/hot-keys.md)
 - 2027-01-05 [Gets in one round trip, writes in one and a half](decisions/one-round-trip.md)
-- 2027-01-05 [Finishing a write that went to a dead owner](decisions/writes-to-a-dead-owner.md)
+- 2027-01-05 [Finishing a write that went to a dead owner](decisions/writes-to-a-dead-owner.md) ([superseded](decisions/resending-writes.md))
 - 2027-01-05 [Fingers or a table of all peers](decisions/routing.md)
 - 2027-01-05 [Faults on real processes](decisions/faults-on-real-processes.md)
 - 2027-01-05 [Choosing a node's ID](decisions/choosing-ids.md)
@@ -138,25 +138,25 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-08 [The large runs of 0.4.0](figures/large-runs-of-0.4.0.md)
 - 2027-01-08 [The figures of 0.4.0](figures/figures-of-0.4.0.md)
 - 2027-01-08 [Sizing a busy entry node](figures/sizing-a-busy-entry-node.md)
-- 2027-01-08 [Seeds that fail in 0.4.0](figures/seeds-that-fail-in-0.4.0.md)
-- 2027-01-08 [Figures from before 0.4.0](figures/figures-before-0.4.0.md)
+- 2027-01-08 [Seeds that fail in 0.4.0](figures/seeds-that-fail-in-0.4.0.md) ([superseded](figures/seeds-that-fail-in-0.4.1.md))
+- 2027-01-08 [Figures from before 0.4.0](figures/figures-before-0.4.0.md) ([superseded](figures/figures-of-0.4.0.md))
 - 2027-01-08 [Checking the replaced tests](figures/checking-the-replaced-tests.md)
 - 2027-01-08 [Checking the promises of 0.4.0](figures/checking-the-promises-of-0.4.0.md)
 - 2027-01-07 [What the fixes of 0.3.0 cost](figures/what-the-fixes-cost.md)
-- 2027-01-07 [Seeds that fail in 0.3.0](figures/seeds-that-fail-in-0.3.0.md)
+- 2027-01-07 [Seeds that fail in 0.3.0](figures/seeds-that-fail-in-0.3.0.md) ([superseded](figures/seeds-that-fail-in-0.4.1.md))
 - 2027-01-07 [Leads that were tried](figures/leads-that-were-tried.md)
 - 2027-01-07 [Leads that were not followed](figures/leads-that-were-not-followed.md)
 - 2027-01-07 [HTTP past its limit, and a region's return](figures/overloads-that-no-test-shows.md)
 - 2027-01-07 [Flows miss their figures on other seeds](figures/flows-miss-their-figures-on-other-seeds.md)
 - 2027-01-07 [Figures that some seeds miss](figures/figures-that-some-seeds-miss.md)
 - 2027-01-06 [Where the figures since 0.2.0 come from](figures/figures-under-pressure.md)
-- 2027-01-06 [Where the figures of 0.2.0 come from](figures/figures-of-the-second-release.md)
+- 2027-01-06 [Where the figures of 0.2.0 come from](figures/figures-of-the-second-release.md) ([superseded](figures/figures-of-0.4.0.md))
 - 2027-01-06 [What the seeds missed](figures/what-the-seeds-missed.md)
 - 2027-01-06 [What robustness costs a calm ring](figures/cost-of-a-calm-ring.md)
 - 2027-01-06 [What an idle node sends](figures/upkeep.md)
 - 2027-01-06 [Trying to lose a write](figures/trying-to-lose-a-write.md)
 - 2027-01-06 [The matrix](figures/the-matrix.md)
-- 2027-01-06 [The figures of release 0.1.0](figures/figures-of-the-first-release.md)
+- 2027-01-06 [The figures of release 0.1.0](figures/figures-of-the-first-release.md) ([superseded](figures/figures-of-0.4.0.md))
 - 2027-01-06 [The cost of a request](figures/cost-of-a-request.md)
 - 2027-01-06 [Measuring on real links](figures/measuring-on-real-links.md)
 - 2027-01-06 [Following the guides](figures/following-the-guides.md)
@@ -239,7 +239,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [Resumed changes undid records that were put back](bugs/resumed-changes-undid-put-back.md)
 - 2027-01-09 [Renaming a token failed its follower](bugs/a-renamed-token-failed-its-follower.md)
 - 2027-01-09 [Relays behind a router that rewrites sources passed no answers back](bugs/a-relay-that-rewrites-sources.md)
-- 2027-01-09 [Refused writes flooded a gateway of 0.3.0, and stalled imports](bugs/refused-writes-flooded-an-old-gateway.md)
+- 2027-01-09 [Refused writes flooded a gateway of 0.3.0, and stalled imports](bugs/refused-writes-flooded-an-old-gateway.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [Plain writes to other keys made a key refuse fresh idempotency keys](bugs/plain-writes-pushed-out-the-proof.md)
 - 2027-01-09 [Piped changes lost their base](bugs/piped-changes-lost-their-base.md)
 - 2027-01-09 [Overlapping digests hung a recovery](bugs/overlapping-digests-hung-a-recovery.md)
@@ -278,8 +278,8 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [Damage dropped set-aside records unseen](bugs/damage-dropped-set-aside-records-unseen.md)
 - 2027-01-09 [Closing a busy connection lost the values that `GETDEL` had deleted](bugs/a-closing-reset-lost-old-values.md)
 - 2027-01-09 [Changes that were joined to an export were not checked](bugs/joined-changes-were-not-checked.md)
-- 2027-01-09 [Beside one member of 0.3.0, a reverted owner read without the writes that it forgot](bugs/one-old-member-let-an-owner-forget.md)
-- 2027-01-09 [Beside one member of 0.3.0, a reverted owner overwrote acknowledged writes](bugs/one-old-member-let-an-owner-undo.md)
+- 2027-01-09 [Beside one member of 0.3.0, a reverted owner read without the writes that it forgot](bugs/one-old-member-let-an-owner-forget.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
+- 2027-01-09 [Beside one member of 0.3.0, a reverted owner overwrote acknowledged writes](bugs/one-old-member-let-an-owner-undo.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [Beside a full disk, an undo file said that untouched keys had changed](bugs/undo-beside-a-full-disk.md)
 - 2027-01-09 [Behind a NAT that rewrites ports, lookups of several hops got no answer](bugs/lookups-behind-a-rewriting-nat.md)
 - 2027-01-09 [Batches of sets were refused short of their limits](bugs/batches-of-sets.md)
@@ -293,13 +293,13 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [An owner whose clock all but stopped began a late write](bugs/an-owners-clock-all-but-stopped.md)
 - 2027-01-09 [An orderer stayed on for a reboot that spared nothing](bugs/an-orderer-waited-for-no-copy.md)
 - 2027-01-09 [An order outlived its command](bugs/an-order-outlived-its-command.md)
-- 2027-01-09 [An older node's write had no way round through a read-only member](bugs/an-older-writer-had-no-way-round.md)
+- 2027-01-09 [An older node's write had no way round through a read-only member](bugs/an-older-writer-had-no-way-round.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [An older index stopped the example](bugs/an-older-index-stopped-the-example.md)
 - 2027-01-09 [An older import flattened sets](bugs/an-older-import-flattened-sets.md)
 - 2027-01-09 [An older archive was always in doubt](bugs/an-older-archive-was-always-in-doubt.md)
 - 2027-01-09 [An old tar archive and unmarked UTF-16 passed for text](bugs/old-tar-and-bare-utf-16.md)
-- 2027-01-09 [An old gateway left an undo file undated](bugs/an-old-gateway-left-an-undo-undated.md)
-- 2027-01-09 [An old entry node drops keys](bugs/an-old-entry-node-drops-keys.md)
+- 2027-01-09 [An old gateway left an undo file undated](bugs/an-old-gateway-left-an-undo-undated.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
+- 2027-01-09 [An old entry node drops keys](bugs/an-old-entry-node-drops-keys.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [An office returned to an address that still worked](bugs/an-office-returned-to-an-address-that-still-worked.md)
 - 2027-01-09 [An import undid edits after a power cut](bugs/power-cut-import-undid-edits.md)
 - 2027-01-09 [An idle delete made `revert` revive a key](bugs/an-idle-delete-made-revert-revive-a-key.md)
@@ -390,7 +390,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A half-healed cut hid a recovery](bugs/a-half-healed-cut-hid-a-recovery.md) ([superseded](decisions/every-node-hears-of-a-recovery.md))
 - 2027-01-09 [A guest that moved away was no outsider](bugs/a-guest-that-moved-away-was-no-outsider.md) ([superseded](decisions/private-addresses-part-no-hosts.md))
 - 2027-01-09 [A guarded put merged with a plain one](bugs/a-guarded-put-merged-with-a-plain-one.md)
-- 2027-01-09 [A gateway of 0.3.0 applied a keyed write twice](bugs/old-entry-nodes-dropped-keys.md)
+- 2027-01-09 [A gateway of 0.3.0 applied a keyed write twice](bugs/old-entry-nodes-dropped-keys.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [A gateway loses the far side of a cut](bugs/a-gateway-loses-the-far-side-of-a-cut.md)
 - 2027-01-09 [A gateway did not save the open nodes' new addresses](bugs/a-gateway-forgot-the-open-nodes.md)
 - 2027-01-09 [A full node dropped its copy at a reboot](bugs/a-full-node-dropped-its-copy.md)
@@ -540,7 +540,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-07 [An owner's slow wall clock hid that a write was late](bugs/slow-clock-hid-a-late-write.md)
 - 2027-01-07 [An owner that was put back with its memory undid a write that had been read](bugs/a-reverted-owner-outranks-its-own-write.md)
 - 2027-01-07 [An owner that takes its line for slow leaves a long write in doubt](bugs/a-slow-owner-drops-a-long-write.md)
-- 2027-01-07 [An owner of 0.2.0 counted a blank vote](bugs/an-older-owner-counted-a-blank-vote.md)
+- 2027-01-07 [An owner of 0.2.0 counted a blank vote](bugs/an-older-owner-counted-a-blank-vote.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-07 [An owner kept its host's second seat](bugs/an-owner-kept-its-hosts-second-seat.md)
 - 2027-01-07 [An overlapping export emptied a finished backup](bugs/two-exports-of-one-file.md)
 - 2027-01-07 [An outranked seal stops a range that looks served](bugs/an-outranked-seal-stops-a-range-unseen.md)

@@ -1,5 +1,7 @@
 # An old entry node drops keys
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Open. Found by** reading, and then shown on real processes. After `require-version 0.4.0`, a keyed put was sent again through a gateway of 0.3.0, and undid a later edit.
 
 **Cause.** That release ignores the header. What reaches the owner is the same as a new put with no key.

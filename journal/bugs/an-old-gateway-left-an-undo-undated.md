@@ -1,5 +1,7 @@
 # An old gateway left an undo file undated
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** an independent test of the commands beside a gateway of 0.3.0.
 
 **How it showed.** With that gateway first in `--node`, `diff --undo` said that the ring had no feed, and its file restored no deleted record.

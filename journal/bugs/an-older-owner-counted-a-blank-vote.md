@@ -1,5 +1,7 @@
 # An owner of 0.2.0 counted a blank vote
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** an independent test of the core. With one of three members on the first 0.2.0, an old disk beside an emptied one undid 120 of 120 writes.
 
 **Cause.** That build takes "all answered, and most are intact" for a quorum. The second does so in a roster of two.

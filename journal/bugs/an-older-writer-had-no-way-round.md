@@ -1,5 +1,7 @@
 # An older node's write had no way round through a read-only member
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** reading [the fix](a-read-only-go-between-made-up-writes.md) that caused it.
 
 **How it showed.** A ring had one writer and two read-only members. With the path from a gateway of 0.4.0 to the writer cut, 68 of its 100 puts ended 504. So did 44 through a member of 0.4.0, and 52 through one of 0.3.0.

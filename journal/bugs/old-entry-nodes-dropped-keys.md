@@ -1,5 +1,7 @@
 # A gateway of 0.3.0 applied a keyed write twice
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** a reading of the limits, and then shown on real processes. After `require-version 0.4.0`, a put that was sent again with its `Idempotency-Key` through a gateway of 0.3.0 undid a later edit.
 
 **Cause.** That release drops the header, and owners took its writes.

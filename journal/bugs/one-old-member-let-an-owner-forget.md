@@ -1,5 +1,7 @@
 # Beside one member of 0.3.0, a reverted owner read without the writes that it forgot
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** an independent test of mixed rings, on real processes.
 
 **How it showed.** An owner was put back with its memory, and the other upgraded member was 0.1 s slow. A listing left out an acknowledged key, and a batch of gets gave 404.

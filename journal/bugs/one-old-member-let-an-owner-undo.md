@@ -1,5 +1,7 @@
 # Beside one member of 0.3.0, a reverted owner overwrote acknowledged writes
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** an independent test of mixed rings, on real processes.
 
 **How it showed.** Two of three hosts were upgraded. An owner was saved with its memory, eight keys were created, and it was put back. A second `If-None-Match: *` got 201 too, and replaced the values.

@@ -1,5 +1,7 @@
 # Refused writes flooded a gateway of 0.3.0, and stalled imports
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](../decisions/mixing-only-with-0.4.1.md).
+
 **Found by** an independent test of [the bar on that release's writes](old-entry-nodes-dropped-keys.md), which caused both.
 
 **How it showed.** Such a gateway sent each refused write again for 9 s, which took 67 times its bytes and failed its reads. An `import` that named it beside sound nodes crawled.

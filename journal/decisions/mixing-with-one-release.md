@@ -1,5 +1,7 @@
 # A ring mixes with 0.3.0 only
 
+> Superseded by [The core mixes only with 0.4.1, and writes only with trails](mixing-only-with-0.4.1.md).
+
 **Problem.** Three known issues were bugs of 0.2.0's own programs: late writes and votes from emptied disks, repeated nonces in wire version 1, and a read-only
 node that could write. No later release can mend those. Their branches were in about 40 files.
 

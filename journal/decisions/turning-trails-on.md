@@ -1,5 +1,7 @@
 # Turning trails on
 
+> Superseded in part by [The core mixes only with 0.4.1, and writes only with trails](mixing-only-with-0.4.1.md).
+
 **A new ring.** Setting the switch alone left a gap: a node looks at the ring's notices every few seconds, and a range then needs a seal. A write in that time would have no trail, and a resend of it could apply twice.
 So `init` signs `require-version 0.4.0`, and the founder's first roster has ticks. Every later roster descends from that one, so newcomers need not have heard the notice.
 

@@ -1,6 +1,6 @@
 # Finishing a write that went to a dead owner
 
-[Resending](resending-writes.md) has since replaced this design.
+> Superseded by [Sending a write to the next orderer](resending-writes.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Figures from before 0.4.0
 
+> Superseded by [The figures of 0.4.0](figures-of-0.4.0.md).
+
 The manual gave these until [those of 0.4.0](figures-of-0.4.0.md) replaced them. They were measured at `a18be24` and earlier, before 0.3.0 was released, but for
 imports, sets and counters, and the simulated deaths of owners, which are of early builds of 0.4.0. Targets are as they were then, and misses are in bold.
 Of three runs, the median comes first and the range is in brackets. Waits with a slash are p50 / p99 in ms.

@@ -1,5 +1,7 @@
 # The figures of release 0.1.0
 
+> Superseded by [The figures of 0.4.0](figures-of-0.4.0.md).
+
 These two pages were docs/performance.md and docs/scale.md at `720acaf`. They are kept for their earlier and worse runs. "Baseline" is `06b05c9`.
 Their times for copies are emulated, and [real links showed them to be wrong](../decisions/bulk-transport.md).
 

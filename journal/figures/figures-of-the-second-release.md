@@ -1,5 +1,7 @@
 # Where the figures of 0.2.0 come from
 
+> Superseded by [The figures of 0.4.0](figures-of-0.4.0.md).
+
 The last change to the product is `f28846f`. Measuring and mending went on side by side, so most figures are from a little earlier.
 
 | figures | commit | changed in the product since |

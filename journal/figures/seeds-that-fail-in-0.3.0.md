@@ -1,5 +1,7 @@
 # Seeds that fail in 0.3.0
 
+> Superseded by [Seeds that fail in 0.4.1](seeds-that-fail-in-0.4.1.md).
+
 **Found by** `ringkeep-sim campaign --seeds 20270107000000..20270107065000`, in which 22 failed. They replay on 2b156e2.
 
 | failure | seeds, after 202701070 | cause |

@@ -1,5 +1,7 @@
 # Seeds that fail in 0.4.0
 
+> Superseded by [Seeds that fail in 0.4.1](seeds-that-fail-in-0.4.1.md).
+
 At bc14da8, seeds 8010000 to 8050000 made 32.7 million requests under 797,000 faults, with 7,925 recoveries. None gave a wrong answer or lost a write. A seed now takes 0.27 s of a busy core, so 200,000 need half an hour on 32.
 
 Two failed, both at R = 7. They replay only on that commit's protocol, which 8eb7120 still has.
