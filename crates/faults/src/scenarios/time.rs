@@ -23,10 +23,13 @@ pub fn owner_paused(trial: &mut Trial) -> Result<()> {
         trial.pause(owner);
         // These wait in the paused owner's peer socket.
         let mut queued = trial.force(others[0], &keys[..20], || Action::Put(rand::random()))?;
-        trial.await_healed_among(&others, Duration::ZERO)?;
-        trial.put_all(&others, &keys)?;
-        trial.delete_all(&others, &keys[50..])?;
+        let replaced = trial.await_healed_among(&others, Duration::ZERO).and_then(|()| {
+            trial.put_all(&others, &keys)?;
+            trial.delete_all(&others, &keys[50..])
+        });
+        // Even after a failure, or the history would lack writes that were applied.
         trial.collect(std::mem::take(&mut queued));
+        replaced?;
         // And these on its client port, where all that it remembers is stale.
         queued.extend(trial.force(owner, &keys[20..], || Action::Get)?);
         queued.extend(trial.force(owner, &keys[20..30], || Action::Put(rand::random()))?);
