@@ -16,6 +16,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
+- 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
 - 2027-01-09 [Which rows a stray line break costs](decisions/which-rows-a-stray-line-break-costs.md)
@@ -173,8 +174,11 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Valid files were doubted, and odd keys were not](bugs/valid-files-were-doubted-and-odd-keys-were-not.md)
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
+- 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
+- 2027-01-10 [A broken retry spoke for the first try](bugs/a-broken-retry-spoke-for-the-first-try.md)
+- 2027-01-10 [A break voided fresh writes](bugs/a-break-voided-fresh-writes.md)
 - 2027-01-09 [`set-aside` printed one key's oldest value last](bugs/set-aside-put-an-old-value-last.md)
 - 2027-01-09 [`revert` undid edits that found their work done](bugs/revert-undid-edits-that-found-their-work-done.md)
 - 2027-01-09 [`revert` undid another writer's delete](bugs/revert-took-a-second-deletion-for-the-first.md)
@@ -230,7 +234,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [Taking Node's puts with no length lost data](bugs/nodes-puts-had-no-length.md)
 - 2027-01-09 [TLS gave old writes new dates](bugs/tls-gave-old-writes-new-dates.md)
 - 2027-01-09 [Stuck copies kept a node's others from beginning](bugs/stuck-copies-kept-others-from-beginning.md)
-- 2027-01-09 [Strangers hid a cut](bugs/strangers-hid-a-cut.md)
+- 2027-01-09 [Strangers hid a cut](bugs/strangers-hid-a-cut.md) ([superseded](decisions/strangers-are-refused.md))
 - 2027-01-09 [Strangers could keep all 128 places for long heads](bugs/strangers-took-the-places-for-long-heads.md)
 - 2027-01-09 [Sound rows were called cut](bugs/sound-rows-were-called-cut.md)
 - 2027-01-09 [Silent nodes slowed `revert`, and an old one ended `follow`](bugs/silent-nodes-slowed-revert.md)
