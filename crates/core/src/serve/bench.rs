@@ -69,7 +69,8 @@ pub(super) fn report(seat: u8, seq: u64) -> Report {
 
 impl Bench {
     pub fn new() -> Bench {
-        let mut cx = Context::new(Config::new(peer(99), SEATS, 0), Time(0));
+        // A table that had yet to fill would make strangers of the members.
+        let mut cx = Context::new(Config { table_capacity: 0, ..Config::new(peer(99), SEATS, 0) }, Time(0));
         Bench {
             ring: Overlay::new(&mut cx, Vec::new(), false),
             cx,

@@ -184,7 +184,8 @@ fn a_write_from_before_the_first_table_is_not_begun_late() -> Checked {
 /// The gateway has no route, and its side has the key's first owner, which takes the range back as the cut heals.
 /// That one wakes so long before the gateway, and the put is then held up for so long.
 fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64, restarts: bool) -> Checked {
-    for (seed, latency) in (0..12).zip([MS, 80 * MS].into_iter().cycle()) {
+    for (seed, seeded) in (0..12).flat_map(|seed| [(seed, 0..2), (seed, 1..2)]) {
+        let latency = [MS, 80 * MS][seed as usize % 2];
         let (mut ring, key) =
             ring_with(seed, 0..3, Settings { latency: Latency::Flat(latency), ..settings() })?;
         let side = [add_gateway(&mut ring), OWNER];
@@ -201,8 +202,8 @@ fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64, restarts: boo
         ring.begin_write(side[0], &key, true);
         ring.run_for(15 * SECOND - head_start)?;
         ring.world.cuts.clear();
+        side[seeded].iter().for_each(|&m| ring.world.offer_seed(m, 0));
         ring.world.resume(OWNER);
-        ring.world.offer_seed(OWNER, 0);
         ring.run_for(head_start)?;
         ring.world.resume(side[0]);
         if delay > 0 {
