@@ -25,6 +25,8 @@ So the story in which a gateway hears no news, and newcomers take its write afte
 
 All figures are simulated.
 
+The wait also hid an open bug's story, in which a cut-off node refused a recovered range. That ring of 200 used to settle, and be cut, within 2 s. It now passes on 25 seeds and in three other stagings, and nothing was done to mend it.
+
 ## The first table
 
 A write from before the first table can't be held until that is whole: the cut may heal meanwhile, and the table then has both sides. `a_write_from_before_the_first_table_*` shows that.
@@ -45,6 +47,7 @@ An entry node with no route sent its write, uncharged, to an owner of its own si
 
 An owner forgets a cut after a deadline, or as it restarts, and the entry node may sleep for longer. So it also asks while writes of a time that it stepped back from may come, and an entry node names the epoch to an owner that may have restarted.
 My first version let a new run's handed table clear it of all that, and a story began a write late. With these rules, 300 variations began none late.
+The story of a step back failed without that clause only before the rule on restarts was added, so no test now shows that it is needed.
 
 ## A break's lag
 
