@@ -39,7 +39,7 @@ pub struct Scenario {
     pub is_on_internet: bool,
     /// A busy gateway adds requests of every kind, over TLS.
     pub has_website: bool,
-    /// About twice what it uses on average, since a node that waits for a processor misses deadlines.
+    /// Over twice what it uses on average, since a node that waits for a processor misses deadlines.
     pub cores: usize,
     pub in_short: bool,
     /// It takes about an hour, and runs only if its whole name is given.
