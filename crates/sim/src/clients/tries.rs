@@ -18,6 +18,8 @@ const TRIES_MAX: u64 = 12;
 const PATIENCE: Micros = 90 * SECOND;
 /// Nodes look this much further back than a tag's life, as their clocks may run at different rates.
 const CLOCKS_ALLOWANCE: Micros = 10 * SECOND;
+/// For a client that says when it first tried: its deadline, with the same allowance and a gap between dates.
+const FIRST_TRY_LOOK_BACK: Micros = 14 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Tries {
@@ -55,9 +57,13 @@ impl Tried {
 
     /// For all that a node is told, it may have been tried before a recovery, which can lose that try's note.
     fn may_predate_a_recovery(&self, world: &World) -> bool {
-        let look_back = if self.says_first_try { 0 } else { TAG_LIFE.as_micros() as u64 };
-        let recovered_at = world.last_recovery_of(ringkeep_core::Id::of_key(&self.write.key));
-        recovered_at.is_some_and(|at| self.first_at < at + look_back + CLOCKS_ALLOWANCE)
+        let Some(at) = world.last_recovery_of(ringkeep_core::Id::of_key(&self.write.key)) else {
+            return false;
+        };
+        // An orderer is told only of dates as old as a tag's life, so a new one starts its own afresh.
+        let dated_from = at.max(world.last_bid());
+        self.first_at < at + TAG_LIFE.as_micros() as u64 + CLOCKS_ALLOWANCE
+            && (!self.says_first_try || self.first_at < dated_from + FIRST_TRY_LOOK_BACK)
     }
 
     fn may_go_on(&self, world: &World) -> bool {

@@ -17,6 +17,8 @@ pub(crate) struct Ledger {
     installed: Vec<(Span, Roster)>,
     /// When each recovery's epoch first reached a disk.
     recoveries: BTreeMap<u64, Micros>,
+    /// When a node last bid to order some range.
+    pub bid_at: Micros,
     /// Records that nobody writes any more, in a run whose only events are joins and leaves.
     pub watched: Vec<Id>,
 }
@@ -128,6 +130,10 @@ impl World {
 
     pub(crate) fn newest_roster(&self, id: Id) -> Option<&Roster> {
         self.ledger.as_ref()?.newest.get(&id)
+    }
+
+    pub(crate) fn last_bid(&self) -> Micros {
+        self.ledger.as_ref().map_or(0, |ledger| ledger.bid_at)
     }
 
     pub(crate) fn last_recovery_of(&self, id: Id) -> Option<Micros> {
