@@ -109,6 +109,12 @@ def ring_on_one_processor(folder: Path, **network: object) -> Iterator[int]:
         yield process.pid
 
 
+def processor_seconds(ring: int) -> float:
+    nodes = map(int, run("pgrep", "--parent", ring).split())
+    stats = (Path(f"/proc/{node}/stat").read_text().rpartition(")")[2].split() for node in nodes)
+    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
 def offer(ring: int, rate: int, protocol: str, seconds: int) -> Any:
     """Puts of new keys, through every node. Returns the load tool's figures."""
     flags = [f"--seed={rate}", f"--rate={rate}", f"--protocol={protocol}", f"--seconds={seconds}"]
@@ -121,9 +127,10 @@ def offer(ring: int, rate: int, protocol: str, seconds: int) -> Any:
 @needs_tools
 def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
     def served_a_second(rate: int) -> float:
-        began = time.monotonic()
+        """Of the ring's own processor time, which other work on its processor does not shorten."""
+        began = processor_seconds(ring)
         requests = offer(ring, rate, "http", 2)["all"]
-        return float(requests["count"] - requests["failed"]) / (time.monotonic() - began)
+        return float(requests["count"] - requests["failed"]) / (processor_seconds(ring) - began)
 
     with ring_on_one_processor(tmp_path) as ring:
         at_the_limit = max(map(served_a_second, (2_500, 5_000, 10_000)))
