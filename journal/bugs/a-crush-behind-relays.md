@@ -66,6 +66,48 @@ Seed 145 passes again, only because its story has changed. The first 300 seeds n
 **To try next.** Let a takeover on a slow line finish before a rival outbids it, leave the roster out of repeated probes, and count forwarded bytes in the gauge.
 The judge also never shows that the usual load fitted these lines before the crush, as it slows them only then. Promise 11 says "as before".
 
+## A third attempt halves it, and is not merged
+
+Each run crushes every calm seed that has seven nodes or more, with all hidden that can be, and the same lines under every variant. It fails if a request does that began over 15 s after the excess.
+The figures are failures among the same 295 seeds. Differences of under about 7 are within chance.
+
+| change | failures | kept |
+| --- | --- | --- |
+| None | 23 | |
+| A member that agrees that the owner is silent is canvassed only every 3 s, and the budget holds no second copy of a message | 14, and 11 on a later core | On the branch `crush` |
+| Those, and no excess at all | 6 | |
+| Those, and the least window while many gets are overdue whose quorum is heard | 10 | No |
+| The same, and further requests are refused at once | 6 | No. Members that are heard may be blank or deaf, and one such range would then shut out all others. |
+| Those two, and the same refusals while a quarter of the served answers are late, or an eighth twice running | 13 and 14 | No. That sign is safe, and gains nothing. |
+
+The rule as measured also spared such a member the first canvass. But that one tells it the sender's opinion, and so speeds a takeover, and it goes to all.
+The 295 were not run again with that.
+
+**Why it is not merged.** With it, and with whole tables in half of the seeds, two of the first 300 fail. Seed 178 is this bug still, in a ring of twelve. In seed 82 a node stops as if it had lost time, which was not traced.
+Both replay at "Send no probe or message again that can add nothing". Seven of the long stories had not ended, and their known issues were not run.
+
+So about half of what is left needs no crush: those lines can't carry the usual load, which promise 11 does not ask of them. The judge is unchanged, since a seed that fails with the excess seldom fails without, and a replay would excuse little.
+
+**What sustains it.** Open members are preferred as orderers, so a slow one both relays and orders. After the excess has ended, the most bytes are offered by detours, reports and probes. A probe carries a roster of hidden members, about 900 bytes, and each
+of seven members sent one to all seven, up to five times a second for each range.
+
+These were screened on the 30 hardest seeds, of which 5 to 7 fail unchanged:
+
+| tried | failures |
+| --- | --- |
+| The protocol's clock slows while the budget sheds | 6. An owner's beats slow down, and its members' patience does not grow. |
+| No detours; no relayed retries either | 5; 4 |
+| Relays may give their whole line | 6 |
+| The thrift of an upheaval while round trips show a queue | 2, with as many slow requests |
+| No trials of lines | 3 |
+| At most 64 open requests, always | 3, and 0 or 1 with the rule for probes. No gateway could live with it. |
+| The same only while round trips show a queue, and in proportion to what is served | 3 with the rule for probes. By reading, the sign fades, as a standing queue raises the shortest round trip within a second. |
+| With that and the rule for probes: 4 s of patience with an owner that is heard; two retries in three put off | 4; 6 |
+
+**Wrong guess.** That one source of retries was to blame. With detours, trials, lookups and repeats all off, and the cap on, half of those seeds still had a request wait 3 s after 15 s.
+
+**To try next.** Leave the roster out of probes and bids to members that have it, and keep a slow relay from ordering ranges.
+
 ## Other failures among 12,000 seeds
 
 Seeds 31,000,000 to 31,012,000 ran at d35f627d, and replay only there. No answer was wrong and no write late. 53 were nodes that stopped for no reason,
