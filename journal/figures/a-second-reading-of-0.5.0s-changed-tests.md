@@ -20,7 +20,7 @@ None of these excuses a wrong answer or a loss.
 | Several clauses are no longer caught by their stories, but by a unit test, a seed or the model. | Trails or the new rules hide their removal from those stories. CI still demands a catch for each. |
 | The expected failure under a flood moved from real processes to the simulator, and got the Redis port's deadline (2ad4da3b, 3d0ef99b). | 4 s is the deadline that the real test had. Nothing now shows the bug on real processes, so its fix will need a run there. |
 | `a_cut_off_node_serves_a_range_that_was_recovered_on_its_side` was an expected failure, and is now an ordinary test. | Nothing was mended: a new ring's timing shifted, and the story stopped showing it. The bug, a refusal, may remain, and has no failing test. |
-| The judge allows `cannot_tell` after a recovery to clients that say when they first tried, if an orderer has just changed. | Widened after a seed failed. It stays within the 40 s that docs/api.md gives, so the old judge asked for more than the manual. |
+| The judge allows `cannot_tell` after a recovery to clients that say when they first tried, if an orderer has just changed. | Widened after a seed failed. It stays within the 40 s that docs/api.md gives, so the old judge asked for more than the manual. A bid for any range counts, which is wider than it needs. |
 
 ## Found weaker, and mended
 
@@ -44,7 +44,7 @@ None of these excuses a wrong answer or a loss.
 | Seed 47004905 is called the judge's fault (db1561f0). | Its trace agrees: a delete at 105.2 s, the purge at 128.5 s, and a second delete at 131.9 s, in a key that the judge takes for unwritten. The judge now lets go at the first member's purge, not a majority's, but has lost its excuse. The story in its place first had every member store the put. It now has a bare majority and a leaver too. |
 | The website's archivist tries again after any overlap with the gateway's restart (ef305f6e). | Only if the command reached no node and printed no whole line. The old test of the restart was itself a race. |
 | `owner-paused` records its queued puts even after a failure. | The failure still stands, and no longer passes for a wrong answer. |
-| Half of the seeds get a whole table, and scenarios across an internet get three cores. | No user can cap a table now, and the other half still draw one. No deadline or load changed. |
+| The expected failure of HTTP past its limit counts the ring's processor time, not the clock's. | It had passed by chance beside other work. Its rates and its bound are the same. |
 | Its editors send 12 batches, not 6. | More load |
 | A known issue excuses 2% of requests, not all. Clauses get 256 seeds, not 5,000. An unknown write is recorded before it is judged. | Stricter |
 | Scenarios are weighed in cores, tests run under nextest, and pytest runs four files at once. | No test is dropped or tried again. The model's clauses and the known issues run inside other steps. |
