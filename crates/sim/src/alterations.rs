@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
+use ringkeep_core::rules::Slot;
 use ringkeep_core::{Boot, Id, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
 
+use crate::disk::holding_in;
 use crate::violation::demand;
 use crate::world::trace;
 use crate::{Checked, Fate, Machine, Rows, World};
@@ -140,6 +142,18 @@ impl World {
                 row,
                 Some([&value[..start], &codec::encode(&stamp), &value[decoder.position()..]].concat().into()),
             ))
+        };
+        let changes = self.machines[m].disk.copy().into_iter().filter_map(raised).collect();
+        self.machines[m].disk.apply(&changes);
+        self.machines[m].was_altered = true;
+    }
+
+    /// Moves the promise of each range that a machine holds to a later epoch.
+    pub fn raise_promises(&mut self, m: usize) {
+        let raised = |(row, value): (Row, Bytes)| {
+            let (span, mut holding) = holding_in(&row, &value)?;
+            holding.promised.epoch += 100;
+            Some((row, Some(codec::encode(&(span.last, Slot::Held(holding))).into())))
         };
         let changes = self.machines[m].disk.copy().into_iter().filter_map(raised).collect();
         self.machines[m].disk.apply(&changes);

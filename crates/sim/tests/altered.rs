@@ -249,3 +249,30 @@ fn made_up_writes_on_one_disk_end_no_fellows_run_and_give_way() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "made-up writes were recovered")]
+fn known_issue_a_recovery_takes_made_up_writes_whose_stamps_give_them_away() {
+    let mut ring = filled(Settings { replicas: 7, ..one_network() }).unwrap();
+    ring.world.crash(0);
+    (3..7).for_each(|m| ring.world.destroy(m));
+    alter(&mut ring, 0, Alteration::History, Cover::SumsAndIndex);
+    ring.world.raise_stamps(0);
+    ring.world.start(0);
+    ring.run_for(20 * SECOND).unwrap();
+    assert!(ring.recover(1, Span::ALL).unwrap());
+    ring.run_for(10 * SECOND).unwrap();
+    assert_eq!(ring.world.forgeries(1), Vec::<Id>::new(), "made-up writes were recovered");
+}
+
+#[test]
+#[should_panic(expected = "one edited promise stops the range")]
+fn known_issue_an_edited_promise_stops_a_range_whose_members_are_all_up() {
+    let mut ring = filled(one_network()).unwrap();
+    let m = orderer(&mut ring);
+    ring.world.crash(m);
+    ring.world.raise_promises(m);
+    ring.world.start(m);
+    ring.run_for(60 * SECOND).unwrap();
+    ring.finish().expect("one edited promise stops the range");
+}
