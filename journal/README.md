@@ -15,6 +15,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
+- 2027-01-10 [CI runs its tests side by side](decisions/ci-side-by-side.md)
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
@@ -125,6 +126,9 @@ Each design: its problem, the options that were tried, and why one was chosen.
 
 Measurements and campaigns of tests, as they stood on their day.
 
+- 2027-01-10 [What 0.5.0's first fixes left open](figures/what-0.5.0s-first-fixes-left-open.md)
+- 2027-01-10 [An independent test of 0.5.0's first fixes](figures/an-independent-test-of-0.5.0s-first-fixes.md)
+- 2027-01-10 [A second reading of 0.5.0's changed tests](figures/a-second-reading-of-0.5.0s-changed-tests.md)
 - 2027-01-09 [What the fixes of 0.4.1 cost](figures/what-the-fixes-of-0.4.1-cost.md)
 - 2027-01-09 [What seeds never drew](figures/what-seeds-never-drew.md)
 - 2027-01-09 [What releases up to 0.4.1 changed](figures/what-releases-up-to-0.4.1-changed.md)
