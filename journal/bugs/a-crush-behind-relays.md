@@ -74,7 +74,7 @@ The figures are failures among the same 295 seeds. Differences of under about 7 
 | change | failures | kept |
 | --- | --- | --- |
 | None | 23 | |
-| A member that agrees that the owner is silent is canvassed only every 3 s, and the budget holds no second copy of a message | 14, and 11 on a later core | On the branch `crush` |
+| A member that agrees that the owner is silent is canvassed only every 3 s, and the budget holds no second copy of a message | 14, and 11 on a later core | In commit 62224a28, not applied |
 | Those, and no excess at all | 6 | |
 | Those, and the least window while many gets are overdue whose quorum is heard | 10 | No |
 | The same, and further requests are refused at once | 6 | No. Members that are heard may be blank or deaf, and one such range would then shut out all others. |
