@@ -4,10 +4,12 @@ import json
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
 from harness import RINGKEEP, Node, dev_ring, wait_for
+from lab import Lab, internet
 
 
 def summary(node: Node) -> tuple[int, Any]:
@@ -43,3 +45,13 @@ def test_the_summary_names_a_deleting_gateway_and_counts_ranges_at_risk(tmp_path
             for pid in paused:
                 os.kill(pid, signal.SIGCONT)
         assert (code, cut["ok"], cut["nodes"], cut["ranges_without_quorum"]) == (4, False, 2, 2)
+
+
+def test_a_newcomer_serves_from_the_moment_that_it_says_it_is_ready(lab: Lab) -> None:
+    lab.form(3)
+    lab.emulate(wan=internet(round_trip_ms=200, uplink_mbit_s=10))
+    node = lab.add()
+    deadline = time.monotonic() + 60
+    while node.http("GET", "/readyz?local=true").status != 200:
+        assert time.monotonic() < deadline, "the newcomer is not ready"
+    assert [node.http(method, "/v1/keys/k", b"").status for method in ("GET", "PUT")] == [404, 201]

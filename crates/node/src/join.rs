@@ -52,6 +52,8 @@ impl Life {
             best
         });
         let (_, disk) = self.boot(link, false, &mut inbox, stopped).await;
+        // That run leaves no requests to take over, and its clock and table would make the next seem ready too soon.
+        (self.ring_time, self.last_table) = Default::default();
         let best = choosing.await.expect("the survey panicked");
         let _ = spawn_blocking(|| disk.map(Disk::close)).await;
         candidates.swap_remove(best.unwrap_or(0))
