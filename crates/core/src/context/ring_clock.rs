@@ -628,3 +628,13 @@ fn a_clock_dates_no_write_until_it_is_opened() {
     clock.open(now + secs(1));
     assert_eq!([now, now + secs(1)].map(|at| clock.can_date(at)), [false, true]);
 }
+
+#[test]
+fn a_clock_that_steps_back_has_been_ahead_until_writes_of_that_time_have_expired() {
+    let (now, mut clock) = (RealTime::default(), RingClock { is_set: true, ..RingClock::default() });
+    let life = secs(10);
+    clock.correct(60_000_000, now);
+    assert!(!clock.has_been_ahead(life, now));
+    clock.correct(-20_000_000, now);
+    assert_eq!([0, 29, 31].map(|after| clock.has_been_ahead(life, now + secs(after))), [true, true, false]);
+}
