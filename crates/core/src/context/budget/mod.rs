@@ -24,6 +24,8 @@ const BURST: Duration = ms(20);
 const BURST_LEN_MIN: f64 = 16_000.0;
 const MEMORY: Duration = ms(3000);
 const LEFT_PARTS_MAX: f64 = 4.0;
+/// About all that a slow line's queue holds. A fast one's is too long to search.
+const REPEATS_SOUGHT: usize = 128;
 const WAKE_GAP: Duration = ms(2);
 
 /// Its sender will have sent an older message again.
@@ -251,6 +253,12 @@ impl Budget {
 
     fn hold(&mut self, to: Contact, message: Message, len: usize) {
         let queue = &mut self.queues[message.kind() as usize];
+        // A message that is sent again while it still waits here would only hold up others.
+        let mut latest = queue.messages.iter().rev().take(REPEATS_SOUGHT);
+        if latest.any(|it| it.len.abs_diff(len) <= HEADERS_LEN && it.to == to && it.message == message) {
+            self.spending.shed[message.kind() as usize] += len as u64;
+            return;
+        }
         (queue.len, queue.served) = (queue.len + len, queue.served.max(self.served));
         queue.messages.push_back(Waiting { to, message, len, since: self.now });
     }

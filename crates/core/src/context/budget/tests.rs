@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::types::{Progress, secs, test_peer};
+use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Command, Pulse, Read, Reading, Submit, ToMember};
 
 struct Line {
@@ -30,6 +31,13 @@ struct Tally {
     used: f64,
     longest_queue: Duration,
     vital_lost: usize,
+}
+
+/// Each is unlike the others, as the budget holds no message twice.
+fn relay(to: Contact, step: u64, nth: u64) -> Message {
+    let mut message = [step, nth].map(u64::to_le_bytes).concat();
+    message.resize(900, 0);
+    Message::Relay { to, message }
 }
 
 impl Line {
@@ -77,7 +85,7 @@ impl Line {
             let (mut messages, to) = (Vec::new(), test_peer(1, "").contact);
             owed += rate / 1000.0;
             while owed > 0.0 {
-                messages.push(Message::Relay { to, message: vec![0; 900] });
+                messages.push(relay(to, self.now.0, owed as u64));
                 owed -= 1000.0;
             }
             if self.now.0 % 100_000 == 1_000 {
@@ -260,8 +268,8 @@ fn the_queue_of_a_household_does_not_lower_the_rate_of_a_quiet_node() {
 fn requests_pass_a_flood_of_relays_which_is_shed_but_not_starved() {
     let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
     for step in 0..1000 {
-        let relays = vec![Message::Relay { to, message: vec![0; 900] }; 5];
-        let reads = vec![Read::of_route(step, Id(1), false).into(); 5];
+        let relays = Vec::from_iter((0..5).map(|nth| relay(to, step, nth)));
+        let reads = Vec::from_iter((0..5).map(|key| Read::of_route(step, Id(key), false).into()));
         budget.set_time(Time(0) + ms(step));
         budget.spend(&mut Outbox::from_iter([((to, false), [relays, reads].concat())]), true);
     }
@@ -275,8 +283,12 @@ fn requests_pass_a_flood_of_relays_which_is_shed_but_not_starved() {
 fn a_flood_of_ballots_holds_back_no_heartbeat_and_starves_no_request() {
     let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
     for step in 0..1000 {
-        let mut messages = vec![ToMember::Invite.into(); 500];
-        messages.extend([Message::DirectPathWorks, Read::of_route(step, Id(1), false).into()]);
+        let mut messages =
+            Vec::from_iter((0..100).map(|key| ToMember::Recall { id: Id(key), salt: step }.into()));
+        messages.extend([
+            OverlayMessage::Ping(Echo(step as u32)).into(),
+            Read::of_route(step, Id(1), false).into(),
+        ]);
         budget.set_time(Time(0) + ms(step));
         budget.spend(&mut Outbox::from_iter([((to, false), messages)]), true);
         assert!(budget.queues[Kind::Heartbeat as usize].messages.len() < 4);
@@ -365,4 +377,17 @@ fn a_pulse_never_waits() {
     outbox.insert((to, false), flood.chain([Message::Pulse(pulse)]).collect());
     budget.spend(&mut outbox, true);
     assert!(budget.is_holding() && outbox[&(to, false)].contains(&Message::Pulse(pulse)));
+}
+
+#[test]
+fn a_message_that_is_sent_again_while_it_waits_leaves_once() {
+    let (mut budget, [to, other]) = (Budget::default(), [1, 2].map(|key| test_peer(key, "").contact));
+    budget.charge(100_000);
+    for to in [to, other, to] {
+        budget.spend(&mut Outbox::from_iter([((to, false), vec![ToMember::Invite.into()])]), true);
+    }
+    let mut outbox = Outbox::default();
+    budget.set_time(Time(0) + ms(500));
+    budget.spend(&mut outbox, true);
+    assert_eq!([to, other].map(|to| outbox[&(to, false)].len()), [1, 1]);
 }

@@ -22,6 +22,8 @@ const PATIENCE_WHILE_HEARD: Duration = ms(800);
 const STUCK_AFTER: Duration = secs(4);
 /// Only members that have answered this lately count as there.
 const OPINION_LIFE: Duration = secs(5);
+/// One that finds the owner silent too is not asked again for so long.
+const AGREEMENT_LIFE: Duration = secs(3);
 
 #[derive(Clone, Debug)]
 pub(super) struct Misgiving {
@@ -179,7 +181,10 @@ impl Misgiving {
             if opinion.is_none() && self.probes > CANVASSES_UNTIL_SUSPECT {
                 env.ring.suspect(env.cx, &member);
             }
-            if !self.is_beyond_cut(env) || env.ring.dead_since(seat.id()).is_none() {
+            // Each probe carries the roster, and those of a few ranges fill a slow line. The first tells this node's opinion.
+            let agrees = self.probes > 0
+                && opinion.is_some_and(|(_, vacant, at)| vacant && env.cx.now - at < AGREEMENT_LIFE);
+            if !agrees && (!self.is_beyond_cut(env) || env.ring.dead_since(seat.id()).is_none()) {
                 env.cx.send(&env.latest_contact(seat), probe.clone());
             }
         }
@@ -204,4 +209,22 @@ impl Misgiving {
             self.is_hollow || env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good;
         rivals + if is_ill_suited { u32::from(roster.size()) } else { 0 }
     }
+}
+
+#[test]
+fn a_member_that_agrees_is_asked_again_only_before_its_opinion_lapses() {
+    use crate::types::{Ballot, Roster, RosterInfo, test_peer};
+    let mut bench = crate::replica::env::Bench::new();
+    let seats = vec![bench.cx.me.clone(), test_peer(2, "b"), test_peer(3, "c")];
+    let roster = Roster::new(RosterInfo::first(seats.clone()));
+    let (ballot, vote) = (Ballot::first(roster.epoch), roster.vote_of(&seats[1]).unwrap());
+    let mut misgiving = Misgiving::new(&mut bench.env(), Route { span: Span::ALL, roster, ballot }, false);
+    misgiving.handle_opinion(&mut bench.env(), &Sender::new(seats[1].contact, seats[1].boot), vote, true);
+    let asked = [0, 2, 4].map(|second| {
+        bench.cx.now = Time(0) + secs(second);
+        bench.cx.outbox.clear();
+        misgiving.pursue(&mut bench.env());
+        [1, 2].map(|seat| bench.cx.outbox.contains_key(&(seats[seat].contact, false)))
+    });
+    assert_eq!(asked, [[true, true], [false, true], [true, true]]);
 }
