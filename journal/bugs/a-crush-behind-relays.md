@@ -74,7 +74,7 @@ The figures are failures among the same 295 seeds. Differences of under about 7 
 | change | failures | kept |
 | --- | --- | --- |
 | None | 23 | |
-| A member that agrees that the owner is silent is canvassed only every 3 s, and the budget holds no second copy of a message | 14, and 11 on a later core | In commit 62224a28, not applied |
+| A member that agrees that the owner is silent is canvassed only every 3 s, and the budget holds no second copy of a message | 14, and 11 on a later core | Yes |
 | Those, and no excess at all | 6 | |
 | Those, and the least window while many gets are overdue whose quorum is heard | 10 | No |
 | The same, and further requests are refused at once | 6 | No. Members that are heard may be blank or deaf, and one such range would then shut out all others. |
@@ -83,8 +83,8 @@ The figures are failures among the same 295 seeds. Differences of under about 7 
 The rule as measured also spared such a member the first canvass. But that one tells it the sender's opinion, and so speeds a takeover, and it goes to all.
 The 295 were not run again with that.
 
-**Why it is not merged.** With it, and with whole tables in half of the seeds, two of the first 300 fail. Seed 178 is this bug still, in a ring of twelve. In seed 82 a node stops as if it had lost time, which was not traced.
-Both replay at "Send no probe or message again that can add nothing". Seven of the long stories had not ended, and their known issues were not run.
+**Why it was not merged at first.** With it, and with whole tables in half of the seeds, two of the first 300 fail. Seed 178 is this bug still, in a ring of twelve. In seed 82 a node stops as if it had lost time, which was not traced.
+Both replay at 62224a28. The two rules [went in later](../figures/a-flash-crowd-collapsed-in-ci.md), without the whole tables, which are in f058e21a.
 
 So about half of what is left needs no crush: those lines can't carry the usual load, which promise 11 does not ask of them. The judge is unchanged, since a seed that fails with the excess seldom fails without, and a replay would excuse little.
 

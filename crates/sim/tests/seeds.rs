@@ -1,7 +1,7 @@
 //! A fixed set of seeds. `ringkeep-sim run SEED` replays one.
 
+use rayon::prelude::*;
 use ringkeep_sim::campaign::{Summary, campaign};
-use ringkeep_sim::luck::assert_every_seed;
 use ringkeep_sim::{Options, Plan, run};
 
 fn passing(seeds: std::ops::Range<u64>) -> Summary {
@@ -37,16 +37,12 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "misses its figures")]
+#[should_panic(expected = "Overloaded")]
 fn known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush() {
     let options = Options { faults: Vec::new(), hidden_share: Some(1.0), ..Options::default() };
-    assert_every_seed(25_000, |seed| {
-        if !Plan::draw(&mut fastrand::Rng::with_seed(seed), &[]).is_crushed {
-            return Ok(true);
-        }
-        match run(seed, &options).verdict {
-            Err(violation) if violation.kind.contains("a request failed with no fault") => Ok(false),
-            verdict => verdict.map(|()| true),
-        }
+    let is_crushed = |seed: &u64| Plan::draw(&mut fastrand::Rng::with_seed(*seed), &[]).is_crushed;
+    let failure = (0..6400).into_par_iter().filter(is_crushed).find_map_any(|seed| {
+        run(seed, &options).verdict.err().filter(|violation| violation.kind.contains("Overloaded"))
     });
+    assert!(failure.is_none(), "{failure:?}");
 }
