@@ -12,7 +12,11 @@ A run that follows lost time still says that it is ready a round trip before it 
 A clock steps by the least that the answer allows, so this one was set 0.77 s ahead. Its packets then came from the newcomer's future, and the newcomer knew no fellow's clock that could clear it.
 Widening the judge's excuse would have hidden that. A clock that has never been set has no time to stay near, so it now lands as one that was behind does: at most 150 ms past the answer.
 If the answer was the delayed half, it lags, which a clock that began behind always could. That argument was not model-checked.
-A second reader agreed with it, but noted that a right clock now lags too after a delayed answer, which still vouches for it. They found no late write, and did not exclude one.
+My first version also put a right clock back after a delayed answer. A second reader saw that, and so did `a_ruling_from_before_a_restart_*`, in which a sound node then began a new run.
+Only a clock that is certainly ahead is now treated so. The reader found no late write from the lag, and did not exclude one.
+
+**In the next run,** three tests failed that had passed before, and none is mended. In addresses.sh, a machine of an office took its router's new address and went back to the old one.
+`test_a_fence_is_void_*` got `unavailable` after 9.7 s where it expects `overdue`. In `website-rough`, the gateway refused two requests under the burst that opens its lanes, which had been doubled.
 
 **Not traced.** In the same run, `upgrade-no-trails` had one put of 58,803 requests refused at once, through an upgraded node, as a member of 0.4.1 shut down.
 A stale route of dead members was my guess, but only one member of that key's roster had died.

@@ -6,7 +6,7 @@
 
 - Three edits of a stopped node's files, each with an expected failure: a trail's notes, an edit that keeps a digest, and made-up writes that `recover` takes. For the last, a state that only a disk known to be altered has should be named as in doubt.
 - Two late writes that are [suspected from reading](../decisions/strangers-are-refused.md). Each needs a story first.
-- A clock's [first setting](../bugs/a-newcomer-was-ready-too-soon.md) can lag by an answer's delay, and be vouched for. Stage a restart with answers delayed by 0.9 s and by 3 s, and leave a clock alone that may already agree.
+- A clock's [first setting](../bugs/a-newcomer-was-ready-too-soon.md) can lag by an answer's delay, and be vouched for. Stage a restart with answers delayed by 0.9 s and by 3 s.
 - `check` does not name a member whose stamps alone were raised, or whose rows were made up as later writes.
 - A restarted member's report of a fork now brings a new bid, and no longer a new run. That narrows one detector of reverted owners, and the model was not run again after it.
 - An older node could be seated briefly after the switch, if it and an owner that has not heard return at once. The barrier has no model.
@@ -22,6 +22,7 @@
 ## Tests
 
 - The overload that outlasts a crush is [only halved](../bugs/a-crush-behind-relays.md), so a change to the protocol can still fail a seed by chance. So can [the flash crowd](a-flash-crowd-collapsed-in-ci.md).
+- addresses.sh, `test_a_fence_is_void_*` and `website-rough` each [failed once](../bugs/a-newcomer-was-ready-too-soon.md), and are not mended.
 - `upgrade-no-trails` once had [a put refused](../bugs/a-newcomer-was-ready-too-soon.md), untraced. `test_an_archive_and_an_index_*` fails when the feed repeats a delete under another version, as 0.4.1 does too. `test_http_serves_as_much_past_its_limit_as_at_it` can pass by chance, which fails CI.
 - About a sixth of the seeds are a real ring, and about ten of CI's scenarios cross an internet. Half of each is the aim.
 - crates/sim/known-seeds.txt is empty, so expected failures still search. `RINGKEEP_RECORD=1 cargo nextest run -p ringkeep-sim known_issue` fills it.
