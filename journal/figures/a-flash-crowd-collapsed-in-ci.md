@@ -7,9 +7,10 @@ All runs are simulated, with the test's own flags. "Slow" is the share of gets t
 
 | build | seeds | under 3% slow | met the figures | least served |
 | --- | --- | --- | --- | --- |
-| 0.4.1 | 7, four of them picked as bad ones | 1 | 1 | 99.4% |
+| 0.4.1 | 0 to 35 | 6 | 1 | 99.4% |
 | The first fixes | 0 to 35 | 5 | 2 | 96.1% |
 | With the two rules against a crush | 0 to 35 | 9 | 1 | 99.7% |
+| And with a clock that may be right left alone at its first setting | 0 to 11, and 24 | 4 | 0 | 86.7% |
 
 ## Options
 
@@ -21,5 +22,14 @@ All runs are simulated, with the test's own flags. "Slow" is the share of gets t
 
 With those rules came a looser form of the crush's expected failure. A second reader objected, and it is as it was.
 
-The differences in the table are within chance. The rules' gain is shown on crushes, and not here. The test now passes since seed 24 meets its figures, with 128 slow gets where 141 would miss.
-So it can fail again at any change of the protocol, and the collapse is not mended. Whether 0.4.1 collapses as often was not measured.
+The rules' gain is shown on crushes, and not here. With them, the seeds that the test runs would have passed it, by luck: after the next change to the clock, which a story needed, seed 2 served 86.7%.
+
+## The test still fails
+
+I first took it for a test that fails by chance on any build. But 0.4.1 collapsed in none of 36 seeds, and three of four later builds collapsed in some. Seed 2 is 0.4.1's worst too, and its busiest lines are full from the first second.
+So it is probably a regression: a few more bytes on lines that had none to spare. Further small changes would only draw the seeds again, so none was made.
+
+Next, run seed 2 without the reports' sums, to confirm the cause. If it is that, let a reader say that it has already served the version that it has, so that members leave the sum out.
+Its cache holds only records that it has served. A get that is begun again must keep that knowledge.
+
+    ringkeep-sim scale --records 2000 --churn none --warm-up 1 --nodes 300 --uplink 2 --workload flash --rate 8000 --keys 5000000 --seconds 12 --hottest die --hottest-members 3 --seed 2

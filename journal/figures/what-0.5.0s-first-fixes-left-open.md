@@ -2,6 +2,10 @@
 
 [The known issues](../../docs/known-issues.md) list the open bugs. This is the work that is left besides.
 
+## CI fails
+
+[A flash crowd collapses](a-flash-crowd-collapsed-in-ci.md), probably by the bytes that sums add. Clause removal has not run to its end since the fixes, and `a-lone-node-gains-no-epochs` escaped its recorded script in the last run.
+
 ## Losses and wrong answers, which come before any speed work
 
 - Three edits of a stopped node's files, each with an expected failure: a trail's notes, an edit that keeps a digest, and made-up writes that `recover` takes. For the last, a state that only a disk known to be altered has should be named as in doubt.
@@ -21,7 +25,7 @@
 
 ## Tests
 
-- The overload that outlasts a crush is [only halved](../bugs/a-crush-behind-relays.md), so a change to the protocol can still fail a seed by chance. So can [the flash crowd](a-flash-crowd-collapsed-in-ci.md).
+- The overload that outlasts a crush is [only halved](../bugs/a-crush-behind-relays.md), so a change to the protocol can still fail a seed by chance.
 - addresses.sh, `test_a_fence_is_void_*` and `website-rough` each [failed once](../bugs/a-newcomer-was-ready-too-soon.md), and are not mended.
 - `upgrade-no-trails` once had [a put refused](../bugs/a-newcomer-was-ready-too-soon.md), untraced. `test_an_archive_and_an_index_*` fails when the feed repeats a delete under another version, as 0.4.1 does too. `test_http_serves_as_much_past_its_limit_as_at_it` can pass by chance, which fails CI.
 - About a sixth of the seeds are a real ring, and about ten of CI's scenarios cross an internet. Half of each is the aim.
