@@ -1,6 +1,6 @@
 //! Makes one page of many short ones.
 //!
-//! An owner's page ends with its range, or once it has read enough, however little passed the filter. A client
+//! An orderer's page ends with its range, or once it has read enough, however little passed the filter. A client
 //! that followed each would wait for them all in turn.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::service::Service;
 
-/// No more than an owner's shortest full page, so that one which is pacing its upload is asked for nothing ahead.
+/// No more than an orderer's shortest full page, so that one which is pacing its upload is asked for nothing ahead.
 const ENOUGH_LEN: usize = 16 << 10;
 const SCANS_AT_ONCE: usize = 16;
 
@@ -25,7 +25,7 @@ pub(crate) struct Query {
 }
 
 impl Query {
-    /// One owner's page, from the start of `span`.
+    /// One orderer's page, from the start of `span`.
     pub async fn scan(&self, service: &Service, span: Span, deadline: Deadline) -> Result<Page, Failure> {
         let Query { limit, keys_only, .. } = *self;
         let scan = Request::Scan { span, limit, keys_only, filter: self.filter.clone() };

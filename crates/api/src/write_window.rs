@@ -27,7 +27,7 @@ impl WriteWindow {
         writing < self.bytes && !self.awaits_straggler
     }
 
-    /// An owner with a full line puts a write off, for longer each time. If newer ones kept that line full, it would starve.
+    /// An orderer with a full line puts a write off, for longer each time. If newer ones kept that line full, it would starve.
     pub fn note_oldest(&mut self, age: Duration) {
         self.awaits_straggler =
             (PROMPT.saturating_add(self.quickest.saturating_mul(2))..STRAGGLING_MAX).contains(&age);

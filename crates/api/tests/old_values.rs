@@ -78,7 +78,7 @@ async fn a_long_value_that_is_put_after_the_read_is_returned() {
 }
 
 #[tokio::test]
-async fn an_owner_of_0_2_0_destroys_only_the_version_that_was_read() {
+async fn an_orderer_of_0_2_0_destroys_only_the_version_that_was_read() {
     let (ports, long) = (start(&[]), "x".repeat(5000));
     exchange(ports.resp, "SET far short\r\n").await;
     ports.archive.lock().unwrap().is_of_0_2_0 = true;

@@ -108,7 +108,7 @@ fn confirm(prefix: &Blob) -> anyhow::Result<()> {
 struct Listing {
     walk: Walk,
     order: Order,
-    /// They take turns, as each has the keys of one owner.
+    /// They take turns, as each has the keys of one orderer.
     chunks: VecDeque<Bytes>,
     line: Bytes,
     runtime: tokio::runtime::Handle,

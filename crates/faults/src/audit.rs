@@ -8,7 +8,7 @@ use ringkeep_load::{Action, Failure, Outcome, Record};
 /// The nodes' deadlines of 10 s and 4 s, and a second for the answer to be read on a busy machine.
 const HTTP_DEADLINE: Micros = 11 * SECOND;
 const REDIS_DEADLINE: Micros = 5 * SECOND;
-/// For this long after a fault, a write may meet a silent owner and end with an unknown outcome.
+/// For this long after a fault, a write may meet a silent orderer and end with an unknown outcome.
 const TAKEOVER: Micros = 5 * SECOND;
 
 /// [`Record::generator`] of requests sent to one node whether or not it is ready. They may be refused.
@@ -38,7 +38,7 @@ pub struct Timeline {
     /// In time order. Each holds until the next.
     pub services: Vec<(Micros, Service)>,
     pub faults: Vec<Micros>,
-    /// A fault excuses no unknown outcome, but of a condition that may have held at the silent owner and failed at the next.
+    /// A fault excuses no unknown outcome, but of a condition that may have held at the silent orderer and failed at the next.
     pub is_strict: bool,
     /// Entry nodes, by HTTP port, that were paused or not running, and so owed no answer.
     pub silences: Vec<(u16, Range<Micros>)>,

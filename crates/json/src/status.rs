@@ -363,7 +363,7 @@ impl From<&core::RangeStatus> for Range {
             },
             epoch: range.epoch,
             trails: range.standing.keeps_trails,
-            owning: range.owning,
+            owning: range.ordering,
             members: Peer::list(&range.members),
             waiting_for: Peer::list(&range.waiting_for),
             blank: Peer::list(range.stall.iter().flat_map(|stall| &stall.blank)),

@@ -1,6 +1,6 @@
 //! Rule 25: one key whose second write may be anywhere on its way, and one member that restarts on an altered disk.
 //!
-//! The edit leaves every hash on that disk right. In each state a get is made, and a new owner fetches the key, from
+//! The edit leaves every hash on that disk right. In each state a get is made, and a new orderer fetches the key, from
 //! every subset of the members. The other models show that passing over a reply is safe, as any may be lost.
 
 use ringkeep_core::rules::agreement::{Word, prevailing};
@@ -123,7 +123,7 @@ impl Altered {
         (0..).zip(&world.seats).map(copy).collect()
     }
 
-    /// The states that a get or an owner may end with.
+    /// The states that a get or an orderer may end with.
     fn due(&self, world: &World) -> &[Record] {
         let is_chosen = 2 * world.seats.iter().filter(|it| it.write == 1).count() > world.seats.len();
         &self.written[usize::from(is_chosen)..]
@@ -181,7 +181,7 @@ impl Altered {
             };
             let could_tell =
                 can_do_without || heard.iter().filter(|it| it.seat.edit.is_some()).any(is_stamp_seconded);
-            return could_tell.then_some("an owner drops a record that one disk lacks");
+            return could_tell.then_some("an orderer drops a record that one disk lacks");
         };
         // What is left is a state that no other member which answers has, while the range can't do without this one.
         let is_beyond_telling = |bad: &&Copy| {
@@ -205,7 +205,7 @@ impl Altered {
             && sound().filter(|it| it.cell.record.as_ref().is_some_and(|it| it.sum() == tip.sum())).count()
                 == 1;
         (!self.due(world).contains(&tip) && !is_excused && !is_tied_trail)
-            .then_some("an owner builds on what was never written, or on a stale state")
+            .then_some("an orderer builds on what was never written, or on a stale state")
     }
 
     fn judge(&self, world: &World) -> Option<&'static str> {
@@ -225,20 +225,20 @@ impl Subject for Altered {
         for place in 0..world.seats.len() {
             events.extend([Event::Write(place), Event::Sweep(place), Event::Restart(place)]);
         }
-        // The first seat is the owner's, and the last wins among equal stamps.
+        // The first seat is the orderer's, and the last wins among equal stamps.
         let ends = [0, world.seats.len() - 1];
         events.extend(ends.into_iter().flat_map(|place| EDITS.map(|edit| Event::Alter(place, edit))));
     }
 
     fn after(&self, world: &World, event: Event) -> Option<World> {
-        let (mut next, owner) = (world.clone(), world.seats[0]);
+        let (mut next, orderer) = (world.clone(), world.seats[0]);
         // Writes and sweeps replace an altered record, so only its restart need come before the fetch.
         world.seats.iter().all(|it| it.edit.is_none()).then_some(())?;
         match event {
-            Event::Write(place) if (place == 0 || owner.write == 1) && next.seats[place].seq < 2 => {
+            Event::Write(place) if (place == 0 || orderer.write == 1) && next.seats[place].seq < 2 => {
                 next.seats[place] = Seat { write: 1, seq: 2, is_hollow: false, ..next.seats[place] }
             }
-            Event::Sweep(place) if owner.write == 1 && next.seats[place].write == 1 => {
+            Event::Sweep(place) if orderer.write == 1 && next.seats[place].write == 1 => {
                 next.seats[place].seq = 3
             }
             Event::Restart(place) => next.seats[place].has_restarted = true,

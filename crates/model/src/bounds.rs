@@ -20,7 +20,7 @@ pub struct Bounds {
     pub sweeps: u8,
     /// Sweeps or seals that a write of the same state goes ahead of.
     pub rewrites: u8,
-    /// New owners' bids.
+    /// New orderers' bids.
     pub bids: u8,
     /// Whether bids wait until every disk has been wiped or put back, which leaves far fewer states. One that follows
     /// a withdrawal never does.
@@ -40,7 +40,7 @@ pub struct Bounds {
     pub wipes_fences_only: bool,
     /// Restarts on a copy of the disk from any earlier moment, which nothing gives away. The promises allow one.
     pub old_disks: u8,
-    /// Whether such a copy may be of an owner's memory too, which stamps its own disk before the restart.
+    /// Whether such a copy may be of an orderer's memory too, which stamps its own disk before the restart.
     pub old_disks_run_on: bool,
     /// How many writes it may take meanwhile. With any, the rosters keep trails.
     pub forked_writes: u8,
@@ -50,13 +50,13 @@ pub struct Bounds {
     pub relabellings: u8,
     /// Gets that hear from one member at a time. Gets that take no time are made in every state.
     pub slow_gets: u8,
-    /// Gets and scans that an owner answers from its own copy.
+    /// Gets and scans that an orderer answers from its own copy.
     pub own_reads: u8,
     /// The writes that may be sent again. With any, the rosters keep trails.
     pub resent: &'static [Resent],
-    /// How often one of those reaches an owner.
+    /// How often one of those reaches an orderer.
     pub attempts: u8,
-    /// Whether one may be born ahead of its first owner's tick.
+    /// Whether one may be born ahead of its first orderer's tick.
     pub has_early_births: bool,
     /// How far the ticks have leapt ahead of the clocks that births follow.
     pub birth_lag: Duration,
@@ -66,7 +66,7 @@ pub struct Bounds {
     pub purges: u8,
     /// Of a record's notes.
     pub trims: u8,
-    /// At most one. An owner's clock leaps, and it closes a tick.
+    /// At most one. An orderer's clock leaps, and it closes a tick.
     pub closings: u8,
 }
 
@@ -147,7 +147,7 @@ const fn long(name: &'static str, bounds: Bounds) -> Scenario {
 pub const SCENARIOS: &[Scenario] = &[
     quick("late-messages", Bounds { puts: 2, deletes: 1, sweeps: 1, ..ONE_PUT }),
     quick("slow-get", Bounds { deletes: 1, sweeps: 1, slow_gets: 1, ..ONE_PUT }),
-    quick("rival-owners", Bounds { puts: 2, bids: 1, sweeps: 1, ..ONE_PUT }),
+    quick("rival-orderers", Bounds { puts: 2, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("delete-and-bid", Bounds { deletes: 1, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("blank-disks", Bounds { puts: 2, bids: 1, wipes: 2, ..ONE_PUT }),
     quick("old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..ONE_PUT }),
@@ -170,7 +170,7 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("pair-old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..PAIR }),
     quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
     quick("withdrawn-seal", Bounds { spares: 1, ..WITHDRAWN }),
-    quick("reverted-owner", Bounds { puts: 2, ..REVERTED }),
+    quick("reverted-orderer", Bounds { puts: 2, ..REVERTED }),
     quick("fork", FORKED),
     quick("heard-fork", HEARD),
     quick("heard-fork-and-seal", Bounds { puts: 0, moves: 1, sweeps: 1, bids: 0, forked_writes: 1, ..HEARD }),
@@ -211,7 +211,7 @@ pub const SCENARIOS: &[Scenario] = &[
     ),
     long("purge-and-old-disk", Bounds { old_disks: 1, ..PURGED_AND_BID }),
     long("purge-and-blank-disk", Bounds { wipes: 1, ..PURGED_AND_BID }),
-    long("purge-and-reverted-owner", Bounds { old_disks: 1, old_disks_run_on: true, ..PURGED_AND_BID }),
+    long("purge-and-reverted-orderer", Bounds { old_disks: 1, old_disks_run_on: true, ..PURGED_AND_BID }),
     long("purge-move-and-bid", Bounds { spares: 1, moves: 1, ..PURGED_AND_BID }),
     long("closed-tick-and-old-disk", Bounds { old_disks: 1, ..CLOSED_AND_BID }),
     long("closed-tick-move-and-bid", Bounds { spares: 1, moves: 1, ..CLOSED_AND_BID }),
@@ -220,11 +220,11 @@ pub const SCENARIOS: &[Scenario] = &[
     long("rewrite-and-slow-get", Bounds { deletes: 1, rewrites: 1, slow_gets: 1, ..ONE_PUT }),
     long("rewrite-move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, rewrites: 1, ..ONE_PUT }),
     long("rewrite-and-withdrawn-seal", Bounds { rewrites: 1, ..WITHDRAWN }),
-    long("rewrite-and-reverted-owner", Bounds { rewrites: 1, ..REVERTED }),
-    long("reverted-owner-and-move", Bounds { moves: 1, ..REVERTED }),
-    long("reverted-owner-and-rival", Bounds { bids: 2, ..REVERTED }),
-    long("reverted-owner-of-five", REVERTED_OF_FIVE),
-    long("reverted-owner-and-restart", Bounds { restarts: 1, forked_writes: 1, ..REVERTED_OF_FIVE }),
+    long("rewrite-and-reverted-orderer", Bounds { rewrites: 1, ..REVERTED }),
+    long("reverted-orderer-and-move", Bounds { moves: 1, ..REVERTED }),
+    long("reverted-orderer-and-rival", Bounds { bids: 2, ..REVERTED }),
+    long("reverted-orderer-of-five", REVERTED_OF_FIVE),
+    long("reverted-orderer-and-restart", Bounds { restarts: 1, forked_writes: 1, ..REVERTED_OF_FIVE }),
     long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
     long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
     long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),

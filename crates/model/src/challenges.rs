@@ -1,7 +1,7 @@
-//! An owner of three is put back with its memory and both clocks, and its own clients go on creating one key.
+//! An orderer of three is put back with its memory and both clocks, and its own clients go on creating one key.
 //!
 //! Either member may miss any write, and any write may come late. A restore takes a second at least. No member
-//! answers the owner's inquiry.
+//! answers the orderer's inquiry.
 
 use ringkeep_core::rules::lost_time::is_cleared;
 use ringkeep_core::wire::{Lag, Postmark, RingTime};
@@ -21,7 +21,7 @@ pub enum Event {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Owner {
+struct Orderer {
     has_created: bool,
     clock: u64,
     is_in_doubt: bool,
@@ -37,8 +37,8 @@ struct Member {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
-    owner: Owner,
-    snapshot: Option<Owner>,
+    orderer: Orderer,
+    snapshot: Option<Orderer>,
     members: [Member; 2],
     clock: u64,
     writes: Vec<Postmark>,
@@ -52,12 +52,12 @@ impl World {
     }
 
     fn apply(&mut self, event: Event) -> Option<()> {
-        let (owner, now) = (&mut self.owner, RingTime(self.clock));
+        let (orderer, now) = (&mut self.orderer, RingTime(self.clock));
         match event {
             Event::Create => {
-                (!owner.has_created && !owner.is_in_doubt && !owner.has_ended).then_some(())?;
-                owner.has_created = true;
-                self.writes.push(Postmark::new(Some(RingTime(owner.clock)), None));
+                (!orderer.has_created && !orderer.is_in_doubt && !orderer.has_ended).then_some(())?;
+                orderer.has_created = true;
+                self.writes.push(Postmark::new(Some(RingTime(orderer.clock)), None));
             }
             Event::Deliver { write, to } => {
                 self.members[to].held.is_none().then_some(())?;
@@ -67,20 +67,20 @@ impl World {
                 }
             }
             Event::Challenge { by } => {
-                let write = self.members[by].held.filter(|_| !owner.has_ended)?;
-                owner.is_in_doubt |= Postmark::new(Some(now), None).is_after(RingTime(owner.clock));
-                if !owner.is_in_doubt {
+                let write = self.members[by].held.filter(|_| !orderer.has_ended)?;
+                orderer.is_in_doubt |= Postmark::new(Some(now), None).is_after(RingTime(orderer.clock));
+                if !orderer.is_in_doubt {
                     self.members[by].held = None;
                     self.take(write, by);
                 }
             }
             Event::Conclude => {
-                std::mem::take(&mut owner.is_in_doubt).then_some(())?;
-                (owner.has_ended, owner.clock) = (!is_cleared([].into_iter(), &[]), self.clock);
+                std::mem::take(&mut orderer.is_in_doubt).then_some(())?;
+                (orderer.has_ended, orderer.clock) = (!is_cleared([].into_iter(), &[]), self.clock);
             }
-            Event::Snapshot => self.snapshot = Some(owner.clone()).filter(|_| self.clock == 0),
+            Event::Snapshot => self.snapshot = Some(orderer.clone()).filter(|_| self.clock == 0),
             Event::Revert => {
-                (self.owner, self.clock) = (self.snapshot.take()?, SECOND);
+                (self.orderer, self.clock) = (self.snapshot.take()?, SECOND);
                 self.acknowledged = self.members.iter().find_map(|member| member.taken);
             }
         }
@@ -88,9 +88,9 @@ impl World {
     }
 }
 
-struct RevertedOwner;
+struct RevertedOrderer;
 
-impl Subject for RevertedOwner {
+impl Subject for RevertedOrderer {
     type World = World;
     type Event = Event;
 
@@ -114,13 +114,13 @@ impl Subject for RevertedOwner {
     }
 
     fn is_complete(&self, world: &World) -> bool {
-        world.acknowledged.is_some() && world.owner.has_ended
+        world.acknowledged.is_some() && world.orderer.has_ended
     }
 }
 
 /// As [`crate::explore`].
 pub fn explore(prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    RevertedOwner.explore(World::default(), 1, prepare)
+    RevertedOrderer.explore(World::default(), 1, prepare)
 }
 
 #[cfg(test)]

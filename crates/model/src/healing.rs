@@ -1,4 +1,4 @@
-//! One write as a cut heals: what its entry node must charge it, and which breaks its owner may pass over.
+//! One write as a cut heals: what its entry node must charge it, and which breaks its orderer may pass over.
 //!
 //! Unlike `lateness.rs`, this has one timeline, an entry node that may be ahead of any member, gossip, and ballots.
 //! The write is late once a quorum has run through its deadline's length, whatever their clocks show.
@@ -18,7 +18,7 @@ const RESTARTS: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
-    /// One search has owners' terms, and the other members that restart onto a lagging time before the write arrives.
+    /// One search has orderers' terms, and the other members that restart onto a lagging time before the write arrives.
     is_of_lags: bool,
     /// The members', and then the entry node's.
     clocks: [Clock; MEMBERS + 1],
@@ -28,9 +28,9 @@ struct World {
     /// For how long the entry node has run since it last found each member in time with it.
     apart: [Duration; MEMBERS],
     /// The holder of the latest ballot. An earlier one gets no quorum.
-    owner: Option<usize>,
+    orderer: Option<usize>,
     term: Option<Term>,
-    /// The owner's.
+    /// The orderer's.
     setbacks: u32,
     /// With the time from which it must not begin.
     write: Option<(Outset, RingTime)>,
@@ -107,11 +107,11 @@ impl World {
             }
         }
         // A term is renewed in less than a deadline.
-        self.term.take_if(|_| self.owner.is_some_and(|it| has(members, it)));
-        // A quorum that runs without its owner replaces it.
-        let lacks_owner = |group| is_quorum(group) && self.owner.is_some_and(|it| !has(group, it));
-        if lacks_owner(members) || lacks_owner(self.seen) {
-            (self.owner, self.term) = (None, None);
+        self.term.take_if(|_| self.orderer.is_some_and(|it| has(members, it)));
+        // A quorum that runs without its orderer replaces it.
+        let lacks_orderer = |group| is_quorum(group) && self.orderer.is_some_and(|it| !has(group, it));
+        if lacks_orderer(members) || lacks_orderer(self.seen) {
+            (self.orderer, self.term) = (None, None);
         }
     }
 
@@ -129,14 +129,14 @@ impl World {
             // Assumed: a quorum that was paused, and so vouches for a lagging time, has caught up before the write arrives.
             return None;
         }
-        if self.owner == Some(member) {
-            (self.owner, self.term) = (None, None);
+        if self.orderer == Some(member) {
+            (self.orderer, self.term) = (None, None);
         }
         Some(())
     }
 
     fn begin(&mut self) -> Option<()> {
-        let ((outset, begin_by), own) = (self.write.as_ref()?, &self.clocks[self.owner?]);
+        let ((outset, begin_by), own) = (self.write.as_ref()?, &self.clocks[self.orderer?]);
         let is_in_term = |it: &Term| it.stands(&self.runs, self.setbacks) && it.timeline.covers(KEY, outset);
         self.has_passed_a_break = !own.timeline.covers(KEY, outset);
         self.is_begun =
@@ -168,17 +168,17 @@ impl World {
                 let is_broken = !self.clocks[to].timeline.covers(KEY, &self.write.as_ref()?.0);
                 (is_broken && self.clocks[to].time < self.clocks[member].time).then_some(())?;
                 self.clocks[member].time = self.clocks[to].time;
-                self.setbacks += u32::from(self.owner == Some(member));
+                self.setbacks += u32::from(self.orderer == Some(member));
                 self.restarts += 1;
                 self.gossip(member, to);
             }
-            Event::Elect(owner, promiser) => {
-                self.catch_up(owner, promiser);
-                self.gossip(owner, promiser);
-                (self.owner, self.term, self.setbacks) = (Some(owner), None, 0);
+            Event::Elect(orderer, promiser) => {
+                self.catch_up(orderer, promiser);
+                self.gossip(orderer, promiser);
+                (self.orderer, self.term, self.setbacks) = (Some(orderer), None, 0);
             }
             Event::BeginTerm => {
-                let timeline = self.clocks[self.owner?].timeline.clone();
+                let timeline = self.clocks[self.orderer?].timeline.clone();
                 self.term = Some(Term { timeline, runs: self.runs.into(), setbacks: self.setbacks });
             }
             Event::Begin => self.begin()?,
@@ -257,7 +257,7 @@ fn search(is_of_lags: bool, prepare: impl Fn() + Send + Sync + 'static) -> Findi
         runs: std::array::from_fn(|member| Boot(10 * member as u64)),
         apart: Default::default(),
         led: Default::default(),
-        owner: Some(0).filter(|_| !is_of_lags),
+        orderer: Some(0).filter(|_| !is_of_lags),
         term: None,
         setbacks: 0,
         write: None,

@@ -1,7 +1,7 @@
-//! An owner forgets a put to a key that was absent or a grave, and goes on sweeping, purging and sealing.
+//! An orderer forgets a put to a key that was absent or a grave, and goes on sweeping, purging and sealing.
 //!
 //! Neither state has a trail to give the fork away once the horizon is over the put. Unlike the main model, this one
-//! keeps an answer to a sweep, so that it can arrive after the owner is put back.
+//! keeps an answer to a sweep, so that it can arrive after the orderer is put back.
 
 use std::time::Duration;
 
@@ -15,11 +15,11 @@ use crate::member::{Disk, Kind, Member, Proposal};
 use crate::trails::Resent;
 
 const SEATS: u8 = 3;
-const OWNER: usize = 0;
+const ORDERER: usize = 0;
 /// More ticks, and more sequence numbers, than all writes take.
 const LEAP: u64 = 10;
 
-/// How many times each thing may yet happen. There is always one put before the owner is put back.
+/// How many times each thing may yet happen. There is always one put before the orderer is put back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Story {
     pub name: &'static str,
@@ -68,7 +68,7 @@ pub(crate) enum Event {
     },
     Snapshot,
     Revert,
-    /// The owner's sequence numbers pass the forgotten ones.
+    /// The orderer's sequence numbers pass the forgotten ones.
     RunOn,
 }
 
@@ -94,12 +94,12 @@ pub(crate) struct World {
     left: Story,
     has_put: bool,
     members: Vec<Member>,
-    owner: Memory,
+    orderer: Memory,
     snapshot: Option<(Disk, Memory)>,
     sent: Vec<Sent>,
-    /// How many of those were sent before the owner was put back.
+    /// How many of those were sent before the orderer was put back.
     forgotten: Option<usize>,
-    /// To which of them, by which seat, and whether it was ahead. With the owner's own, one is a quorum.
+    /// To which of them, by which seat, and whether it was ahead. With the orderer's own, one is a quorum.
     late_answer: Option<(usize, u8, bool)>,
     clients: Clients,
 }
@@ -122,85 +122,95 @@ impl World {
             member.disk.slot = Some(Slot::Held(Holding::new(roster.clone(), false)));
             member.disk.value = clients.stored(tip);
         }
-        let owner = Memory { tip, ticks, seq: 0, latest: None, has_sealed: false };
+        let orderer = Memory { tip, ticks, seq: 0, latest: None, has_sealed: false };
         let (has_put, snapshot, sent, forgotten, late_answer) = Default::default();
-        Some(World { left: story, has_put, members, owner, snapshot, sent, forgotten, late_answer, clients })
+        Some(World {
+            left: story,
+            has_put,
+            members,
+            orderer,
+            snapshot,
+            sent,
+            forgotten,
+            late_answer,
+            clients,
+        })
     }
 
     fn roster(&self) -> Option<Roster> {
-        Some(self.members[OWNER].holding()?.roster.clone())
+        Some(self.members[ORDERER].holding()?.roster.clone())
     }
 
     fn apply(&mut self, event: Event) -> Option<()> {
         let is_proposal = matches!(event, Event::Put | Event::Purge | Event::Sweep | Event::Seal);
-        (!is_proposal || !self.owner.has_sealed).then_some(())?;
+        (!is_proposal || !self.orderer.has_sealed).then_some(())?;
         match event {
             Event::Put => {
                 match self.forgotten {
                     Some(_) => self.left.later_puts = self.left.later_puts.checked_sub(1)?,
                     None => (self.snapshot.is_some() && !self.has_put).then(|| self.has_put = true)?,
                 }
-                let Memory { tip, ticks, .. } = &mut self.owner;
+                let Memory { tip, ticks, .. } = &mut self.orderer;
                 *tip = self.clients.write_with_trail(*tip, ticks, |_, record| record)?;
                 self.propose(Kind::Write)
             }
             Event::Purge => {
                 self.left.purges = self.left.purges.checked_sub(1)?;
-                self.owner.tip = self.clients.purge(self.owner.tip, &self.owner.ticks)?;
+                self.orderer.tip = self.clients.purge(self.orderer.tip, &self.orderer.ticks)?;
                 self.propose(Kind::Write)
             }
             Event::Sweep => {
                 self.left.sweeps = self.left.sweeps.checked_sub(1)?;
-                let ticks = &mut self.owner.ticks;
+                let ticks = &mut self.orderer.ticks;
                 // The second history may be slower to use a tag than the first was.
                 let leaps = 1 + u64::from(self.left.has_late_answers && self.forgotten.is_some());
                 ticks.advance_to(ticks.now() + Duration::from_micros(leaps * LEAP));
                 let horizon = ticks.horizon_max().min(ticks.now());
                 ticks.offer(TickBounds { horizon, ..TickBounds::default() });
-                self.propose(Kind::Sweep { seal: None, ticks: Some(self.owner.ticks.offered()) })
+                self.propose(Kind::Sweep { seal: None, ticks: Some(self.orderer.ticks.offered()) })
             }
             Event::Seal => {
-                (self.left.seals, self.owner.has_sealed) = (self.left.seals.checked_sub(1)?, true);
+                (self.left.seals, self.orderer.has_sealed) = (self.left.seals.checked_sub(1)?, true);
                 let next = RosterInfo { epoch: 2, nonce: 1, ..(*self.roster()?).clone() };
                 self.propose(Kind::Sweep {
                     seal: Some(Roster::new(next)),
-                    ticks: Some(self.owner.ticks.offered()),
+                    ticks: Some(self.orderer.ticks.offered()),
                 })
             }
             Event::Join { has_risen } => {
-                self.left.joins = self.left.joins.checked_sub(1).filter(|_| !self.owner.has_sealed)?;
-                let (ticks, mut next) = (self.owner.ticks, self.owner.ticks);
+                self.left.joins = self.left.joins.checked_sub(1).filter(|_| !self.orderer.has_sealed)?;
+                let (ticks, mut next) = (self.orderer.ticks, self.orderer.ticks);
                 next.advance_to(next.now() + Duration::from_micros(LEAP));
                 next.note_matched(next.now());
                 if has_risen {
                     next.offer(TickBounds { horizon: next.now(), ..TickBounds::default() });
                     next.note_synced(next.offered());
                 }
-                ticks.may_join(next).then(|| self.owner.ticks = ticks.joined(next))
+                ticks.may_join(next).then(|| self.orderer.ticks = ticks.joined(next))
             }
             Event::Deliver { sent, member } => self.deliver(sent, member),
             Event::AnswerLate => self.count(self.forgotten.and(self.late_answer)?),
             Event::Snapshot => {
-                let snapshot = (self.members[OWNER].disk.clone(), self.owner.clone());
+                let snapshot = (self.members[ORDERER].disk.clone(), self.orderer.clone());
                 (self.snapshot.is_none() && self.forgotten.is_none()).then(|| self.snapshot = Some(snapshot))
             }
             Event::Revert => {
-                // One member that lagged would be a quorum with the owner.
-                let put = self.clients.stored(self.owner.tip);
+                // One member that lagged would be a quorum with the orderer.
+                let put = self.clients.stored(self.orderer.tip);
                 (self.has_put && self.members[1..].iter().all(|it| it.disk.value == put)).then_some(())?;
-                (self.members[OWNER].disk, self.owner) = self.snapshot.take()?;
+                (self.members[ORDERER].disk, self.orderer) = self.snapshot.take()?;
                 self.forgotten = Some(self.sent.len());
                 Some(())
             }
             Event::RunOn => {
-                (self.forgotten.is_some() && self.owner.seq < LEAP).then(|| self.owner.seq = LEAP)
+                (self.forgotten.is_some() && self.orderer.seq < LEAP).then(|| self.orderer.seq = LEAP)
             }
         }
     }
 
     fn propose(&mut self, kind: Kind) -> Option<()> {
-        self.owner.seq += 1;
-        let Memory { tip, ticks, seq, .. } = self.owner;
+        self.orderer.seq += 1;
+        let Memory { tip, ticks, seq, .. } = self.orderer;
         let (ballot, value) = (Ballot::first(self.roster()?.epoch), self.clients.stored(tip));
         let digest = value.map_or(0, |value| value.record().version.serial.into());
         let (order, contents) =
@@ -211,7 +221,7 @@ impl World {
             }
             Kind::Write => 0,
         };
-        self.owner.latest = Some((self.sent.len(), Votes::default(), Votes::default()));
+        self.orderer.latest = Some((self.sent.len(), Votes::default(), Votes::default()));
         let proposal = Proposal { stamp: Stamp { ballot, seq }, value, kind };
         self.sent.push(Sent { proposal, tick: ticks.now(), print });
         Some(())
@@ -220,7 +230,7 @@ impl World {
     fn deliver(&mut self, sent: usize, seat: usize) -> Option<()> {
         let (proposal, member) = (&self.sent[sent].proposal, &mut self.members[seat]);
         let is_forgotten = self.forgotten.is_some_and(|count| sent < count);
-        (!(is_forgotten && seat == OWNER || member.objects_to(proposal, &self.clients.trails)))
+        (!(is_forgotten && seat == ORDERER || member.objects_to(proposal, &self.clients.trails)))
             .then_some(())?;
         member.take(proposal)?;
         let answer = (sent, seat as u8, member.disk.value != proposal.value);
@@ -232,7 +242,7 @@ impl World {
     }
 
     fn count(&mut self, (sent, seat, is_ahead): (usize, u8, bool)) -> Option<()> {
-        let (latest, votes, matches) = self.owner.latest.as_mut()?;
+        let (latest, votes, matches) = self.orderer.latest.as_mut()?;
         let (answered, awaited) = (&self.sent[sent], &self.sent[*latest]);
         let echo = SweepEcho { print: answered.print, is_ahead };
         let is_write = [answered, awaited].iter().any(|it| it.proposal.kind == Kind::Write);
@@ -244,19 +254,19 @@ impl World {
         }
         votes.is_quorum(SEATS).then_some(())?;
         match awaited.proposal.kind {
-            Kind::Sweep { seal: Some(_), .. } => self.clients.answer(self.owner.tip, self.clients.shown()),
+            Kind::Sweep { seal: Some(_), .. } => self.clients.answer(self.orderer.tip, self.clients.shown()),
             Kind::Sweep { ticks, .. } => {
-                self.owner.ticks.note_synced(ticks?);
+                self.orderer.ticks.note_synced(ticks?);
                 if matches.is_quorum(SEATS) {
-                    self.owner.ticks.note_matched(awaited.tick);
+                    self.orderer.ticks.note_matched(awaited.tick);
                 }
             }
-            Kind::Write => self.clients.show(self.owner.tip),
+            Kind::Write => self.clients.show(self.orderer.tip),
         }
         Some(())
     }
 
-    /// What a new owner would read, if the old one restarted now, alone or with all the others.
+    /// What a new orderer would read, if the old one restarted now, alone or with all the others.
     fn take_over(&mut self) -> Option<()> {
         let roster = self.roster()?;
         let ballot = Ballot { round: 1, seat: 1, ..Ballot::first(roster.epoch) };
@@ -273,7 +283,7 @@ impl World {
             let content = recall.conclude(&roster, &Electorate::AnyQuorum, horizon)?.content;
             let value = self.clients.value_of(content);
             if !value.follows(self.clients.shown()) {
-                self.clients.broken = Some("a new owner undoes a write");
+                self.clients.broken = Some("a new orderer undoes a write");
             }
         }
         Some(())
@@ -307,11 +317,11 @@ impl Subject for Story {
     }
 
     fn is_complete(&self, world: &World) -> bool {
-        let World { left, forgotten, owner, members, .. } = world;
+        let World { left, forgotten, orderer, members, .. } = world;
         let mut bounds = members.iter().filter_map(|member| member.holding()?.ticks);
         let has_risen = bounds.any(|bounds| bounds.horizon > Tick(LEAP));
         let is_spent = left.sweeps + left.seals + left.purges + left.later_puts + left.joins == 0;
-        is_spent && forgotten.is_some() && (has_risen || owner.has_sealed)
+        is_spent && forgotten.is_some() && (has_risen || orderer.has_sealed)
     }
 }
 

@@ -56,7 +56,7 @@ enum Event {
         asked: Group,
     },
     Begin {
-        owner: usize,
+        orderer: usize,
         promiser: usize,
         asked: Group,
     },
@@ -93,9 +93,9 @@ impl World {
         Some(())
     }
 
-    fn begin(&mut self, owner: usize, promiser: usize, asked: Group) -> Option<()> {
+    fn begin(&mut self, orderer: usize, promiser: usize, asked: Group) -> Option<()> {
         let ((outset, sent_at), mut own) =
-            (self.write.clone()?, self.clocks[owner].clone().filter(|it| it.is_proven)?);
+            (self.write.clone()?, self.clocks[orderer].clone().filter(|it| it.is_proven)?);
         match self.clocks[promiser]
             .as_ref()
             .filter(|it| it.is_proven && own.timeline.name.is(it.timeline.name))
@@ -104,7 +104,7 @@ impl World {
                 own.timeline.learn(&promise.timeline);
                 own.time = own.time.or_later(promise.time);
             }
-            None => own = self.prove(owner, asked).and(self.clocks[owner].clone())?,
+            None => own = self.prove(orderer, asked).and(self.clocks[orderer].clone())?,
         }
         self.is_begun = own.timeline.covers(KEY, &outset) && own.time.lead_over(sent_at) < DEADLINE as i64;
         Some(())
@@ -155,7 +155,7 @@ impl World {
                 self.replace_clock(member, unproven(theirs.time, theirs.timeline));
             }
             Event::Prove { member, asked } => self.prove(member, asked)?,
-            Event::Begin { owner, promiser, asked } => self.begin(owner, promiser, asked)?,
+            Event::Begin { orderer, promiser, asked } => self.begin(orderer, promiser, asked)?,
         }
         Some(())
     }
@@ -193,10 +193,10 @@ impl Subject for Lateness {
                 let proven_name =
                     |it: &Option<Clock>| it.as_ref().filter(|it| it.is_proven).map(|it| it.timeline.name);
                 let [own, theirs] = [member, other].map(|it| proven_name(&world.clocks[it]));
-                // After a promise that tells its own time, an owner asks nobody.
+                // After a promise that tells its own time, an orderer asks nobody.
                 let asked = groups()
                     .filter(|it| world.write.is_some() && own.is_some() && (*it == 0 || own != theirs));
-                events.extend(asked.map(|asked| Event::Begin { owner: member, promiser: other, asked }));
+                events.extend(asked.map(|asked| Event::Begin { orderer: member, promiser: other, asked }));
             }
         }
     }

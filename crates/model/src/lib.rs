@@ -3,7 +3,7 @@
 //! Each decision is made by the product's own code. This crate only carries messages between its parts, in place
 //! of the timers, and any message may be lost, repeated or late. Each run of a node is a sender of its own.
 //!
-//! Two shortcuts lose no execution. A reply is counted as it is made, and its delay shows as the owner's putting
+//! Two shortcuts lose no execution. A reply is counted as it is made, and its delay shows as the orderer's putting
 //! off its decision. And a promise that nobody hears is left out, since it could only make a member refuse.
 
 pub mod altered;
@@ -17,7 +17,7 @@ pub mod horizon;
 pub mod lateness;
 pub mod logbook;
 mod member;
-mod owner;
+mod orderer;
 pub mod postmarks;
 pub mod recovery;
 pub mod serials;

@@ -1,7 +1,7 @@
-//! An owner reads its own copy of several keys, and may be put back with its memory at any moment.
+//! An orderer reads its own copy of several keys, and may be put back with its memory at any moment.
 //!
 //! A read is stale only if a member that confirms it holds a write which the copy lacks. Otherwise those that missed
-//! the write are a quorum with the owner, which nothing can mend. So one member is enough. Every message may be
+//! the write are a quorum with the orderer, which nothing can mend. So one member is enough. Every message may be
 //! lost, repeated or late, and a write that was forgotten may be made again under the same number.
 
 use std::collections::BTreeSet;
@@ -25,7 +25,7 @@ pub enum Event {
     Send(u8),
     Sweep,
     Deliver(usize),
-    /// The owner reads its copy, and hears the member. A later answer would only name more.
+    /// The orderer reads its copy, and hears the member. A later answer would only name more.
     Confirm,
     /// Word of an audit reaches the member.
     Forget(u64),
@@ -35,7 +35,7 @@ pub enum Event {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Owner {
+struct Orderer {
     copy: u8,
     unsent: u8,
     book: Logbook,
@@ -43,8 +43,8 @@ struct Owner {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
-    owner: Owner,
-    snapshot: Option<Owner>,
+    orderer: Orderer,
+    snapshot: Option<Orderer>,
     held: u8,
     seen: Sightings,
     sent: Vec<(u8, Leg)>,
@@ -60,26 +60,26 @@ pub struct World {
 
 impl World {
     fn apply(&mut self, event: Event) -> Option<()> {
-        let owner = &mut self.owner;
+        let orderer = &mut self.orderer;
         match event {
             Event::Propose(write) => {
-                (owner.copy & write == 0 && self.proposals < PROPOSALS).then_some(())?;
+                (orderer.copy & write == 0 && self.proposals < PROPOSALS).then_some(())?;
                 // The writes are alike, so they may as well be first made in order.
                 (write <= self.made + 1).then_some(())?;
                 self.made |= write;
-                owner.book.enter(&[write]);
-                (owner.copy, owner.unsent) = (owner.copy | write, owner.unsent | write);
+                orderer.book.enter(&[write]);
+                (orderer.copy, orderer.unsent) = (orderer.copy | write, orderer.unsent | write);
                 self.proposals += 1;
             }
             Event::Send(write) => {
-                (owner.unsent & write != 0).then_some(())?;
-                owner.unsent &= !write;
-                self.sent.push((write, owner.book.next_leg()));
+                (orderer.unsent & write != 0).then_some(())?;
+                orderer.unsent &= !write;
+                self.sent.push((write, orderer.book.next_leg()));
             }
             Event::Sweep => {
                 (self.sweeps < SWEEPS).then_some(())?;
                 self.sweeps += 1;
-                self.sent.push((owner.copy, owner.book.standstill()));
+                self.sent.push((orderer.copy, orderer.book.standstill()));
             }
             Event::Deliver(index) => {
                 (self.deliveries < DELIVERIES).then_some(())?;
@@ -87,20 +87,20 @@ impl World {
                 self.held |= self.sent[index].0;
                 self.seen.note(self.sent[index].1);
             }
-            Event::Confirm => match owner.book.audit(&self.seen.ends()?) {
-                Audit::Remembered if self.held & !owner.copy != 0 => self.broken = Some("a read is stale"),
+            Event::Confirm => match orderer.book.audit(&self.seen.ends()?) {
+                Audit::Remembered if self.held & !orderer.copy != 0 => self.broken = Some("a read is stale"),
                 Audit::Remembered => {
                     self.audits.insert(self.seen.count());
                     self.has_served_since = self.is_reverted;
                 }
                 _ if self.is_reverted => {}
-                _ => self.broken = Some("a sound owner is doubted"),
+                _ => self.broken = Some("a sound orderer is doubted"),
             },
             Event::Forget(count) => self.seen.note_audited(count),
             // Word of an audit names the member's run.
             Event::Restart => (self.seen, self.audits) = (Sightings::after_a_restart(), BTreeSet::new()),
-            Event::Snapshot => self.snapshot = Some(owner.clone()),
-            Event::Revert => (self.owner, self.is_reverted) = (self.snapshot.take()?, true),
+            Event::Snapshot => self.snapshot = Some(orderer.clone()),
+            Event::Revert => (self.orderer, self.is_reverted) = (self.snapshot.take()?, true),
         }
         self.sent.sort_by_key(|(writes, leg)| (*writes, leg.from, leg.to.hash));
         (self.sent.len() <= MESSAGES).then_some(())

@@ -133,7 +133,7 @@ impl Member {
         Some((Some(vote), self.holding()?.state_of(&cell)))
     }
 
-    /// The real owner ends its run when it is told of a fork. This one runs on, which only allows it more.
+    /// The real orderer ends its run when it is told of a fork. This one runs on, which only allows it more.
     pub fn objects_to(&self, proposal: &Proposal, trails: &Trails) -> bool {
         let Proposal { stamp, value, kind } = proposal;
         let Some(holding) = self.holding() else { return false };

@@ -1,6 +1,6 @@
 //! A recovery of one key, beside a roster that may come back to life at any moment.
 //!
-//! The old roster has one owner, which writes and moves on in any order: the other scenarios cover its rivals. Node 0
+//! The old roster has one orderer, which writes and moves on in any order: the other scenarios cover its rivals. Node 0
 //! is the agent, and never notices that members have returned. Whatever a node has said of the motion may arrive at any later time.
 
 use ringkeep_core::rules::recovery::{Decision, Motion, Survivors, Trace, Verdict};
@@ -66,7 +66,7 @@ struct Node {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct World {
     nodes: Vec<Node>,
-    /// The owner's roster, its latest stamp, whether that is a seal's, and who has taken it.
+    /// The orderer's roster, its latest stamp, whether that is a seal's, and who has taken it.
     moves: usize,
     stamp: Stamp,
     is_sealing: bool,

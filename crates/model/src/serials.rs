@@ -1,6 +1,6 @@
 //! An entry node that is put back with its memory and its clock, beside peers that remember every number for ever.
 //!
-//! An owner's session, a trail's note and a late reply all answer whatever request bears their number. The other models
+//! An orderer's session, a trail's note and a late reply all answer whatever request bears their number. The other models
 //! take it that a number names one request, and this one checks that.
 
 use ringkeep_core::{Serials, Time};
@@ -52,7 +52,7 @@ impl World {
                 if self.answered.iter().any(|(number, earlier)| *number == serial && *earlier != request) {
                     self.broken = Some("a request gets the answer to another");
                 } else if serial < least {
-                    self.broken = Some("a number goes back, and owners would drop its write");
+                    self.broken = Some("a number goes back, and orderers would drop its write");
                 }
                 self.answered.push((serial, request));
             }

@@ -12,7 +12,7 @@ use crate::lateness::{Group, has, is_quorum};
 
 /// The nodes before it may be members.
 const ENTRY: usize = 5;
-const OWNER: usize = 0;
+const ORDERER: usize = 0;
 const CUT: Duration = Duration::from_secs(200);
 const STARTS: u8 = 1;
 const MOVES: usize = 1;
@@ -49,7 +49,7 @@ struct Write {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct World {
     /// Only the first node owns the range, as the nodes are alike. So only its table matters, and the entry node's.
-    owners_table: Table,
+    orderers_table: Table,
     entrys_table: Table,
     /// By epoch. The entry node may be told of any.
     rosters: Vec<Group>,
@@ -77,7 +77,7 @@ enum Event {
     Send,
     /// The present members report that their roster is not sealed.
     Report,
-    /// With the epoch of the route that the entry node has, and whether the owner has asked it to name that.
+    /// With the epoch of the route that the entry node has, and whether the orderer has asked it to name that.
     Begin(Option<usize>, bool),
 }
 
@@ -101,7 +101,7 @@ impl World {
     }
 
     fn table(&mut self, node: usize) -> &mut Table {
-        if node == ENTRY { &mut self.entrys_table } else { &mut self.owners_table }
+        if node == ENTRY { &mut self.entrys_table } else { &mut self.orderers_table }
     }
 
     fn roster(&self) -> Group {
@@ -111,10 +111,10 @@ impl World {
     /// At worst, an entry node that names no epoch charges nothing.
     fn begin(&mut self, route: Option<usize>, is_asked: bool) -> Option<()> {
         let (write, roster) = (self.write?, self.roster());
-        let named = if is_asked || !write.time_apart(OWNER).is_zero() { Some(route?) } else { None };
+        let named = if is_asked || !write.time_apart(ORDERER).is_zero() { Some(route?) } else { None };
         let lead = named.map(|epoch| lead_over(seats(self.rosters[epoch]).map(|it| write.time_apart(it))));
-        let were_apart = seats(roster).map(|it| it != OWNER && self.owners_table[it] != Entry::Listed);
-        self.is_begun = has(roster, OWNER)
+        let were_apart = seats(roster).map(|it| it != ORDERER && self.orderers_table[it] != Entry::Listed);
+        self.is_begun = has(roster, ORDERER)
             && lead.unwrap_or_default().is_zero()
             && allows_for_cuts(named.map(|it| it as u64), self.rosters.len() as u64 - 1, were_apart);
         Some(())
@@ -140,7 +140,7 @@ impl World {
             Event::Join(node) => {
                 (!self.rosters.iter().any(|it| has(*it, node))).then_some(())?;
                 let outset = self.write.as_mut().map(|it| &mut it.table);
-                let tables = [&mut self.owners_table, &mut self.entrys_table].into_iter().chain(outset);
+                let tables = [&mut self.orderers_table, &mut self.entrys_table].into_iter().chain(outset);
                 tables.for_each(|it| it[node] = Entry::Unknown);
             }
             Event::List(node, other) => {
@@ -148,8 +148,8 @@ impl World {
                 self.table(node)[other] = Entry::LatelyListed;
             }
             Event::Age => {
-                self.owners_table =
-                    self.owners_table.map(|it| if it.is_listed() { Entry::Listed } else { it })
+                self.orderers_table =
+                    self.orderers_table.map(|it| if it.is_listed() { Entry::Listed } else { it })
             }
             Event::Move(next) => {
                 let side = if is_quorum(self.roster() & self.far) { self.far } else { !self.far };
@@ -177,7 +177,7 @@ impl World {
 }
 
 fn pairs() -> impl Iterator<Item = (usize, usize)> {
-    [OWNER, ENTRY]
+    [ORDERER, ENTRY]
         .into_iter()
         .flat_map(|one| (0..ENTRY).filter(move |it| *it != one).map(move |it| (one, it)))
 }
@@ -199,7 +199,7 @@ impl Subject for Strangers {
         events.extend([Event::Heal, Event::Report]);
         events.extend([Event::Send, Event::Age].into_iter().filter(|_| world.write.is_none()));
         events.extend((1..1 << ENTRY).filter(|_| !world.has_been_cut).map(Event::Cut));
-        events.extend([OWNER, ENTRY].into_iter().filter(|_| world.starts < STARTS).map(Event::Restart));
+        events.extend([ORDERER, ENTRY].into_iter().filter(|_| world.starts < STARTS).map(Event::Restart));
         events.extend((1..ENTRY).map(Event::Join).chain(pairs().map(|(node, it)| Event::List(node, it))));
         events.extend(rosters().filter(|_| world.rosters.len() <= MOVES).map(Event::Move));
         for route in (0..world.rosters.len()).map(Some).chain([None]) {

@@ -21,13 +21,13 @@ struct Node {
     holding: Option<Holding>,
 }
 
-/// A client's, through the entry node. It gathers votes as a get does, or as an owner does for a put.
+/// A client's, through the entry node. It gathers votes as a get does, or as an orderer does for a put.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Request {
     /// What the entry node knew as it began.
     known: Recoveries,
-    /// The old member that has taken it as the owner. Without one, the entry node asks the members itself.
-    owner: Option<usize>,
+    /// The old member that has taken it as the orderer. Without one, the entry node asks the members itself.
+    orderer: Option<usize>,
     votes: [Votes; OLD_EPOCH_MAX as usize],
 }
 
@@ -97,16 +97,16 @@ impl World {
             Event::Install(node, epoch) => self.nodes[node].install(node, &OLD, epoch)?,
             Event::Begin => {
                 let known = self.nodes[ENTRY].known.clone();
-                self.request = Some(Request { known, owner: None, votes: Default::default() });
+                self.request = Some(Request { known, orderer: None, votes: Default::default() });
             }
-            Event::Submit(owner) => {
-                let request = self.request.as_mut().filter(|it| it.owner.is_none())?;
-                self.nodes[owner].take_preface(&request.known);
-                (request.owner, request.votes) = (Some(owner), Default::default());
+            Event::Submit(orderer) => {
+                let request = self.request.as_mut().filter(|it| it.orderer.is_none())?;
+                self.nodes[orderer].take_preface(&request.known);
+                (request.orderer, request.votes) = (Some(orderer), Default::default());
             }
             Event::Ask(member) => {
                 let request = self.request.as_mut()?;
-                let sender = request.owner.map_or(request.known.clone(), |it| self.nodes[it].known.clone());
+                let sender = request.orderer.map_or(request.known.clone(), |it| self.nodes[it].known.clone());
                 self.nodes[member].take_preface(&sender);
                 let holding = self.nodes[member].holding.as_ref()?;
                 let votes = &mut request.votes[holding.roster.epoch as usize - 1];
@@ -135,7 +135,7 @@ impl Subject for Spreading {
     type Event = Event;
 
     fn list_events(&self, world: &World, events: &mut Vec<Event>) {
-        // The old members are alike, so any one stands for the owner.
+        // The old members are alike, so any one stands for the orderer.
         events.extend([Event::Recover, Event::Submit(OLD[0])]);
         events.extend((0..world.nodes.len()).flat_map(|node| [0, 1].map(|which| Event::Hear(node, which))));
         events.extend(world.request.is_none().then_some(Event::Begin));

@@ -1,4 +1,4 @@
-//! Writes that are sent again, to any owner at any time, and the records that the product's `apply` makes of them.
+//! Writes that are sent again, to any orderer at any time, and the records that the product's `apply` makes of them.
 //!
 //! Members pass states around as [`Value`]s, and this says which record each stands for.
 
@@ -60,9 +60,9 @@ struct Step {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Trails {
     births: [Option<Tick>; 3],
-    /// Every state that an owner has made, the earliest first.
+    /// Every state that an orderer has made, the earliest first.
     steps: Vec<Step>,
-    /// A tick that an owner has closed, with its tip.
+    /// A tick that an orderer has closed, with its tip.
     closed: Option<(Tick, Value)>,
     /// Notes up to it have been trimmed, so it stands for the past.
     trimmed_to: Tick,
@@ -73,7 +73,7 @@ impl Trails {
         self.steps.iter().find(|it| it.value == value).map_or(Some(value.record()), |it| it.record.clone())
     }
 
-    /// A new owner is not sent a record whose name is that of its own.
+    /// A new orderer is not sent a record whose name is that of its own.
     pub fn fetched(&self, own: Option<Value>, newest: Value) -> Value {
         let name = |value| self.record(value).map(|record| record.name());
         own.filter(|own| name(*own) == name(newest)).unwrap_or(newest)
@@ -105,8 +105,8 @@ impl Trails {
 }
 
 impl Clients {
-    /// One attempt reaches an owner, which then proposes the state that this returns. The first sets the birth, at
-    /// that owner's tick or just ahead, or `lag` below that.
+    /// One attempt reaches an orderer, which then proposes the state that this returns. The first sets the birth, at
+    /// that orderer's tick or just ahead, or `lag` below that.
     pub fn attempt(
         &mut self,
         write: Resent,
@@ -128,7 +128,7 @@ impl Clients {
         )
     }
 
-    /// The same for a client's try of a tagged write. It is dated by a tick that any owner closed before the first.
+    /// The same for a client's try of a tagged write. It is dated by a tick that any orderer closed before the first.
     pub fn try_tagged(&mut self, write: Resent, nth: u8, tip: Value, ticks: &mut Ticks) -> Option<Value> {
         let closed = self.trails.closed.map_or(Tick(0), |(tick, _)| tick);
         let tags_from = *self.trails.births[write.name() as usize].get_or_insert(closed);
@@ -171,7 +171,7 @@ impl Clients {
             return Some(self.step(tip, record, None));
         }
         let (answer, is_repeat) = self.trails.truth(write, id, tip);
-        // An owner that has been deposed ticks below what its heir has closed, but nothing that it makes is chosen.
+        // An orderer that has been deposed ticks below what its heir has closed, but nothing that it makes is chosen.
         if is_repeat && record != before && tags_from > Some(Tick(0)) {
             return Some(self.step(tip, record, Some((write, turn.tick, id))));
         } else if is_repeat && record != before {

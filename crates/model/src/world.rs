@@ -9,7 +9,7 @@ use ringkeep_core::{Ballot, Peer, Roster, RosterInfo, TickBounds, excused};
 use crate::bounds::Bounds;
 use crate::clients::{Clients, Value};
 use crate::member::{Disk, Kind, Member, Proposal};
-use crate::owner::{Chosen, Owner};
+use crate::orderer::{Chosen, Orderer};
 use crate::trails::Resent;
 
 const HOSTS_MIN: u8 = 3;
@@ -26,14 +26,14 @@ pub enum Event {
         round: u32,
     },
     Ask {
-        owner: Node,
+        orderer: Node,
         member: Node,
     },
     Conclude(Node),
     Put(Node),
     Delete(Node),
     Attempt {
-        owner: Node,
+        orderer: Node,
         write: Resent,
         is_ahead: bool,
     },
@@ -44,13 +44,13 @@ pub enum Event {
     Rewrite(Node),
     /// `seats` has a bit for each node of the next roster.
     Move {
-        owner: Node,
+        orderer: Node,
         seats: u8,
         excused: Option<Node>,
     },
     Withdraw(Node),
     ConfirmSeal {
-        owner: Node,
+        orderer: Node,
         member: Node,
     },
     InstallConfirmed(Node),
@@ -69,7 +69,7 @@ pub enum Event {
     SlowGet(Node),
     ReadOwnCopy(Node),
     Confirm {
-        owner: Node,
+        orderer: Node,
         member: Node,
     },
     AnswerFromOwnCopy(Node),
@@ -81,7 +81,7 @@ pub enum Event {
     },
     CopyDisk(Node),
     RestoreDisk,
-    /// The copy's owner comes back too, writes and then sweeps or seals its own disk unheard, and restarts.
+    /// The copy's orderer comes back too, writes and then sweeps or seals its own disk unheard, and restarts.
     Revert {
         writes: u8,
         seals: bool,
@@ -96,12 +96,12 @@ pub enum Event {
 pub struct World {
     left: Bounds,
     members: Vec<Member>,
-    owners: Vec<Option<Owner>>,
+    orderers: Vec<Option<Orderer>>,
     /// All that were ever sent, in order of stamps.
     proposals: Vec<Proposal>,
     installed: Vec<Roster>,
-    copy: Option<(Node, Disk, Option<Owner>)>,
-    /// A node that was put back, and what it had proposed. An owner's own disk gets nothing late.
+    copy: Option<(Node, Disk, Option<Orderer>)>,
+    /// A node that was put back, and what it had proposed. An orderer's own disk gets nothing late.
     forgotten: Option<(Node, Vec<Proposal>)>,
     pub clients: Clients,
 }
@@ -125,13 +125,13 @@ impl World {
             member.disk.slot = Some(Slot::Held(Holding::new(roster.clone(), false)));
             member.disk.value = Some(Value::default());
         }
-        let mut owners = vec![None; members.len()];
-        owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default()));
+        let mut orderers = vec![None; members.len()];
+        orderers[0] = Some(Orderer::inaugurate(roster.clone(), Value::default()));
         let (proposals, installed) = (Vec::new(), vec![roster]);
         World {
             left: bounds,
             members,
-            owners,
+            orderers,
             proposals,
             installed,
             copy: None,
@@ -152,10 +152,10 @@ impl World {
             }
         }
         for node in nodes.clone() {
-            let is_leading = self.owners[node].as_ref().is_some_and(|owner| owner.tip().is_some());
-            let is_asking = self.owners[node].is_some() && !is_leading;
-            let is_reading = self.owners[node].as_ref().is_some_and(Owner::is_reading);
-            let is_confirming = self.owners[node].as_ref().is_some_and(Owner::may_confirm_seal);
+            let is_leading = self.orderers[node].as_ref().is_some_and(|orderer| orderer.tip().is_some());
+            let is_asking = self.orderers[node].is_some() && !is_leading;
+            let is_reading = self.orderers[node].as_ref().is_some_and(Orderer::is_reading);
+            let is_confirming = self.orderers[node].as_ref().is_some_and(Orderer::may_confirm_seal);
             offer(is_confirming, Event::InstallConfirmed(node));
             offer(left.restarts > 0, Event::Restart(node));
             let is_fenced = matches!(self.members[node].disk.slot, Some(Slot::Fence(_)));
@@ -170,20 +170,20 @@ impl World {
             offer(is_leading && left.closings > 0, Event::CloseTick(node));
             for &write in left.resent.iter().filter(|_| is_leading && left.attempts > 0) {
                 let may_be_ahead = left.has_early_births && !self.clients.trails.is_born(write);
-                offer(true, Event::Attempt { owner: node, write, is_ahead: false });
-                offer(may_be_ahead, Event::Attempt { owner: node, write, is_ahead: true });
+                offer(true, Event::Attempt { orderer: node, write, is_ahead: false });
+                offer(may_be_ahead, Event::Attempt { orderer: node, write, is_ahead: true });
             }
-            offer(self.owners[node].is_some() && left.rewrites > 0, Event::Rewrite(node));
+            offer(self.orderers[node].is_some() && left.rewrites > 0, Event::Rewrite(node));
             offer(is_asking, Event::Conclude(node));
-            offer(self.owners[node].is_some() && left.withdrawals > 0, Event::Withdraw(node));
+            offer(self.orderers[node].is_some() && left.withdrawals > 0, Event::Withdraw(node));
             offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
             offer(is_reading, Event::AnswerFromOwnCopy(node));
             let may_bid = may_bid || left.bids > 0 && self.members[node].withdrawn.is_some();
             self.rounds(node).for_each(|round| offer(may_bid, Event::Bid { node, round }));
             for other in nodes.clone() {
-                offer(is_reading, Event::Confirm { owner: node, member: other });
-                offer(is_confirming, Event::ConfirmSeal { owner: node, member: other });
-                offer(is_asking, Event::Ask { owner: node, member: other });
+                offer(is_reading, Event::Confirm { orderer: node, member: other });
+                offer(is_confirming, Event::ConfirmSeal { orderer: node, member: other });
+                offer(is_asking, Event::Ask { orderer: node, member: other });
                 offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
             }
             for seats in (0..1u8 << nodes.len()).filter(|_| is_leading && left.moves > 0) {
@@ -191,7 +191,7 @@ impl World {
                 let others =
                     nodes.clone().filter(|it| left.excuses > 0 && *it != node && seats >> it & 1 == 1);
                 for excused in others.map(Some).chain([None]) {
-                    offer(is_sound, Event::Move { owner: node, seats, excused });
+                    offer(is_sound, Event::Move { orderer: node, seats, excused });
                 }
             }
             (0..self.proposals.len())
@@ -226,19 +226,20 @@ impl World {
     fn apply(&mut self, event: Event) -> Option<()> {
         match event {
             Event::Bid { node, round } => self.bid(node, round)?,
-            Event::Ask { owner, member } => {
-                self.owners[owner].as_mut()?.ask(&mut self.members[member], &self.clients)?
+            Event::Ask { orderer, member } => {
+                self.orderers[orderer].as_mut()?.ask(&mut self.members[member], &self.clients)?
             }
             Event::Conclude(node) => {
-                let owner = self.owners[node].as_mut()?;
-                let proposal = owner.conclude(&mut self.clients, self.members[node].disk.value)?;
+                let orderer = self.orderers[node].as_mut()?;
+                let proposal = orderer.conclude(&mut self.clients, self.members[node].disk.value)?;
                 proposal.into_iter().for_each(|proposal| self.send(proposal));
             }
             Event::Put(node) | Event::Delete(node) => {
-                let (owner, is_delete) = (self.owners[node].as_mut()?, event == Event::Delete(node));
+                let (orderer, is_delete) = (self.orderers[node].as_mut()?, event == Event::Delete(node));
                 spend(if is_delete { &mut self.left.deletes } else { &mut self.left.puts })?;
                 let nodes = self.members.iter().map(|member| &member.me);
-                let seated: Vec<&Peer> = nodes.filter(|me| owner.roster.seat_of(me.id()).is_some()).collect();
+                let seated: Vec<&Peer> =
+                    nodes.filter(|me| orderer.roster.seat_of(me.id()).is_some()).collect();
                 let may_write = succession::may_write(seated.iter().copied(), self.left.replicas)
                     || self.left.first_seats.is_some();
                 (may_write && !succession::seats_a_host_twice(&seated)).then_some(())?;
@@ -248,74 +249,76 @@ impl World {
                 } else if hosts.len() > 1 && hosts.len() < seated.len() {
                     self.clients.broken = Some("one of several hosts could acknowledge a write twice");
                 }
-                let proposal = owner.write(&mut self.clients, is_delete)?;
+                let proposal = orderer.write(&mut self.clients, is_delete)?;
                 self.send(proposal);
             }
-            Event::Attempt { owner, write, is_ahead } => {
+            Event::Attempt { orderer, write, is_ahead } => {
                 spend(&mut self.left.attempts)?;
-                let owner = self.owners[owner].as_mut()?;
+                let orderer = self.orderers[orderer].as_mut()?;
                 let next = match self.left.has_tags {
                     true => {
-                        self.clients.try_tagged(write, self.left.attempts, owner.tip()?, &mut owner.ticks)
+                        self.clients.try_tagged(write, self.left.attempts, orderer.tip()?, &mut orderer.ticks)
                     }
                     false => self.clients.attempt(
                         write,
                         (is_ahead, self.left.birth_lag),
-                        owner.tip()?,
-                        &mut owner.ticks,
+                        orderer.tip()?,
+                        &mut orderer.ticks,
                     ),
                 };
                 if let Some(tip) = next {
-                    let proposal = owner.propose(&self.clients, tip, Kind::Write);
+                    let proposal = orderer.propose(&self.clients, tip, Kind::Write);
                     self.send(proposal);
                 }
             }
             Event::Purge(node) => {
                 spend(&mut self.left.purges)?;
-                let owner = self.owners[node].as_mut()?;
-                let tip = self.clients.purge(owner.tip()?, &owner.ticks)?;
-                let proposal = owner.propose(&self.clients, tip, Kind::Write);
+                let orderer = self.orderers[node].as_mut()?;
+                let tip = self.clients.purge(orderer.tip()?, &orderer.ticks)?;
+                let proposal = orderer.propose(&self.clients, tip, Kind::Write);
                 self.send(proposal);
             }
             Event::Trim(node) => {
                 spend(&mut self.left.trims)?;
-                self.clients.trim(self.owners[node].as_ref()?.tip()?)?;
+                self.clients.trim(self.orderers[node].as_ref()?.tip()?)?;
             }
             Event::CloseTick(node) => {
                 spend(&mut self.left.closings)?;
-                let owner = self.owners[node].as_mut()?;
-                owner.ticks.advance_to(owner.ticks.now() + 2 * CEILING_LEAD);
-                self.clients.trails.close(owner.tip()?, &owner.ticks);
+                let orderer = self.orderers[node].as_mut()?;
+                orderer.ticks.advance_to(orderer.ticks.now() + 2 * CEILING_LEAD);
+                self.clients.trails.close(orderer.tip()?, &orderer.ticks);
             }
             Event::Sweep(node) => {
                 spend(&mut self.left.sweeps)?;
-                let owner = self.owners[node].as_mut()?;
-                if owner.roster.keeps_trails() {
-                    let now = owner.ticks.now();
-                    owner.ticks.offer(TickBounds {
+                let orderer = self.orderers[node].as_mut()?;
+                if orderer.roster.keeps_trails() {
+                    let now = orderer.ticks.now();
+                    orderer.ticks.offer(TickBounds {
                         ceiling: now + CEILING_LEAD,
-                        // A reverted owner is found out within a grave's life.
+                        // A reverted orderer is found out within a grave's life.
                         horizon: if self.left.is_fork_heard { Default::default() } else { now },
                         ..Default::default()
                     });
                 }
-                let proposal = owner.sweep(&self.clients, owner.tip()?, None);
+                let proposal = orderer.sweep(&self.clients, orderer.tip()?, None);
                 self.send(proposal);
             }
             Event::Rewrite(node) => {
                 spend(&mut self.left.rewrites)?;
-                let proposals = self.owners[node].as_mut()?.rewrite(&self.clients)?;
+                let proposals = self.orderers[node].as_mut()?.rewrite(&self.clients)?;
                 proposals.into_iter().for_each(|proposal| self.send(proposal));
             }
-            Event::Move { owner, seats, excused } => self.seal(owner, seats, excused)?,
+            Event::Move { orderer, seats, excused } => self.seal(orderer, seats, excused)?,
             Event::Withdraw(node) => {
                 spend(&mut self.left.withdrawals)?;
-                self.members[node].withdraw(self.owners[node].take()?.withdrawal()?);
+                self.members[node].withdraw(self.orderers[node].take()?.withdrawal()?);
             }
-            Event::ConfirmSeal { owner, member } => {
-                self.owners[owner].as_mut()?.confirm_seal(&mut self.members[member])?
+            Event::ConfirmSeal { orderer, member } => {
+                self.orderers[orderer].as_mut()?.confirm_seal(&mut self.members[member])?
             }
-            Event::InstallConfirmed(node) => self.act_on(node, self.owners[node].as_ref()?.confirmed_seal()?),
+            Event::InstallConfirmed(node) => {
+                self.act_on(node, self.orderers[node].as_ref()?.confirmed_seal()?)
+            }
             Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
             Event::Learn { roster, member } => self.members[member].learn(&self.installed[roster]),
             Event::Retire { roster, member } => {
@@ -328,13 +331,13 @@ impl World {
             }
             Event::ReadOwnCopy(node) => {
                 spend(&mut self.left.own_reads)?;
-                self.owners[node].as_mut()?.read_own_copy(&self.clients)?;
+                self.orderers[node].as_mut()?.read_own_copy(&self.clients)?;
             }
-            Event::Confirm { owner, member } => {
-                self.owners[owner].as_mut()?.confirm(&mut self.members[member])?
+            Event::Confirm { orderer, member } => {
+                self.orderers[orderer].as_mut()?.confirm(&mut self.members[member])?
             }
             Event::AnswerFromOwnCopy(node) => {
-                self.owners[node].as_mut()?.answer_from_own_copy(&mut self.clients)?
+                self.orderers[node].as_mut()?.answer_from_own_copy(&mut self.clients)?
             }
             Event::Restart(node) => {
                 spend(&mut self.left.restarts)?;
@@ -354,8 +357,8 @@ impl World {
                 self.restart(node, like);
             }
             Event::CopyDisk(node) => {
-                let owner = self.owners[node].clone().filter(|_| self.left.old_disks_run_on);
-                self.copy = Some((node, self.members[node].disk.clone(), owner));
+                let orderer = self.orderers[node].clone().filter(|_| self.left.old_disks_run_on);
+                self.copy = Some((node, self.members[node].disk.clone(), orderer));
             }
             Event::Revert { writes, seals } => self.revert(writes, seals)?,
             Event::RevertHeard { runs_on } => self.revert_heard(runs_on)?,
@@ -371,24 +374,25 @@ impl World {
 
     fn revert(&mut self, writes: u8, seals: bool) -> Option<()> {
         spend(&mut self.left.old_disks)?;
-        let (node, disk, owner) = self.copy.take()?;
-        let (mut owner, member) = (owner?, &mut self.members[node]);
-        let RosterInfo { epoch, seats, .. } = &*owner.roster;
-        let next = RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..(*owner.roster).clone() };
-        let next = owner.draw_up(next);
+        let (node, disk, orderer) = self.copy.take()?;
+        let (mut orderer, member) = (orderer?, &mut self.members[node]);
+        let RosterInfo { epoch, seats, .. } = &*orderer.roster;
+        let next =
+            RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..(*orderer.roster).clone() };
+        let next = orderer.draw_up(next);
         member.disk = disk;
-        owner.run_on();
+        orderer.run_on();
         for _ in 0..writes {
-            member.take(&owner.write(&mut self.clients, false)?)?;
+            member.take(&orderer.write(&mut self.clients, false)?)?;
         }
-        member.take(&owner.sweep(&self.clients, owner.tip()?, seals.then_some(next)))?;
+        member.take(&orderer.sweep(&self.clients, orderer.tip()?, seals.then_some(next)))?;
         self.restart(node, node);
         Some(())
     }
 
     fn revert_heard(&mut self, runs_on: bool) -> Option<()> {
         spend(&mut self.left.old_disks)?;
-        let (node, disk, mut owner) = self.copy.take()?;
+        let (node, disk, mut orderer) = self.copy.take()?;
         let latest = self.proposals.last()?;
         let lacks_mark = |it: &Holding| {
             let is_installed = |next: &Roster| next.is_tentative() && self.installed.contains(next);
@@ -399,15 +403,15 @@ impl World {
                 .holding()
                 .is_some_and(|it| it.floor.max(member.disk.stamp) >= latest.stamp && !lacks_mark(it))
         };
-        let roster = owner.as_ref()?.roster.clone();
+        let roster = orderer.as_ref()?.roster.clone();
         let others = (0..).zip(&self.members).filter(|(other, _)| *other != node).map(|(_, member)| member);
         let seated = others.filter(|member| roster.seat_of(member.me.id()).is_some());
         let forgetful = roster.seats.len() - seated.filter(has_latest).count();
         let is_same_run = disk.boots == self.members[node].disk.boots;
         (is_same_run && 2 * forgetful <= roster.seats.len()).then_some(())?;
-        owner.iter_mut().filter(|_| runs_on).for_each(Owner::run_on);
-        self.members[node].withdrawn = owner.as_ref()?.withdrawn;
-        (self.members[node].disk, self.owners[node]) = (disk, Some(owner?));
+        orderer.iter_mut().filter(|_| runs_on).for_each(Orderer::run_on);
+        self.members[node].withdrawn = orderer.as_ref()?.withdrawn;
+        (self.members[node].disk, self.orderers[node]) = (disk, Some(orderer?));
         self.left.puts += self.left.forked_writes;
         self.forgotten = Some((node, self.proposals.clone()));
         Some(())
@@ -416,7 +420,7 @@ impl World {
     fn restart(&mut self, node: Node, on_host_of: Node) {
         let host = self.members[on_host_of].me.host.clone();
         self.members[node].restart(host);
-        self.owners[node] = None;
+        self.orderers[node] = None;
     }
 
     fn send(&mut self, proposal: Proposal) {
@@ -435,14 +439,14 @@ impl World {
             boot: member.me.boot,
         };
         member.prepare(ballot)?;
-        self.owners[node] = Some(Owner::bid(roster, ballot, member.withdrawn));
+        self.orderers[node] = Some(Orderer::bid(roster, ballot, member.withdrawn));
         Some(())
     }
 
     fn seal(&mut self, node: Node, chosen: u8, absent: Option<Node>) -> Option<()> {
         spend(&mut self.left.moves)?;
         self.left.excuses -= u8::from(absent.is_some());
-        let owner = self.owners[node].as_mut()?;
+        let orderer = self.orderers[node].as_mut()?;
         let chosen_members = (0..).zip(&self.members).filter(|(index, _)| chosen >> index & 1 == 1);
         let seat = |(index, member): (Node, &Member)| match Some(index) == absent {
             true => excused(&member.me),
@@ -457,11 +461,11 @@ impl World {
             .chain([lead.into(), self.left.moves.into()]);
         let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
         let next =
-            RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..(*owner.roster).clone() };
-        let next = owner.draw_up(next.tentative_if(self.left.withdrawals > 0));
+            RosterInfo { epoch: orderer.roster.epoch + 1, nonce, seats, lead, ..(*orderer.roster).clone() };
+        let next = orderer.draw_up(next.tentative_if(self.left.withdrawals > 0));
         // Taking every member for full only allows more.
-        succession::check(&owner.roster, &next, self.left.replicas, |_| true).ok()?;
-        let proposal = owner.seal(&self.clients, owner.tip()?, next, true);
+        succession::check(&orderer.roster, &next, self.left.replicas, |_| true).ok()?;
+        let proposal = orderer.seal(&self.clients, orderer.tip()?, next, true);
         self.send(proposal);
         Some(())
     }
@@ -471,9 +475,11 @@ impl World {
         let is_forgotten = self.forgotten.as_ref().is_some_and(|it| it.0 == member && it.1.contains(sent));
         (!is_forgotten && !self.members[member].objects_to(sent, &self.clients.trails)).then_some(())?;
         let vote = self.members[member].take(&self.proposals[proposal])?;
-        for node in 0..self.owners.len() {
-            let owner = self.owners[node].as_mut();
-            if let Some(chosen) = owner.and_then(|owner| owner.acknowledge(&self.proposals[proposal], vote)) {
+        for node in 0..self.orderers.len() {
+            let orderer = self.orderers[node].as_mut();
+            if let Some(chosen) =
+                orderer.and_then(|orderer| orderer.acknowledge(&self.proposals[proposal], vote))
+            {
                 self.act_on(node, chosen);
             }
         }
@@ -485,7 +491,7 @@ impl World {
             Chosen::Value(value) => self.clients.show(value),
             Chosen::Seal { tip, next, is_own } => {
                 self.clients.show(tip);
-                self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip));
+                self.orderers[node] = is_own.then(|| Orderer::inaugurate(next.clone(), tip));
                 self.install(next);
             }
         }

@@ -5,7 +5,7 @@ use ringkeep_model::{SCENARIOS, explore, recovery};
 const NEEDED: &[(&str, &[&str])] = &[
     ("late-messages", &["a-late-write-keeps-the-higher-stamp", "a-late-write-stays-under-the-floor"]),
     (
-        "rival-owners",
+        "rival-orderers",
         &[
             "a-get-is-chosen",
             "a-get-is-chosen-in-one-ballot",
@@ -55,8 +55,12 @@ const NEEDED: &[(&str, &[&str])] = &[
     ("pair-grows-on-one-host", &["no-host-is-a-quorum"]),
     ("two-of-five-on-one-host", &["no-host-is-a-quorum"]),
     (
-        "reverted-owner",
-        &["a-get-spans-no-other-version", "a-quorum-outranks-a-former-owner", "a-former-owner-is-no-sealer"],
+        "reverted-orderer",
+        &[
+            "a-get-spans-no-other-version",
+            "a-quorum-outranks-a-former-orderer",
+            "a-former-orderer-is-no-sealer",
+        ],
     ),
     ("fork", &["a-fetch-follows-descent", "a-record-names-its-unchosen-ancestors"]),
     ("fork-and-seal", &["two-seals-go-by-their-backers"]),
@@ -71,7 +75,7 @@ const NEEDED: &[(&str, &[&str])] = &[
     ("heard-fork-and-seal", &["a-ballot-seals-once", "sealed-contents-are-final"]),
     ("heard-fork-and-move", &["no-write-outlives-a-seal"]),
     ("heard-fork-seal-and-bid", &["no-state-follows-a-seal"]),
-    ("restart-and-old-disk", &["a-former-owner-that-is-needed-counts"]),
+    ("restart-and-old-disk", &["a-former-orderer-that-is-needed-counts"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
     (
         "resends",
@@ -178,13 +182,13 @@ fn a_reverted_node_uses_a_number_twice_unless_they_leap() {
 }
 
 #[test]
-fn an_owners_copy_is_stale_without_any_one_clause() {
+fn an_orderers_copy_is_stale_without_any_one_clause() {
     for clause in [
         "a-gap-keeps-both-ends",
         "a-restarted-member-confirms-no-copy",
         "a-waypoint-covers-all-before-it",
         "an-audit-leaves-the-last-end",
-        "an-owner-remembers-what-it-sent",
+        "an-orderer-remembers-what-it-sent",
     ] {
         let fault = ringkeep_model::logbook::explore(move || remove_clause(Some(clause))).fault;
         assert!(fault.is_some_and(|it| it.starts_with("a read is stale")), "safe without {clause}");
@@ -210,7 +214,7 @@ fn a_cut_is_hidden_without_any_one_clause() {
     for clause in [
         "a-stranger-counts-as-apart",
         "a-date-names-the-roster-that-it-allows-for",
-        "an-owner-that-was-apart-asks-for-a-charge",
+        "an-orderer-that-was-apart-asks-for-a-charge",
     ] {
         let finding = ringkeep_model::strangers::explore(move || remove_clause(Some(clause)));
         assert!(finding.fault.is_some(), "{clause}");
@@ -253,7 +257,7 @@ fn a_reverted_member_proves_an_old_value_without_any_one_clause() {
 }
 
 #[test]
-fn a_reverted_owners_own_client_creates_a_key_twice_without_any_of_these_clauses() {
+fn a_reverted_orderers_own_client_creates_a_key_twice_without_any_of_these_clauses() {
     for clause in [
         "a-late-postmark-draws-a-challenge",
         "a-later-postmark-opens-an-inquiry",

@@ -51,7 +51,7 @@ fn no_write_begins_once_a_quorum_has_seen_its_deadline_pass() {
 }
 
 #[test]
-fn one_altered_disk_changes_no_answer_and_no_new_owners_copy() {
+fn one_altered_disk_changes_no_answer_and_no_new_orderers_copy() {
     for (size, hollow, has_trail) in
         [(3, 0, true), (3, 0, false), (3, 1, true), (4, 0, false), (4, 2, true), (5, 0, true), (5, 2, true)]
     {

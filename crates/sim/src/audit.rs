@@ -100,13 +100,14 @@ impl Audit {
     }
 
     /// Promise 8 in its own words, which leave open which of the next hosts have a range. Pieces that end in
-    /// `waiting` need only be on their owner.
+    /// `waiting` need only be on their orderer.
     pub fn check_replicas(&self, waiting: &[Span]) -> Checked {
         let is_due = |range: &RangeStatus| !waiting.iter().any(|span| span.contains(range.end));
         self.check_holders(is_due, |first| {
-            let ((start, end), owner) = (self.bounds(first), self.nth(first));
+            let ((start, end), orderer) = (self.bounds(first), self.nth(first));
             let near = placement::distinct_hosts(self.clockwise(first), 3 * self.replicas, |_| true);
-            let mut pieces: Vec<_> = owner.ranges.iter().filter(|it| it.end.is_within(start, end)).collect();
+            let mut pieces: Vec<_> =
+                orderer.ranges.iter().filter(|it| it.end.is_within(start, end)).collect();
             pieces.sort_by_key(|piece| start.distance_to(piece.start));
             let reach = pieces.iter().try_fold(start, |at, piece| (at == piece.start).then_some(piece.end));
             demand!(
@@ -194,7 +195,7 @@ impl Audit {
                 held[0].0
             );
         }
-        let orderers: Vec<Id> = held.iter().filter(|(_, range)| range.owning).map(|(id, _)| *id).collect();
+        let orderers: Vec<Id> = held.iter().filter(|(_, range)| range.ordering).map(|(id, _)| *id).collect();
         let best = placement::replicas(self.clockwise(place), self.replicas, |_| true);
         let rightful = placement::orderers_if_well(&best)[0].id();
         // An orderer may then stay on, to hand over only once. `check_placement` never gets this excuse.

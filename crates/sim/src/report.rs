@@ -54,7 +54,7 @@ fn describe_range(audit: &Audit, range: &RangeStatus) -> String {
     let waiting = if range.waiting_for.is_empty() { "" } else { " waiting for " };
     format!(
         "   {}{start:?}..{end:?} e{epoch} {phase:?} keys {keys}+{tombstones} {:04x} [{}]{waiting}{}\n",
-        if range.owning { '*' } else { ' ' },
+        if range.ordering { '*' } else { ' ' },
         range.digest as u16,
         seats(&range.members),
         seats(&range.waiting_for),

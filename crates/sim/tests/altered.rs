@@ -37,7 +37,7 @@ fn internet() -> Settings {
 
 fn orderer(ring: &mut Ring) -> usize {
     let running = ring.running();
-    running.into_iter().find(|m| ring.range_at(*m, "k0").is_some_and(|range| range.owning)).unwrap()
+    running.into_iter().find(|m| ring.range_at(*m, "k0").is_some_and(|range| range.ordering)).unwrap()
 }
 
 fn alter(ring: &mut Ring, m: usize, alteration: Alteration, cover: Cover) {

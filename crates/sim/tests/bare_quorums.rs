@@ -58,15 +58,15 @@ fn a_roster_does_not_shrink_to_members_that_died_before_its_seal() -> Checked {
 #[test]
 fn a_seal_that_needs_a_hollow_member_holds_no_requests_for_its_copy() -> Checked {
     let (mut ring, key) = in_a_copy(7, Tuning::default())?;
-    // The owner seals, to seat the new run. Two members die before they hear of that.
-    let (id, owner) = (Id::of_key(key.as_bytes()), 0);
+    // The orderer seals, to seat the new run. Two members die before they hear of that.
+    let (id, orderer) = (Id::of_key(key.as_bytes()), 0);
     ring.world.snare([1, 2], is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id)));
     restart(&mut ring, 3);
     ring.await_snared(1)?;
     ring.world.crash(1);
     ring.world.crash(2);
     ring.run_for(4 * SECOND)?;
-    assert!(ring.put(owner, &key)?.is_ok());
+    assert!(ring.put(orderer, &key)?.is_ok());
     ring.version(4, &key)?;
     assert_eq!(ring.range_at(7, &key).unwrap().phase, RangePhase::Copying);
     Ok(())
@@ -82,7 +82,7 @@ fn listings_go_on_when_a_member_restarts_during_a_copy() -> Checked {
 }
 
 #[test]
-fn a_new_owner_lists_keys_long_before_the_copy_that_its_quorum_needs_has_ended() -> Checked {
+fn a_new_orderer_lists_keys_long_before_the_copy_that_its_quorum_needs_has_ended() -> Checked {
     // The range is far longer than what may be sent at once after a rest.
     let mut ring = Ring::formed(1, Settings { copy_rate: Some(50), ..Settings::default() }, 0..3)?;
     ring.pad_values_to(500);
@@ -109,7 +109,7 @@ fn a_new_owner_lists_keys_long_before_the_copy_that_its_quorum_needs_has_ended()
 }
 
 #[test]
-fn a_new_owner_lists_the_whole_ring_during_a_copy() -> Checked {
+fn a_new_orderer_lists_the_whole_ring_during_a_copy() -> Checked {
     for seed in 1..=60 {
         let mut ring =
             Ring::formed(seed, Settings { replicas: 7, copy_rate: Some(100), ..Settings::default() }, 0..3)?;
@@ -136,13 +136,13 @@ fn small_buckets() -> Tuning {
 }
 
 #[test]
-fn a_new_owner_goes_by_the_full_members_though_a_hollow_one_answers_first() -> Checked {
+fn a_new_orderer_goes_by_the_full_members_though_a_hollow_one_answers_first() -> Checked {
     let (mut ring, key) = in_a_copy(7, small_buckets())?;
-    let is_full_reply = is!(Owner(Reply { reply: Surveyed(it), .. }) if it.vote.is_some_and(|vote| (4..6).contains(&vote.seat)));
+    let is_full_reply = is!(Orderer(Reply { reply: Surveyed(it), .. }) if it.vote.is_some_and(|vote| (4..6).contains(&vote.seat)));
     ring.world.snare([1], is_full_reply);
     ring.world.destroy(0);
     let late = ring.await_snared(1)?;
-    ring.world.snare([1], is!(Owner(Reply { reply: Surveyed(it), .. }) if !it.listing.is_empty()));
+    ring.world.snare([1], is!(Orderer(Reply { reply: Surveyed(it), .. }) if !it.listing.is_empty()));
     ring.run_for(20 * MS)?;
     ring.world.deliver(late);
     ring.run_for(SECOND)?;
@@ -151,7 +151,7 @@ fn a_new_owner_goes_by_the_full_members_though_a_hollow_one_answers_first() -> C
 }
 
 #[test]
-fn a_copy_goes_on_while_a_new_owner_lists_every_key() -> Checked {
+fn a_copy_goes_on_while_a_new_orderer_lists_every_key() -> Checked {
     let (mut ring, _) = in_a_copy(3, small_buckets())?;
     ring.world.settings.latency = ringkeep_sim::Latency::Flat(200 * MS);
     (0..2).for_each(|m| restart(&mut ring, m));
@@ -164,7 +164,7 @@ fn a_copy_goes_on_while_a_new_owner_lists_every_key() -> Checked {
 }
 
 #[test]
-fn no_listing_for_a_new_owner_grows_with_the_graves() -> Checked {
+fn no_listing_for_a_new_orderer_grows_with_the_graves() -> Checked {
     for has_hollow_member in [false, true] {
         let tuning = Tuning { bucket_records_max: 8, ..Tuning::default() };
         let settings = Settings { tuning, ..Settings::default() };
@@ -184,7 +184,7 @@ fn no_listing_for_a_new_owner_grows_with_the_graves() -> Checked {
         ring.world.crash(0);
         ring.world.lift_snares();
         ring.world
-            .screen(0..4, is!(Owner(Reply { reply: Surveyed(it), .. }) if it.listing.len() > listed_max));
+            .screen(0..4, is!(Orderer(Reply { reply: Surveyed(it), .. }) if it.listing.len() > listed_max));
         ring.world.start(0);
         ring.run_for(20 * SECOND)?;
         assert_eq!(ring.world.lift_snares().len(), 0, "with a hollow member: {has_hollow_member}");

@@ -48,7 +48,7 @@ fn scan_of(key: &str) -> Request {
 #[test]
 fn a_promise_to_an_earlier_bid_does_not_hide_a_seal() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
-    let promise = is!(Owner(Reply { at, reply: Promised { .. }, .. }) if *at == start);
+    let promise = is!(Orderer(Reply { at, reply: Promised { .. }, .. }) if *at == start);
     isolate(&mut ring, &[1]);
     ring.world.snare([2], promise);
     let earlier = ring.await_snared(2)?;
@@ -84,8 +84,8 @@ fn answer_an_earlier_fetch(seed: u64) -> Checked {
         assert!(ring.put(1, &key)?.is_ok());
         isolate(&mut ring, &[1]);
         // Machine 2 must be the one that claims.
-        ring.world.snare([0], is!(Election(Opinion { .. }) | Owner(Reply { reply: Promised { .. }, .. })));
-        ring.world.snare([2], is!(Owner(Reply { reply: Fetched { .. }, .. })));
+        ring.world.snare([0], is!(Election(Opinion { .. }) | Orderer(Reply { reply: Promised { .. }, .. })));
+        ring.world.snare([2], is!(Orderer(Reply { reply: Fetched { .. }, .. })));
         ring.await_snared(2)
     };
     let earlier = write_past_machine_2()?;
@@ -126,7 +126,7 @@ fn two_runs_of_a_node_that_bid_for_one_round_share_no_ballot() -> Checked {
 }
 
 #[test]
-fn a_page_does_not_show_a_write_that_only_its_owner_has() -> Checked {
+fn a_page_does_not_show_a_write_that_only_its_orderer_has() -> Checked {
     let (mut ring, key, _) = ring_and_key(1, 4)?;
     miss_writes(&mut ring, 2..4);
     ring.begin_write(1, &key, true);
@@ -140,7 +140,7 @@ fn a_page_does_not_show_a_write_that_only_its_owner_has() -> Checked {
 #[test]
 fn a_former_member_that_missed_the_seal_does_not_vouch_for_a_lagging_one() -> Checked {
     let (mut ring, key, _) = ring_and_key(1, 4)?;
-    ring.world.snare([3], is!(Member(_) | Election(_) | Owner(_)));
+    ring.world.snare([3], is!(Member(_) | Election(_) | Orderer(_)));
     let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 4);
     ring.run_for(10 * SECOND)?;
     assert!(ring.range_at(newcomer, &key).is_some() && ring.range_at(3, &key).is_some());
@@ -151,7 +151,7 @@ fn a_former_member_that_missed_the_seal_does_not_vouch_for_a_lagging_one() -> Ch
 }
 
 #[test]
-fn a_deposed_owner_shows_no_page() -> Checked {
+fn a_deposed_orderer_shows_no_page() -> Checked {
     for seed in 0..4 {
         let (mut ring, key, _) = ring_and_key(seed, 4)?;
         isolate(&mut ring, &[1]);
@@ -162,8 +162,8 @@ fn a_deposed_owner_shows_no_page() -> Checked {
     Ok(())
 }
 
-/// Machine 2 gets a sweep after a newer write that machine 3 missed, and then the owner is lost.
-fn lose_the_owner_after_a_late_sweep(mut ring: Ring, sweep: Vec<Snared>, key: &str, puts: bool) -> Checked {
+/// Machine 2 gets a sweep after a newer write that machine 3 missed, and then the orderer is lost.
+fn lose_the_orderer_after_a_late_sweep(mut ring: Ring, sweep: Vec<Snared>, key: &str, puts: bool) -> Checked {
     ring.world.screen([2], is!(Member(Sweep(_))));
     miss_writes(&mut ring, [3]);
     let write = ring.begin_write(1, key, puts);
@@ -183,7 +183,7 @@ fn a_late_sweep_does_not_undo_a_put() -> Checked {
     ring.world.cuts.clear();
     ring.world.snare([2], is!(Member(Sweep(sweep)) if matches!(&sweep.contents, Contents::Records { full, .. } if !full.is_empty())));
     let sweep = ring.await_snared(2)?;
-    lose_the_owner_after_a_late_sweep(ring, sweep, &key, true)
+    lose_the_orderer_after_a_late_sweep(ring, sweep, &key, true)
 }
 
 #[test]
@@ -195,7 +195,7 @@ fn a_late_sweep_does_not_undo_a_delete() -> Checked {
     miss_writes(&mut ring, [2]);
     assert!(ring.put(1, &key)?.is_ok());
     ring.world.lift_snares();
-    lose_the_owner_after_a_late_sweep(ring, sweep, &key, false)
+    lose_the_orderer_after_a_late_sweep(ring, sweep, &key, false)
 }
 
 #[test]
@@ -240,7 +240,7 @@ fn members_that_answer_beats_and_miss_a_seal_give_no_stale_answer() -> Checked {
 }
 
 #[test]
-fn a_former_member_keeps_its_copy_while_only_the_owner_has_another() -> Checked {
+fn a_former_member_keeps_its_copy_while_only_the_orderer_has_another() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
     let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 4);
     ring.world.snare([2, newcomer], sweep_from(start));
@@ -261,7 +261,7 @@ fn begin_a_put_that_reaches_only(ring: &mut Ring, key: &str, member: usize) -> C
     ring.run_for(60 * MS)
 }
 
-fn lose_the_owner_and_its_last_words(ring: &mut Ring) -> Checked {
+fn lose_the_orderer_and_its_last_words(ring: &mut Ring) -> Checked {
     ring.world.destroy(1);
     ring.run_for(20 * MS)?;
     ring.world.lift_snares();
@@ -289,8 +289,8 @@ fn a_member_that_restarted_does_not_disown_a_write_that_its_last_run_took() -> C
         beats.extend(ring.await_snared(member)?);
     }
     begin_a_put_that_reaches_only(&mut ring, &key, 3)?;
-    lose_the_owner_and_its_last_words(&mut ring)?;
-    // With two restarted, a quorum takes all four. All that those two hear from the owner is older than the put.
+    lose_the_orderer_and_its_last_words(&mut ring)?;
+    // With two restarted, a quorum takes all four. All that those two hear from the orderer is older than the put.
     for member in [3, 5] {
         ring.world.crash(member);
         ring.world.start(member);
@@ -304,18 +304,18 @@ fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
     let (mut ring, key, start) = wide_ring_and_key(7)?;
     let next_bid = (ring.range_at(1, &key).unwrap().epoch + 1, 1);
     let newcomer = ring.join_at(ring.world.machines[7].id().previous(), 10);
-    ring.world.snare([1], is!(Owner(Volunteer(_))));
+    ring.world.snare([1], is!(Orderer(Volunteer(_))));
     let offer = ring.await_snared(1)?;
-    ring.world.screen([1], is!(Owner(Volunteer(_))));
-    // An owner seals a newcomer in only just after a round of heartbeats.
+    ring.world.screen([1], is!(Orderer(Volunteer(_))));
+    // An orderer seals a newcomer in only just after a round of heartbeats.
     ring.world.snare([7], is!(Election(Beat { order, .. }) if order.span.first == start));
     let beat = ring.await_snared(7)?;
     ring.world.deliver(beat);
-    ring.world.screen([1], is!(Owner(Volunteer(_))));
+    ring.world.screen([1], is!(Orderer(Volunteer(_))));
     begin_a_put_that_reaches_only(&mut ring, &key, 2)?;
     ring.world.deliver(offer);
     ring.run_for(30 * MS)?;
-    lose_the_owner_and_its_last_words(&mut ring)?;
+    lose_the_orderer_and_its_last_words(&mut ring)?;
 
     // Machine 2 finishes the seal, whose roster still has machine 1 as its lead, and is lost too.
     isolate(&mut ring, &[newcomer]);
@@ -327,28 +327,28 @@ fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
 }
 
 #[test]
-fn a_write_that_only_the_owner_after_next_inherits_takes_effect_once() -> Checked {
+fn a_write_that_only_the_orderer_after_next_inherits_takes_effect_once() -> Checked {
     let (mut ring, key, _) = wide_ring_and_key(5)?;
     begin_a_put_that_reaches_only(&mut ring, &key, 5)?;
-    lose_the_owner_and_its_last_words(&mut ring)?;
+    lose_the_orderer_and_its_last_words(&mut ring)?;
     // Machine 2 takes over without the put, but never gets to sweep it away.
     isolate(&mut ring, &[5]);
     miss_writes(&mut ring, 3..5);
-    ring.world.screen([2], is!(Owner(Submit(_))));
+    ring.world.screen([2], is!(Orderer(Submit(_))));
     ring.run_for(SECOND)?;
     isolate(&mut ring, &[2]);
     assert!(!ring.world.lift_snares().is_empty());
     see_the_put_before_its_entry_node_hears(ring, &key, 3)
 }
 
-/// Machine 0's put is held up on its way to an owner that is then cut off. Its clock is `ahead`.
-/// The owner is back, with the put not yet overdue, once the key has been deleted.
-fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
+/// Machine 0's put is held up on its way to an orderer that is then cut off. Its clock is `ahead`.
+/// The orderer is back, with the put not yet overdue, once the key has been deleted.
+fn deliver_a_put_to_an_orderer_that_has_been_away(ahead: Micros) -> Checked {
     let (mut ring, key, _) = wide_ring_and_key(5)?;
-    // Machine 0 then knows the owner's clock, so its next `Submit` is the write itself.
+    // Machine 0 then knows the orderer's clock, so its next `Submit` is the write itself.
     assert!(ring.put(0, &key)?.is_ok());
     ring.world.set_wall_clock(0, ahead);
-    ring.world.snare([1], is!(Owner(Submit(_))));
+    ring.world.snare([1], is!(Orderer(Submit(_))));
     ring.begin_write(0, &key, true);
     let late = ring.await_snared(1)?;
     isolate(&mut ring, &[1]);
@@ -357,7 +357,7 @@ fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
     assert!(ring.delete(2, &key)?.is_ok());
     ring.world.cuts.clear();
     let away = ring.world.totals().claims;
-    ring.wait(|ring| ring.world.totals().claims > away && ring.range_at(1, &key).unwrap().owning)?;
+    ring.wait(|ring| ring.world.totals().claims > away && ring.range_at(1, &key).unwrap().ordering)?;
     ring.run_for(200 * MS)?;
     ring.world.deliver(late);
     ring.run_for(SECOND)?;
@@ -365,10 +365,10 @@ fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
 }
 
 #[test]
-fn an_owner_that_wins_its_range_back_does_not_apply_a_write_again() -> Checked {
+fn an_orderer_that_wins_its_range_back_does_not_apply_a_write_again() -> Checked {
     [0, 2, 6, 60]
         .into_iter()
-        .try_for_each(|ahead| deliver_a_put_to_an_owner_that_has_been_away(ahead * SECOND))
+        .try_for_each(|ahead| deliver_a_put_to_an_orderer_that_has_been_away(ahead * SECOND))
 }
 
 #[test]
@@ -439,14 +439,14 @@ fn one_refused_write_ends_a_whole_claim() -> Checked {
     let write = ring.await_snared(2)?;
     isolate(&mut ring, &[1]);
     ring.begin_write(0, &key, true);
-    ring.wait(|ring| ring.range_at(2, &key).unwrap().owning)?;
+    ring.wait(|ring| ring.range_at(2, &key).unwrap().ordering)?;
     ring.world.cuts = vec![Cut::Mute(vec![1])];
     ring.world.snare([1], |_| true);
     ring.world.deliver(write);
     ring.run_for(50 * MS)?;
     let mut refusals = ring.world.lift_snares();
-    refusals.retain(|it| is!(Owner(Refused { .. }))(it.message()));
-    let owns = |ring: &mut Ring| ring.world.machines[1].status().unwrap().ranges.iter().any(|it| it.owning);
+    refusals.retain(|it| is!(Orderer(Refused { .. }))(it.message()));
+    let owns = |ring: &mut Ring| ring.world.machines[1].status().unwrap().ranges.iter().any(|it| it.ordering);
     assert!(owns(&mut ring) && refusals.len() == 1);
     ring.world.deliver(refusals);
     assert!(!owns(&mut ring));
@@ -454,18 +454,18 @@ fn one_refused_write_ends_a_whole_claim() -> Checked {
 }
 
 #[test]
-fn an_owner_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() -> Checked {
+fn an_orderer_that_restarted_takes_no_copy_of_a_write_that_its_last_run_applied() -> Checked {
     for seed in 1..=4 {
         let settings = Settings::default();
         let (mut ring, key, _) = with_key(Ring::formed(seed, settings, 0..4)?)?;
-        ring.world.snare([1], is!(Owner(Submit(_))));
+        ring.world.snare([1], is!(Orderer(Submit(_))));
         let put = ring.begin_write(0, &key, true);
         let copies = ring.await_snared(1)?;
         ring.world.deliver(copies.clone());
         assert!(ring.wait_for(&[put])?[0].is_ok() && ring.put(2, &key)?.is_ok());
         ring.world.crash(1);
         ring.world.start(1);
-        ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.owning))?;
+        ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.ordering))?;
         ring.run_for(2 * SECOND)?;
         ring.world.deliver(copies);
         ring.run_for(SECOND)?;

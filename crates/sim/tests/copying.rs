@@ -37,9 +37,9 @@ fn join_before_machine_1(ring: &mut Ring) -> usize {
 }
 
 /// How many of a machine's records are in the range that ends with another machine.
-fn held_of_range(ring: &Ring, holder: usize, owner: usize) -> usize {
+fn held_of_range(ring: &Ring, holder: usize, orderer: usize) -> usize {
     let (start, end) =
-        (ring.world.machines[(owner + NODES - 1) % NODES].id(), ring.world.machines[owner].id());
+        (ring.world.machines[(orderer + NODES - 1) % NODES].id(), ring.world.machines[orderer].id());
     ring.world.machines[holder].disk.ids(Table::Records).iter().filter(|id| id.is_within(start, end)).count()
 }
 

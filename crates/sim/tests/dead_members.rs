@@ -164,9 +164,9 @@ fn late_answers_put_off_a_second_verdict_only_briefly() -> Checked {
     ring.finish()
 }
 
-/// By the owner's clock, the member that was cut off has been dead for all of the pause.
+/// By the orderer's clock, the member that was cut off has been dead for all of the pause.
 #[test]
-fn an_owner_that_wakes_excuses_no_living_member_beside_an_emptied_one() -> Checked {
+fn an_orderer_that_wakes_excuses_no_living_member_beside_an_emptied_one() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
     ring.fill(KEYS)?;
     ring.world.cuts = vec![Cut::Apart(vec![2])];

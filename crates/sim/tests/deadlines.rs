@@ -20,10 +20,10 @@ fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut
     ring.finish()
 }
 
-/// No member hears another's doubt of an owner, so only the deadline stands in a late write's way.
+/// No member hears another's doubt of an orderer, so only the deadline stands in a late write's way.
 fn ring_with_no_takeover(seed: u64, settings: Settings, nodes: usize) -> Checked<Ring> {
     let mut ring = Ring::formed(seed, settings, 0..nodes)?;
-    // An owner whose beats went unanswered would refuse the write for that.
+    // An orderer whose beats went unanswered would refuse the write for that.
     ring.world.screen(0..nodes, is!(Election(it) if !matches!(it, Beat { .. })));
     Ok(ring)
 }
@@ -36,11 +36,11 @@ fn deliver_snared(ring: &mut Ring) {
 #[test]
 fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
     let ring = Ring::formed(1, Settings::default(), 0..4)?;
-    abandon_a_put(ring, |ring| ring.world.snare([1], is!(Owner(Submit(_)))), deliver_snared)
+    abandon_a_put(ring, |ring| ring.world.snare([1], is!(Orderer(Submit(_)))), deliver_snared)
 }
 
 #[test]
-fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Checked {
+fn a_woken_orderer_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Checked {
     for seed in 0..8 {
         let settings = Settings { wall_clock_error: 600 * SECOND, ..Settings::default() };
         let ring = ring_with_no_takeover(seed, settings, 4)?;
@@ -50,7 +50,7 @@ fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Che
 }
 
 #[test]
-fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_clock() -> Checked {
+fn a_write_that_waited_for_its_orderers_disk_is_not_begun_however_wrong_its_wall_clock() -> Checked {
     let mut abandoned = 0;
     for seed in 0..48 {
         let settings = Settings { cold_reads: true, wall_clock_error: 600 * SECOND, ..Settings::default() };
@@ -73,36 +73,37 @@ fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_c
 }
 
 /// Machine 1's wall clock is ten minutes behind the others'.
-fn ring_with_a_slow_owner() -> Checked<Ring> {
+fn ring_with_a_slow_orderer() -> Checked<Ring> {
     let mut ring = ring_with_no_takeover(1, Settings::default(), 4)?;
     [0, 2, 3].into_iter().for_each(|m| ring.world.set_wall_clock(m, 600 * SECOND));
     Ok(ring)
 }
 
 #[test]
-fn a_write_that_was_held_up_on_the_way_is_not_begun_by_an_owner_whose_wall_clock_is_far_behind() -> Checked {
+fn a_write_that_was_held_up_on_the_way_is_not_begun_by_an_orderer_whose_wall_clock_is_far_behind() -> Checked
+{
     abandon_a_put(
-        ring_with_a_slow_owner()?,
-        |ring| ring.world.snare([1], is!(Owner(Submit(_)))),
+        ring_with_a_slow_orderer()?,
+        |ring| ring.world.snare([1], is!(Orderer(Submit(_)))),
         deliver_snared,
     )
 }
 
-/// The owner's wall clock is behind by just as long as the write is held up, so the write looks new by that clock.
+/// The orderer's wall clock is behind by just as long as the write is held up, so the write looks new by that clock.
 #[test]
-fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_owners_wall_clock_hides() -> Checked {
+fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_orderers_wall_clock_hides() -> Checked {
     let ring = ring_with_no_takeover(1, Settings::default(), 4)?;
     let hold = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
-        ring.world.snare([1], is!(Owner(Submit(_))));
+        ring.world.snare([1], is!(Orderer(Submit(_))));
     };
     abandon_a_put(ring, hold, deliver_snared)
 }
 
-/// The owner's wall clock is behind by just as long as the relay sleeps, so the write looks new by that clock.
+/// The orderer's wall clock is behind by just as long as the relay sleeps, so the write looks new by that clock.
 #[test]
 fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
-    // The owner keeps a quorum without the relay.
+    // The orderer keeps a quorum without the relay.
     let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
     ring.world.cuts = vec![Cut::Pair(0, 1), Cut::Pair(0, 3)];
     ring.run_for(10 * SECOND)?;
@@ -116,7 +117,7 @@ fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
 
 /// By a wall clock that is behind by about as long as the write waits, nothing seems amiss.
 #[test]
-fn a_write_is_not_begun_after_a_pause_that_its_owners_wall_clock_hides() -> Checked {
+fn a_write_is_not_begun_after_a_pause_that_its_orderers_wall_clock_hides() -> Checked {
     let ring = ring_with_no_takeover(1, Settings::default(), 4)?;
     let pause = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
@@ -125,7 +126,7 @@ fn a_write_is_not_begun_after_a_pause_that_its_owners_wall_clock_hides() -> Chec
     abandon_a_put(ring, pause, |ring| ring.world.resume(1))
 }
 
-/// No fellow's pulse tells a gateway that it has lost time. On even seeds it has written to the owner before.
+/// No fellow's pulse tells a gateway that it has lost time. On even seeds it has written to the orderer before.
 #[test]
 fn a_write_that_waited_at_a_frozen_gateway_is_refused() -> Checked {
     for seed in 0..8 {

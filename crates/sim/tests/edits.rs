@@ -1,4 +1,4 @@
-//! A counter and a set that many clients edit, while their owners die, pause and are cut off.
+//! A counter and a set that many clients edit, while their orderers die, pause and are cut off.
 
 use std::time::Duration;
 
@@ -100,7 +100,7 @@ impl Editors {
     }
 }
 
-fn owner_of(ring: &mut Ring, key: u8) -> usize {
+fn orderer_of(ring: &mut Ring, key: u8) -> usize {
     let (id, running) = (ringkeep_core::Id::of_key(&reserved_key(key)), ring.running());
     running.into_iter().min_by_key(|&m| ring.world.machines[m].id().0.wrapping_sub(id.0)).unwrap()
 }
@@ -111,19 +111,19 @@ fn story(seed: u64) -> Checked {
     for _ in 0..4 {
         editors.run_for(&mut ring, 6 * SECOND, true)?;
         let (key, fault) = (ring.world.rng.u8(COUNTER..=SET), ring.world.rng.u8(..5));
-        let owner = owner_of(&mut ring, key);
+        let orderer = orderer_of(&mut ring, key);
         match fault {
-            0 => ring.world.crash(owner),
-            1 => ring.world.pause(owner),
-            2 => ring.world.cuts.push(Cut::Apart(vec![owner])),
-            3 => ring.world.cuts.push(Cut::Deaf(vec![owner])),
-            _ => ring.world.leave(owner),
+            0 => ring.world.crash(orderer),
+            1 => ring.world.pause(orderer),
+            2 => ring.world.cuts.push(Cut::Apart(vec![orderer])),
+            3 => ring.world.cuts.push(Cut::Deaf(vec![orderer])),
+            _ => ring.world.leave(orderer),
         }
         let length = ring.world.rng.u64(100 * MS..5 * SECOND);
         editors.run_for(&mut ring, length, true)?;
         match fault {
-            0 => ring.world.start(owner),
-            1 => ring.world.resume(owner),
+            0 => ring.world.start(orderer),
+            1 => ring.world.resume(orderer),
             _ => ring.world.cuts.clear(),
         }
     }
@@ -143,7 +143,7 @@ fn story(seed: u64) -> Checked {
 }
 
 #[test]
-fn counters_are_exact_and_sets_complete_whatever_befalls_their_owners() -> Checked {
+fn counters_are_exact_and_sets_complete_whatever_befalls_their_orderers() -> Checked {
     (0..32).into_par_iter().try_for_each(story)
 }
 
@@ -153,8 +153,8 @@ fn a_long_set_takes_a_hundred_additions_a_second_on_home_lines() -> Checked {
     let settings =
         Settings { replicas: 7, latency: Latency::Wan, uplink_mbit_s: Some(10.0), ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..7)?;
-    let owner = owner_of(&mut ring, SET);
-    let [entry, laggard] = [1, 2].map(|after| (owner + after) % 7);
+    let orderer = orderer_of(&mut ring, SET);
+    let [entry, laggard] = [1, 2].map(|after| (orderer + after) % 7);
     let add = |ring: &mut Ring, names: std::ops::Range<u64>| {
         let names = Vec::from_iter(names.map(|name| format!("/books/OL{name:010}M")));
         let edit =
@@ -189,7 +189,7 @@ fn a_long_set_takes_a_hundred_additions_a_second_on_home_lines() -> Checked {
 }
 
 #[test]
-fn busy_keys_on_home_lines_take_them_through_every_change_of_owner() -> Checked {
+fn busy_keys_on_home_lines_take_them_through_every_change_of_orderer() -> Checked {
     let settings =
         Settings { replicas: 7, latency: Latency::Wan, uplink_mbit_s: Some(10.0), ..Settings::default() };
     let mut ring = Ring::formed(0, settings, 0..10)?;
@@ -208,22 +208,22 @@ fn busy_keys_on_home_lines_take_them_through_every_change_of_owner() -> Checked 
         assert_eq!(tags.iter().filter(is_untold).count(), 0, "{phase}");
         Ok(())
     };
-    for owner in 1..4 {
+    for orderer in 1..4 {
         stream(&mut ring, "calm")?;
-        ring.world.crash(owner);
+        ring.world.crash(orderer);
         stream(&mut ring, "dead")?;
-        ring.world.start(owner);
+        ring.world.start(orderer);
         stream(&mut ring, "restarted")?;
-        ring.world.pause(owner);
+        ring.world.pause(orderer);
         stream(&mut ring, "paused")?;
-        ring.world.resume(owner);
+        ring.world.resume(orderer);
         stream(&mut ring, "resumed")?;
-        ring.world.cuts.push(Cut::Apart(vec![owner]));
+        ring.world.cuts.push(Cut::Apart(vec![orderer]));
         stream(&mut ring, "cut off")?;
         ring.world.cuts.clear();
-        ring.join_at(ring.world.machines[owner + 1].id().next(), 20 + owner);
+        ring.join_at(ring.world.machines[orderer + 1].id().next(), 20 + orderer);
         stream(&mut ring, "joined")?;
-        ring.world.leave(owner);
+        ring.world.leave(orderer);
         stream(&mut ring, "left")?;
     }
     Ok(())

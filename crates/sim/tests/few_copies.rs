@@ -487,11 +487,11 @@ fn in_a_pair_a_member_whose_copy_has_served_answers_nothing_beside_an_emptied_di
 #[test]
 fn in_a_pair_a_blank_members_word_acknowledges_no_write() -> Checked {
     let (mut ring, key) = pair()?;
-    ring.world.snare([0], is!(Owner(Reply { reply: Swept(..), .. })));
+    ring.world.snare([0], is!(Orderer(Reply { reply: Swept(..), .. })));
     empty_and_start(&mut ring, 1, 0);
     ring.run_for(SECOND)?;
     let mut swept = ring.world.lift_snares();
-    swept.retain(|it| is!(Owner(_))(it.message()));
+    swept.retain(|it| is!(Orderer(_))(it.message()));
     hold_copies_back(&mut ring);
     ring.world.screen([1], is!(Member(Accept(_) | Sweep(_))));
     let put = ring.begin_write(0, &key, true);

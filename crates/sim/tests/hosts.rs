@@ -45,7 +45,7 @@ fn five_machines() -> Checked<(Ring, Vec<(usize, u16)>)> {
     Ok((ring, (0..5).zip(PORT_FIRST..).collect()))
 }
 
-/// Owners learn of the moves one at a time.
+/// Orderers learn of the moves one at a time.
 #[test]
 fn homes_that_are_moved_behind_one_address_keep_their_copies() -> Checked {
     let (mut ring, ports) = five_machines()?;

@@ -95,7 +95,7 @@ fn a_member_that_a_write_overtakes_reports_again_to_a_far_reader() -> Checked {
     for _ in 0..40 {
         ring.version(3, &key)?;
     }
-    // The owner has the write as the read comes, machine 1 gets it 20 ms later, and machine 2 is silent.
+    // The orderer has the write as the read comes, machine 1 gets it 20 ms later, and machine 2 is silent.
     ring.world.screen([2], is!(Member(Read(_))));
     ring.world.snare([1], is!(Member(Accept(_))));
     ring.begin_write(0, &key, true);

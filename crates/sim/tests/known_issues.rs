@@ -79,7 +79,7 @@ fn known_issue_a_seal_that_is_found_waits_for_a_copy() {
         ring.world.destroy(4);
         let newcomer = ring.join_at(ring.world.machines[4].id().previous(), 5);
         await_copying(&mut ring, newcomer, &key)?;
-        // Only machine 1 and the owner take the seal that seats machine 3's new run.
+        // Only machine 1 and the orderer take the seal that seats machine 3's new run.
         let id = Id::of_key(key.as_bytes());
         ring.world.snare([2, 3], is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id)));
         restart(&mut ring, 3);
@@ -116,7 +116,7 @@ fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
 #[should_panic(expected = "a quorum has no first state")]
 fn known_issue_a_quorum_has_no_first_state() {
     tell(|seed| {
-        // Only the owner and machine 2 take the seal that gives machine 2's seat to a newcomer.
+        // Only the orderer and machine 2 take the seal that gives machine 2's seat to a newcomer.
         let (mut ring, key) = filled(seed, 6, 20, Settings::default())?;
         let (id, newcomer) =
             (Id::of_key(key.as_bytes()), ring.join_at(ring.world.machines[2].id().previous(), 6));
@@ -166,7 +166,7 @@ fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
 #[should_panic(expected = "a sound disk is blank")]
 fn known_issue_a_newcomer_forgets_the_run_that_one_members_seal_names() {
     tell(|seed| {
-        // Only the owner, machine 1, takes the seal that gives machine 3's seat to a newcomer.
+        // Only the orderer, machine 1, takes the seal that gives machine 3's seat to a newcomer.
         let (mut ring, _) = filled(seed, 6, 20, Settings::default())?;
         let id = ring.world.machines[1].id();
         let seal = || is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id));

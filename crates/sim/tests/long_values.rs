@@ -37,7 +37,7 @@ fn are_excess_puts_all_refused(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-fn an_owner_applies_no_more_puts_than_its_line_can_carry() -> Checked {
+fn an_orderer_applies_no_more_puts_than_its_line_can_carry() -> Checked {
     demand_no_worse(30, Measured { misses: 43, seeds: 200 }, are_excess_puts_all_refused)
 }
 
@@ -161,9 +161,9 @@ fn long_values_are_measured_without_crossing_a_line() -> Checked {
     Ok(())
 }
 
-/// The owner has ordered the write, and its members are still fetching the value when the verdict comes.
+/// The orderer has ordered the write, and its members are still fetching the value when the verdict comes.
 #[test]
-fn a_long_write_is_finished_when_its_owner_takes_its_line_for_slow() -> Checked {
+fn a_long_write_is_finished_when_its_orderer_takes_its_line_for_slow() -> Checked {
     let mut was_slow = false;
     for seed in 0..5 {
         let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(100.0));
@@ -181,6 +181,6 @@ fn a_long_write_is_finished_when_its_owner_takes_its_line_for_slow() -> Checked 
         assert!(ring.wait_for(&[put])?[0].is_ok(), "seed {seed}");
         was_slow |= ring.world.machines[0].status().unwrap().me.fitness() == Fitness::Slow;
     }
-    assert!(was_slow, "no owner took its line for slow");
+    assert!(was_slow, "no orderer took its line for slow");
     Ok(())
 }

@@ -179,10 +179,10 @@ fn a_range_with_most_of_its_disks_blank_says_so_and_can_be_recovered() -> Checke
     ring.finish()
 }
 
-/// Machine 2 loses its disk, and its owner hears so only after it has been seated again.
+/// Machine 2 loses its disk, and its orderer hears so only after it has been seated again.
 fn deliver_a_blank_vote_late(ring: &mut Ring) -> Checked {
     lose_disk(ring, 2, Loss::Emptied);
-    ring.world.snare([1], is!(Owner(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
+    ring.world.snare([1], is!(Orderer(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
     start(ring, [2]);
     let late = ring.await_snared(1)?;
     ring.settle()?;
@@ -269,7 +269,7 @@ fn hear_two_runs_promise(seed: u64, replicas: u8, puts: bool, loss: Option<Loss>
     ring.world.screen(3..=last, is!(Election(Opinion { .. })));
     ring.world.snare(
         [2],
-        is!(Owner(Reply { at, reply: Promised { vote, .. }, .. }) if *at == start && usize::from(vote.seat) == last - 1),
+        is!(Orderer(Reply { at, reply: Promised { vote, .. }, .. }) if *at == start && usize::from(vote.seat) == last - 1),
     );
     let late = ring.await_snared(2)?;
 
@@ -313,13 +313,13 @@ fn a_run_that_its_disk_has_not_recorded_is_not_given_its_seat() -> Checked {
 }
 
 #[test]
-fn an_owner_whose_disk_has_not_recorded_its_run_does_not_seat_it() -> Checked {
+fn an_orderer_whose_disk_has_not_recorded_its_run_does_not_seat_it() -> Checked {
     let (mut ring, key) = ring_and_key(1, 5, 6)?;
     ring.world.crash(1);
     ring.world.machines[1].stalled_until = ring.world.now + 60 * SECOND;
     ring.world.start(1);
     let unrecorded = ring.world.machines[1].status().unwrap().me.boot;
-    ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.owning))?;
+    ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.ordering))?;
     ring.world.crash(4);
     ring.world.start(4);
     ring.run_for(3 * SECOND)?;

@@ -5,7 +5,7 @@ mod bare_quorums;
 mod clauses;
 mod copying;
 mod dead_members;
-mod dead_owners;
+mod dead_orderers;
 mod deadlines;
 mod edits;
 mod few_copies;
@@ -25,7 +25,7 @@ mod open_bugs;
 mod outdated;
 mod reconciling;
 mod regressions;
-mod reverted_owners;
+mod reverted_orderers;
 #[path = "ring_clock/main.rs"]
 mod ring_clock;
 mod room;

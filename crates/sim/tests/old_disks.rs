@@ -556,14 +556,14 @@ fn writes_wait_for_no_copy_when_two_members_come_to_share_a_host() -> Checked {
     ring.finish()
 }
 
-/// The owner needs its host's other member for a quorum, so that one is swept, and it comes first on the ring.
+/// The orderer needs its host's other member for a quorum, so that one is swept, and it comes first on the ring.
 #[test]
-fn an_owner_that_is_one_too_many_on_its_host_makes_way_though_members_are_missing() -> Checked {
+fn an_orderer_that_is_one_too_many_on_its_host_makes_way_though_members_are_missing() -> Checked {
     let mut ring = Ring::formed(1, Settings { replicas: 6, ..Settings::default() }, 0..8)?;
     ring.fill(50)?;
     let key = ring.keys_of(0).next().unwrap();
     ring.world.crash(0);
-    ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.owning))?;
+    ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.ordering))?;
     ring.run_for(SECOND)?;
     // They answer the ring, and so are never replaced.
     ring.world.snare([4, 5], is!(Member(_) | Election(_)));

@@ -55,9 +55,9 @@ fn settled(seed: u64, settings: Settings, nodes: usize) -> Checked<Ring> {
 }
 
 #[test]
-fn writes_go_round_a_cut_between_their_entry_nodes_and_the_owner() -> Checked {
+fn writes_go_round_a_cut_between_their_entry_nodes_and_the_orderer() -> Checked {
     let cuts: [fn(usize, usize) -> Cut; 3] =
-        [Cut::OneWay, |entry, owner| Cut::OneWay(owner, entry), Cut::Pair];
+        [Cut::OneWay, |entry, orderer| Cut::OneWay(orderer, entry), Cut::Pair];
     for (seed, cut) in (0..6).zip(cuts.into_iter().cycle()) {
         let mut ring = ring_of(seed, [Latency::Wan, Latency::Flat(200)][seed as usize % 2], 20)?;
         let keys: Vec<String> = ring.keys_of(0).take(200).collect();
@@ -73,7 +73,7 @@ fn writes_go_round_a_cut_between_their_entry_nodes_and_the_owner() -> Checked {
     Ok(())
 }
 
-fn is_a_deaf_owner_replaced_soon(seed: u64) -> Checked<bool> {
+fn is_a_deaf_orderer_replaced_soon(seed: u64) -> Checked<bool> {
     let mut is_soon = true;
     for knowing in [&[][..], &[0, 3]] {
         let mut ring = ring_of(seed, Latency::Flat(200), 8)?;
@@ -94,8 +94,8 @@ fn is_a_deaf_owner_replaced_soon(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
-    demand_no_worse(24, Measured { misses: 0, seeds: 1000 }, is_a_deaf_owner_replaced_soon)
+fn an_orderer_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
+    demand_no_worse(24, Measured { misses: 0, seeds: 1000 }, is_a_deaf_orderer_replaced_soon)
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn half_of_a_ring_serves_the_ranges_that_it_has_a_quorum_of_though_the_rest_cann
             tags.extend(ring.stream(&served, 10 * MS)?);
             ring.stream(&rest, 10 * MS)?;
         }
-        // In the first three seconds, a write to an owner that has gone deaf may end in doubt.
+        // In the first three seconds, a write to an orderer that has gone deaf may end in doubt.
         let longest = ring.waits(&tags[150..])?.longest();
         assert!(longest < WAIT_MAX, "seed {seed}: {longest} µs");
         ring.finish()?;
@@ -138,7 +138,7 @@ fn has_quorum_in_reach(ring: &mut Ring, key: &str, entry: usize, side: &[usize])
     2 * voters.filter(|m| side.contains(m) == side.contains(&entry)).count() > seats.len()
 }
 
-/// The second cut brings newcomers in reach of owners that have just lost their quorums.
+/// The second cut brings newcomers in reach of orderers that have just lost their quorums.
 #[test]
 fn a_one_way_cut_straight_after_a_partition_leaves_every_quorum_serving() -> Checked {
     for seed in 0..16 {
@@ -176,7 +176,7 @@ fn a_cut_through_the_middle_of_a_shrunken_roster_is_refused_until_it_ends() -> C
     ring.finish()
 }
 
-/// Owners on both sides order ranges that have their quorums, and others that don't.
+/// Orderers on both sides order ranges that have their quorums, and others that don't.
 fn are_quorums_served_through_a_cut_and_its_end(seed: u64) -> Checked<bool> {
     // The Redis port's.
     let deadline = Duration::from_secs(4);
@@ -209,7 +209,7 @@ fn a_range_with_no_quorum_holds_up_no_other() -> Checked {
 }
 
 #[test]
-fn a_listing_leaves_an_owner_that_has_gone_deaf() -> Checked {
+fn a_listing_leaves_an_orderer_that_has_gone_deaf() -> Checked {
     for (seed, nodes) in (0..8).zip([3, 5].into_iter().cycle()) {
         let settings = Settings { table_capacity: 100, latency: Latency::Flat(200), ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..nodes)?;

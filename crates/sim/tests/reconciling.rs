@@ -102,7 +102,7 @@ fn a_full_range_is_mended_for_what_its_members_lack_and_a_dead_one_is_replaced_m
 }
 
 #[test]
-fn a_full_range_comes_into_step_after_short_cuts_in_turn_and_after_its_owners_death() -> Checked {
+fn a_full_range_comes_into_step_after_short_cuts_in_turn_and_after_its_orderers_death() -> Checked {
     on_seeds(3, |seed| {
         let mut ring = one_range(seed, KEYS)?;
         let (stream, members, mut tags) = (puts(&[7, 8], 100), Vec::from_iter(0..7), Vec::new());
@@ -113,7 +113,7 @@ fn a_full_range_comes_into_step_after_short_cuts_in_turn_and_after_its_owners_de
             tags.extend(ring.stream(&stream, SECOND)?);
         }
         write_until(&mut ring, &members, |ring| are_alike(ring, &members) && range_at(ring, 0).settled)?;
-        // What was on its way to an owner as that was cut off may end unknown.
+        // What was on its way to an orderer as that was cut off may end unknown.
         assert!(ring.waits(&tags)?.percentile(95) < 2 * SECOND);
         scatter_misses(&mut ring)?;
         replace(&mut ring, 0)?;
@@ -138,7 +138,7 @@ fn a_short_cut_does_not_pass_for_a_slow_line() -> Checked {
 
 /// With buckets of four, these ranges have as many levels as full ones.
 #[test]
-fn repairs_that_owners_and_rosters_change_under_leave_every_answer_right() -> Checked {
+fn repairs_that_orderers_and_rosters_change_under_leave_every_answer_right() -> Checked {
     on_seeds(24, |seed| {
         let replicas = [3, 5, 7][seed as usize % 3];
         let mut ring =

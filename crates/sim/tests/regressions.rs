@@ -131,7 +131,7 @@ fn a_run_that_a_power_cut_would_leave_unrecorded_is_given_no_seat() -> Checked {
 }
 
 #[test]
-fn an_owner_that_has_forgotten_old_senders_still_takes_writes_sent_by_its_roster() -> Checked {
+fn an_orderer_that_has_forgotten_old_senders_still_takes_writes_sent_by_its_roster() -> Checked {
     let tuning = Tuning { session_generation_len: 1, ..Tuning::default() };
     let mut ring = Ring::formed(1, Settings { tuning, ..Settings::default() }, 0..20)?;
     let key = ring.keys_of(1).next().unwrap();

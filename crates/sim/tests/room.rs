@@ -120,7 +120,7 @@ fn a_spent_member_that_is_hollow_does_not_copy_its_ranges() -> Checked {
 }
 
 #[test]
-fn a_spent_member_is_mended_only_within_its_reserve_and_fetches_no_more_as_an_owner() -> Checked {
+fn a_spent_member_is_mended_only_within_its_reserve_and_fetches_no_more_as_an_orderer() -> Checked {
     for seed in 0..8 {
         let mut ring = three_nodes(seed)?;
         let keys = Vec::from_iter(ring.keys_of(1).take(200));
@@ -200,7 +200,7 @@ fn a_seat_that_is_spent_by_the_decision_adopts_its_draft_once_it_has_room() -> C
         ring.give_orders(0, &orders)?;
         ring.world.snare([spent], is!(Recovery(ToRecovery::Errand { errand: Errand::Pledge, .. })));
         ring.run_for(9 * SECOND)?;
-        // The survivor may have begun to fill it, as an owner.
+        // The survivor may have begun to fill it, as an orderer.
         let before = held(&ring, spent);
         assert!(ring.world.machines[spent].disk.ids(Table::Drafts).len() > 2 * RESERVE_RECORDS);
         ring.world.set_intake(spent, Intake::Spent);
@@ -264,8 +264,8 @@ fn a_node_that_has_declined_a_large_range_takes_a_small_one() -> Checked {
     for seed in 0..8 {
         let mut ring = Ring::formed(seed, Settings::default(), 0..5)?;
         ring.pad_values_to(VALUE_LEN);
-        for (owner, count) in [(0, 3), (1, 100)] {
-            for key in Vec::from_iter(ring.keys_of(owner).take(count)) {
+        for (orderer, count) in [(0, 3), (1, 100)] {
+            for key in Vec::from_iter(ring.keys_of(orderer).take(count)) {
                 assert!(ring.put(0, &key)?.is_ok());
             }
         }
@@ -310,14 +310,14 @@ fn puts_go_on_without_a_spent_member_that_keeps_its_seat_until_a_copy_ends() -> 
 }
 
 #[test]
-fn an_owner_whose_quorum_needs_a_spent_member_serves_gets_of_what_that_lacks() -> Checked {
+fn an_orderer_whose_quorum_needs_a_spent_member_serves_gets_of_what_that_lacks() -> Checked {
     get_what_a_spent_member_lacks(1)
 }
 
 /// Neither value is safe to show.
 #[test]
 #[should_panic(expected = "a get needs a write that the full member drops")]
-fn known_issue_a_new_owner_beside_a_full_member_serves_no_get_of_what_that_lacks() {
+fn known_issue_a_new_orderer_beside_a_full_member_serves_no_get_of_what_that_lacks() {
     get_what_a_spent_member_lacks(0).unwrap()
 }
 

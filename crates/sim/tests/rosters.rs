@@ -75,7 +75,7 @@ fn a_key_that_is_made_during_a_copy_survives_as_many_losses_once_the_newcomer_is
         let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..nodes)?;
         let key = ring.keys_of(1).next().unwrap();
         let id = Id::of_key(key.as_bytes());
-        ring.world.snare([1], is!(Owner(Reply { reply: Filling { is_done: true, .. }, .. })));
+        ring.world.snare([1], is!(Orderer(Reply { reply: Filling { is_done: true, .. }, .. })));
         let newcomer = match leaves {
             true => {
                 ring.world.leave(size);
@@ -136,8 +136,8 @@ fn a_node_whose_fence_is_too_high_is_given_a_roster_that_it_takes() -> Checked {
         ring.world.start(fenced);
         ring.settle()?;
 
-        // Were a refusal lost, or its owner to restart, a roster that is refused could have no quorum for good.
-        ring.world.screen(0..8, is!(Owner(Refused { reason: Refusal::Fenced(_), .. })));
+        // Were a refusal lost, or its orderer to restart, a roster that is refused could have no quorum for good.
+        ring.world.screen(0..8, is!(Orderer(Refused { reason: Refusal::Fenced(_), .. })));
         ring.world.leave(2);
         ring.settle()?;
         let key =

@@ -113,7 +113,7 @@ fn halves_that_a_long_cut_kept_apart_join_again_without_the_founder() -> Checked
 }
 
 #[test]
-fn an_owner_that_wakes_after_its_replacement_serves_nothing_stale() -> Checked {
+fn an_orderer_that_wakes_after_its_replacement_serves_nothing_stale() -> Checked {
     let mut ring = Ring::formed(1, settings(3), 0..5)?;
     let key = ring.keys_of(2).next().unwrap();
     assert!(ring.put(2, &key)?.is_ok());

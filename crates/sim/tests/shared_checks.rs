@@ -1,4 +1,4 @@
-//! Gets that an owner answers from its own copy, after one check with a quorum.
+//! Gets that an orderer answers from its own copy, after one check with a quorum.
 
 use std::time::Duration;
 
@@ -25,9 +25,9 @@ fn a_batch_needs_no_member_to_read_the_key() -> Checked {
 }
 
 #[test]
-fn the_members_answer_when_the_owner_is_dead() -> Checked {
+fn the_members_answer_when_the_orderer_is_dead() -> Checked {
     let (mut ring, key) = ring_and_key()?;
-    ring.world.snare([1], is!(Owner(GetMany { .. })));
+    ring.world.snare([1], is!(Orderer(GetMany { .. })));
     let (tag, asked_at) = (ring.begin_get(0, &key), ring.world.now);
     ring.await_snared(1)?;
     ring.world.destroy(1);
@@ -36,7 +36,7 @@ fn the_members_answer_when_the_owner_is_dead() -> Checked {
 }
 
 #[test]
-fn a_deposed_owner_answers_no_batch() -> Checked {
+fn a_deposed_orderer_answers_no_batch() -> Checked {
     let (mut ring, key) = ring_and_key()?;
     ring.world.cuts = vec![Cut::Apart(vec![1])];
     assert!(ring.put(2, &key)?.is_ok() || ring.put(2, &key)?.is_ok());
@@ -45,7 +45,7 @@ fn a_deposed_owner_answers_no_batch() -> Checked {
 }
 
 #[test]
-fn a_batch_does_not_show_a_write_that_only_the_owner_has() -> Checked {
+fn a_batch_does_not_show_a_write_that_only_the_orderer_has() -> Checked {
     let (mut ring, key) = ring_and_key()?;
     ring.world.snare(2..4, is!(Member(Accept(_) | Sweep(_))));
     ring.begin_write(1, &key, true);
@@ -57,7 +57,7 @@ fn a_batch_does_not_show_a_write_that_only_the_owner_has() -> Checked {
 }
 
 #[test]
-fn a_new_owner_answers_no_batch_before_it_has_caught_up() -> Checked {
+fn a_new_orderer_answers_no_batch_before_it_has_caught_up() -> Checked {
     let (mut ring, key) = ring_and_key()?;
     ring.world.snare([2], is!(Member(Accept(_) | Sweep(_))));
     assert!(ring.put(1, &key)?.is_ok());
@@ -65,9 +65,9 @@ fn a_new_owner_answers_no_batch_before_it_has_caught_up() -> Checked {
     ring.world.lift_snares();
     // Machine 2 must be the one that claims.
     ring.world.screen([3], is!(Election(Opinion { .. })));
-    ring.world.snare([2], is!(Owner(Reply { reply: Fetched { .. } | Surveyed(_), .. })));
+    ring.world.snare([2], is!(Orderer(Reply { reply: Fetched { .. } | Surveyed(_), .. })));
     ring.await_snared(2)?;
-    ring.world.snare([2], is!(Owner(Reply { reply: Fetched { .. } | Surveyed(_), .. })));
+    ring.world.snare([2], is!(Orderer(Reply { reply: Fetched { .. } | Surveyed(_), .. })));
     let _unavailable = ring.get(2, &key)?;
     ring.run_for(SECOND)?;
     ring.world.lift_snares();

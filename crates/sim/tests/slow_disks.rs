@@ -42,7 +42,8 @@ fn records_that_must_be_fetched_are_served_copied_and_purged() -> Checked {
 fn a_batch_of_cold_gets_waits_for_its_fetches_and_needs_no_member() -> Checked {
     let tuning = Tuning { near: Duration::from_secs(1), batch_gets_min: 1, ..Tuning::default() };
     let mut ring = Ring::formed(1, Settings { tuning, cold_reads: true, ..Settings::default() }, 0..6)?;
-    let keys: Vec<_> = (0..6).flat_map(|owner| ring.keys_of(owner).take(20).collect::<Vec<_>>()).collect();
+    let keys: Vec<_> =
+        (0..6).flat_map(|orderer| ring.keys_of(orderer).take(20).collect::<Vec<_>>()).collect();
     for key in &keys {
         assert!(ring.put(0, key)?.is_ok());
     }
@@ -55,7 +56,7 @@ fn a_batch_of_cold_gets_waits_for_its_fetches_and_needs_no_member() -> Checked {
 }
 
 #[test]
-fn a_batch_whose_records_never_fit_in_memory_together_is_served_and_then_its_owner_rests() -> Checked {
+fn a_batch_whose_records_never_fit_in_memory_together_is_served_and_then_its_orderer_rests() -> Checked {
     let near = Duration::from_secs(1);
     let tuning = Tuning { near, batch_gets_min: 1, disk_cache_budget: 1, ..Tuning::default() };
     let mut ring = Ring::formed(1, Settings { tuning, gather: MS, ..Settings::default() }, 0..3)?;
@@ -76,7 +77,7 @@ fn a_batch_whose_records_never_fit_in_memory_together_is_served_and_then_its_own
 }
 
 #[test]
-fn an_owner_whose_reads_all_hang_hands_its_range_over_until_one_ends() -> Checked {
+fn an_orderer_whose_reads_all_hang_hands_its_range_over_until_one_ends() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
     let keys: Vec<_> = ring.keys_of(1).take(100).collect();
     for key in &keys {
@@ -107,7 +108,7 @@ fn write_for(ring: &mut Ring, seconds: u64) -> Checked {
     })
 }
 
-/// Tells a story for each sync time below that of a handover, with the owner's disk slow and with a member's.
+/// Tells a story for each sync time below that of a handover, with the orderer's disk slow and with a member's.
 fn beside_a_slow_disk(story: impl Fn(&mut Ring, &str, u64) -> Checked<bool>) -> Checked {
     let mut failures = Vec::new();
     for (seed, millis) in (1..).zip([400, 800, 1_500, 2_500, 5_000, 7_500]) {

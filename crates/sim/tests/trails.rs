@@ -191,7 +191,7 @@ fn put_anew(ring: &mut Ring, member: usize, key: &str) -> Checked<(Tick, Tick)> 
 }
 
 #[test]
-fn the_bounds_outlast_an_owner_a_merge_and_a_split() -> Checked {
+fn the_bounds_outlast_an_orderer_a_merge_and_a_split() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = with_trails(seed, 5, LIFE)?;
         let keys = Vec::from_iter(ring.keys_of(1).take(3));
@@ -215,7 +215,7 @@ fn the_bounds_outlast_an_owner_a_merge_and_a_split() -> Checked {
 }
 
 #[test]
-fn an_owner_whose_clock_is_years_ahead_goes_by_its_members() -> Checked {
+fn an_orderer_whose_clock_is_years_ahead_goes_by_its_members() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = Ring::formed(seed, settings(LIFE), 0..3)?;
         ring.store_without_trails();
@@ -229,7 +229,7 @@ fn an_owner_whose_clock_is_years_ahead_goes_by_its_members() -> Checked {
 }
 
 #[test]
-fn ten_changes_of_owner_put_the_ticks_little_further_ahead_than_one() -> Checked {
+fn ten_changes_of_orderer_put_the_ticks_little_further_ahead_than_one() -> Checked {
     on_some_seeds(|seed| {
         let mut ring = with_trails(seed, 3, LIFE)?;
         for _ in 0..10 {
@@ -343,7 +343,7 @@ fn graves_go_after_most_clocks_were_years_ahead() -> Checked {
     Ok(())
 }
 
-/// The owner dies, and leaves two members whose clocks differ by less than the ticks leap. `revert` goes by these dates.
+/// The orderer dies, and leaves two members whose clocks differ by less than the ticks leap. `revert` goes by these dates.
 #[test]
 fn a_wrong_clock_dates_no_change_beside_one_right_one() -> Checked {
     const RIGHT: u64 = 3600 * SECOND;

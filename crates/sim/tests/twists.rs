@@ -50,7 +50,7 @@ fn recoveries_that_set_doubts_aside_keep_every_promise() {
     keep_every_promise(Twist::Doubts, Measured { misses: 0, seeds: 270 }, &[Plight::DoubtsSetAside]);
 }
 
-/// With no fresh seat the seal needs every member, and the one that restarts can't say what the owner has sent it.
+/// With no fresh seat the seal needs every member, and the one that restarts can't say what the orderer has sent it.
 #[test]
 fn a_restart_during_the_seal_that_ends_an_upgrade_stops_no_range() -> Checked {
     for (seed, restarted) in (0..12).zip((0..3).cycle()) {

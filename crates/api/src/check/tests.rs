@@ -59,7 +59,7 @@ pub(super) fn settled_range((start, end): (Id, Id), members: Vec<Peer>) -> Range
         phase: RangePhase::Settled,
         epoch: 1,
         members,
-        owning: false,
+        ordering: false,
         waiting_for: Vec::new(),
         stall: None,
         standing: Default::default(),
@@ -88,7 +88,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         let members = placement::replicas(clockwise(at), replicas.into(), |_| true);
         for member in &members {
             ring.get_mut(&member.id()).unwrap().ranges.push(RangeStatus {
-                owning: member == owner,
+                ordering: member == owner,
                 ..settled_range((before(at).id(), owner.id()), members.clone())
             });
         }
@@ -289,7 +289,7 @@ async fn each_kind_of_damage_is_named() {
 async fn lost_ranges_name_their_survivors_and_whom_they_wait_for() {
     for survivors in [1, 0] {
         let mut ring = settled_ring(30, 30, 3);
-        let lost = tenth(&mut ring).ranges.iter().find(|range| range.owning).unwrap().clone();
+        let lost = tenth(&mut ring).ranges.iter().find(|range| range.ordering).unwrap().clone();
         let (alive, dead) = lost.members.split_at(survivors);
         ring.retain(|id, _| dead.iter().all(|peer| peer.id() != *id));
         for range in
@@ -318,7 +318,7 @@ async fn lost_ranges_name_their_survivors_and_whom_they_wait_for() {
 async fn an_intact_majority_is_safe_to_recover_only_if_some_copy_has_the_records() {
     for (hollow, risk) in [(2, RecoveryRisk::NoneUnlessRestored), (3, RecoveryRisk::AcknowledgedWrites)] {
         let mut ring = settled_ring(30, 30, 3);
-        let end = tenth(&mut ring).ranges.iter().find(|range| range.owning).unwrap().end;
+        let end = tenth(&mut ring).ranges.iter().find(|range| range.ordering).unwrap().end;
         let copies = ring.values_mut().flat_map(|status| &mut status.ranges).filter(|range| range.end == end);
         for (n, range) in copies.enumerate() {
             let stall = Stall { has_every_write: true, lacks_records: n < hollow, ..Stall::default() };
@@ -374,7 +374,7 @@ async fn a_quorum_that_has_just_died_is_lost_before_any_member_says_so() {
 #[tokio::test(start_paused = true)]
 async fn a_range_that_refuses_writes_fails_the_check_and_the_summary() {
     let found = walk_with_copies(|_, range| {
-        range.standing = Standing { lacks_hosts: range.owning, ..Standing::default() };
+        range.standing = Standing { lacks_hosts: range.ordering, ..Standing::default() };
         true
     });
     let Findings { check, ring, .. } = &*found.await;

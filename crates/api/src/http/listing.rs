@@ -83,7 +83,7 @@ async fn page(
     }
     let (span, filter) = (Span::new(first, last), Filter { prefix, known, ..Filter::default() });
     let query = pages::Query { span, limit, keys_only: !values, filter };
-    // What was left out is told of one owner's page, and such clients read many spans at once themselves.
+    // What was left out is told of one orderer's page, and such clients read many spans at once themselves.
     let page = match is_comparing {
         true => query.scan(service, span, deadline).await?,
         false => query.gather(service, deadline).await?,

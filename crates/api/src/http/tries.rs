@@ -107,7 +107,7 @@ pub(super) fn tell_life(headers: &mut HeaderMap) {
 }
 
 impl Refusal {
-    /// An owner of 0.4.1 may refuse a key that another has taken.
+    /// An orderer of 0.4.1 may refuse a key that another has taken.
     fn says_not_applied(&self) -> bool {
         self.0.status == StatusCode::SERVICE_UNAVAILABLE || self.0.code == NO_TRAILS
     }

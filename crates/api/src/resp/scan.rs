@@ -89,7 +89,7 @@ impl Scan {
         let pattern = self.pattern.clone().unwrap_or_default();
         let filter = Filter { prefix: self.prefix(), ..Filter::default() };
         let cursor = loop {
-            // Owners filter only by the start of a pattern, so pages grow while the rest of it rejects their keys.
+            // Orderers filter only by the start of a pattern, so pages grow while the rest of it rejects their keys.
             let limit = self.count.saturating_sub(keys.len()).max(3 * passed_over).min(COUNT_MAX) + 1;
             let scan = Request::Scan {
                 span: Span::new(from, Id::MAX),

@@ -8,7 +8,7 @@ use super::slice::{Chunk, Source};
 use super::spool::Piece;
 use crate::backup::Known;
 
-/// About what an owner reads for one page.
+/// About what an orderer reads for one page.
 const KNOWN_RECORDS_MAX: usize = 4000;
 const KNOWN_BYTES_MAX: usize = 2 << 20;
 /// Each of many lanes holds this much of the backup in memory.

@@ -1,6 +1,6 @@
-//! Lists a span of the ring from many owners at once.
+//! Lists a span of the ring from many orderers at once.
 //!
-//! Neighbouring IDs have one owner, so a listing in order would run at one volunteer's upload cap. The span is cut
+//! Neighbouring IDs have one orderer, so a listing in order would run at one volunteer's upload cap. The span is cut
 //! into *lanes* of about a range each, and their chunks wait in a spool for their turn. So one cursor is enough to
 //! resume from.
 

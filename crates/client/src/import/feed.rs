@@ -79,7 +79,7 @@ pub struct Source {
     /// Should it hold changes, nothing says what they build on.
     pub lacks_base: bool,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
-    /// owner at a time.
+    /// orderer at a time.
     seams: Option<(Pinned, Vec<Seam>)>,
 }
 

@@ -37,7 +37,7 @@ impl Window {
     }
 
     pub fn handle_stored(&mut self, records: usize, sent: Instant, tail: Duration, now: Instant) {
-        // The longer a batch, the likelier a lost datagram or a far owner. That is no queue, up to a point.
+        // The longer a batch, the likelier a lost datagram or a far orderer. That is no queue, up to a point.
         let took = (now - sent).saturating_sub(tail.min(self.best.saturating_mul(TAIL_MAX)));
         // Averaged over a window's worth, so that one small or lucky batch doesn't set the standard.
         let weight = (records as f64 / self.records as f64).min(1.0);

@@ -124,7 +124,7 @@ impl<'a> Held<'a> {
         }
     }
 
-    /// Whether an owner under that epoch could take every key from it.
+    /// Whether an orderer under that epoch could take every key from it.
     fn has_records_of(&self, epoch: u64) -> bool {
         match &self.range.standing {
             standing if self.range.epoch == epoch => !standing.is_hollow && !standing.is_blank,

@@ -1,6 +1,6 @@
 //! Counts of the last five to ten minutes' requests, for [`Vitals`].
 //!
-//! Writers are counted by the owners that they write to, so a vandal's own node has no say in it.
+//! Writers are counted by the orderers that they write to, so a vandal's own node has no say in it.
 
 use std::cmp::Reverse;
 use std::time::Duration;

@@ -28,7 +28,7 @@ pub struct Config {
     pub is_founder: bool,
     /// Whether this identity has run as a member before. If the store is new all the same, seats may have gone with it.
     pub was_member: bool,
-    /// Its clients' writes are refused at once. Owners would refuse them anyway.
+    /// Its clients' writes are refused at once. Orderers would refuse them anyway.
     pub read_only: bool,
     /// Whether the ring has shut out the releases before 0.5.0, which is never undone. Until then the node begins no
     /// message or row that they would misread. It takes both forms at all times, as nodes hear of this one by one.

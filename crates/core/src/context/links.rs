@@ -415,10 +415,10 @@ impl Links {
     }
 
     /// A write takes up to two round trips and a sync, however steady each round trip is.
-    pub fn write_timeout(&self, owner: Id) -> Duration {
+    pub fn write_timeout(&self, orderer: Id) -> Duration {
         let two_round_trips =
             self.overall.map_or(Duration::ZERO, |all| 2 * Duration::from_micros(all.mean.into()));
-        (two_round_trips + 2 * TIMEOUT_MIN).max(self.timeout(owner)).max(self.stranger_timeout())
+        (two_round_trips + 2 * TIMEOUT_MIN).max(self.timeout(orderer)).max(self.stranger_timeout())
     }
 
     pub fn stranger_timeout(&self) -> Duration {

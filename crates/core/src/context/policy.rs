@@ -5,13 +5,13 @@
 pub(crate) struct Policy {
     /// What the node sends crosses a home's uplink, so it is budgeted, and requests and reads are admitted by it.
     pub meters_uplink: bool,
-    /// A busy node sends its gets to their owners in batches, and not to the members one by one.
+    /// A busy node sends its gets to their orderers in batches, and not to the members one by one.
     pub batches_gets: bool,
     /// Gets of one key share rounds, reports, the last record read, and hubs.
     pub shares_gets: bool,
     /// A get that is in trouble asks just the members that could end it, and rests if it can't afford to.
     pub asks_sparingly: bool,
-    /// An owner combines a key's writes, sends only what they change, and takes no more while many are overdue.
+    /// An orderer combines a key's writes, sends only what they change, and takes no more while many are overdue.
     pub paces_writes: bool,
     /// A member keeps the latest writes, for fellows that a get finds without them.
     pub passes_writes_on: bool,

@@ -47,8 +47,8 @@ pub(crate) struct Due {
     named_at: RealTime,
     /// How long it may take to leave this machine.
     sending_time: Duration,
-    /// Whether it is for its owner to say if a break voids it.
-    pub defers_to_owner: bool,
+    /// Whether it is for its orderer to say if a break voids it.
+    pub defers_to_orderer: bool,
 }
 
 impl Due {
@@ -529,7 +529,7 @@ impl RingClock {
 
     pub fn is_void(&self, due: Due) -> bool {
         let is_older = self.voided_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
-        due.key.is_some() && (is_older || !due.defers_to_owner && self.is_broken(due))
+        due.key.is_some() && (is_older || !due.defers_to_orderer && self.is_broken(due))
     }
 
     pub fn is_broken(&self, due: Due) -> bool {

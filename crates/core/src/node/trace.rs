@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::types::{Answer, Contact, Id, Notice, Request, Ticket, secs};
 use crate::wire::ring::OverlayMessage;
-use crate::wire::{Class, Message, ToEntry, ToMember, ToOwner};
+use crate::wire::{Class, Message, ToEntry, ToMember, ToOrderer};
 
 const SLOW: Duration = secs(1);
 const REPORT_GAP: Duration = secs(10);
@@ -39,8 +39,10 @@ fn step_for(message: &Message, id: Id) -> Option<&'static str> {
     match message {
         Message::Member(ToMember::Read(read)) if read.id == id => Some("asked the member"),
         Message::Entry(ToEntry::Ask { id: asked, .. }) if *asked == id => Some("asked the hub"),
-        Message::Owner(ToOwner::GetMany { ids, .. }) if ids.contains(&id) => Some("asked the owner"),
-        Message::Owner(ToOwner::Submit(submit)) if submit.command.id() == id => Some("sent it to the owner"),
+        Message::Orderer(ToOrderer::GetMany { ids, .. }) if ids.contains(&id) => Some("asked the owner"),
+        Message::Orderer(ToOrderer::Submit(submit)) if submit.command.id() == id => {
+            Some("sent it to the owner")
+        }
         Message::Overlay(OverlayMessage::Lookup(_, query)) if query.target == id => Some("looked it up by"),
         _ => None,
     }

@@ -1,4 +1,4 @@
-//! Which nodes should hold a range. Owners, leaving nodes, entry nodes and `check` all ask here.
+//! Which nodes should hold a range. Orderers, leaving nodes, entry nodes and `check` all ask here.
 //!
 //! The answer follows from the records of the range's next successors alone, so all nodes agree on it, and it
 //! changes only when one of those records does.

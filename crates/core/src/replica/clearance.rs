@@ -55,7 +55,7 @@ impl Clearance {
         Clearance(vec![Walk::begin(env, is_thorough, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
-    /// A span that was `offered` is asked about however far it is, as its owner may have passed over many nodes.
+    /// A span that was `offered` is asked about however far it is, as its orderer may have passed over many nodes.
     pub fn of(env: &mut Env, offered: &[Span], and_all_near: bool) -> Clearance {
         let me = env.cx.me.id();
         let is_thorough = kept("a-far-offer-is-followed-up");

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::replica::transfer::pages::READ_LEN_MAX;
 use crate::ring::Overlay;
 use crate::types::{Fetch, Id, Sender, Span, Time, codec};
-use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToRecovery, ToTransfer};
+use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOrderer, ToRecovery, ToTransfer};
 
 const WAITING_MAX: usize = 1024;
 const WAITING_LEN_MAX: usize = 8 << 20;
@@ -114,14 +114,14 @@ fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> 
             if *list { disk.records(order.span).map(drop) } else { Some(()) }
         }
         // A page is read when its turn has come.
-        Message::Owner(ToOwner::Submit(submit)) if !matches!(submit.command, Command::Scan { .. }) => {
+        Message::Orderer(ToOrderer::Submit(submit)) if !matches!(submit.command, Command::Scan { .. }) => {
             disk.warm_cell(submit.command.id())
         }
         // They may never fit in memory together. So each is fetched once, and any that has gone again is declined.
-        Message::Owner(ToOwner::GetMany { ids, .. }) if has_fetched => {
+        Message::Orderer(ToOrderer::GetMany { ids, .. }) if has_fetched => {
             (!ids.iter().any(|id| disk.fetches().wait_if_under_way(Span::point(*id)))).then_some(())
         }
-        Message::Owner(ToOwner::GetMany { ids, .. }) => {
+        Message::Orderer(ToOrderer::GetMany { ids, .. }) => {
             let mut awaited = None;
             for id in ids.iter().take(u8::MAX.into()) {
                 if disk.warm_cell(*id).is_none() {

@@ -16,7 +16,7 @@ use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
 use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, kept};
-use crate::wire::{Message, Reply, Route, ToOwner};
+use crate::wire::{Message, Reply, Route, ToOrderer};
 
 const SHORT_LISTING_MAX: usize = 32;
 
@@ -122,7 +122,7 @@ impl Holdings {
 /// A listing that fills several datagrams takes only what requests leave of the line.
 fn send_reply(cx: &mut Context, to: &Contact, message: Message) {
     match &message {
-        Message::Owner(ToOwner::Reply { reply: Reply::Surveyed(it), .. })
+        Message::Orderer(ToOrderer::Reply { reply: Reply::Surveyed(it), .. })
             if it.listing.len() > SHORT_LISTING_MAX =>
         {
             cx.send_bulk(to, message)
@@ -154,16 +154,16 @@ impl Env<'_> {
     }
 
     /// Sends a message once the disk has reached a barrier. Another node asks again if there is no room for it,
-    /// but an owner asks itself only once.
+    /// but an orderer asks itself only once.
     pub fn send_synced(&mut self, barrier: Barrier, to: &Contact, message: impl Into<Message>) {
         if self.disk.is_synced(barrier) || !kept("a-reply-waits-for-its-sync") {
             send_reply(self.cx, to, message.into());
         } else if self.withheld.len() < self.cx.config.tuning.withheld_max || to.key == self.cx.me.contact.key
         {
             let message = message.into();
-            let is_for_owner = matches!(message, Message::Owner(_));
+            let is_for_orderer = matches!(message, Message::Orderer(_));
             self.withheld.push((barrier, *to, message, self.cx.now));
-            if is_for_owner {
+            if is_for_orderer {
                 self.lags.note_wait(self.withheld[0].3, self.cx.now);
                 self.lags.tell(self.cx, to);
             }
@@ -172,10 +172,10 @@ impl Env<'_> {
         }
     }
 
-    /// An entry node has waited long for a key's owner, and may have meant this node, even if it has been replaced.
+    /// An entry node has waited long for a key's orderer, and may have meant this node, even if it has been replaced.
     pub fn note_complaint(&mut self, id: Id) {
         let is_meant = |held: &Holding| {
-            held.roster.anchor == self.cx.me.id() || self.cx.is_me(held.roster.owner(held.promised).0)
+            held.roster.anchor == self.cx.me.id() || self.cx.is_me(held.roster.orderer(held.promised).0)
         };
         if self.disk.slots.holding(id).is_some_and(|(_, held)| is_meant(held)) {
             self.line.note_setback(self.cx);

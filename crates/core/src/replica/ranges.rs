@@ -1,18 +1,18 @@
-//! The ranges that a node holds, as people see them: one for each owner, across zero too.
+//! The ranges that a node holds, as people see them: one for each orderer, across zero too.
 
 use rangemap::RangeInclusiveSet;
 
 use crate::replica::disk::Room;
 use crate::replica::election::Election;
 use crate::replica::env::Env;
-use crate::replica::owner::Owner;
+use crate::replica::orderer::Orderer;
 use crate::replica::recovery::{Recovery, is_under_way};
 use crate::rules::recovery::may_have_written;
 use crate::types::{Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock};
 
 const ABSENCES_MAX: usize = 8;
 
-pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
+pub(crate) fn report(env: &mut Env, orderer: &Orderer, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
     for (span, holding) in env.disk.slots.pieces(Span::ALL) {
         let (waiting_for, mut stall) = election.explain_stall(span, env.cx.now).unzip();
@@ -34,7 +34,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         }
         let phase = match () {
             _ if holding.superseded.is_some() => RangePhase::HandingOver,
-            _ if waiting_for.is_some() || owner.lacks_records(span) => RangePhase::NoQuorum,
+            _ if waiting_for.is_some() || orderer.lacks_records(span) => RangePhase::NoQuorum,
             _ if !holding.roster.serving => RangePhase::Founding,
             _ if holding.hollow => RangePhase::Copying,
             _ if is_sealed || !is_fresh || summary.is_none() || !election.is_settled(span) => {
@@ -55,7 +55,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
                 .drafts
                 .within(span)
                 .any(|draft| is_under_way(env, draft) && draft.is_led_by(env.cx.me.id())),
-            lacks_hosts: holding.roster.serving && owner.lacks_hosts(env, span),
+            lacks_hosts: holding.roster.serving && orderer.lacks_hosts(env, span),
             is_half_recovered,
             keeps_trails: holding.roster.keeps_trails(),
         };
@@ -70,7 +70,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             phase,
             epoch: holding.roster.epoch,
             members: holding.roster.seats.clone(),
-            owning: owner.claimed(span).next().is_some(),
+            ordering: orderer.claimed(span).next().is_some(),
             waiting_for: waiting_for.unwrap_or_default(),
             stall,
             standing,
@@ -160,7 +160,7 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.settled &= next.settled;
     range.phase = range.phase.max(next.phase);
     range.epoch = range.epoch.max(next.epoch);
-    range.owning |= next.owning;
+    range.ordering |= next.ordering;
     let (standing, more) = (&mut range.standing, next.standing);
     standing.is_hollow |= more.is_hollow;
     standing.is_blank |= more.is_blank;

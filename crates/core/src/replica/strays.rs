@@ -1,8 +1,8 @@
-//! Writes that an owner on a bad line may have got to only some members.
+//! Writes that an orderer on a bad line may have got to only some members.
 //!
-//! The others then disagree with them, and a get of that key can prove nothing without the owner. So a member keeps
+//! The others then disagree with them, and a get of that key can prove nothing without the orderer. So a member keeps
 //! the latest writes as they came, and passes one on when a get says who lacks it. To the receiver that is the
-//! owner's own message, late and by a relay, so no rule is touched.
+//! orderer's own message, late and by a relay, so no rule is touched.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::replica::env::Env;
 use crate::types::{Id, Recent, Record, Sender, Time, codec, secs};
 use crate::wire::{Accept, Class, Message, Passage, ToMember};
 
-/// By then the write has been given up, and the copy would only pass for a sign of its owner's life.
+/// By then the write has been given up, and the copy would only pass for a sign of its orderer's life.
 const LIFE: Duration = secs(12);
 /// In each of the cache's two generations.
 const WRITES_MAX: usize = 256;
@@ -21,7 +21,7 @@ pub(super) struct Strays(Recent<Id, (Sender, Accept, Time)>);
 
 impl Strays {
     /// A long value goes down a chain of the members, who ask each other for what they miss.
-    pub fn keep(&mut self, env: &Env, owner: &Sender, accept: &Accept) {
+    pub fn keep(&mut self, env: &Env, orderer: &Sender, accept: &Accept) {
         let len = accept.record.as_ref().map_or(0, Record::len);
         let is_latest = |(_, kept, _): &(_, Accept, _)| kept.order.stamp() < accept.order.stamp();
         if env.cx.links.policy().passes_writes_on
@@ -30,13 +30,13 @@ impl Strays {
         {
             self.0.remove(&accept.id, |_| 1);
             let accept = Accept { receipts: Vec::new(), ..accept.clone() };
-            self.0.touch(accept.id, WRITES_MAX, || (*owner, accept, env.cx.now), |_| 1);
+            self.0.touch(accept.id, WRITES_MAX, || (*orderer, accept, env.cx.now), |_| 1);
         }
     }
 
     /// Sends the key's latest write to the seats in a bit set. It does so once, however many gets ask.
     pub fn pass_on(&mut self, env: &mut Env, id: Id, seats: u32) {
-        let Some((owner, accept, _)) = self.0.peek(&id).filter(|(.., at)| env.cx.now - *at < LIFE) else {
+        let Some((orderer, accept, _)) = self.0.peek(&id).filter(|(.., at)| env.cx.now - *at < LIFE) else {
             return;
         };
         let Some(route) = env.known_route(id).filter(|route| route.ballot == accept.order.ballot) else {
@@ -47,24 +47,24 @@ impl Strays {
             return;
         }
         let message = codec::encode(&Message::from(ToMember::Accept(accept.clone().into())));
-        for (peer, _) in behind.filter(|(peer, _)| peer.id() != owner.id()) {
-            let relayed = Message::Relayed { from: *owner, message: message.clone() };
+        for (peer, _) in behind.filter(|(peer, _)| peer.id() != orderer.id()) {
+            let relayed = Message::Relayed { from: *orderer, message: message.clone() };
             env.cx.send_direct(&env.latest_contact(peer), relayed);
         }
         self.0.remove(&id, |_| 1);
     }
 }
 
-/// Passes an accept on at once, if its owner asks for that. Returns who sent it first.
+/// Passes an accept on at once, if its orderer asks for that. Returns who sent it first.
 pub(super) fn follow_passage(env: &mut Env, from: &Sender, accept: &mut Accept) -> Option<Sender> {
     let Some(passage) = accept.passage.take() else { return Some(*from) };
     let roster = env.known_route(accept.id).map(|route| route.roster);
     match *passage {
-        Passage::FromOwner(owner) => roster?.seat_of(from.id()).map(|_| owner),
+        Passage::FromOrderer(orderer) => roster?.seat_of(from.id()).map(|_| orderer),
         Passage::ToSeat(seat) => {
             let roster = roster.filter(|roster| roster.epoch == accept.order.ballot.epoch);
             if let Some(next) = roster.as_ref().and_then(|roster| roster.seats.get(usize::from(seat))) {
-                let copy = Accept { passage: Some(Passage::FromOwner(*from).into()), ..accept.clone() };
+                let copy = Accept { passage: Some(Passage::FromOrderer(*from).into()), ..accept.clone() };
                 env.cx.send(&env.latest_contact(next), ToMember::Accept(copy.into()));
             }
             Some(*from)

@@ -29,7 +29,7 @@ impl Trimming {
         };
         let Some(records) = env.disk.records(bucket) else { return };
         let rested_by = Tick::from(env.cx.mark()) - rest;
-        // The next owner must know that the notes which have gone were old, and so chosen (rule 22).
+        // The next orderer must know that the notes which have gone were old, and so chosen (rule 22).
         let past = |id| Some(env.disk.slots.holding(id)?.1.ticks?.past.recent);
         let has_rested = |id, record: &Record| {
             let rested_by = past(id).unwrap_or_default().min(rested_by);

@@ -1,9 +1,9 @@
-//! An answer names the sweep that it is to, as an owner that is put back with its memory uses its tags again.
+//! An answer names the sweep that it is to, as an orderer that is put back with its memory uses its tags again.
 
 use crate::types::{Roster, Summary, Tick, TickBounds, codec, kept};
 use crate::wire::{Order, SweepEcho};
 
-/// All that an answer is taken to vouch for. `tick` is the owner's: a write that follows the sweep is above it.
+/// All that an answer is taken to vouch for. `tick` is the orderer's: a write that follows the sweep is above it.
 pub fn print_of(
     order: Order,
     contents: Summary,
@@ -19,7 +19,7 @@ impl SweepEcho {
         self.print == print || !kept("an-answer-names-its-sweep")
     }
 
-    /// Whether the member had no write that the owner lacked. A sweep leaves later stamps alone, forgotten or not.
+    /// Whether the member had no write that the orderer lacked. A sweep leaves later stamps alone, forgotten or not.
     pub fn is_match(self) -> bool {
         !self.is_ahead || !kept("a-member-that-is-ahead-is-no-match")
     }

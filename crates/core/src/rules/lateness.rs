@@ -111,19 +111,19 @@ impl Timeline {
     }
 }
 
-/// An owner's promises told it of every break that could hide an earlier write, and it has ordered each later write
+/// An orderer's promises told it of every break that could hide an earlier write, and it has ordered each later write
 /// itself. So while it leads, a break that it merely hears of hides nothing, and it may judge by the timeline as it was.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Term {
     pub timeline: Timeline,
     /// The members', as it began.
     pub runs: Vec<Boot>,
-    /// How often the owner had put its own clock back, or broken it.
+    /// How often the orderer had put its own clock back, or broken it.
     pub setbacks: u32,
 }
 
 impl Term {
-    /// If most members have restarted, the break may be theirs, and the owner's clock the one that stood still.
+    /// If most members have restarted, the break may be theirs, and the orderer's clock the one that stood still.
     pub fn stands(&self, runs: &[Boot], setbacks: u32) -> bool {
         (self.setbacks == setbacks || !kept("a-setback-ends-a-term"))
             && is_vouched_for(runs.iter().map(|run| self.runs.contains(run)))
@@ -157,13 +157,13 @@ pub fn time_apart_of_stranger(was_held_nearby: bool) -> Duration {
     if was_held_nearby || !kept("a-stranger-counts-as-apart") { Duration::ZERO } else { Duration::MAX }
 }
 
-/// Whether a date is good for an owner's roster. An entry node may know a stale roster, or none. So unless it names the
-/// epoch that it has charged by, it was near the owner at the outset, and the owner must since have been near the rest.
+/// Whether a date is good for an orderer's roster. An entry node may know a stale roster, or none. So unless it names the
+/// epoch that it has charged by, it was near the orderer at the outset, and the orderer must since have been near the rest.
 pub fn allows_for_cuts(named: Option<u64>, epoch: u64, were_apart: impl Iterator<Item = bool>) -> bool {
     let lead = || lead_over(were_apart.map(|it| if it { Duration::MAX } else { Duration::ZERO }));
     match named {
         Some(named) => named == epoch || !kept("a-date-names-the-roster-that-it-allows-for"),
-        None => lead().is_zero() || !kept("an-owner-that-was-apart-asks-for-a-charge"),
+        None => lead().is_zero() || !kept("an-orderer-that-was-apart-asks-for-a-charge"),
     }
 }
 

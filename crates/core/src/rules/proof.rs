@@ -1,4 +1,4 @@
-//! When a get's answer is proven: by members' reports alone, or by an owner's copy and a round of heartbeats.
+//! When a get's answer is proven: by members' reports alone, or by an orderer's copy and a round of heartbeats.
 
 pub mod logbook;
 pub mod sealed;
@@ -66,13 +66,13 @@ fn has_second(reports: &[KeyState], report: &KeyState) -> bool {
     report.vote.fresh || report.size == 1 || is_seconded(&words(), &report.content)
 }
 
-/// Rule 12: whether what an owner read from its own copy may be shown. The owner has had a quorum in step with it,
+/// Rule 12: whether what an orderer read from its own copy may be shown. The orderer has had a quorum in step with it,
 /// or drew the roster up, and took the sequence number `read_at`.
 ///
 /// `confirmed` is the number of the latest round of heartbeats that a quorum answered, each with nothing that the
-/// owner's [`logbook`] lacks. One that began after the read shows that no other ballot had written anything. The
-/// owner's own writes are in its copy before they are chosen, so those that the read saw must be chosen too.
-pub fn owners_copy_stands(read_at: u64, confirmed: u64, saw_unchosen: impl FnOnce() -> bool) -> bool {
+/// orderer's [`logbook`] lacks. One that began after the read shows that no other ballot had written anything. The
+/// orderer's own writes are in its copy before they are chosen, so those that the read saw must be chosen too.
+pub fn orderers_copy_stands(read_at: u64, confirmed: u64, saw_unchosen: impl FnOnce() -> bool) -> bool {
     (confirmed > read_at || !kept("a-page-waits-for-its-ballot"))
         && (!saw_unchosen() || !kept("a-page-waits-for-its-writes"))
 }

@@ -6,9 +6,9 @@
 use crate::types::{Ballot, RosterInfo, Vote, kept, majority};
 
 /// Rule 21: whether a member has restarted, and shows what it did under a ballot of its own. An old disk only lacks
-/// things, but an owner that was put back with its memory may have gone on stamping them, above writes that it forgot.
+/// things, but an orderer that was put back with its memory may have gone on stamping them, above writes that it forgot.
 pub fn is_own_word(roster: &RosterInfo, vote: Vote, ballot: Ballot) -> bool {
-    !vote.fresh && roster.seat_of(roster.owner(ballot).0.id()) == Some(vote.seat)
+    !vote.fresh && roster.seat_of(roster.orderer(ballot).0.id()) == Some(vote.seat)
 }
 
 /// The seats that have answered one request. Rule 2: each counts once, however many of its runs answer.

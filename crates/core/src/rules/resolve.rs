@@ -1,9 +1,9 @@
-//! Rule 16: whether an owner may still withdraw its seal, and when it may install it.
+//! Rule 16: whether an orderer may still withdraw its seal, and when it may install it.
 //!
-//! A withdrawal is kept only in memory. An owner that is put back to before it may then get the seal's answers, and
+//! A withdrawal is kept only in memory. An orderer that is put back to before it may then get the seal's answers, and
 //! newcomers would make a quorum with it for a first state that lacks the writes since. So a seal that can be withdrawn
 //! is installed only on a quorum's word that no bid has followed, and that is asked for once none can follow.
-//! They mark the seal as they give it, so an owner that forgets having installed it can't withdraw it either.
+//! They mark the seal as they give it, so an orderer that forgets having installed it can't withdraw it either.
 
 use super::Votes;
 use crate::types::{RosterInfo, Vote, kept};
@@ -45,7 +45,7 @@ impl Resolve {
     }
 
     /// Members that have a forked seal would take their records for the next roster's first state. So a majority of
-    /// that roster must have taken it from this owner, and each of its quorums then has the true one.
+    /// that roster must have taken it from this orderer, and each of its quorums then has the true one.
     pub fn needs_most_of_the_next_roster(self) -> bool {
         self == Resolve::Forked && kept("a-forked-seal-is-mended-before-it-is-installed")
     }

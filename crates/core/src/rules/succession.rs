@@ -1,4 +1,4 @@
-//! Which roster may follow which. An owner checks this before it seals, as a seal can't be undone.
+//! Which roster may follow which. An orderer checks this before it seals, as a seal can't be undone.
 
 use smallvec::SmallVec;
 

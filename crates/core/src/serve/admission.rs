@@ -89,7 +89,7 @@ struct Begun {
     period: u64,
     key: Option<Id>,
     len: usize,
-    /// Across an internet, where an owner combines a key's writes.
+    /// Across an internet, where an orderer combines a key's writes.
     is_combinable: bool,
 }
 
@@ -178,7 +178,7 @@ impl Admission {
     }
 
     /// Some requests neither wait nor count against the window: an operator's, those of a [`Stuck`] range, and further
-    /// writes of a key, which its owner combines. The excess of one key or range is refused, or it would fill the line.
+    /// writes of a key, which its orderer combines. The excess of one key or range is refused, or it would fill the line.
     pub fn lets_pass(&mut self, env: &Env, queued: &Queued) -> Result<bool, Failure> {
         self.keep_period(env);
         let (key, few) = (queued.key(), env.cx.config.tuning.admission_window);
@@ -297,7 +297,7 @@ impl Admission {
             finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1)
         };
         // By the time that slow answers had halved it, a first flood would be seconds deep. A light load is
-        // spared, as the few requests that meet a dead owner would fill so narrow a window.
+        // spared, as the few requests that meet a dead orderer would fill so narrow a window.
         let load = self.previous.in_flight + self.current.in_flight + self.queue.len();
         let is_swamped = 2 * load > env.cx.config.tuning.admission_window
             && env.cx.links.is_heavily_strained()

@@ -1,6 +1,6 @@
-//! On one network, a busy node's gets go to their ranges' owners in batches, which share a check with a quorum.
+//! On one network, a busy node's gets go to their ranges' orderers in batches, which share a check with a quorum.
 //!
-//! This is only a short cut. A get that an owner declines, or is slow to answer, is read from the members.
+//! This is only a short cut. A get that an orderer declines, or is slow to answer, is read from the members.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,11 +13,11 @@ use super::agenda::{Agenda, Timed};
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
 use crate::types::{Contact, Id, Mode, Peer, Span, Ticket, Time, ms};
-use crate::wire::ToOwner;
+use crate::wire::ToOrderer;
 
 /// As many IDs as fit a datagram.
 const BATCH_LEN_MAX: usize = 64;
-/// How long an owner is left alone after it has declined a batch, or been silent.
+/// How long an orderer is left alone after it has declined a batch, or been silent.
 const REST: Duration = ms(500);
 
 /// A client's get.
@@ -31,12 +31,12 @@ pub(super) struct Wanted {
 /// The gets of one range that have come since the node last sent anything.
 struct Gathered {
     span: Span,
-    owner: Option<Contact>,
+    orderer: Option<Contact>,
     gets: Vec<Wanted>,
 }
 
 struct Batch {
-    owner: Contact,
+    orderer: Contact,
     /// By their places in the message, until each is answered.
     gets: Vec<Option<Wanted>>,
     open: usize,
@@ -61,16 +61,16 @@ pub(super) struct Batches {
 }
 
 /// The span around an ID that one node most likely owns, and that node.
-fn likely_owner(env: &Env, id: Id) -> Option<(Span, Peer)> {
+fn likely_orderer(env: &Env, id: Id) -> Option<(Span, Peer)> {
     if let Some(route) = env.likely_route(id) {
-        return Some((route.span, env.latest(route.roster.owner(route.ballot).0)));
+        return Some((route.span, env.latest(route.roster.orderer(route.ballot).0)));
     }
     let around = env.ring.guess(env.cx, id)?;
     Some((Span::ALL.part_in(&around, id)?, around.successors.first()?.clone()))
 }
 
 impl Batches {
-    /// Whether a batch that is mostly of this key is late. An owner sends the record once for each get in a batch, so a
+    /// Whether a batch that is mostly of this key is late. An orderer sends the record once for each get in a batch, so a
     /// hot key would fill a line that is slower than it seemed.
     fn is_swamped_by(&self, env: &Env, id: Id) -> bool {
         self.sent.iter().next().is_some_and(|(_, oldest)| {
@@ -88,42 +88,44 @@ impl Batches {
         if let Some(gathered) = next.filter(|gathered| gathered.span.contains(get.id)) {
             return gathered.gets.push(get);
         }
-        let Some((span, owner)) =
-            likely_owner(env, get.id).filter(|(span, _)| !self.gathered.contains_key(&span.last))
+        let Some((span, orderer)) =
+            likely_orderer(env, get.id).filter(|(span, _)| !self.gathered.contains_key(&span.last))
         else {
             return self.returned.push_back(get);
         };
-        let is_fit = self.resting.get(&owner.id()).is_none_or(|until| env.cx.now >= *until)
-            && !env.cx.links.is_unresponsive(owner.id(), env.cx.now);
-        self.gathered
-            .insert(span.last, Gathered { span, owner: is_fit.then_some(owner.contact), gets: vec![get] });
+        let is_fit = self.resting.get(&orderer.id()).is_none_or(|until| env.cx.now >= *until)
+            && !env.cx.links.is_unresponsive(orderer.id(), env.cx.now);
+        self.gathered.insert(
+            span.last,
+            Gathered { span, orderer: is_fit.then_some(orderer.contact), gets: vec![get] },
+        );
     }
 
     /// Sends what has been gathered. A few gets are sooner read from the members.
     pub fn send(&mut self, env: &mut Env) -> bool {
         let has_gathered = !self.gathered.is_empty();
-        while let Some((_, Gathered { owner, gets, .. })) = self.gathered.pop_first() {
-            let Some(owner) = owner.filter(|_| gets.len() >= env.cx.config.tuning.batch_gets_min) else {
+        while let Some((_, Gathered { orderer, gets, .. })) = self.gathered.pop_first() {
+            let Some(orderer) = orderer.filter(|_| gets.len() >= env.cx.config.tuning.batch_gets_min) else {
                 self.returned.extend(gets);
                 continue;
             };
             env.cx.modes.note(Mode::SharedCheck);
-            let (sent_at, timeout) = (env.cx.now, backoff(env.cx.links.write_timeout(owner.id()), 1));
+            let (sent_at, timeout) = (env.cx.now, backoff(env.cx.links.write_timeout(orderer.id()), 1));
             let mut rest = gets.into_iter();
             while rest.len() > 0 {
                 let gets: Vec<Option<Wanted>> = rest.by_ref().take(BATCH_LEN_MAX).map(Some).collect();
                 let (batch, ids) = (env.cx.next_serial(), gets.iter().flatten().map(|get| get.id).collect());
-                env.cx.send(&owner, ToOwner::GetMany { batch, ids });
+                env.cx.send(&orderer, ToOrderer::GetMany { batch, ids });
                 self.sent.insert(
                     batch,
-                    Batch { owner, open: gets.len(), gets, sent_at, timeout_at: sent_at + timeout },
+                    Batch { orderer, open: gets.len(), gets, sent_at, timeout_at: sent_at + timeout },
                 );
             }
         }
         has_gathered
     }
 
-    /// Takes out a get that its owner has answered.
+    /// Takes out a get that its orderer has answered.
     pub fn take(&mut self, batch: u64, index: u8) -> Option<Wanted> {
         let (get, open) = self.sent.update(batch, |batch| {
             let get = batch.gets.get_mut(usize::from(index))?.take()?;
@@ -145,23 +147,23 @@ impl Batches {
         if let Some(index) = index {
             let get = self.take(batch, index);
             self.returned.extend(get);
-        } else if let Some(Batch { owner, .. }) = self.sent.get(batch) {
-            self.resting.insert(owner.id(), env.cx.now + REST);
+        } else if let Some(Batch { orderer, .. }) = self.sent.get(batch) {
+            self.resting.insert(orderer.id(), env.cx.now + REST);
             self.give_up(batch);
         }
     }
 
     pub fn handle_timer(&mut self, env: &Env) {
         for batch in self.sent.due(env.cx.now) {
-            // An owner that is only slow keeps its batches, as reading from the members would add to the load.
-            if let Some(Batch { owner, sent_at, .. }) = self.sent.get(batch)
+            // An orderer that is only slow keeps its batches, as reading from the members would add to the load.
+            if let Some(Batch { orderer, sent_at, .. }) = self.sent.get(batch)
                 && env
                     .cx
                     .links
-                    .last_heard(owner.id())
+                    .last_heard(orderer.id())
                     .is_none_or(|at| at < *sent_at + (env.cx.now - *sent_at) / 2)
             {
-                self.resting.insert(owner.id(), env.cx.now + REST);
+                self.resting.insert(orderer.id(), env.cx.now + REST);
             }
             self.give_up(batch);
         }

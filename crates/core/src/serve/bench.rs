@@ -43,7 +43,7 @@ pub(super) fn key() -> Id {
     Id::of_key(KEY.as_bytes())
 }
 
-/// The node with that number. The first seven are the members, and the very first is the owner.
+/// The node with that number. The first seven are the members, and the very first is the orderer.
 pub(super) fn node(number: u8) -> Sender {
     Sender::new(peer(number).contact, peer(number).boot)
 }

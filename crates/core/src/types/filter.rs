@@ -17,7 +17,7 @@ pub struct Filter {
     /// The [`Checksum::fingerprint`]s of records that the asker has, end to end. Each holds one record back.
     #[cbor(n(1), with = "crate::types::codec::blob")]
     pub known: Bytes,
-    /// The asker takes the page from another member than the owner. The entry node sets this.
+    /// The asker takes the page from another member than the orderer. The entry node sets this.
     #[cbor(n(2), default)]
     pub from_any_member: bool,
 }

@@ -105,7 +105,7 @@ pub struct Profile {
     /// The private address at which its LAN called it, before it learned its router's.
     #[n(6)]
     pub lan_ip: Option<IpAddr>,
-    /// Without this, an owner of release 0.4.1 would tell hosts apart by that address.
+    /// Without this, an orderer of release 0.4.1 would tell hosts apart by that address.
     #[n(7)]
     pub is_lan_no_host: Option<bool>,
 }

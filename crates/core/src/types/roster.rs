@@ -181,7 +181,7 @@ impl RosterInfo {
     }
 
     /// The member that holds a ballot, and which run of it.
-    pub fn owner(&self, ballot: Ballot) -> (&Peer, Boot) {
+    pub fn orderer(&self, ballot: Ballot) -> (&Peer, Boot) {
         let lead = &self.seats[usize::from(self.lead)];
         match self.seats.get(usize::from(ballot.seat)) {
             Some(seat) if ballot.round > 0 => (seat, ballot.boot),
@@ -230,7 +230,7 @@ pub fn fingerprint(ids: impl Iterator<Item = Id>) -> u32 {
     ids.fold(0, |sum, id| sum ^ xxhash_rust::xxh3::xxh3_64(&id.0.to_be_bytes()) as u32)
 }
 
-/// The right to order a span's writes. The boot keeps a restarted owner from reusing a stamp.
+/// The right to order a span's writes. The boot keeps a restarted orderer from reusing a stamp.
 #[derive(Clone, Copy, Default, Eq, Encode, Decode)]
 pub struct Ballot {
     #[n(0)]

@@ -6,7 +6,7 @@ pub enum Kind {
     Heartbeat,
     /// Ballots, seals, sweeps and the votes for them.
     Ballot,
-    /// A write that an owner has begun, and the word of its end.
+    /// A write that an orderer has begun, and the word of its end.
     Write,
     Request,
     Reply,

@@ -126,7 +126,7 @@ pub struct RangeStatus {
     pub tombstones: u64,
     #[cbor(n(5), with = "crate::types::codec::wide")]
     pub digest: u128,
-    /// Caught up and a full member, under a working owner, with no move under way.
+    /// Caught up and a full member, under a working orderer, with no move under way.
     #[n(6)]
     pub settled: bool,
     #[n(7)]
@@ -138,7 +138,7 @@ pub struct RangeStatus {
     pub members: Vec<Peer>,
     /// Whether this node orders the range's writes.
     #[n(10)]
-    pub owning: bool,
+    pub ordering: bool,
     /// With [`RangePhase::NoQuorum`], the members that don't answer.
     #[n(11)]
     pub waiting_for: Vec<Peer>,
@@ -201,7 +201,7 @@ pub struct Stall {
 pub enum RangePhase {
     #[n(0)]
     Settled,
-    /// Its roster or its owner is changing, or another member is catching up.
+    /// Its roster or its orderer is changing, or another member is catching up.
     #[n(1)]
     Moving,
     /// This node is still receiving its records.

@@ -25,9 +25,9 @@ pub struct TrailTuning {
     pub dropped_life: Duration,
     /// The most that it remembers, of all keys. Keys with tagged writes have 16 times as much.
     pub dropped_max: usize,
-    /// The longest that a deleted key's name stays, by the owners' ticks.
+    /// The longest that a deleted key's name stays, by the orderers' ticks.
     pub grave_life: Duration,
-    /// How far ahead of its ticks an owner sets the ceiling. The next owner's leap by up to this.
+    /// How far ahead of its ticks an orderer sets the ceiling. The next orderer's leap by up to this.
     pub ceiling_lead: Duration,
 }
 

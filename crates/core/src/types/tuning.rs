@@ -32,7 +32,7 @@ pub struct Tuning {
     pub hot_share_parts: u32,
     /// Far members all send a record up to this long, so that the nearest quorum is always enough.
     pub short_record_max: u32,
-    /// On one network, so many gets of one range that come together go to its owner as a batch.
+    /// On one network, so many gets of one range that come together go to its orderer as a batch.
     pub batch_gets_min: usize,
     /// The bytes of records that an entry node keeps, so that members need not send them again.
     pub entry_cache_budget: usize,
@@ -47,12 +47,12 @@ pub struct Tuning {
     /// They open once it has so many requests in hand.
     pub lanes_open_at: usize,
 
-    /// An owner forgets the senders of writes in two generations of this size.
+    /// An orderer forgets the senders of writes in two generations of this size.
     pub session_generation_len: usize,
     /// The most writes of one key that share a proposal.
     pub combined_writes_max: usize,
-    /// The most bytes of requests and proposals that an owner holds.
-    pub owner_held_len_max: usize,
+    /// The most bytes of requests and proposals that an orderer holds.
+    pub orderer_held_len_max: usize,
     /// A longer value crosses the internet in pieces.
     pub piece_len: u32,
     /// The bytes of such values that a node keeps for others.
@@ -69,7 +69,7 @@ pub struct Tuning {
     /// A node whose line has been slow for so long gives up its seats.
     pub unfit_after: Duration,
 
-    /// How long records that no owner wants stay where they are.
+    /// How long records that no orderer wants stay where they are.
     pub loose_life: Duration,
     /// How long they are then cached. With their deletion, it must stay under a day.
     pub cache_life: Duration,
@@ -120,7 +120,7 @@ impl Default for Tuning {
 
             session_generation_len: 1 << 15,
             combined_writes_max: 32,
-            owner_held_len_max: 48 << 20,
+            orderer_held_len_max: 48 << 20,
             piece_len: 16 << 10,
             parcels_len_max: 16 << 20,
             page_records_max: 4096,
@@ -161,7 +161,7 @@ pub enum Mode {
     CacheRedeemed,
     Parcel,
     ParcelPulled,
-    OwnerFull,
+    OrdererFull,
     WithheldFull,
     SlowLine,
     UnfitLine,
@@ -191,7 +191,7 @@ impl Mode {
         Mode::CacheRedeemed,
         Mode::Parcel,
         Mode::ParcelPulled,
-        Mode::OwnerFull,
+        Mode::OrdererFull,
         Mode::WithheldFull,
         Mode::SlowLine,
         Mode::UnfitLine,

@@ -2,7 +2,7 @@
 
 use crate::types::Kind;
 use crate::wire::ring::OverlayMessage as Overlay;
-use crate::wire::{Done, Errand, Message, Report, ToEntry, ToMember, ToOwner, ToRecovery, ToTransfer};
+use crate::wire::{Done, Errand, Message, Report, ToEntry, ToMember, ToOrderer, ToRecovery, ToTransfer};
 
 /// The most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,16 +55,16 @@ impl Message {
             Message::Overlay(_) | Message::Tidings(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
             Message::Member(ToMember::Accept(_) | ToMember::RecallTag(_))
-            | Message::Owner(
-                ToOwner::Accepted { .. }
-                | ToOwner::Unrestored { .. }
-                | ToOwner::Recalled { .. }
-                | ToOwner::Untried { .. },
+            | Message::Orderer(
+                ToOrderer::Accepted { .. }
+                | ToOrderer::Unrestored { .. }
+                | ToOrderer::Recalled { .. }
+                | ToOrderer::Untried { .. },
             )
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
             Message::Member(ToMember::Read(_))
-            | Message::Owner(ToOwner::Submit(_) | ToOwner::GetMany { .. } | ToOwner::Poll(_))
+            | Message::Orderer(ToOrderer::Submit(_) | ToOrderer::GetMany { .. } | ToOrderer::Poll(_))
             | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
             Message::Recovery(
@@ -74,7 +74,7 @@ impl Message {
             Message::Transfer(ToTransfer::Fill(_))
             | Message::Recovery(_)
             | Message::Member(_)
-            | Message::Owner(_)
+            | Message::Orderer(_)
             | Message::Election(_) => Kind::Ballot,
             Message::Transfer(_) => Kind::Copy,
         }

@@ -63,7 +63,7 @@ pub enum Message {
     #[n(4)]
     Election(#[n(0)] ToElection),
     #[n(5)]
-    Owner(#[n(0)] ToOwner),
+    Orderer(#[n(0)] ToOrderer),
     #[n(6)]
     Entry(#[n(0)] ToEntry),
     /// The sender hears the receiver directly. It is never relayed, so its arrival shows that both ways work.
@@ -109,7 +109,7 @@ message_from!(
     Member(ToMember),
     Parcel(ToParcels),
     Election(ToElection),
-    Owner(ToOwner),
+    Orderer(ToOrderer),
     Entry(ToEntry),
     Recovery(ToRecovery),
     Relaying(Relaying),

@@ -1,6 +1,6 @@
 //! An accept can leave out what its member has already: a trail's earlier notes, and most or all of a long value.
 //!
-//! The member puts the record together again before anything else looks at it, and a hash shows that it is the owner's.
+//! The member puts the record together again before anything else looks at it, and a hash shows that it is the orderer's.
 //! So no rule of the protocol depends on this.
 
 use minicbor::{Decode, Encode};

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{Change, Contact, Id, Members, VALUE_LEN_MAX, Write};
-use crate::wire::{Accept, Command, Message, Submit, ToMember, ToOwner};
+use crate::wire::{Accept, Command, Message, Submit, ToMember, ToOrderer};
 
 /// A set of a parcel's pieces fits in one word.
 pub const PIECES_MAX: u32 = u64::BITS;
@@ -89,7 +89,7 @@ impl Letter {
 impl From<Letter> for Message {
     fn from(letter: Letter) -> Message {
         match letter {
-            Letter::Submit(submit) => ToOwner::Submit(submit).into(),
+            Letter::Submit(submit) => ToOrderer::Submit(submit).into(),
             Letter::Accept(accept) => ToMember::Accept(accept).into(),
         }
     }

@@ -16,11 +16,11 @@ pub struct Postmark {
     #[n(0)] time: Option<u32>,
     /// How many the sender's disk has synced. Only fellows are told.
     #[n(1)] pub batches: Option<u64>,
-    /// Rises with each packet in which a node of 0.4.1 votes for an owner.
+    /// Rises with each packet in which a node of 0.4.1 votes for an orderer.
     #[n(2)] pub vote_number: Option<u64>,
 }
 
-/// A member asks an owner whose postmark was late whether it has lost time. One that has lost any never answers.
+/// A member asks an orderer whose postmark was late whether it has lost time. One that has lost any never answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Challenge {
@@ -84,7 +84,7 @@ impl Message {
         matches!(
             self,
             Message::Member(_)
-                | Message::Owner(_)
+                | Message::Orderer(_)
                 | Message::Election(_)
                 | Message::Time(_)
                 | Message::Pulse(_)

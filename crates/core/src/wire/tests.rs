@@ -6,7 +6,7 @@ use crate::types::{
 };
 use crate::wire::{
     Accept, Command, Content, Contents, KeyState, Message, Order, Outcome, Packet, Read, Report, Submit,
-    Sweep, ToEntry, ToMember, ToOwner,
+    Sweep, ToEntry, ToMember, ToOrderer,
 };
 
 const ID: Id = Id(0x0102_0304_0506_0708_090a_0b0c_0d0e_0f10);
@@ -38,13 +38,13 @@ fn a_get() {
         id: ID,
         assumed: 2,
         len_max: 3,
-        owner_silent: true,
+        orderer_silent: true,
         have: Some(VERSION),
         may_be_shed: false,
         readers: None,
         want: None,
         is_far: false,
-        owner: None,
+        orderer: None,
         behind: None,
         is_spare: false,
     };
@@ -74,14 +74,15 @@ fn a_put() {
     let Record { key, value, .. } = record();
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
     let command = Command::Write(Write::new(key, Change::Put(value), conditions));
-    let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, resend: None, expiry: None };
+    let submit =
+        Submit { serial: 9, open_from: 8, orderer: (Boot(5), 1), command, resend: None, expiry: None };
     let accept = Accept::new(order(), ID, Some(record()));
     let written =
         Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None, edited: None };
     let messages = vec![
-        ToOwner::Submit(submit).into(),
+        ToOrderer::Submit(submit).into(),
         ToMember::Accept(accept.into()).into(),
-        ToOwner::Accepted { seq: 6, vote: VOTE, salt: None }.into(),
+        ToOrderer::Accepted { seq: 6, vote: VOTE, salt: None }.into(),
         ToEntry::Outcome { serial: 9, outcome: Outcome::Written(written) }.into(),
     ];
     let frozen = [
@@ -94,7 +95,7 @@ fn a_put() {
 }
 
 #[test]
-fn a_swap_is_strict_for_an_owner_that_knows_no_leniency() {
+fn a_swap_is_strict_for_an_orderer_that_knows_no_leniency() {
     #[derive(minicbor::Decode)]
     struct OldWrite {
         #[n(2)]

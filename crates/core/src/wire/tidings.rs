@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
-use super::{Command, Message, ToElection, ToEntry, ToMember, ToOwner, ToParcels};
+use super::{Command, Message, ToElection, ToEntry, ToMember, ToOrderer, ToParcels};
 use crate::types::Span;
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -27,12 +27,14 @@ impl Message {
             Message::Member(ToMember::Read(read)) => vec![Span::point(read.id)],
             Message::Member(ToMember::Accept(accept)) => vec![Span::point(accept.id)],
             Message::Election(ToElection::Beat { order, .. }) => vec![order.span],
-            Message::Owner(ToOwner::Submit(submit)) => match &submit.command {
+            Message::Orderer(ToOrderer::Submit(submit)) => match &submit.command {
                 Command::Scan { span, .. } => vec![*span],
                 command => vec![Span::point(command.id())],
             },
-            Message::Owner(ToOwner::GetMany { ids, .. }) => ids.iter().copied().map(Span::point).collect(),
-            Message::Owner(ToOwner::Poll(poll)) => vec![poll.span],
+            Message::Orderer(ToOrderer::GetMany { ids, .. }) => {
+                ids.iter().copied().map(Span::point).collect()
+            }
+            Message::Orderer(ToOrderer::Poll(poll)) => vec![poll.span],
             Message::Entry(ToEntry::Ask { id, .. }) => vec![Span::point(*id)],
             Message::Parcel(ToParcels::Cover { label, .. }) => vec![Span::point(label.key)],
             _ => Vec::new(),
@@ -50,7 +52,7 @@ fn every_datagram_with_a_request_has_the_preface_however_long_the_request() {
     use super::{Packet, Postmark};
     let heads =
         [Message::Postmark(Postmark::new(None, None)), Tidings::Preface(vec![(Span::ALL, 1 << 40)]).into()];
-    let requests = (0..12).map(|len| ToOwner::GetMany { batch: 1, ids: vec![Span::ALL.last; len] }.into());
+    let requests = (0..12).map(|len| ToOrderer::GetMany { batch: 1, ids: vec![Span::ALL.last; len] }.into());
     let packet = Packet { lineage: None, messages: heads.iter().cloned().chain(requests).collect() };
     let datagrams = Vec::from_iter(packet.encode(120).iter().map(|it| Packet::decode(it).unwrap().messages));
     assert!(datagrams.len() > 5 && datagrams.iter().all(|messages| messages.starts_with(&heads)));

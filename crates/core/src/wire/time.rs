@@ -91,6 +91,6 @@ pub struct Date {
     /// If it seems to take longer on its way, the sender may have been put back to before it first sent this write.
     /// `None` once the sender has checked its clock since the write got its ID.
     #[n(4)] pub way_ms_max: Option<u32>,
-    /// That of the roster by which the sender has allowed for a cut, if its owner must know. From the switch on.
+    /// That of the roster by which the sender has allowed for a cut, if its orderer must know. From the switch on.
     #[n(5)] pub epoch: Option<u64>,
 }

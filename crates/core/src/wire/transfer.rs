@@ -23,7 +23,7 @@ pub enum ToTransfer {
     #[n(6)] SendPage(#[n(0)] Box<PassedPage>),
 }
 
-/// From an owner: read this page of a scan, and answer its asker, if it has that digest here too.
+/// From an orderer: read this page of a scan, and answer its asker, if it has that digest here too.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct PassedPage {
@@ -45,8 +45,8 @@ impl Priority {
     /// For a range that loses nothing by waiting. Its copy is also held to a low rate.
     pub const GENTLE: Priority = Priority(u8::MAX);
 
-    pub fn new(copies: usize, is_for_owner: bool) -> Priority {
-        Priority(16 * copies.min(14) as u8 + 8 * u8::from(!is_for_owner))
+    pub fn new(copies: usize, is_for_orderer: bool) -> Priority {
+        Priority(16 * copies.min(14) as u8 + 8 * u8::from(!is_for_orderer))
     }
 
     /// Among equals, what is nearly done goes first. Then the longest does, as it would otherwise end last and
@@ -57,7 +57,7 @@ impl Priority {
     }
 }
 
-/// From an owner: pull the route's span. It is repeated for as long as the records are wanted there.
+/// From an orderer: pull the route's span. It is repeated for as long as the records are wanted there.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Fill {
@@ -65,7 +65,7 @@ pub struct Fill {
     #[n(1)] pub route: Route,
     /// The seats that have every record.
     #[n(2)] pub sources: Vec<u8>,
-    /// Of the owner's copy.
+    /// Of the orderer's copy.
     #[n(3)] pub summary: Summary,
     #[n(4)] pub priority: Priority,
     #[n(5)] pub unproven: Option<Unproven>,

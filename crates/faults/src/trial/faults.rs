@@ -17,7 +17,7 @@ use crate::system::copy_folder;
 const EMULATION_LAG: Duration = Duration::from_millis(250);
 
 impl Trial {
-    /// From now on, writes that were bound for a silent owner may end with an unknown outcome.
+    /// From now on, writes that were bound for a silent orderer may end with an unknown outcome.
     pub fn fault(&mut self, what: impl Display) {
         if matches!(self.timeline.services.last(), Some((_, Service::Flawless))) {
             self.expect(Service::Available);

@@ -17,7 +17,7 @@ use crate::wire::Pending;
 pub(super) const HOT_KEYS: Key = 48;
 /// The requests that a script has in flight.
 const WINDOW: usize = 256;
-/// With more, the owner of a third of the ring would have to send more than its uplink carries, and may refuse some.
+/// With more, the orderer of a third of the ring would have to send more than its uplink carries, and may refuse some.
 const INTERNET_WINDOW: usize = 64;
 
 impl Trial {

@@ -129,7 +129,7 @@ impl Credential {
         self.grant.id()
     }
 
-    /// Whether owners refuse the writes of this node's clients.
+    /// Whether orderers refuse the writes of this node's clients.
     pub fn is_read_only(&self) -> bool {
         self.grant.is_read_only()
     }

@@ -171,7 +171,7 @@ impl Sessions {
             Form::Eager
         } else if !peer.wants_credential
             && !self.membership.demands_credentials()
-            // Owners learn of that from the credential.
+            // Orderers learn of that from the credential.
             && !self.membership.identity().is_read_only()
             && self.listed.is_some_and(is_listed)
             // Tables that are capped hold their own surroundings, so a peer that this one lists will list this node.

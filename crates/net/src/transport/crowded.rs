@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::wire::ToOwner;
+use ringkeep_core::wire::ToOrderer;
 use ringkeep_core::{Boot, Contact, Directory, Id, Packet, Peer, PeerInfo, Transmit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -26,7 +26,7 @@ const GAP: Duration = Duration::from_millis(1);
 fn packet() -> Packet {
     Packet {
         lineage: None,
-        messages: vec![ToOwner::GetMany { batch: u64::MAX, ids: vec![Id(u128::MAX); 3] }.into()],
+        messages: vec![ToOrderer::GetMany { batch: u64::MAX, ids: vec![Id(u128::MAX); 3] }.into()],
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use ringkeep_core::wire::{Cargo, Command, Envelope, Label, Letter, Pass, Submit, ToOwner, ToParcels};
+use ringkeep_core::wire::{Cargo, Command, Envelope, Label, Letter, Pass, Submit, ToOrderer, ToParcels};
 use ringkeep_core::{Change, Id, Message, Peer, PeerInfo, Write, codec};
 
 use super::*;
@@ -102,13 +102,15 @@ fn packet(message: Message) -> Packet {
 
 fn submit() -> Submit {
     let command = Command::Write(Write::new("k".into(), Change::Delete, Vec::new()));
-    Submit { serial: 1, open_from: 1, owner: (Boot(2), 1), command, expiry: None, resend: None }
+    Submit { serial: 1, open_from: 1, orderer: (Boot(2), 1), command, expiry: None, resend: None }
 }
 
 #[tokio::test]
 async fn a_write_waits_for_its_senders_credential_and_a_get_does_not() {
-    let (write, label) =
-        (Message::from(ToOwner::Submit(submit())), Label { key: Id(1), digest: Id(2), len: 1, piece_len: 1 });
+    let (write, label) = (
+        Message::from(ToOrderer::Submit(submit())),
+        Label { key: Id(1), digest: Id(2), len: 1, piece_len: 1 },
+    );
     let writes = [
         Message::Relay { to: Scene::new(Authority::invite).caller.me, message: codec::encode(&write) },
         ToParcels::Cover { label, letter: Letter::Submit(submit()).into() }.into(),
@@ -117,7 +119,7 @@ async fn a_write_waits_for_its_senders_credential_and_a_get_does_not() {
     for (write, is_read_only) in writes.iter().flat_map(|write| [(write, true), (write, false)]) {
         let mut scene =
             Scene::new(if is_read_only { Authority::invite_read_only } else { Authority::invite });
-        let get = scene.seal(ToOwner::GetMany { batch: 1, ids: vec![Id(1)] }.into());
+        let get = scene.seal(ToOrderer::GetMany { batch: 1, ids: vec![Id(1)] }.into());
         assert_eq!(scene.send(&get).len(), 1);
         let datagram = scene.seal(write.clone());
         assert_eq!(scene.send(&datagram), []);
@@ -140,7 +142,7 @@ async fn a_members_first_write_to_a_peer_brings_its_credential_unasked() {
         len as usize
     };
     tell(&mut scene, Message::DirectPathWorks);
-    let [first, second] = [(); 2].map(|()| tell(&mut scene, ToOwner::Submit(submit()).into()));
+    let [first, second] = [(); 2].map(|()| tell(&mut scene, ToOrderer::Submit(submit()).into()));
     assert!(first > second + crate::keys::Credential::LEN, "{first}, {second}");
 }
 
@@ -148,7 +150,7 @@ async fn a_members_first_write_to_a_peer_brings_its_credential_unasked() {
 async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
     let mut scene = Scene::new(Authority::invite_read_only);
     let other = Sender::new(Scene::new(Authority::invite).caller.me, Boot(1));
-    let bare = codec::encode(&Message::from(ToOwner::Submit(submit())));
+    let bare = codec::encode(&Message::from(ToOrderer::Submit(submit())));
     let mut endorsed = bare.clone();
     scene.caller.endorse(&scene.node.contact().key, &mut endorsed);
     for from in [other, Sender::new(scene.caller.me, scene.boot)] {
@@ -164,7 +166,7 @@ async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
 #[tokio::test]
 async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_credential() {
     let mut scene = Scene::new(Authority::invite_read_only);
-    let message = codec::encode(&Message::from(ToOwner::Submit(submit())));
+    let message = codec::encode(&Message::from(ToOrderer::Submit(submit())));
     let write = Message::Relay { to: Scene::new(Authority::invite).caller.me, message };
     let (datagram, mut reader) = (scene.seal(write.clone()), scene.node.reader());
     scene.socket.send_to(&datagram, scene.node.local_addr()).unwrap();

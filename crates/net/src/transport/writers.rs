@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ringkeep_core::wire::{Command, Letter, Submit, ToOwner, ToParcels};
+use ringkeep_core::wire::{Command, Letter, Submit, ToOrderer, ToParcels};
 use ringkeep_core::{Message, Packet, Sender};
 
 use super::{Incoming, Shared, State};
@@ -17,7 +17,7 @@ const HELD_BYTES_MAX: usize = 2 * PACKET_LEN_MAX;
 fn is_write(message: &Message) -> bool {
     let writes = |submit: &Submit| matches!(submit.command, Command::Write(_));
     match message {
-        Message::Owner(ToOwner::Submit(submit)) => writes(submit),
+        Message::Orderer(ToOrderer::Submit(submit)) => writes(submit),
         Message::Parcel(ToParcels::Cover { letter, .. }) => {
             matches!(&**letter, Letter::Submit(submit) if writes(submit))
         }
@@ -31,7 +31,7 @@ fn is_encoded_write(message: &[u8]) -> bool {
 
 pub fn has_write(packet: &Packet) -> bool {
     packet.messages.iter().any(|message| match message {
-        // An owner takes a go-between's word for the sender, if the go-between may write itself.
+        // An orderer takes a go-between's word for the sender, if the go-between may write itself.
         Message::Relay { message, .. } | Message::Relayed { message, .. } => is_encoded_write(message),
         message => is_write(message),
     })

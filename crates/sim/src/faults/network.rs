@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use ringkeep_core::Message;
-use ringkeep_core::wire::ToOwner;
+use ringkeep_core::wire::ToOrderer;
 
 use super::{Faults, Undo};
 use crate::world::trace;
@@ -95,8 +95,8 @@ fn is_picked(message: &Message, salt: u64) -> bool {
     let mut kind = DefaultHasher::new();
     (salt, discriminant(message)).hash(&mut kind);
     match message {
-        Message::Owner(ToOwner::Reply { reply, .. }) => (0, discriminant(reply)).hash(&mut kind),
-        Message::Owner(message) => discriminant(message).hash(&mut kind),
+        Message::Orderer(ToOrderer::Reply { reply, .. }) => (0, discriminant(reply)).hash(&mut kind),
+        Message::Orderer(message) => discriminant(message).hash(&mut kind),
         Message::Member(message) => discriminant(message).hash(&mut kind),
         Message::Election(message) => discriminant(message).hash(&mut kind),
         Message::Entry(message) => discriminant(message).hash(&mut kind),

@@ -56,10 +56,10 @@ impl Holders {
         let id = self.id(key);
         let describe = |member: &Peer| {
             let status = self.audit.find(member);
-            let owns = status.is_some_and(|it| it.ranges.iter().any(|it| it.owning && covers(it, id)));
+            let owns = status.is_some_and(|it| it.ranges.iter().any(|it| it.ordering && covers(it, id)));
             let is_slow = status.is_some_and(|it| it.me.fitness() != Fitness::Good);
-            let (slow, owner) = (if is_slow { " slow" } else { "" }, if owns { " owner" } else { "" });
-            format!("{}{slow}{owner}", self.machines[&member.id()].0)
+            let (slow, orderer) = (if is_slow { " slow" } else { "" }, if owns { " orderer" } else { "" });
+            format!("{}{slow}{orderer}", self.machines[&member.id()].0)
         };
         self.seats(key).iter().map(describe).collect()
     }

@@ -178,9 +178,10 @@ impl Churner {
         let (audit, hottest) = (fleet.audit(), Id::of_key(fleet.dataset.name(0).as_bytes()));
         let range = audit.ranges().filter(|range| covers(range, hottest)).max_by_key(|range| range.epoch);
         let mut members: Vec<Id> = range.iter().flat_map(|it| &it.members).map(|peer| peer.id()).collect();
-        let owns = |status: &Status| status.ranges.iter().any(|range| range.owning && covers(range, hottest));
-        let owner = audit.nodes.iter().find(|(_, status)| owns(status)).map(|(_, status)| status.me.id());
-        members.sort_by_key(|id| (Some(*id) != owner, id.0.wrapping_sub(hottest.0)));
+        let owns =
+            |status: &Status| status.ranges.iter().any(|range| range.ordering && covers(range, hottest));
+        let orderer = audit.nodes.iter().find(|(_, status)| owns(status)).map(|(_, status)| status.me.id());
+        members.sort_by_key(|id| (Some(*id) != orderer, id.0.wrapping_sub(hottest.0)));
         for (nth, id) in (1..).zip(members).take(count) {
             let Some(&place) = fleet.places.iter().find(|place| fleet.machine(**place).id() == id) else {
                 continue;
@@ -234,7 +235,7 @@ impl Churner {
         for _ in 0..count {
             let place = if self.kills_open { fleet.random_open_node() } else { fleet.random_node() };
             let victim = audit.nodes.iter().filter(|(_, status)| status.me.id() == fleet.machine(place).id());
-            orphans.extend(victim.flat_map(|(_, status)| &status.ranges).filter(|range| range.owning));
+            orphans.extend(victim.flat_map(|(_, status)| &status.ranges).filter(|range| range.ordering));
             fleet.world(place).destroy(place.machine);
         }
         self.counts.vanished += count;

@@ -106,12 +106,12 @@ fn floors(wan: &Arc<Wan>, count: usize, place: Place) -> Floors {
             let mut waits: Vec<f64> = (0..REPLICAS).map(wait).collect();
             *waits.select_nth_unstable_by(QUORUM - 1, f64::total_cmp).1
         };
-        let write = |entry: usize, owner: usize| {
-            let onward = |seat| if seat == owner { 0.0 } else { trip(places[owner], places[seat]) };
-            (trip(entry, places[owner]) + quorum(&|seat| onward(seat) + trip(entry, places[seat]))) / 2.0
+        let write = |entry: usize, orderer: usize| {
+            let onward = |seat| if seat == orderer { 0.0 } else { trip(places[orderer], places[seat]) };
+            (trip(entry, places[orderer]) + quorum(&|seat| onward(seat) + trip(entry, places[seat]))) / 2.0
         };
-        let mean = |owner: &usize| {
-            wan.share.iter().enumerate().map(|(entry, share)| share * write(entry, *owner)).sum::<f64>()
+        let mean = |orderer: &usize| {
+            wan.share.iter().enumerate().map(|(entry, share)| share * write(entry, *orderer)).sum::<f64>()
         };
         let best = (0..REPLICAS).min_by(|a, b| mean(a).total_cmp(&mean(b))).unwrap_or(0);
         for entry in std::iter::repeat_with(|| wan.region(rng.f64())).take(10) {

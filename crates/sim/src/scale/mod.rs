@@ -103,7 +103,7 @@ pub struct Options {
     #[arg(long, value_enum, value_delimiter = ',', value_name = "FAULTS", group = "strikes")]
     #[arg(conflicts_with_all = ["seconds", "cut", "cut_for"])]
     pub ordeal: Vec<Trial>,
-    /// How many of the hottest key's members are struck, from its owner on
+    /// How many of the hottest key's members are struck, from its orderer on
     #[arg(long, requires = "strikes", default_value_t = 1, value_parser = value_parser!(u8).range(1..=7))]
     pub hottest_members: u8,
     /// Puts a second to the hottest key, besides the workload's

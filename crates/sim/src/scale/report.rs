@@ -118,7 +118,7 @@ pub struct AfterKill {
     pub writes_before: Waits,
     pub gets_in_first_3_s: Waits,
     pub writes_from_3_s_on: Waits,
-    /// Of keys in dead owners' ranges that nobody is writing.
+    /// Of keys in dead orderers' ranges that nobody is writing.
     pub probe_gets: Waits,
     pub probe_writes: Waits,
     /// For each probed range, from the kill to its first acknowledged write.

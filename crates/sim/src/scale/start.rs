@@ -43,11 +43,11 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
     let (count, replicas) = (peers.len(), usize::from(options.replicas));
     // By holder: where each of its ranges starts, and its members.
     let mut held: FxHashMap<Id, Vec<(Id, Vec<Peer>)>> = FxHashMap::default();
-    for owner in count..2 * count {
+    for orderer in count..2 * count {
         let members =
-            placement::replicas((owner..owner + count).map(|n| &peers[n % count]), replicas, |_| true);
+            placement::replicas((orderer..orderer + count).map(|n| &peers[n % count]), replicas, |_| true);
         for member in &members {
-            held.entry(member.id()).or_default().push((peers[(owner - 1) % count].id(), members.clone()));
+            held.entry(member.id()).or_default().push((peers[(orderer - 1) % count].id(), members.clone()));
         }
     }
     // A record's replicas share one row's memory. They would differ only in a generation that no stamp needs yet.

@@ -1,12 +1,12 @@
 //! Machines whose clocks stand still, and the judge of promise 4 that goes by the true time.
 //!
-//! An attempt at a write that first reaches its owner after the deadline must never be proposed. Nor may a thawed owner
+//! An attempt at a write that first reaches its orderer after the deadline must never be proposed. Nor may a thawed orderer
 //! be the first to propose a write under a ballot that it bid for after the deadline, even one of its own.
 //!
 //! A write is known by its writer, if it has one of its own. Of the others, only puts that travel whole are judged.
 
 use bytes::Bytes;
-use ringkeep_core::wire::{Command, Submit, TimeCheck, TimelineName, ToMember, ToOwner, ToParcels};
+use ringkeep_core::wire::{Command, Submit, TimeCheck, TimelineName, ToMember, ToOrderer, ToParcels};
 use ringkeep_core::{Ballot, Boot, Message, Request, Row, Table, Version, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -15,14 +15,14 @@ use crate::{Micros, SECOND};
 
 /// The ports begin no write in its last second, which covers what ring clocks differ by. The simulator has no ports.
 const PORTS_MARGIN: Micros = SECOND;
-/// An owner's clock may have been read so long before a write was sent.
+/// An orderer's clock may have been read so long before a write was sent.
 const READING_LIFE: Micros = 6 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Lateness {
     /// When each write reached its entry node, or that node's frozen machine. Other waits are for the ports to count.
     sent_at: FxHashMap<Bytes, Micros>,
-    /// How long after its deadline each attempt reached its owner.
+    /// How long after its deadline each attempt reached its orderer.
     attempts: FxHashMap<Version, Micros>,
     /// The same for later attempts, by the machine that got one and the write's ID.
     resends: FxHashMap<(usize, Version), Micros>,
@@ -102,17 +102,17 @@ impl World {
             Message::Parcel(ToParcels::Cover { letter, .. }) => {
                 self.note_received(m, from, &(**letter).clone().into())
             }
-            Message::Owner(ToOwner::Submit(Submit {
+            Message::Orderer(ToOrderer::Submit(Submit {
                 serial,
-                owner,
+                orderer,
                 resend,
                 command: Command::Write(write),
                 ..
-            })) if self.machines[m].runs.last() == Some(&owner.0) => {
+            })) if self.machines[m].runs.last() == Some(&orderer.0) => {
                 let Some(&sent_at) = name_of(write).and_then(|it| self.lateness.sent_at.get(it)) else {
                     return;
                 };
-                // To a frozen owner with its old ballot, this is a write that it began just before the freeze.
+                // To a frozen orderer with its old ballot, this is a write that it began just before the freeze.
                 let was_frozen =
                     self.lateness.thawed_at.get(&m) > Some(&sent_at.saturating_sub(READING_LIFE));
                 // Another attempt has begun it, under the same version, and its record may be written again at any time.

@@ -15,7 +15,7 @@ macro_rules! is {
     ($pattern:pat $(if $guard:expr)?) => {
         move |message: &ringkeep_core::Message| {
             #[allow(unused_imports)]
-            use ringkeep_core::wire::{Message::*, Reply::*, ToElection::*, ToEntry::*, ToMember::*, ToOwner::*, ToTransfer::*};
+            use ringkeep_core::wire::{Message::*, Reply::*, ToElection::*, ToEntry::*, ToMember::*, ToOrderer::*, ToTransfer::*};
             matches!(message, $pattern $(if $guard)?)
         }
     };

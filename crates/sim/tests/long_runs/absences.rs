@@ -57,7 +57,7 @@ fn known_issue_leaves_and_joins_may_hold_a_request_up() {
 }
 
 #[test]
-fn joins_do_not_put_off_a_dead_owners_replacement() -> Checked {
+fn joins_do_not_put_off_a_dead_orderers_replacement() -> Checked {
     for seed in 0..20 {
         let mut ring = ring_of(seed, Latency::Flat(200), 12)?;
         ring.fill(300)?;
@@ -265,7 +265,7 @@ fn known_issue_gets_may_slow_down_while_members_stop_faster_than_they_are_copied
     assert_every_seed(1_000, are_gets_quick_while_members_stop);
 }
 
-/// The owner restarts, and the puts go on.
+/// The orderer restarts, and the puts go on.
 fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
     let settings = Settings {
         replicas: 7,
@@ -280,7 +280,7 @@ fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
     let keys = Vec::from_iter(ring.keys_of(1).take(10_000));
     let puts = Stream::of_puts(&[0, 3, 5, 8], &keys, 4 * MS);
     ring.stream(&puts, 40 * SECOND)?;
-    let orderer = (0..9).find(|m| ring.range_at(*m, &keys[0]).is_some_and(|it| it.owning)).unwrap_or(1);
+    let orderer = (0..9).find(|m| ring.range_at(*m, &keys[0]).is_some_and(|it| it.ordering)).unwrap_or(1);
     let others = Vec::from_iter([0, 3, 5, 8].map(|m| if m == orderer { 1 } else { m }));
     let puts = Stream::of_puts(&others, &keys, puts.gap);
     ring.world.crash(orderer);
@@ -300,7 +300,7 @@ fn a_range_settles_under_250_puts_a_second_on_home_lines() {
     assert_every_seed(40, does_a_range_settle_on_a_full_line);
 }
 
-/// Tests the check itself. A closed node's range is not on its owner, and has nothing to do with the one that is away.
+/// Tests the check itself. A closed node's range is not on its orderer, and has nothing to do with the one that is away.
 #[test]
 fn only_the_ranges_of_a_node_that_has_shut_down_may_be_late() -> Checked {
     let mut ring = ring_of(1, Latency::Flat(20 * MS), 20)?;
@@ -330,15 +330,15 @@ fn the_smaller_side_of_a_cut_refuses_what_is_beyond_it_at_once_and_serves_the_re
     let mut ring = cut_off_row(0)?;
     let cut_since = ring.world.now;
     // With none of the members on this side, and with three.
-    for owner in [40, 79] {
-        let (key, began) = (ring.keys_of(owner).next().unwrap(), ring.world.now);
+    for orderer in [40, 79] {
+        let (key, began) = (ring.keys_of(orderer).next().unwrap(), ring.world.now);
         let tags = [ring.begin_get(5, &key), ring.begin_write(5, &key, true)];
         assert_eq!(ring.wait_for(&tags)?, [Err(Failure::Unavailable), Err(Failure::Unavailable)]);
         assert!(ring.world.now - began < SECOND);
     }
-    // With four, the owner among them or not.
-    for owner in [9, 0] {
-        let key = ring.keys_of(owner).next().unwrap();
+    // With four, the orderer among them or not.
+    for orderer in [9, 0] {
+        let key = ring.keys_of(orderer).next().unwrap();
         assert!(ring.get(7, &key)?.is_ok() && ring.put(7, &key)?.is_ok());
     }
     assert!(ring.world.now - cut_since < 4 * SECOND);
@@ -352,7 +352,7 @@ fn packets_a_second_at_rest(ring: &mut Ring) -> Checked<f64> {
 }
 
 #[test]
-fn a_ring_at_rest_sends_little_and_still_replaces_an_owner_that_comes_back_empty() -> Checked {
+fn a_ring_at_rest_sends_little_and_still_replaces_an_orderer_that_comes_back_empty() -> Checked {
     let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = ring_with(0, settings, 18)?;
     let each_second = packets_a_second_at_rest(&mut ring)?;

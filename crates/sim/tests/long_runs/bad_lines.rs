@@ -26,8 +26,8 @@ fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream, Cast)> {
     let holders = Vec::from_iter(holders);
     let (line, mut cast) = (placement::orderers(&holders), Cast::from_iter(0..NODES));
     cast.sort_by_key(|m| line.iter().position(|it| it.id() == statuses[*m].me.id()).unwrap_or(NODES));
-    cast[3..].sort_by_key(|m| statuses[*m].ranges.iter().any(|range| range.owning));
-    assert!(ring.range_at(cast[0], &keys[0]).unwrap().owning);
+    cast[3..].sort_by_key(|m| statuses[*m].ranges.iter().any(|range| range.ordering));
+    assert!(ring.range_at(cast[0], &keys[0]).unwrap().ordering);
     Ok((ring, Stream::of_puts(&cast[1..], &keys, 100 * MS), cast))
 }
 
@@ -40,7 +40,7 @@ fn are_quick(waits: &Waits) -> bool {
 }
 
 #[test]
-fn writes_go_round_an_owner_behind_a_long_queue_within_fifteen_seconds() -> Checked {
+fn writes_go_round_an_orderer_behind_a_long_queue_within_fifteen_seconds() -> Checked {
     for seed in 0..3 {
         let (mut ring, puts, cast) = ring_and_puts(seed)?;
         ring.world.set_line(cast[0], Line::Bloated(2 * SECOND));
@@ -125,7 +125,7 @@ fn burst_of_long_writes(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-fn an_owner_does_not_fill_its_line_with_repeats_of_long_previous_values() -> Checked {
+fn an_orderer_does_not_fill_its_line_with_repeats_of_long_previous_values() -> Checked {
     demand_no_worse(14, Measured { misses: 0, seeds: 200 }, burst_of_long_writes)
 }
 
@@ -292,7 +292,7 @@ fn figures() -> Checked {
 }
 
 #[test]
-fn an_owner_is_not_deposed_while_its_writes_wait_in_its_modem() -> Checked {
+fn an_orderer_is_not_deposed_while_its_writes_wait_in_its_modem() -> Checked {
     for seed in 0..8 {
         let mut ring = Ring::formed(seed, Settings { replicas: 7, ..Settings::default() }, 0..7)?;
         let keys: Vec<String> = ring.keys_of(1).take(24).collect();
@@ -310,7 +310,7 @@ fn an_owner_is_not_deposed_while_its_writes_wait_in_its_modem() -> Checked {
     Ok(())
 }
 
-/// The longest wait of a get through a healthy node, in the 25 s after a busy owner's line is throttled.
+/// The longest wait of a get through a healthy node, in the 25 s after a busy orderer's line is throttled.
 fn longest_get_beside_a_throttle(seed: u64) -> Checked<Micros> {
     let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
     let settings =
@@ -347,13 +347,13 @@ fn gets_beside_a_throttle(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-fn gets_seldom_wait_for_a_throttled_owner() -> Checked {
+fn gets_seldom_wait_for_a_throttled_orderer() -> Checked {
     demand_no_worse(60, Measured { misses: 3, seeds: 600 }, gets_beside_a_throttle)
 }
 
 #[test]
 #[should_panic(expected = "misses its figures")]
-fn known_issue_a_get_may_wait_over_three_seconds_beside_a_throttled_owner() {
+fn known_issue_a_get_may_wait_over_three_seconds_beside_a_throttled_orderer() {
     assert_every_seed(5_000, gets_beside_a_throttle);
 }
 
@@ -368,7 +368,7 @@ fn waits_of_gets() -> Checked {
     Ok(())
 }
 
-/// One range gets over twice the puts that its owner can send on, among machines that are a little short of time.
+/// One range gets over twice the puts that its orderer can send on, among machines that are a little short of time.
 fn is_no_flooded_line_called_slow(seed: u64) -> Checked<bool> {
     let (mut ring, _, cast) = ring_and_puts(seed)?;
     let (entries, keys) = (cast[1..].to_vec(), Vec::from_iter(ring.keys_of(0).take(3_000)));
@@ -385,7 +385,7 @@ fn is_no_flooded_line_called_slow(seed: u64) -> Checked<bool> {
 
 #[test]
 #[should_panic(expected = "misses its figures")]
-fn known_issue_a_flooded_owner_takes_its_line_for_slow() {
+fn known_issue_a_flooded_orderer_takes_its_line_for_slow() {
     assert_every_seed(60, is_no_flooded_line_called_slow);
 }
 
@@ -400,8 +400,8 @@ fn known_issue_a_mended_line_waits_while_its_own_range_is_written() {
     mend_a_choked_line_beside_writes_to(0).expect("the set-up failed");
 }
 
-/// Machine 0's line is choked and mended. Then a few puts a second go to the keys of `owner`.
-fn mend_a_choked_line_beside_writes_to(owner: usize) -> Checked {
+/// Machine 0's line is choked and mended. Then a few puts a second go to the keys of `orderer`.
+fn mend_a_choked_line_beside_writes_to(orderer: usize) -> Checked {
     for seed in 0..5 {
         let (latency, uplink_mbit_s) = (Latency::Flat(40 * MS), Some(10.0));
         let settings =
@@ -412,11 +412,11 @@ fn mend_a_choked_line_beside_writes_to(owner: usize) -> Checked {
         ring.pad_values_to(1_000);
         ring.world.set_uplink(0, 1.0);
         ring.stream(&Stream::of_puts(&entries, &keys, 15 * MS), 20 * SECOND)?;
-        assert!(!ring.range_at(0, &keys[0]).unwrap().owning);
+        assert!(!ring.range_at(0, &keys[0]).unwrap().ordering);
         ring.world.set_uplink(0, 10.0);
-        let later_keys = Vec::from_iter(ring.keys_of(owner).take(20));
+        let later_keys = Vec::from_iter(ring.keys_of(orderer).take(20));
         ring.stream(&Stream::of_puts(&entries, &later_keys, 300 * MS), 60 * SECOND)?;
-        assert!(ring.range_at(0, &keys[0]).unwrap().owning, "seed {seed}: a stand-in keeps the range");
+        assert!(ring.range_at(0, &keys[0]).unwrap().ordering, "seed {seed}: a stand-in keeps the range");
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ fn ring(seed: u64, settings: Settings) -> Checked<Ring> {
 fn relieved(ring: &mut Ring) -> Vec<usize> {
     let is_relieved = |m: &usize| {
         let key = ring.keys_of(*m).next().unwrap();
-        !ring.range_at(*m, &key).unwrap().owning
+        !ring.range_at(*m, &key).unwrap().ordering
     };
     (0..NODES).filter(is_relieved).collect()
 }
@@ -75,7 +75,7 @@ fn waits_before_and_after(seed: u64) -> Checked<[Micros; 2]> {
     assert!(ring.world.totals().claims - earlier < NODES as u64 / 2);
     let before = network_time(&mut ring, |_, _, members| members[0]);
     let after = network_time(&mut ring, |ring, key, members| {
-        *members.iter().find(|m| ring.range_at(**m, key).unwrap().owning).unwrap()
+        *members.iter().find(|m| ring.range_at(**m, key).unwrap().ordering).unwrap()
     });
     let reckoned = after / (NODES * NODES) as Micros;
     assert!(measured.abs_diff(reckoned) < reckoned / 8, "puts take {measured}, not {reckoned}");
@@ -86,8 +86,8 @@ fn waits_before_and_after(seed: u64) -> Checked<[Micros; 2]> {
 #[test]
 fn a_central_orderer_follows_joins_and_deaths_beside_its_range() -> Checked {
     let mut ring = ring(2, Settings { table_capacity: 0, ..Settings::default() })?;
-    let owners = relieved(&mut ring);
-    let (split, dead) = (owners[0], owners[owners.len() - 1]);
+    let orderers = relieved(&mut ring);
+    let (split, dead) = (orderers[0], orderers[orderers.len() - 1]);
     let mut id = ring.world.machines[split].id();
     id.0 -= u128::MAX / 100;
     ring.start_clients(20);

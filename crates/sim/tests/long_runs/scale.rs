@@ -42,7 +42,7 @@ fn flash_crowd(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_owner_and_two_members_die() -> Checked {
+fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_orderer_and_two_members_die() -> Checked {
     demand_no_worse(52, Measured { misses: 13, seeds: 20 }, flash_crowd)
 }
 
@@ -52,9 +52,9 @@ fn known_issue_a_flash_crowd_on_slow_lines_may_wait_or_fail_after_three_members_
     assert_every_seed(20, flash_crowd);
 }
 
-/// The full ring's top key alone. Its writers are too many to remember its owner from one write to the next.
+/// The full ring's top key alone. Its writers are too many to remember its orderer from one write to the next.
 #[test]
-fn a_key_with_250_writes_a_second_gets_over_its_owners_line_shrinking() -> Checked {
+fn a_key_with_250_writes_a_second_gets_over_its_orderers_line_shrinking() -> Checked {
     let load = "--nodes 4100 --workload contended --rate 3900 --keys 1 --ramp 5 --seed 1";
     let report = run(&format!("{load} --seconds 13 --hottest throttled"))?;
     assert_eq!(report.served_percent, Some(100.0));

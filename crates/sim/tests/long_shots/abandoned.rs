@@ -20,17 +20,17 @@ struct Outage {
 }
 
 impl Outage {
-    /// Of the range that `owner` succeeds.
-    fn of(replicas: u8, owner: usize) -> Checked<Outage> {
+    /// Of the range that `orderer` succeeds.
+    fn of(replicas: u8, orderer: usize) -> Checked<Outage> {
         let settings = Settings { replicas, latency: Latency::Flat(40 * MS), ..Settings::default() };
         let mut ring = Ring::formed(1, settings, 0..replicas.into())?;
         let (keys, stale): (Vec<String>, _) =
-            (ring.keys_of(owner).take(4).collect(), usize::from(replicas) - 2);
-        let span = Span::new(ring.world.machines[owner - 1].id().next(), ring.world.machines[owner].id());
+            (ring.keys_of(orderer).take(4).collect(), usize::from(replicas) - 2);
+        let span = Span::new(ring.world.machines[orderer - 1].id().next(), ring.world.machines[orderer].id());
         let mut it = Outage { ring, span, keys, written: Vec::new(), stale };
         for m in [stale + 1, stale] {
             it.ring.world.crash(m);
-            // The put that finds an owner dead may end unknown.
+            // The put that finds an orderer dead may end unknown.
             it.ring.put(0, &it.keys[0])?.ok();
             it.write()?;
         }
@@ -149,8 +149,8 @@ fn a_power_cut_at_any_step_leaves_each_write_served_or_set_aside() -> Checked {
 }
 
 #[test]
-fn an_owner_whose_quorum_needs_the_survivors_of_a_recovery_cut_short_at_any_step_destroys_no_write() -> Checked
-{
+fn an_orderer_whose_quorum_needs_the_survivors_of_a_recovery_cut_short_at_any_step_destroys_no_write()
+-> Checked {
     assert_decided_at_one_step(|time| {
         let mut it = Outage::of(5, 1)?;
         let seats = it.begin()?;
@@ -261,7 +261,7 @@ fn a_recovery_that_loses_most_of_its_seats_as_they_decide_shows_as_lost_and_give
     Ok(())
 }
 
-/// No seat is left to tell it that the range has gone on, and no owner wants it.
+/// No seat is left to tell it that the range has gone on, and no orderer wants it.
 #[test]
 fn a_pledged_newcomer_is_freed_though_the_other_seats_are_gone_for_good() -> Checked {
     let (mut it, [agent, survivor, newcomer]) = seal_at_the_agent_alone(7)?;
@@ -309,8 +309,8 @@ fn a_late_request_to_stand_still_stops_no_range() -> Checked {
 }
 
 /// Release 0.3.0 recovered by sealing the survivors, its agent last. Here it got as far as the second, and both are off.
-fn half_recovered_by_0_3(replicas: u8, owner: usize) -> Checked<Outage> {
-    let mut it = Outage::of(replicas, owner)?;
+fn half_recovered_by_0_3(replicas: u8, orderer: usize) -> Checked<Outage> {
+    let mut it = Outage::of(replicas, orderer)?;
     let survivors = [it.stale, it.stale + 1];
     let seats = survivors.map(|m| it.ring.world.machines[m].status().unwrap().me).to_vec();
     let next = RosterInfo {
@@ -342,7 +342,7 @@ fn half_recovered_by_0_3(replicas: u8, owner: usize) -> Checked<Outage> {
 fn hide_sealed_promises(ring: &mut Ring) {
     ring.world.screen(
         0..5,
-        is!(Owner(Reply { reply: Promised { seal_states, .. }, .. })
+        is!(Orderer(Reply { reply: Promised { seal_states, .. }, .. })
             if seal_states.iter().any(|(_, state)| state.seal.is_some())),
     );
 }
@@ -357,7 +357,7 @@ fn a_recovery_that_reads_a_half_recovered_member_sets_aside_what_that_outranks()
 }
 
 #[test]
-fn an_owner_that_has_missed_the_seal_of_an_abandoned_recovery_reads_nothing_under_it() -> Checked {
+fn an_orderer_that_has_missed_the_seal_of_an_abandoned_recovery_reads_nothing_under_it() -> Checked {
     let mut it = half_recovered_by_0_3(5, 1)?;
     hide_sealed_promises(&mut it.ring);
     it.start([4, 3, 1, 0], 15)?;
@@ -384,17 +384,17 @@ fn a_write_leaves_no_floor_of_an_abandoned_recovery_without_its_seal() -> Checke
     Ok(())
 }
 
-/// With the first owner they finish the seal. With the second they have a higher ballot, and are no quorum without it.
+/// With the first orderer they finish the seal. With the second they have a higher ballot, and are no quorum without it.
 #[test]
 fn members_that_return_beside_the_seal_of_an_absent_agent_can_be_recovered() -> Checked {
-    for owner in [1, 3] {
-        let mut it = half_recovered_by_0_3(5, owner)?;
+    for orderer in [1, 3] {
+        let mut it = half_recovered_by_0_3(5, orderer)?;
         it.start([0, 1, 2, 4], 40)?;
         assert!(!it.orders(0)?.is_empty(), "it refuses, and there is nothing to recover");
         assert!(it.ring.recover(0, it.span)?);
         it.versions()?;
         let end = it.end()?;
-        assert!(end == [0, 4] || owner == 3 && end == [4, 0], "{end:?} with owner {owner}");
+        assert!(end == [0, 4] || orderer == 3 && end == [4, 0], "{end:?} with orderer {orderer}");
     }
     Ok(())
 }

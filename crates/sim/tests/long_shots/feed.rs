@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringkeep_core::wire::{Polled, ToEntry, ToOwner};
+use ringkeep_core::wire::{Polled, ToEntry, ToOrderer};
 use ringkeep_core::{
     Change, Changes, Cursor, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message,
     Request, Response, Since, Span, TrailTuning, Write, reserved_key,
@@ -55,7 +55,7 @@ fn holds(spans: &[Span], key: &str) -> bool {
 #[test]
 fn followers_of_one_node_share_its_polls_which_end_with_the_last() -> Checked {
     on_some_seeds(8, settings(), |ring| {
-        let polls = count(ring, |message| matches!(message, Message::Owner(ToOwner::Poll(_))).into());
+        let polls = count(ring, |message| matches!(message, Message::Orderer(ToOrderer::Poll(_))).into());
         ring.start_clients(40);
         let mut costs = Vec::new();
         for prefixes in [&[][..], &[""], &["k1", "k2", "", "k"]] {

@@ -1,9 +1,9 @@
-//! An owner is put back with its memory and both clocks, to before a put that no trail of its own can show.
+//! An orderer is put back with its memory and both clocks, to before a put that no trail of its own can show.
 
 use std::time::Duration;
 
 use ringkeep_core::rules::echo::print_of;
-use ringkeep_core::wire::{Reply, ToMember, ToOwner};
+use ringkeep_core::wire::{Reply, ToMember, ToOrderer};
 use ringkeep_core::{Id, Message, Summary, Tick, TrailTuning, Version};
 use ringkeep_sim::{Checked, Clocks, MS, Micros, Ring, SECOND, Settings, Snapshot, is};
 
@@ -29,7 +29,7 @@ fn put(ring: &mut Ring, key: &str) -> Checked<Option<Version>> {
 }
 
 fn hide_the_revert(ring: &mut Ring) {
-    ring.world.screen([0], is!(Pulse(_) | Owner(Reply { reply: Alive { .. }, .. })));
+    ring.world.screen([0], is!(Pulse(_) | Orderer(Reply { reply: Alive { .. }, .. })));
 }
 
 /// No pulse arrives, and members answer heartbeats as restarted ones do, which can't say what they were sent.
@@ -39,7 +39,7 @@ fn run_unseen(ring: &mut Ring, time: Micros) -> Checked {
         ring.run_for(time.min(10 * MS))?;
         let mut answers = ring.world.lift_snares();
         answers.retain_mut(|answer| match answer.message_mut() {
-            Message::Owner(ToOwner::Reply { reply: Reply::Alive { seen: Some(seen), .. }, .. }) => {
+            Message::Orderer(ToOrderer::Reply { reply: Reply::Alive { seen: Some(seen), .. }, .. }) => {
                 seen.ends = None;
                 true
             }
@@ -65,7 +65,7 @@ fn demand_put(mut ring: Ring, key: &str, version: Option<Version>) -> Checked {
     ring.finish()
 }
 
-/// Each get takes one of the owner's serials, which are its stamps.
+/// Each get takes one of the orderer's serials, which are its stamps.
 fn use_serials(ring: &mut Ring, count: usize) -> Checked {
     for n in 0..count {
         ring.begin_get(0, &format!("g{n}"));
@@ -92,7 +92,7 @@ fn the_horizon_passes_no_forgotten_put() -> Checked {
     Ok(())
 }
 
-/// A reverted owner's tags meet the forgotten ones only by luck. So a member is sent another sweep with the seal's tag.
+/// A reverted orderer's tags meet the forgotten ones only by luck. So a member is sent another sweep with the seal's tag.
 #[test]
 fn an_answer_to_a_forgotten_sweep_installs_no_seal() -> Checked {
     for seed in 1..=3 {

@@ -1,4 +1,4 @@
-//! An owner that was put back with its memory seals its own disk, and a rival finishes that seal with other contents.
+//! An orderer that was put back with its memory seals its own disk, and a rival finishes that seal with other contents.
 
 use ringkeep_core::wire::{Order, ToElection, ToMember};
 use ringkeep_core::{Id, Message, Response};
@@ -18,7 +18,7 @@ fn with_a_newcomer() -> Checked<(Ring, String)> {
     Ok((ring, key))
 }
 
-/// Loses what would give the owner away, and the sweeps of the three members that are then read.
+/// Loses what would give the orderer away, and the sweeps of the three members that are then read.
 fn hide_the_fork(ring: &mut Ring, Order { span, ballot, .. }: Order) {
     let is_lost = move |it: &Order| {
         it.span == span && (it.ballot.seat == ballot.seat || it.ballot.epoch > ballot.epoch)
@@ -44,7 +44,7 @@ fn finish_a_forked_seal(restart_lead: Micros) -> Checked {
     let story = || {
         let (mut ring, _) = with_a_newcomer()?;
         ring.run_for(rehearsal.world.now - 16 * MS - ring.world.now)?;
-        ring.world.snare([0], is!(Owner(Reply { reply: Filling { .. }, .. })));
+        ring.world.snare([0], is!(Orderer(Reply { reply: Filling { .. }, .. })));
         ring.world.screen([RESTARTED], is!(Member(Sweep(it)) if it.order.span == span));
         ring.world.crash(RESTARTED);
         ring.world.start(RESTARTED);
@@ -55,13 +55,13 @@ fn finish_a_forked_seal(restart_lead: Micros) -> Checked {
     let Ok(Response::Written(put)) = ring.put(0, &key)? else { panic!("the set-up failed") };
     ring.run_for(5 * MS)?;
     let mut fills = ring.world.lift_snares();
-    fills.retain_mut(|it| matches!(it.message_mut(), Message::Owner(_)));
+    fills.retain_mut(|it| matches!(it.message_mut(), Message::Orderer(_)));
 
     hide_the_fork(&mut ring, order);
     ring.world.revert(snapshot, Clocks::GoBack);
     ring.world.deliver(fills);
     ring.run_for(20 * MS)?;
-    // The rival must have four promises, the owner's among them. With three it can't tell which history stands.
+    // The rival must have four promises, the orderer's among them. With three it can't tell which history stands.
     ring.world.screen([4], is!(Member(Prepare { order, .. }) if order.span == span));
     ring.world.cuts = vec![Cut::Apart(vec![3])];
     ring.world.deliver(vec![handover]);

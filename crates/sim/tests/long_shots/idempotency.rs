@@ -33,7 +33,7 @@ fn a_busy_key_takes_them_in_calm_and_through_a_death_a_join_and_a_leave() -> Che
         put_for(&mut ring, &key, 20, 200 * MS)?;
         let heir = ring.join_at(ring.world.machines[1].id(), 9);
         put_for(&mut ring, &key, 30, 200 * MS)?;
-        assert!(ring.range_at(heir, &key).unwrap().owning);
+        assert!(ring.range_at(heir, &key).unwrap().ordering);
         ring.world.leave(heir);
         put_for(&mut ring, &key, 50, 200 * MS)?;
         ring.finish()
@@ -75,7 +75,7 @@ fn a_recovered_range_takes_none_until_it_would_know_of_an_earlier_try() -> Check
     ring.finish()
 }
 
-/// Its owner's restart makes one range's ticks leap, so the other's dates say nothing of them.
+/// Its orderer's restart makes one range's ticks leap, so the other's dates say nothing of them.
 #[test]
 fn keys_take_them_as_their_range_merges_with_one_whose_ticks_are_behind() -> Checked {
     (0..3).try_for_each(|seed| {
@@ -97,7 +97,7 @@ fn keys_take_them_as_their_range_merges_with_one_whose_ticks_are_behind() -> Che
     })
 }
 
-/// One range has had its owner for a minute, and the other has no dates yet.
+/// One range has had its orderer for a minute, and the other has no dates yet.
 #[test]
 fn new_keys_take_them_as_ranges_with_graves_merge_in_a_young_ring() -> Checked {
     (0..3).try_for_each(|seed| {
@@ -147,26 +147,26 @@ fn busy_keys_take_them_straight_after_a_power_cut_and_know_a_second_try() -> Che
 }
 
 #[test]
-fn a_swap_that_reached_only_its_owners_disk_is_answered_after_a_restart() -> Checked {
+fn a_swap_that_reached_only_its_orderers_disk_is_answered_after_a_restart() -> Checked {
     (0..4).try_for_each(|seed| {
         let settings = Settings { latency: Latency::Flat(40 * MS), ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..3)?;
         let id = ringkeep_core::Id::of_key(&reserved_key(0));
-        let owner = (0..3).min_by_key(|m| ring.world.machines[*m].id().0.wrapping_sub(id.0)).unwrap();
+        let orderer = (0..3).min_by_key(|m| ring.world.machines[*m].id().0.wrapping_sub(id.0)).unwrap();
         let swap = |value: &'static str| {
             let put = Write::new(reserved_key(0), Change::Put(value.into()), Vec::new());
             Request::Write(Write { wants_previous: true, ..put })
         };
-        let [entry, third] = [1, 2].map(|after| (owner + after) % 3);
+        let [entry, third] = [1, 2].map(|after| (orderer + after) % 3);
         assert!(ring.ask(entry, swap("old"))?.is_ok());
         ring.world.screen([entry, third], is!(Member(Accept(_))));
         let second = ring.begin(entry, swap("new"));
         ring.run_for(100 * MS)?;
-        // The next quorum needs the owner's disk.
-        [owner, third].into_iter().for_each(|m| ring.world.crash(m));
+        // The next quorum needs the orderer's disk.
+        [orderer, third].into_iter().for_each(|m| ring.world.crash(m));
         ring.run_for(100 * MS)?;
         ring.world.lift_snares();
-        [owner, third].into_iter().for_each(|m| ring.world.start(m));
+        [orderer, third].into_iter().for_each(|m| ring.world.start(m));
         let answer = ring.wait_for(&[second])?.remove(0);
         let Ok(Response::Written(written)) = answer else { panic!("seed {seed}: {answer:?}") };
         assert_eq!(written.previous.unwrap().value, "old");
@@ -175,34 +175,34 @@ fn a_swap_that_reached_only_its_owners_disk_is_answered_after_a_restart() -> Che
 }
 
 /// The vote for the last of them counts for all, so the rest are never sent again.
-fn put_after_a_missed_burst(seconds_until_owner_dies: u64) -> Checked<Answer> {
+fn put_after_a_missed_burst(seconds_until_orderer_dies: u64) -> Checked<Answer> {
     let mut ring =
         Ring::formed(0, Settings { latency: Latency::Flat(40 * MS), ..Settings::default() }, 0..5)?;
     let key = ring.keys_of(1).next().unwrap();
     put_for(&mut ring, &key, 5, 0)?;
-    let owner = (0..5).find(|m| ring.range_at(*m, &key).is_some_and(|range| range.owning)).unwrap();
-    ring.world.screen((0..5).filter(|m| *m != owner), is!(Member(Accept(_))));
-    let mut burst = Vec::from_iter((0..60).map(|_| ring.begin_keyed_put(owner, &key)));
+    let orderer = (0..5).find(|m| ring.range_at(*m, &key).is_some_and(|range| range.ordering)).unwrap();
+    ring.world.screen((0..5).filter(|m| *m != orderer), is!(Member(Accept(_))));
+    let mut burst = Vec::from_iter((0..60).map(|_| ring.begin_keyed_put(orderer, &key)));
     ring.run_for(100 * MS)?;
     ring.world.lift_snares();
-    burst.push(ring.begin_keyed_put(owner, &key));
+    burst.push(ring.begin_keyed_put(orderer, &key));
     assert!(ring.wait_for(&burst)?.iter().all(Result::is_ok));
-    put_for(&mut ring, &key, seconds_until_owner_dies, 0)?;
-    ring.world.destroy(owner);
+    put_for(&mut ring, &key, seconds_until_orderer_dies, 0)?;
+    ring.world.destroy(orderer);
     ring.run_for(3 * SECOND)?;
-    let put = ring.begin_keyed_put((owner + 1) % 5, &key);
+    let put = ring.begin_keyed_put((orderer + 1) % 5, &key);
     Ok(ring.wait_for(&[put])?.remove(0))
 }
 
 #[test]
-fn a_key_takes_them_from_its_next_owner_though_every_member_missed_a_burst() -> Checked {
+fn a_key_takes_them_from_its_next_orderer_though_every_member_missed_a_burst() -> Checked {
     assert_eq!(put_after_a_missed_burst(4)?.err(), None);
     Ok(())
 }
 
 #[test]
 #[should_panic(expected = "CannotTell")]
-fn known_issue_a_missed_bursts_notes_die_with_its_owner() {
+fn known_issue_a_missed_bursts_notes_die_with_its_orderer() {
     assert_eq!(put_after_a_missed_burst(0).unwrap().err(), None);
 }
 
@@ -265,7 +265,7 @@ fn a_hot_key_takes_them_as_a_distant_node_joins_and_comes_to_order_it() -> Check
     pour(&mut ring, &key, 50, 300)?;
     let heir = ring.join_at(ringkeep_core::Id::of_key(key.as_bytes()), 9);
     pour(&mut ring, &key, 25, 300)?;
-    assert!(ring.range_at(heir, &key).unwrap().owning);
+    assert!(ring.range_at(heir, &key).unwrap().ordering);
     Ok(())
 }
 
@@ -291,9 +291,9 @@ fn a_quiet_key_takes_them_under_the_longest_deadline() -> Checked {
     Ok(())
 }
 
-/// No owner lasts long enough to store a past. So the trail stays full, and only a saved row shows that its floor is old.
+/// No orderer lasts long enough to store a past. So the trail stays full, and only a saved row shows that its floor is old.
 #[test]
-fn a_resting_key_takes_them_after_many_short_lived_owners_and_a_power_cut() -> Checked {
+fn a_resting_key_takes_them_after_many_short_lived_orderers_and_a_power_cut() -> Checked {
     let mut ring = ring(0, 3)?;
     let key = ring.keys_of(1).next().unwrap();
     put_for(&mut ring, &key, 5, 200 * MS)?;

@@ -89,7 +89,7 @@ fn a_member_that_is_emptied_after_it_answered_the_roll_call_does_not_count() -> 
     Ok(())
 }
 
-/// The owner is cut off from all but the survivor that is not the agent. With that it would be a quorum.
+/// The orderer is cut off from all but the survivor that is not the agent. With that it would be a quorum.
 #[test]
 fn a_member_that_returns_unseen_by_the_agent_gets_no_write_acknowledged() -> Checked {
     let (mut ring, key) = ring_and_key()?;
@@ -103,7 +103,7 @@ fn a_member_that_returns_unseen_by_the_agent_gets_no_write_acknowledged() -> Che
         is!(Recovery(ToRecovery::Done { done: Done::Present(it), .. }) if it.peer.id() == missing),
     );
     ring.world
-        .screen([3], is!(Member(_) | Election(Announce { .. } | Probe { .. }) | Owner(_) | Transfer(_)));
+        .screen([3], is!(Member(_) | Election(Announce { .. } | Probe { .. }) | Orderer(_) | Transfer(_)));
     ring.world.snare([2], is!(Recovery(ToRecovery::Errand { errand: Errand::Pledge, .. })));
     let orders = order(&mut ring, &key)?;
     assert_eq!(orders[0].plan.agent.id(), ring.world.machines[3].id());
@@ -164,10 +164,10 @@ fn it_finishes_a_change_of_members_that_the_power_cut_interrupted() -> Checked {
     ring.finish()
 }
 
-/// Machine 2 is briefly up before the owner hears that machine 3 was emptied, and then has its disk of before. A seal
+/// Machine 2 is briefly up before the orderer hears that machine 3 was emptied, and then has its disk of before. A seal
 /// that named that brief run would leave machine 2 with no vote.
 #[test]
-fn an_owner_with_no_quorum_seats_no_run_that_would_cost_a_vote() -> Checked {
+fn an_orderer_with_no_quorum_seats_no_run_that_would_cost_a_vote() -> Checked {
     let (mut ring, key) = ring_and_key()?;
     (2..4).for_each(|m| ring.world.crash(m));
     let disk = ring.world.machines[2].disk.copy();

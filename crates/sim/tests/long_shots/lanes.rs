@@ -15,7 +15,7 @@ fn a_write_of_one_lane_is_not_dropped_because_anothers_overtook_it() -> Checked 
     let mut keys: Vec<String> = ring.keys_of(1).take(50).collect();
     keys.sort_by_key(|key| Id::of_key(key.as_bytes()));
     let (slow, id) = (&keys[0], Id::of_key(keys[0].as_bytes()));
-    ring.world.snare([0, 1, 2], is!(Owner(Submit(submit)) if submit.command.id() == id));
+    ring.world.snare([0, 1, 2], is!(Orderer(Submit(submit)) if submit.command.id() == id));
     let write = ring.begin_write(0, slow, true);
     ring.run_for(100 * MS)?;
     assert!(ring.put(0, &keys[49])?.is_ok());

@@ -300,7 +300,7 @@ fn recover_from_salvaged_deletions(
         ring.world.crash(holder);
     }
     for key in &keys[..deleted] {
-        // The write that finds an owner dead may end unknown.
+        // The write that finds an orderer dead may end unknown.
         assert!(ring.delete(0, key)?.is_ok() || ring.delete(0, key)?.is_ok());
     }
     ring.run_for(time)?;

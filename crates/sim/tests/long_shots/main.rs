@@ -3,7 +3,7 @@
 mod abandoned;
 mod caches;
 mod feed;
-mod forgetful_owners;
+mod forgetful_orderers;
 mod forgotten_puts;
 mod forked_seals;
 mod idempotency;

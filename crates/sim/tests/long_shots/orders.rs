@@ -245,7 +245,7 @@ fn members_that_wake_hear_of_a_recovery_from_its_survivors() -> Checked {
     // Otherwise it would be a race between the survivors' reports and their own.
     ring.world.screen(
         [0, 5, 6],
-        is!(Member(Read(_) | Prepare { .. }) | Election(Beat { .. } | Probe { .. }) | Owner(Volunteer(_))),
+        is!(Member(Read(_) | Prepare { .. }) | Election(Beat { .. } | Probe { .. }) | Orderer(Volunteer(_))),
     );
     ring.world.resume(4);
     read_through_those_that_return(&mut ring, &range, World::resume)
@@ -313,7 +313,7 @@ fn members_that_return_behind_a_cut_yield_when_it_heals_and_set_their_writes_asi
 #[test]
 fn a_recovery_brings_back_no_second_version_of_a_write() {
     let (mut ring, range) = Range::filled_with(far_apart(), 7).unwrap();
-    ring.world.snare([1], is!(Owner(Submit(_))));
+    ring.world.snare([1], is!(Orderer(Submit(_))));
     let put = ring.begin_write(0, &range.keys[0], true);
     let attempt = ring.await_snared(1).unwrap();
     ring.world.cuts = vec![Cut::Apart(vec![1])];
@@ -393,7 +393,7 @@ fn the_only_listed_member_may_restart_but_not_on_an_older_disk() -> Checked {
 #[test]
 fn full_newcomers_that_lack_nothing_are_seated() -> Checked {
     let (mut ring, range) = Range::filled(3, 4)?;
-    ring.world.screen([1], is!(Owner(Volunteer(_))));
+    ring.world.screen([1], is!(Orderer(Volunteer(_))));
     let newcomers = [4, 5].map(|host| ring.join_at(Id(range.span.last.0 + host as u128), host));
     let copied =
         |ring: &Ring| newcomers.iter().map(|m| ring.world.machines[*m].disk.ids(Table::Records).len()).min();
@@ -438,7 +438,7 @@ fn an_order_is_dated_by_the_hosts_and_not_at_all_if_the_operator_is_far_from_the
 
 /// Full members are asked to take no seat, so only the range's successor is told of the recovery.
 #[test]
-fn word_of_a_recovery_reaches_old_members_that_return_after_their_owner() -> Checked {
+fn word_of_a_recovery_reaches_old_members_that_return_after_their_orderer() -> Checked {
     let (mut ring, mut range) = Range::filled(3, 6)?;
     (1..4).for_each(|m| ring.world.set_intake(m, Intake::Full));
     ring.run_for(3 * SECOND)?;
@@ -450,7 +450,7 @@ fn word_of_a_recovery_reaches_old_members_that_return_after_their_owner() -> Che
     let statuses = Vec::from_iter(ring.world.machines.iter_mut().filter_map(|it| it.status()));
     let split_off = Census::take(&statuses).stretches.iter().map(|it| it.split_off().count()).max();
     assert_eq!(split_off, Some(3));
-    // Whatever the old owner tells them as it retires is lost.
+    // Whatever the old orderer tells them as it retires is lost.
     ring.world.screen([2, 3], is!(Member(Installed { .. })));
     ring.world.cuts.clear();
     ring.wait(|ring| ring.range_at(1, &range.keys[0]).is_none())?;

@@ -85,7 +85,7 @@ fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checke
     Ok(())
 }
 
-/// Machine 2 misses a write, and the seal that gives machine 3's seat to a newcomer. Then the owner is destroyed.
+/// Machine 2 misses a write, and the seal that gives machine 3's seat to a newcomer. Then the orderer is destroyed.
 #[test]
 fn a_recovery_whose_survivors_are_all_hollow_reads_from_a_former_member() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..6)?;

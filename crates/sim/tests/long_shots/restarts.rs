@@ -45,7 +45,7 @@ fn a_member_that_restarts_below_its_old_record_sets_off_no_storm_of_beats() -> C
 }
 
 #[test]
-fn an_owner_that_meets_its_copy_checks_its_claims_before_it_writes_again() -> Checked {
+fn an_orderer_that_meets_its_copy_checks_its_claims_before_it_writes_again() -> Checked {
     for seed in 0..10 {
         let mut ring =
             Ring::formed(seed, Settings { latency: Latency::Flat(100), ..Settings::default() }, 0..3)?;
@@ -111,7 +111,7 @@ fn hear_late_of_an_earlier_run(seed: u64, nodes: usize, told: &[usize]) -> Check
     Ok((ring, key))
 }
 
-fn assert_owner_stays(ring: &mut Ring, key: &str, seed: u64) -> Checked {
+fn assert_orderer_stays(ring: &mut Ring, key: &str, seed: u64) -> Checked {
     let claims = ring.world.totals().claims;
     for _ in 0..3 {
         assert!(ring.put(0, key)?.is_ok(), "seed {seed}");
@@ -121,10 +121,10 @@ fn assert_owner_stays(ring: &mut Ring, key: &str, seed: u64) -> Checked {
 }
 
 #[test]
-fn an_owner_is_told_at_once_when_an_earlier_runs_record_displaces_its_own() -> Checked {
+fn an_orderer_is_told_at_once_when_an_earlier_runs_record_displaces_its_own() -> Checked {
     for seed in 0..20 {
         let (mut ring, key) = hear_late_of_an_earlier_run(seed, 3, &[0, 2])?;
-        assert_owner_stays(&mut ring, &key, seed)?;
+        assert_orderer_stays(&mut ring, &key, seed)?;
     }
     Ok(())
 }
@@ -135,7 +135,7 @@ fn members_follow_the_run_that_they_heard_last_while_an_earlier_runs_record_outr
         let (mut ring, key) = hear_late_of_an_earlier_run(seed, 3, &[0, 2])?;
         ring.world.snare([1], is!(Overlay(_)));
         assert!(ring.put(1, &key)?.is_ok());
-        assert_owner_stays(&mut ring, &key, seed)?;
+        assert_orderer_stays(&mut ring, &key, seed)?;
     }
     Ok(())
 }
@@ -145,7 +145,7 @@ fn a_write_does_not_go_to_a_listed_run_when_another_was_heard_last() -> Checked 
     const ENTRY: usize = 5;
     for seed in 0..5 {
         let (mut ring, key) = hear_late_of_an_earlier_run(seed, 12, &[ENTRY])?;
-        // The owner is slow to learn that it must rise above that record.
+        // The orderer is slow to learn that it must rise above that record.
         ring.world.snare([1], is!(Overlay(OverlayMessage::Correct { .. })));
         assert!(ring.ask(ENTRY, Request::Inspect(Some(ring.world.machines[1].contact)))?.is_ok());
         ring.run_for(1_100 * MS)?;
@@ -264,13 +264,13 @@ fn a_restarted_node_keeps_the_run_that_was_sealed_before_its_ring_served() -> Ch
         );
         ring.join_at(newcomer, 3);
         let seal = ring.await_snared(1)?;
-        ring.world.screen([0, 1], is!(Owner(Reply { reply: Swept(..), .. })));
+        ring.world.screen([0, 1], is!(Orderer(Reply { reply: Swept(..), .. })));
         ring.world.deliver(seal);
         assert_that_it_keeps_its_sealed_run(ring, 3)
     })
 }
 
-/// The range's owner has passed over many nodes, so the newcomer would not expect a seat there.
+/// The range's orderer has passed over many nodes, so the newcomer would not expect a seat there.
 #[test]
 fn a_restarted_node_keeps_the_run_that_a_far_seal_names() -> Checked {
     (0..4).try_for_each(|seed| {

@@ -1,4 +1,4 @@
-//! A write must not go to an owner that has gone.
+//! A write must not go to an orderer that has gone.
 
 use ringkeep_core::wire::ToEntry;
 use ringkeep_core::{FeedStart, Filter, Follow, Id, Interest, Message, Request, Response, Span};
@@ -8,7 +8,7 @@ use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settin
 const SLEEPER: usize = 0;
 const LEAVER: usize = 13;
 
-/// A key's owner begins to leave, while a report that names it waits for a paused node.
+/// A key's orderer begins to leave, while a report that names it waits for a paused node.
 fn leave_behind_a_late_report(seed: u64) -> Checked<(Ring, String)> {
     let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = Ring::formed(seed, settings, 0..20)?;
@@ -38,7 +38,7 @@ fn put_survives_a_late_report(seed: u64, delay: Micros) -> Checked<bool> {
 }
 
 #[test]
-fn a_write_does_not_go_on_the_word_of_a_late_report_to_an_owner_that_has_left() -> Checked {
+fn a_write_does_not_go_on_the_word_of_a_late_report_to_an_orderer_that_has_left() -> Checked {
     for seed in 0..4 {
         assert!(put_survives_a_late_report(seed, 1_100 * MS)?, "seed {seed}");
     }
@@ -70,7 +70,7 @@ fn a_node_that_slept_through_a_leave_does_not_write_on_the_word_of_its_table() -
 }
 
 #[test]
-fn a_write_does_not_circle_between_a_former_owner_and_its_stale_route() -> Checked {
+fn a_write_does_not_circle_between_a_former_orderer_and_its_stale_route() -> Checked {
     for seed in 100..120 {
         let settings = Settings { latency: Latency::Wan, ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..5)?;
@@ -87,14 +87,14 @@ fn a_write_does_not_circle_between_a_former_owner_and_its_stale_route() -> Check
 }
 
 #[test]
-fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_owner() -> Checked {
+fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_orderer() -> Checked {
     let (mut ring, key) = leave_behind_a_late_report(1)?;
     while ring.world.machines[LEAVER].status().unwrap().predecessor.is_some() {
         ring.run_for(10 * MS)?;
     }
     ring.run_for(3_600 * MS)?;
     ring.world.resume(SLEEPER);
-    // So that the old owner is heard too, it answers a question as it goes.
+    // So that the old orderer is heard too, it answers a question as it goes.
     assert!(ring.ask(SLEEPER, Request::Inspect(Some(ring.world.machines[LEAVER].contact)))?.is_ok());
     ring.run_for(500 * MS)?;
     assert_eq!(ring.world.machines[LEAVER].fate, Fate::Left);

@@ -1,4 +1,4 @@
-//! An owner goes back to a snapshot from before a put, with both clocks, and is asked for its own copy of that key.
+//! An orderer goes back to a snapshot from before a put, with both clocks, and is asked for its own copy of that key.
 
 use std::time::Duration;
 
@@ -70,7 +70,7 @@ fn put_and_revert(ring: &mut Ring, key: &str) -> Checked<Version> {
 
 /// Writes to another key carry its numbers past the put's, and are the last that its members have taken.
 #[test]
-fn a_reverted_owner_shows_no_copy_that_lacks_a_put() -> Checked {
+fn a_reverted_orderer_shows_no_copy_that_lacks_a_put() -> Checked {
     for read in READS {
         for writes in [0, 1, 10] {
             let (mut ring, key) = with_a_key()?;
@@ -86,7 +86,7 @@ fn a_reverted_owner_shows_no_copy_that_lacks_a_put() -> Checked {
     Ok(())
 }
 
-/// They can't say what they were sent before, and no sweep reaches them, so the owner takes a new ballot.
+/// They can't say what they were sent before, and no sweep reaches them, so the orderer takes a new ballot.
 #[test]
 fn a_listing_is_served_though_restarted_members_are_not_seated_again() -> Checked {
     let (mut ring, key) = with_a_key()?;

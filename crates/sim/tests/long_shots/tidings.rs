@@ -161,7 +161,7 @@ fn a_survivor_gives_no_old_value_as_the_cut_heals() -> Checked {
     ring.run_for(5 * SECOND)?;
     ring.world.screen(exile.old.clone(), is!(Tidings(Digest(_)) | Election(Recovered { .. })));
     ring.world.screen(exile.old.clone(), is!(Member(Installed { .. } | Retire { .. }) | Transfer(_)));
-    ring.world.screen(exile.old.clone(), is!(Owner(Refused { .. })));
+    ring.world.screen(exile.old.clone(), is!(Orderer(Refused { .. })));
     ring.world.cuts.clear();
     for _ in 0..10 {
         ring.run_for(4 * SECOND)?;

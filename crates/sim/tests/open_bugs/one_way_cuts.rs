@@ -57,8 +57,8 @@ fn a_cut_off_node_serves_a_range_that_was_recovered_on_its_side() {
         };
         assert_eq!(ring.give_orders(0, &Vec::from_iter(owned.iter().filter_map(order)))?, owned.len());
         await_phase(&mut ring, &owned, RangePhase::Settled)?;
-        for (owner, key) in &owned {
-            assert!(ring.get(*owner, key)?.is_ok());
+        for (orderer, key) in &owned {
+            assert!(ring.get(*orderer, key)?.is_ok());
         }
         let mut gets = Vec::new();
         owned.iter().for_each(|(_, key)| gets.extend(side.iter().map(|&m| ring.begin_get(m, key))));

@@ -26,7 +26,7 @@ fn gain_time_after(
         ring.run_for(15 * SECOND)?;
         ring.world.cuts.clear();
         side.iter().for_each(|&m| ring.world.resume(m));
-        ring.world.offer_seed(side[0], if side.contains(&OWNER) { OWNER + 1 } else { OWNER });
+        ring.world.offer_seed(side[0], if side.contains(&ORDERER) { ORDERER + 1 } else { ORDERER });
         ring.run_for(20 * SECOND)?;
         assert_eq!(ring.put(side[0], &key)?.err(), None, "seed {seed}");
     }
@@ -43,9 +43,9 @@ fn a_side_of_a_cut_that_has_gained_time_begins_no_write_late() -> Checked {
 }
 
 #[test]
-fn an_owner_that_has_gained_time_behind_a_cut_begins_no_write_late() -> Checked {
-    gain_time_behind_a_cut(settings(), 6, &[OWNER, ENTRY])?;
-    gain_time_behind_a_cut(settings(), 6, &[ENTRY, OWNER])
+fn an_orderer_that_has_gained_time_behind_a_cut_begins_no_write_late() -> Checked {
+    gain_time_behind_a_cut(settings(), 6, &[ORDERER, ENTRY])?;
+    gain_time_behind_a_cut(settings(), 6, &[ENTRY, ORDERER])
 }
 
 #[test]
@@ -82,10 +82,10 @@ fn gain_time_as_the_other_side_grows(table_capacity: usize) -> Checked {
     gain_time_after(settings(), 6, &[ENTRY, ENTRY + 1], 8, |ring| {
         ring.run_for(60 * SECOND)?;
         ring.world.settings.table_capacity = table_capacity;
-        for (after, host) in [(OWNER, 6), (6, 7)] {
+        for (after, host) in [(ORDERER, 6), (6, 7)] {
             let newcomer = ring.world.add(ring.world.machines[after].id().next(), host);
             ring.world.start(newcomer);
-            ring.world.offer_seed(newcomer, OWNER);
+            ring.world.offer_seed(newcomer, ORDERER);
         }
         Ok(())
     })
@@ -102,8 +102,8 @@ fn a_stranger_with_a_capped_table_begins_no_write_late() -> Checked {
 }
 
 #[test]
-fn an_owner_that_has_gained_time_and_kept_its_seat_begins_no_gateways_write_late() -> Checked {
-    gain_time_behind_a_cut(settings(), 3, &[3, OWNER])
+fn an_orderer_that_has_gained_time_and_kept_its_seat_begins_no_gateways_write_late() -> Checked {
+    gain_time_behind_a_cut(settings(), 3, &[3, ORDERER])
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn each_side_of_a_cut_keeps_a_time_and_they_settle_on_one() -> Checked {
         (0..12).for_each(|m| ring.introduce(m));
         // Some of these writes are held up for longer than their deadline, and the two times are 16 s apart.
         ring.start_clients(24);
-        ring.world.snare([2, 8], is!(Owner(Submit(_))));
+        ring.world.snare([2, 8], is!(Orderer(Submit(_))));
         ring.run_for(15 * SECOND)?;
         let held = ring.world.lift_snares();
         ring.world.deliver(held);
@@ -143,7 +143,7 @@ fn a_stranger_that_starts_as_a_cut_heals_begins_no_write_late() -> Checked {
         freeze_with_a_put(&mut ring, &side, &key)?;
         ring.world.cuts.clear();
         ring.world.screen(0..=gateway, is!(Entry(_)));
-        ring.world.offer_seed(0, OWNER);
+        ring.world.offer_seed(0, ORDERER);
         ring.run_for(5 * SECOND)?;
         ring.world.crash(1);
         ring.world.start(1);
@@ -167,7 +167,7 @@ fn a_write_from_before_the_first_table_is_not_begun_late() -> Checked {
         ring.run_for(3 * SECOND)?;
         freeze_with_a_put(&mut ring, &side, &key)?;
         ring.world.cuts.clear();
-        ring.world.offer_seed(0, OWNER);
+        ring.world.offer_seed(0, ORDERER);
         ring.world.screen([gateway], is!(Overlay(_) | Entry(_)));
         ring.run_for(2500 * MS)?;
         ring.world.lift_snares();
@@ -175,20 +175,20 @@ fn a_write_from_before_the_first_table_is_not_begun_late() -> Checked {
         ring.run_for(3 * SECOND)?;
         ring.world.lift_snares();
         ring.run_for(20 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, None, "seed {seed}");
+        assert_eq!(ring.version(ORDERER, &key)?, None, "seed {seed}");
         assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
 }
 
-/// The gateway has no route, and its side has the key's first owner, which takes the range back as the cut heals.
+/// The gateway has no route, and its side has the key's first orderer, which takes the range back as the cut heals.
 /// That one wakes so long before the gateway, and the put is then held up for so long.
-fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64, restarts: bool) -> Checked {
+fn write_to_an_orderer_of_the_same_side(head_start: u64, delay: u64, restarts: bool) -> Checked {
     for (seed, seeded) in (0..12).flat_map(|seed| [(seed, 0..2), (seed, 1..2)]) {
         let latency = [MS, 80 * MS][seed as usize % 2];
         let (mut ring, key) =
             ring_with(seed, 0..3, Settings { latency: Latency::Flat(latency), ..settings() })?;
-        let side = [add_gateway(&mut ring), OWNER];
+        let side = [add_gateway(&mut ring), ORDERER];
         ring.run_for(10 * SECOND)?;
         ring.world.cuts.push(Cut::Apart(side.to_vec()));
         if restarts {
@@ -203,11 +203,12 @@ fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64, restarts: boo
         ring.run_for(15 * SECOND - head_start)?;
         ring.world.cuts.clear();
         side[seeded].iter().for_each(|&m| ring.world.offer_seed(m, 0));
-        ring.world.resume(OWNER);
+        ring.world.resume(ORDERER);
         ring.run_for(head_start)?;
         ring.world.resume(side[0]);
         if delay > 0 {
-            ring.world.screen(0..3, is!(Owner(Submit(it)) if matches!(it.command, wire::Command::Write(_))));
+            ring.world
+                .screen(0..3, is!(Orderer(Submit(it)) if matches!(it.command, wire::Command::Write(_))));
             ring.run_for(delay)?;
             ring.world.lift_snares();
         }
@@ -219,12 +220,12 @@ fn write_to_an_owner_of_the_same_side(head_start: u64, delay: u64, restarts: boo
 }
 
 #[test]
-fn an_owner_that_was_cut_off_with_a_gateway_begins_none_of_its_writes_late() -> Checked {
-    write_to_an_owner_of_the_same_side(0, 2 * SECOND, false)?;
-    write_to_an_owner_of_the_same_side(1400 * MS, 2 * SECOND, true)
+fn an_orderer_that_was_cut_off_with_a_gateway_begins_none_of_its_writes_late() -> Checked {
+    write_to_an_orderer_of_the_same_side(0, 2 * SECOND, false)?;
+    write_to_an_orderer_of_the_same_side(1400 * MS, 2 * SECOND, true)
 }
 
 #[test]
-fn an_owner_that_has_stepped_back_from_a_gateways_time_begins_none_of_its_writes_late() -> Checked {
-    [11, 13, 15].into_iter().try_for_each(|it| write_to_an_owner_of_the_same_side(it * SECOND, 0, false))
+fn an_orderer_that_has_stepped_back_from_a_gateways_time_begins_none_of_its_writes_late() -> Checked {
+    [11, 13, 15].into_iter().try_for_each(|it| write_to_an_orderer_of_the_same_side(it * SECOND, 0, false))
 }

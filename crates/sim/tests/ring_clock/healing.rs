@@ -6,7 +6,7 @@ use super::*;
 fn a_gateway_that_reaches_both_sides_of_a_cut_writes_to_both() -> Checked {
     for seed in 0..4 {
         let (mut ring, _) = ring(seed, 0..6)?;
-        let keys = [2, 5].map(|owner| ring.keys_of(owner).next().unwrap());
+        let keys = [2, 5].map(|orderer| ring.keys_of(orderer).next().unwrap());
         let gateway = add_gateway(&mut ring);
         ring.run_for(10 * SECOND)?;
         ring.world.cuts.extend((0..3).flat_map(|near| (3..6).map(move |far| Cut::Pair(near, far))));
@@ -36,14 +36,14 @@ fn put_as_it_heals(ring: &mut Ring, entries: &[usize], key: &str) -> Checked {
     ring.finish()
 }
 
-/// The key's first owner restarts behind the cut, and takes its range back afterwards. One entry node is slow to hear.
+/// The key's first orderer restarts behind the cut, and takes its range back afterwards. One entry node is slow to hear.
 #[test]
 fn a_break_behind_a_cut_costs_the_other_side_no_write() -> Checked {
     for seed in 0..12 {
         let (mut ring, key) = ring(seed, 0..6)?;
-        ring.world.cuts.push(Cut::Apart(vec![ENTRY, OWNER]));
-        ring.world.crash(OWNER);
-        ring.world.start(OWNER);
+        ring.world.cuts.push(Cut::Apart(vec![ENTRY, ORDERER]));
+        ring.world.crash(ORDERER);
+        ring.world.start(ORDERER);
         ring.run_for([30, 90][seed as usize % 2] * SECOND)?;
         ring.world.screen([1], is!(Time(_)));
         put_as_it_heals(&mut ring, &[1, 3], &key)?;
@@ -55,7 +55,7 @@ fn a_break_behind_a_cut_costs_the_other_side_no_write() -> Checked {
 fn ring_on_one_network(seed: u64) -> Checked<(Ring, String)> {
     let settings = Settings { table_capacity: 100, latency: Latency::Flat(MS), ..Settings::default() };
     let mut ring = Ring::formed(seed, settings, 0..7)?;
-    let key = ring.keys_of(OWNER).next().unwrap();
+    let key = ring.keys_of(ORDERER).next().unwrap();
     Ok((ring, key))
 }
 
@@ -65,9 +65,9 @@ fn newcomers_cost_a_write_no_time_though_a_node_died_long_ago() -> Checked {
     let (mut ring, key) = ring_on_one_network(0)?;
     ring.world.destroy(6);
     ring.run_for(3700 * SECOND)?;
-    ring.world.screen(0..9, is!(Owner(Submit(_))));
-    let (put, owner) = (ring.begin_write(ENTRY, &key, true), ring.world.machines[OWNER].id());
-    (1..3).for_each(|n| _ = ring.join_at(ringkeep_core::Id(owner.0 - n), 6 + n as usize));
+    ring.world.screen(0..9, is!(Orderer(Submit(_))));
+    let (put, orderer) = (ring.begin_write(ENTRY, &key, true), ring.world.machines[ORDERER].id());
+    (1..3).for_each(|n| _ = ring.join_at(ringkeep_core::Id(orderer.0 - n), 6 + n as usize));
     ring.watch(put);
     ring.run_for(4 * SECOND)?;
     ring.world.lift_snares();
@@ -80,7 +80,7 @@ fn newcomers_cost_a_write_no_time_though_a_node_died_long_ago() -> Checked {
 #[test]
 fn the_end_of_a_cut_sets_later_fences_apart() -> Checked {
     let (mut ring, _) = ring(0, 0..6)?;
-    ring.world.cuts.push(Cut::Apart(vec![OWNER, OWNER + 1]));
+    ring.world.cuts.push(Cut::Apart(vec![ORDERER, ORDERER + 1]));
     let mut returns = Vec::new();
     for _ in 0..3 {
         ring.run_for(20 * SECOND)?;
@@ -91,19 +91,19 @@ fn the_end_of_a_cut_sets_later_fences_apart() -> Checked {
     Ok(())
 }
 
-/// The put is held up for 2 s, as by a former owner that it has asked in vain.
+/// The put is held up for 2 s, as by a former orderer that it has asked in vain.
 #[test]
 fn a_range_that_moves_back_as_a_cut_heals_refuses_no_write() -> Checked {
     for seed in 0..6 {
         let (mut ring, key) = ring_on_one_network(seed)?;
-        for away in [vec![OWNER], vec![OWNER, OWNER + 1]] {
+        for away in [vec![ORDERER], vec![ORDERER, ORDERER + 1]] {
             ring.world.cuts = vec![Cut::Apart(away)];
             ring.run_for(30 * SECOND)?;
         }
-        ring.world.screen(0..7, is!(Owner(Submit(_))));
+        ring.world.screen(0..7, is!(Orderer(Submit(_))));
         let put = ring.begin_write(ENTRY, &key, true);
         ring.world.cuts.clear();
-        ring.world.offer_seed(OWNER, ENTRY);
+        ring.world.offer_seed(ORDERER, ENTRY);
         ring.watch(put);
         ring.run_for(2 * SECOND)?;
         ring.world.lift_snares();
@@ -122,8 +122,8 @@ fn newcomers_take_an_entry_nodes_writes_only_once_it_has_heard_of_them() -> Chec
         ring.run_for(10 * SECOND)?;
         let is_news = |it: &Message| it.kind() == ringkeep_core::Kind::News;
         ring.world.screen([gateway], is_news);
-        let owner = ring.world.machines[OWNER].id();
-        (1..3).for_each(|n| _ = ring.join_at(ringkeep_core::Id(owner.0 - n), 6 + n as usize));
+        let orderer = ring.world.machines[ORDERER].id();
+        (1..3).for_each(|n| _ = ring.join_at(ringkeep_core::Id(orderer.0 - n), 6 + n as usize));
         ring.run_for(15 * SECOND)?;
         let put = ring.begin_write(gateway, &key, true);
         ring.watch(put);
@@ -157,30 +157,30 @@ fn a_storm_of_joins_costs_no_write() -> Checked {
     Ok(())
 }
 
-/// The put is in hand as its owner dies, and the member that takes over has broken the time behind the cut.
-fn put_as_a_break_arrives_and_the_owner_dies() -> Checked<Option<Failure>> {
+/// The put is in hand as its orderer dies, and the member that takes over has broken the time behind the cut.
+fn put_as_a_break_arrives_and_the_orderer_dies() -> Checked<Option<Failure>> {
     let (mut ring, key) = ring_on_one_network(0)?;
-    ring.world.cuts.push(Cut::Apart(vec![OWNER + 1, 6]));
-    ring.world.crash(OWNER + 1);
-    ring.world.start(OWNER + 1);
+    ring.world.cuts.push(Cut::Apart(vec![ORDERER + 1, 6]));
+    ring.world.crash(ORDERER + 1);
+    ring.world.start(ORDERER + 1);
     ring.run_for(4 * SECOND)?;
-    ring.world.crash(OWNER);
+    ring.world.crash(ORDERER);
     let put = ring.begin_write(ENTRY, &key, true);
     ring.world.cuts.clear();
-    ring.world.start(OWNER);
+    ring.world.start(ORDERER);
     Ok(ring.wait_for(&[put])?.remove(0).err())
 }
 
 #[test]
 #[should_panic(expected = "Overdue")]
-fn known_issue_a_break_from_behind_a_cut_refuses_a_write_whose_owner_dies() {
-    assert_eq!(put_as_a_break_arrives_and_the_owner_dies().expect("the set-up failed"), None);
+fn known_issue_a_break_from_behind_a_cut_refuses_a_write_whose_orderer_dies() {
+    assert_eq!(put_as_a_break_arrives_and_the_orderer_dies().expect("the set-up failed"), None);
 }
 
 #[test]
 fn a_node_that_started_behind_a_cut_sets_later_fences_apart_too() -> Checked {
     let (mut ring, _) = ring(0, 0..6)?;
-    ring.world.cuts.push(Cut::Apart(vec![OWNER, OWNER + 1]));
+    ring.world.cuts.push(Cut::Apart(vec![ORDERER, ORDERER + 1]));
     ring.run_for(30 * SECOND)?;
     let gateway = add_gateway(&mut ring);
     ring.run_for(20 * SECOND)?;

@@ -6,12 +6,12 @@ mod pauses;
 mod restarts;
 mod wrong_rates;
 
-use ringkeep_core::wire::{self, Reply, ToOwner};
+use ringkeep_core::wire::{self, Reply, ToOrderer};
 use ringkeep_core::{Change, Edit, Failure, Message, Request, TAG_LIFE, Tag, Write, reserved_key};
 use ringkeep_sim::{Checked, Clocks, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ENTRY: usize = 0;
-const OWNER: usize = 2;
+const ORDERER: usize = 2;
 
 fn settings() -> Settings {
     let mut settings = Settings {
@@ -30,7 +30,7 @@ fn settings_with_lanes() -> Settings {
     settings
 }
 
-/// Wall clocks are minutes apart. The entry node holds none of the owner's keys.
+/// Wall clocks are minutes apart. The entry node holds none of the orderer's keys.
 fn ring(seed: u64, hosts: impl IntoIterator<Item = usize>) -> Checked<(Ring, String)> {
     ring_with(seed, hosts, settings())
 }
@@ -42,13 +42,13 @@ fn ring_with(
 ) -> Checked<(Ring, String)> {
     let mut ring = Ring::formed(seed, settings, hosts)?;
     ring.run_for(20 * SECOND + seed * 370 * MS)?;
-    let key = ring.keys_of(OWNER).next().unwrap();
+    let key = ring.keys_of(ORDERER).next().unwrap();
     Ok((ring, key))
 }
 
-/// Whether a put is saved with no reading of its owner's clock.
-fn is_put_direct(ring: &mut Ring, entry: usize, owner: usize) -> Checked<bool> {
-    let key = ring.keys_of(owner).next().unwrap();
+/// Whether a put is saved with no reading of its orderer's clock.
+fn is_put_direct(ring: &mut Ring, entry: usize, orderer: usize) -> Checked<bool> {
+    let key = ring.keys_of(orderer).next().unwrap();
     ring.world.screen([entry], is!(Entry(Outcome { outcome: wire::Outcome::Expired { .. }, .. })));
     let is_saved = ring.put(entry, &key)?.is_ok();
     Ok(ring.world.lift_snares().is_empty() && is_saved)
@@ -56,26 +56,26 @@ fn is_put_direct(ring: &mut Ring, entry: usize, owner: usize) -> Checked<bool> {
 
 fn win_back_and_write(mut ring: Ring, key: &str, seed: u64) -> Checked {
     if seed % 2 == 1 {
-        ring.world.cuts.push(Cut::Apart(vec![OWNER]));
+        ring.world.cuts.push(Cut::Apart(vec![ORDERER]));
         ring.run_for(5 * SECOND)?;
     }
-    ring.world.freeze(OWNER);
+    ring.world.freeze(ORDERER);
     ring.world.cuts.clear();
-    ring.begin_write(OWNER, key, true);
+    ring.begin_write(ORDERER, key, true);
     ring.run_for(15 * SECOND)?;
     assert!(ring.put(ENTRY, key)?.is_ok());
     let newer = ring.version(ENTRY, key)?;
-    ring.world.screen([OWNER], is!(Time(_)));
-    ring.world.resume(OWNER);
+    ring.world.screen([ORDERER], is!(Time(_)));
+    ring.world.resume(ORDERER);
     // It can't tell these from writes that a proxy has held.
     for _ in 0..15 {
-        ring.begin_write(OWNER, key, true);
+        ring.begin_write(ORDERER, key, true);
         ring.run_for(200 * MS)?;
     }
     ring.world.lift_snares();
     ring.run_for(15 * SECOND)?;
     assert_eq!(ring.version(ENTRY, key)?, newer, "seed {seed}");
-    assert!(ring.put(OWNER, key)?.is_ok(), "seed {seed}");
+    assert!(ring.put(ORDERER, key)?.is_ok(), "seed {seed}");
     ring.finish()
 }
 

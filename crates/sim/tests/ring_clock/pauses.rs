@@ -25,12 +25,12 @@ fn write_at_a_frozen_machine(settings: &Settings) -> Checked {
         frozen.iter().for_each(|&m| ring.world.freeze(m));
         let late = ring.begin_write(ENTRY, &key, true);
         ring.run_for(12 * SECOND)?;
-        assert!(ring.put(OWNER, &key)?.is_ok());
-        let newer = ring.version(OWNER, &key)?;
+        assert!(ring.put(ORDERER, &key)?.is_ok());
+        let newer = ring.version(ORDERER, &key)?;
         frozen.iter().for_each(|&m| ring.world.resume(m));
         assert!(ring.wait_for(&[late])?[0].is_err(), "seed {seed}");
         ring.run_for(15 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert_eq!(ring.version(ORDERER, &key)?, newer, "seed {seed}");
         assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
         ring.finish()?;
     }
@@ -44,7 +44,7 @@ fn a_write_that_waited_at_a_frozen_machine_is_refused() -> Checked {
 
 /// Its time checks are slow. On odd seeds it is out of touch as it freezes, so its old ballot takes no write.
 #[test]
-fn a_thawed_owner_that_wins_its_range_back_undoes_no_write() -> Checked {
+fn a_thawed_orderer_that_wins_its_range_back_undoes_no_write() -> Checked {
     for seed in 1..=12 {
         let (ring, key) = ring(seed, 0..6)?;
         win_back_and_write(ring, &key, seed)?;
@@ -95,19 +95,19 @@ fn a_gateway_that_is_put_back_begins_no_write_before_it_has_checked_its_clock() 
             Ok((ring, key, gateway))
         };
         let (mut ring, key, gateway) = story()?;
-        let before = ring.version(OWNER, &key)?;
+        let before = ring.version(ORDERER, &key)?;
         ring.run_for(2 * SECOND)?;
         ring.world.revert(story()?.0.world.into_snapshot(gateway), Clocks::GoBack);
         ring.world.screen([gateway], is!(Time(_)));
         ring.begin_write(gateway, &key, true);
         ring.run_for(3 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, before, "seed {seed}");
+        assert_eq!(ring.version(ORDERER, &key)?, before, "seed {seed}");
         ring.world.lift_snares();
     }
     Ok(())
 }
 
-/// Only the owner and the next two hosts run on, or the next one.
+/// Only the orderer and the next two hosts run on, or the next one.
 #[test]
 fn two_hosts_show_a_pause_of_all_the_others() -> Checked {
     for seed in 0..36 {
@@ -117,9 +117,9 @@ fn two_hosts_show_a_pause_of_all_the_others() -> Checked {
         ring.run_for(10 * SECOND)?;
         freeze_with_a_put(&mut ring, &frozen, &key)?;
         ring.run_for(15 * SECOND)?;
-        assert!(ring.version(OWNER, &key)?.is_none(), "seed {seed}");
+        assert!(ring.version(ORDERER, &key)?.is_none(), "seed {seed}");
         ring.run_for(20 * SECOND)?;
-        assert!(is_put_direct(&mut ring, frozen[0], OWNER)?, "seed {seed}");
+        assert!(is_put_direct(&mut ring, frozen[0], ORDERER)?, "seed {seed}");
     }
     Ok(())
 }
@@ -131,11 +131,11 @@ fn members_that_ran_ask_each_other_before_they_step_back() -> Checked {
         let (mut ring, key) = ring(seed, 0..24)?;
         let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(4..24).collect();
         ring.run_for(10 * SECOND)?;
-        ring.world.screen([OWNER, OWNER + 1], is!(Time(_)));
+        ring.world.screen([ORDERER, ORDERER + 1], is!(Time(_)));
         freeze_with_a_put(&mut ring, &frozen, &key)?;
         ring.world.lift_snares();
         ring.run_for(15 * SECOND)?;
-        assert!(ring.version(OWNER, &key)?.is_none(), "seed {seed}");
+        assert!(ring.version(ORDERER, &key)?.is_none(), "seed {seed}");
     }
     Ok(())
 }
@@ -144,13 +144,13 @@ fn members_that_ran_ask_each_other_before_they_step_back() -> Checked {
 #[test]
 fn a_pause_of_all_hosts_but_one_saves_no_write_to_undo() -> Checked {
     let (mut ring, key) = ring(1, 0..6)?;
-    let frozen = ring.world.select(|machine| machine.host != OWNER);
+    let frozen = ring.world.select(|machine| machine.host != ORDERER);
     frozen.iter().for_each(|&m| ring.world.freeze(m));
-    assert!(ring.put(OWNER, &key)?.is_err());
+    assert!(ring.put(ORDERER, &key)?.is_err());
     ring.run_for(10 * SECOND)?;
     frozen.iter().for_each(|&m| ring.world.resume(m));
     ring.run_for(20 * SECOND)?;
-    assert!(ring.put(OWNER, &key)?.is_ok());
+    assert!(ring.put(ORDERER, &key)?.is_ok());
     ring.finish()
 }
 
@@ -160,10 +160,10 @@ fn a_ring_that_wakes_with_leapt_wall_clocks_begins_no_write_from_before() -> Che
     for seed in 0..12 {
         let (mut ring, key) = ring(seed, 0..6)?;
         let gateway = add_gateway(&mut ring);
-        let entry = [ENTRY, gateway, OWNER, gateway][seed as usize % 4];
+        let entry = [ENTRY, gateway, ORDERER, gateway][seed as usize % 4];
         ring.run_for(10 * SECOND)?;
-        if seed % 3 == 0 && entry != OWNER {
-            ring.world.screen([OWNER], is!(Owner(Submit(_))));
+        if seed % 3 == 0 && entry != ORDERER {
+            ring.world.screen([ORDERER], is!(Orderer(Submit(_))));
             ring.begin_write(entry, &key, true);
             ring.run_for(MS)?;
         }
@@ -174,7 +174,7 @@ fn a_ring_that_wakes_with_leapt_wall_clocks_begins_no_write_from_before() -> Che
         (0..6).for_each(|m| ring.world.leap_wall_clock(m, 15 * SECOND));
         (0..=gateway).for_each(|m| ring.world.resume(m));
         ring.run_for(15 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, None, "seed {seed}");
+        assert_eq!(ring.version(ORDERER, &key)?, None, "seed {seed}");
         assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
@@ -189,7 +189,7 @@ fn stated_limit_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
     ring.begin_write(ENTRY, &key, true);
     ring.run_for(15 * SECOND).unwrap();
     (0..6).for_each(|m| ring.world.resume(m));
-    let Ok(ringkeep_core::Response::Written(newer)) = ring.put(OWNER, &key).unwrap() else { return };
+    let Ok(ringkeep_core::Response::Written(newer)) = ring.put(ORDERER, &key).unwrap() else { return };
     ring.run_for(SECOND).unwrap();
-    assert_eq!(ring.version(OWNER, &key).unwrap(), newer.version, "a late write undid a newer one");
+    assert_eq!(ring.version(ORDERER, &key).unwrap(), newer.version, "a late write undid a newer one");
 }

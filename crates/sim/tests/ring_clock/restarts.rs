@@ -12,7 +12,7 @@ fn a_write_that_waited_before_a_clock_was_set_is_refused() -> Checked {
         ring.world.lift_snares();
         freeze_with_a_put(&mut ring, &[gateway], &key)?;
         ring.run_for(15 * SECOND)?;
-        assert!(ring.version(OWNER, &key)?.is_none() && ring.put(gateway, &key)?.is_ok(), "seed {seed}");
+        assert!(ring.version(ORDERER, &key)?.is_none() && ring.put(gateway, &key)?.is_ok(), "seed {seed}");
     }
     Ok(())
 }
@@ -28,12 +28,12 @@ fn restart_and_pause_behind_a_cut(side: &[usize]) -> Checked {
         side.iter().for_each(|&m| ring.world.freeze(m));
         ring.begin_write(ENTRY, &key, true);
         ring.run_for(15 * SECOND)?;
-        assert!(ring.put(OWNER, &key)?.is_ok());
-        let newer = ring.version(OWNER, &key)?;
+        assert!(ring.put(ORDERER, &key)?.is_ok());
+        let newer = ring.version(ORDERER, &key)?;
         ring.world.cuts.clear();
         side.iter().for_each(|&m| ring.world.resume(m));
         ring.run_for(20 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, newer, "a write began after its deadline, on seed {seed}");
+        assert_eq!(ring.version(ORDERER, &key)?, newer, "a write began after its deadline, on seed {seed}");
         assert_eq!(ring.put(ENTRY, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
@@ -63,8 +63,8 @@ fn restart_around_a_pause(is_before: bool) -> Checked {
             others.iter().for_each(|&m| ring.world.start(m));
         }
         ring.run_for(20 * SECOND)?;
-        assert_eq!(ring.put(OWNER, &key)?.err(), None, "seed {seed}");
-        let newer = ring.version(OWNER, &key)?;
+        assert_eq!(ring.put(ORDERER, &key)?.err(), None, "seed {seed}");
+        let newer = ring.version(ORDERER, &key)?;
         if !is_before {
             others.iter().for_each(|&m| ring.world.crash(m));
             ring.world.screen([entry], is!(Time(_)));
@@ -77,7 +77,7 @@ fn restart_around_a_pause(is_before: bool) -> Checked {
             ring.run_for(300 * MS)?;
         }
         ring.run_for(20 * SECOND)?;
-        assert_eq!(ring.version(OWNER, &key)?, newer, "seed {seed}");
+        assert_eq!(ring.version(ORDERER, &key)?, newer, "seed {seed}");
         assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
@@ -105,7 +105,7 @@ fn pause_one_after_the_other(apart: u64, start_gap: u64, in_between: impl Fn(&mu
         ring.world.freeze(gateway);
         ring.begin_write(gateway, &key, true);
         ring.run_for(14 * SECOND)?;
-        assert!(ring.put(OWNER, &key)?.is_ok());
+        assert!(ring.put(ORDERER, &key)?.is_ok());
         (1..6).for_each(|m| ring.world.crash(m));
         ring.world.cuts.clear();
         ring.world.screen([ENTRY, gateway], is!(Time(_)));
@@ -147,8 +147,8 @@ fn an_entry_node_that_has_missed_a_break_hears_of_it_with_its_first_refusal() ->
     let gateway = add_gateway(&mut ring);
     ring.run_for(10 * SECOND)?;
     ring.world.screen([gateway], is!(Time(_)));
-    (OWNER..OWNER + 2).for_each(|m| ring.world.crash(m));
-    (OWNER..OWNER + 2).for_each(|m| ring.world.start(m));
+    (ORDERER..ORDERER + 2).for_each(|m| ring.world.crash(m));
+    (ORDERER..ORDERER + 2).for_each(|m| ring.world.start(m));
     ring.run_for(10 * SECOND)?;
     ring.world.lift_snares();
     ring.world.screen([gateway], is!(Time(wire::TimeCheck::Tell { nonce: 1.., .. })));
@@ -170,7 +170,7 @@ fn a_gateway_serves_fresh_writes_once_the_restarted_members_do() -> Checked {
         restarted.clone().for_each(|m| ring.world.crash(m));
         ring.run_for([0, 300 * MS, 2 * SECOND, 20 * SECOND][seed as usize / 2 % 4])?;
         restarted.for_each(|m| ring.world.start(m));
-        while ring.put(OWNER, &key)?.is_err() {
+        while ring.put(ORDERER, &key)?.is_err() {
             ring.run_for(20 * MS)?;
         }
         assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");

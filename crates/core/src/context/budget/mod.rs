@@ -15,7 +15,7 @@ pub(crate) use self::gauge::NEIGHBOURS;
 use super::Outbox;
 use super::uplink::DATAGRAMS_LEN_MAX;
 use crate::types::{Contact, Id, Kind, Spending, Time, codec, ms};
-use crate::wire::{Class, Message, ToOwner};
+use crate::wire::{Class, Message, ToOrderer};
 
 /// What a datagram has besides its messages.
 const HEADERS_LEN: usize = 70;
@@ -286,7 +286,7 @@ impl Budget {
     }
 
     fn withdraw_all(&mut self, serials: &[u64]) {
-        let is_copy = |it: &mut Waiting| matches!(&it.message, Message::Owner(ToOwner::Submit(submit)) if serials.contains(&submit.serial));
+        let is_copy = |it: &mut Waiting| matches!(&it.message, Message::Orderer(ToOrderer::Submit(submit)) if serials.contains(&submit.serial));
         for (queue, shed) in self.queues.iter_mut().zip(&mut self.spending.shed) {
             queue.messages.retain_mut(|waiting| {
                 let len = if is_copy(waiting) { waiting.len } else { 0 };

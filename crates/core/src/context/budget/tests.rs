@@ -311,11 +311,11 @@ fn work_that_has_begun_counts_before_its_messages_are_made() {
 fn a_write_that_is_given_up_while_it_waits_here_is_not_sent() {
     let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
     let submit = |serial| {
-        let (owner, command) = (Default::default(), Command::Get(Id::MIN));
-        Message::from(ToOwner::Submit(Submit {
+        let (orderer, command) = (Default::default(), Command::Get(Id::MIN));
+        Message::from(ToOrderer::Submit(Submit {
             serial,
             open_from: 1,
-            owner,
+            orderer,
             command,
             resend: None,
             expiry: None,

@@ -1,6 +1,6 @@
 //! Carries a long value to all of a key's members, with about one copy on each uplink.
 //!
-//! The entry node cuts the value into pieces and sends them down a chain: the owner, and then the other members.
+//! The entry node cuts the value into pieces and sends them down a chain: the orderer, and then the other members.
 //! Each passes a piece on as it arrives, so all have the value soon after the first. `Submit` and `Accept` then go
 //! without it, as short covers, and only those are ever sent again. A node that has a cover and still lacks pieces
 //! asks the cover's sender, from the last piece backwards, so that little comes twice if the chain is only slow.

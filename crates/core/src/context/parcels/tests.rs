@@ -1,4 +1,4 @@
-//! Eight nodes that pass parcels in memory: an entry node, the owner, and six more members.
+//! Eight nodes that pass parcels in memory: an entry node, the orderer, and six more members.
 
 use super::*;
 use crate::context::config::Config;
@@ -86,7 +86,7 @@ fn no_uplink_carries_more_than_one_copy_however_often_the_letters_go() {
 }
 
 #[test]
-fn members_behind_a_dead_one_ask_the_owner() {
+fn members_behind_a_dead_one_ask_the_orderer() {
     let mut net = Net::new(Some(4));
     net.put();
     assert_eq!(net.receivers(), [1, 2, 3]);

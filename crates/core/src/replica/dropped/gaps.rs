@@ -145,17 +145,17 @@ fn ask(env: &mut Env, id: Id, mut gap: Gap, edge: Edge) {
     }
 }
 
-/// The owner first, as it has missed the fewest writes.
+/// The orderer first, as it has missed the fewest writes.
 fn fellows(env: &Env, id: Id) -> Vec<Contact> {
     let Some(route) = env.known_route(id) else { return Vec::new() };
     let mut seats = Vec::from_iter(route.roster.seats.iter().filter(|seat| !env.cx.is_me(seat)));
-    seats.sort_by_key(|seat| seat.id() != route.roster.owner(route.ballot).0.id());
+    seats.sort_by_key(|seat| seat.id() != route.roster.orderer(route.ballot).0.id());
     seats.into_iter().map(|seat| env.latest_contact(seat)).collect()
 }
 
 pub(crate) fn answer_recall(env: &mut Env, from: &Contact, id: Id, salt: u64) {
     // No request waits for any other node's question, and it comes again.
-    let is_urgent = env.known_route(id).is_some_and(|it| it.roster.owner(it.ballot).0.id() == from.id());
+    let is_urgent = env.known_route(id).is_some_and(|it| it.roster.orderer(it.ballot).0.id() == from.id());
     let has_room = env.cx.budget.has_room(Class::Request) && env.cx.uplink.wait_for(0) <= QUEUE_MAX;
     if !is_urgent && !has_room {
         return;

@@ -1,11 +1,11 @@
-//! An owner that lacks a hot key's notes needs longer to fetch them than a write may wait. Meanwhile it asks the members
-//! about each tag. An answer covers the writes up to a salt, and counts only if the owner knows all from there on.
+//! An orderer that lacks a hot key's notes needs longer to fetch them than a write may wait. Meanwhile it asks the members
+//! about each tag. An answer covers the writes up to a salt, and counts only if the orderer knows all from there on.
 
 use rustc_hash::FxHashMap;
 
 use super::{Chain, DroppedNotes, EXCERPT_NOTES};
 use crate::types::{Id, Record, Tick, Time};
-use crate::wire::{TagQuestion, ToOwner};
+use crate::wire::{TagQuestion, ToOrderer};
 
 const OPEN_MAX: usize = 1 << 17;
 
@@ -65,11 +65,11 @@ impl DroppedNotes {
     }
 
     /// `None` if this node has seen the tag. The asker then needs the note itself, from an excerpt.
-    pub fn deny_tag(&mut self, now: Time, question: TagQuestion) -> Option<ToOwner> {
+    pub fn deny_tag(&mut self, now: Time, question: TagQuestion) -> Option<ToOrderer> {
         self.revive(question.id);
         let (chain, _) = self.chain_at(question.id, question.salt)?;
         let (floor, is_floor_old) = (chain.floor, chain.has_only_old_tags(0, now));
-        (!chain.index.contains_key(&question.name)).then_some(ToOwner::Untried {
+        (!chain.index.contains_key(&question.name)).then_some(ToOrderer::Untried {
             question,
             floor,
             is_floor_old,

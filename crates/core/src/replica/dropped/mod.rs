@@ -22,7 +22,7 @@ use crate::rules::apply::Recalled;
 use crate::types::{
     Boot, Id, Note, Past, Record, Tag, Tick, Time, Trail, Version, kept, least_elsewhere, secs,
 };
-use crate::wire::ToOwner;
+use crate::wire::ToOrderer;
 
 /// Accepts that are lost or overtaken leave gaps, which their late copies close.
 const CHAINS_MAX: usize = 4;
@@ -253,7 +253,7 @@ impl DroppedNotes {
     }
 
     /// The last writes that led to a salt, and the swaps among the key's latest writes.
-    pub fn excerpt(&mut self, now: Time, id: Id, salt: u64) -> Option<ToOwner> {
+    pub fn excerpt(&mut self, now: Time, id: Id, salt: u64) -> Option<ToOrderer> {
         self.revive(id);
         let ends = self.keys.get(&id)?.iter().filter_map(|it| {
             match it.links.iter().rposition(|link| link.salt == salt) {
@@ -278,7 +278,7 @@ impl DroppedNotes {
             .filter_map(|link| Some((link.salt, link.previous.as_deref()?.clone())));
         let swapped =
             swapped.take_while(|(_, old)| room.checked_sub(old.len()).inspect(|left| room = *left).is_some());
-        Some(ToOwner::Recalled { id, excerpt, swapped: swapped.collect(), is_floor_old })
+        Some(ToOrderer::Recalled { id, excerpt, swapped: swapped.collect(), is_floor_old })
     }
 
     fn make_room(&mut self, cx: &Context) {
@@ -391,7 +391,7 @@ impl DroppedNotes {
         }
     }
 
-    /// `past` gives a key's stored one. A new owner has no later date for a tag until it has taken its own samples.
+    /// `past` gives a key's stored one. A new orderer has no later date for a tag until it has taken its own samples.
     pub fn tidy(&mut self, cx: &Context, past: impl Fn(Id) -> Option<Tick>) {
         if let Some(time) = cx.now.0.checked_sub(cx.config.trails.dropped_life.as_micros() as u64) {
             self.forget_until(Time(time), |_| true, &past);
@@ -475,7 +475,7 @@ mod tests {
                 let tip = lately(&mut rng, &states);
                 fellow.observe(&cx, Id(1), None, lately(&mut rng, &states).0.as_ref());
                 let since = tip.0.as_ref().and_then(|tip| memory.known_since(cx.now, Id(1), tip));
-                if let Some(ToOwner::Recalled { excerpt, .. }) = since
+                if let Some(ToOrderer::Recalled { excerpt, .. }) = since
                     .and_then(|(salt, _)| fellow.excerpt(cx.now, Id(1), salt))
                     .filter(|_| rng.u8(..9) == 0)
                 {
@@ -561,7 +561,7 @@ mod tests {
         for seed in 0..300 {
             let (mut rng, mut cx) = (fastrand::Rng::with_seed(seed), Bench::new().cx);
             (cx.config.trails.notes_max, cx.config.trails.dropped_max) = (turn(0).notes_max, rng.usize(1..6));
-            let [mut owner, mut fellow] = [(); 2].map(|_| DroppedNotes::default());
+            let [mut orderer, mut fellow] = [(); 2].map(|_| DroppedNotes::default());
             let mut states = vec![write_tagged(&State::default(), 1, true)];
             for serial in 2..40 {
                 cx.now = Time(serial);
@@ -574,25 +574,26 @@ mod tests {
                 let (Some(tip), applied) = lately(&mut rng, &states) else { unreachable!() };
                 for name in (1..40).filter(|_| serial % 5 == 0) {
                     let (write, key) = (put(Some(name)), (Id(1), &tip));
-                    let is_taken = |owner: &mut DroppedNotes| {
-                        let recalled = owner.recall(cx.now, key, version(99), write.tag);
+                    let is_taken = |orderer: &mut DroppedNotes| {
+                        let recalled = orderer.recall(cx.now, key, version(99), write.tag);
                         let turn = Turn { is_tag_fresh: true, tags_from: Some(Tick(0)), ..turn(99) };
                         let applied =
                             apply(&write, Origin { recalled, ..origin(99) }, Some(tip.clone()), turn);
                         applied.is_ok_and(|(next, _)| next.as_ref() != Some(&tip))
                     };
-                    owner.known_since(cx.now, Id(1), &tip);
-                    let was_taken = is_taken(&mut owner);
+                    orderer.known_since(cx.now, Id(1), &tip);
+                    let was_taken = is_taken(&mut orderer);
                     // Otherwise an answer from under an earlier tip is left.
                     if rng.bool()
-                        && let Some(asked) = owner.inquire(key, write.tag.unwrap().print.name(), Time::NEVER)
-                        && let Some(ToOwner::Untried { question, floor, is_floor_old }) =
+                        && let Some(asked) =
+                            orderer.inquire(key, write.tag.unwrap().print.name(), Time::NEVER)
+                        && let Some(ToOrderer::Untried { question, floor, is_floor_old }) =
                             fellow.deny_tag(cx.now, asked)
                     {
-                        owner.take_denial(question, floor, is_floor_old);
+                        orderer.take_denial(question, floor, is_floor_old);
                     }
-                    assert!(!is_taken(&mut owner) || !applied.contains(&name), "seed {seed}");
-                    helped += usize::from(!was_taken && is_taken(&mut owner));
+                    assert!(!is_taken(&mut orderer) || !applied.contains(&name), "seed {seed}");
+                    helped += usize::from(!was_taken && is_taken(&mut orderer));
                 }
             }
         }

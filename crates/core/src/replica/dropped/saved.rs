@@ -163,7 +163,7 @@ impl DroppedNotes {
         rows.iter().for_each(|row| self.saved.add(cx, disk, row));
     }
 
-    /// For an owner. Its disk may have a swap that no member was sent, and it may be asked for the answer after a restart.
+    /// For an orderer. Its disk may have a swap that no member was sent, and it may be asked for the answer after a restart.
     pub fn save_swaps(
         &mut self,
         cx: &Context,

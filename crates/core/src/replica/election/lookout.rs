@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::replica::env::Env;
 use crate::types::{Ballot, Contact, Id, Neighbourhood, Time, ms};
-use crate::wire::ToOwner;
+use crate::wire::ToOrderer;
 
 const TELLING_GAP: Duration = ms(700);
 /// The claim may have been split or merged since. If not, its next beat brings another watch.
@@ -50,7 +50,7 @@ impl Lookout {
             let is_current = env.disk.slots.holding(at).is_some_and(|(_, it)| it.promised <= watch.ballot);
             if is_current && print != Some(watch.print) && env.cx.now >= watch.tell_at {
                 (watch.tell_at, watch.tellings) = (env.cx.now + TELLING_GAP, watch.tellings + 1);
-                env.cx.send(&watch.orderer, ToOwner::Neighbours { at, around });
+                env.cx.send(&watch.orderer, ToOrderer::Neighbours { at, around });
             }
             is_current && watch.tellings < TELLINGS_MAX
         });

@@ -1,4 +1,4 @@
-//! Deciding that a span has no working owner, without unseating one that others can still hear.
+//! Deciding that a span has no working orderer, without unseating one that others can still hear.
 
 use std::time::Duration;
 
@@ -9,20 +9,20 @@ use crate::rules::Votes;
 use crate::types::{Fitness, Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
-/// How often the owner is asked before it counts as silent. A quorum must find it so, which makes up for losses.
-const OWNER_PROBES: u32 = 2;
+/// How often the orderer is asked before it counts as silent. A quorum must find it so, which makes up for losses.
+const ORDERER_PROBES: u32 = 2;
 const PROBE_GAP: Duration = ms(40);
 const CANVASSES_UNTIL_SUSPECT: u32 = 4;
-/// On one network, an owner's own hiccups are longer than its round trips.
+/// On one network, an orderer's own hiccups are longer than its round trips.
 const PATIENCE_MIN: Duration = ms(200);
-/// For an owner whose other packets keep arriving. Its answer may be behind them in a modem's queue, and so may writes
-/// that a new owner would leave in doubt.
+/// For an orderer whose other packets keep arriving. Its answer may be behind them in a modem's queue, and so may writes
+/// that a new orderer would leave in doubt.
 const PATIENCE_WHILE_HEARD: Duration = ms(800);
 /// After this long without a quorum's word, the span is reported as stuck.
 const STUCK_AFTER: Duration = secs(4);
 /// Only members that have answered this lately count as there.
 const OPINION_LIFE: Duration = secs(5);
-/// One that finds the owner silent too is not asked again for so long.
+/// One that finds the orderer silent too is not asked again for so long.
 const AGREEMENT_LIFE: Duration = secs(3);
 
 #[derive(Clone, Debug)]
@@ -33,7 +33,7 @@ pub(super) struct Misgiving {
     began: Time,
     probes: u32,
     probe_at: Time,
-    /// Whether this node has found the owner silent, or has its word that it owns nothing here.
+    /// Whether this node has found the orderer silent, or has its word that it owns nothing here.
     pub is_vacant: bool,
     /// By seat: the latest opinion, and when it came.
     opinions: Vec<Option<(Vote, bool, Time)>>,
@@ -41,17 +41,17 @@ pub(super) struct Misgiving {
     quorum_since: Option<Time>,
 }
 
-/// How long an owner has to answer.
-pub(super) fn patience(env: &Env, owner: &Peer) -> Duration {
-    (ms(40) + env.cx.links.timeout_for(owner)).max(PATIENCE_MIN)
+/// How long an orderer has to answer.
+pub(super) fn patience(env: &Env, orderer: &Peer) -> Duration {
+    (ms(40) + env.cx.links.timeout_for(orderer)).max(PATIENCE_MIN)
 }
 
 impl Misgiving {
     pub fn new(env: &mut Env, route: Route, is_hollow: bool) -> Misgiving {
-        let (owner, boot) = route.roster.owner(route.ballot);
-        let is_gone = env.cx.is_me(owner) || env.ring.dead_since(owner.id()).is_some();
-        let latest = env.latest(owner);
-        let has_restarted = latest.incarnation > owner.incarnation && latest.boot != boot;
+        let (orderer, boot) = route.roster.orderer(route.ballot);
+        let is_gone = env.cx.is_me(orderer) || env.ring.dead_since(orderer.id()).is_some();
+        let latest = env.latest(orderer);
+        let has_restarted = latest.incarnation > orderer.incarnation && latest.boot != boot;
         Misgiving {
             opinions: vec![None; route.roster.seats.len()],
             is_vacant: is_gone || has_restarted,
@@ -75,12 +75,12 @@ impl Misgiving {
             return;
         }
         self.opinions[usize::from(vote.seat)] = Some((vote, vacant, env.cx.now));
-        if vacant && !self.is_vacant && self.route.roster.owner(self.route.ballot).0.id() == from.id() {
+        if vacant && !self.is_vacant && self.route.roster.orderer(self.route.ballot).0.id() == from.id() {
             self.turn_vacant(env);
         }
     }
 
-    /// Only a member that has found the owner silent canvasses, so it need not be asked.
+    /// Only a member that has found the orderer silent canvasses, so it need not be asked.
     pub fn handle_canvass(&mut self, env: &Env, from: &Sender, order: Order) {
         let roster = &self.route.roster;
         let is_relevant = order.ballot == self.route.ballot && order.span.covers(self.span());
@@ -136,12 +136,12 @@ impl Misgiving {
     /// Sends the probes that are due. Returns whether it is this node's turn to claim.
     pub fn pursue(&mut self, env: &mut Env) -> bool {
         let (now, roster) = (env.cx.now, self.route.roster.clone());
-        let (owner, boot) = roster.owner(self.route.ballot);
-        let owner = env.latest(owner);
+        let (orderer, boot) = roster.orderer(self.route.ballot);
+        let orderer = env.latest(orderer);
         if env.cx.is_due(self.probe_at) {
             let is_heard = now - self.began < PATIENCE_WHILE_HEARD
-                && env.cx.links.heard_at(owner.id(), boot).is_some_and(|at| at > self.began + PROBE_GAP);
-            if !self.is_vacant && self.probes >= OWNER_PROBES && !is_heard {
+                && env.cx.links.heard_at(orderer.id(), boot).is_some_and(|at| at > self.began + PROBE_GAP);
+            if !self.is_vacant && self.probes >= ORDERER_PROBES && !is_heard {
                 self.turn_vacant(env);
             }
             let order = Order { span: self.span(), ballot: self.route.ballot, tag: self.tag };
@@ -155,12 +155,12 @@ impl Misgiving {
                     }
                 }
             } else {
-                env.cx.send(&owner.contact, probe);
-                let is_last = self.probes + 1 >= OWNER_PROBES;
-                if is_last { patience(env, &owner) - PROBE_GAP } else { PROBE_GAP }
+                env.cx.send(&orderer.contact, probe);
+                let is_last = self.probes + 1 >= ORDERER_PROBES;
+                if is_last { patience(env, &orderer) - PROBE_GAP } else { PROBE_GAP }
             };
-            if self.is_vacant && self.probes == 0 && !env.cx.is_me(&owner) {
-                env.ring.suspect(env.cx, &owner);
+            if self.is_vacant && self.probes == 0 && !env.cx.is_me(&orderer) {
+                env.ring.suspect(env.cx, &orderer);
             }
             self.probes += 1;
             self.probe_at = env.cx.wake_after(wait);
@@ -172,7 +172,7 @@ impl Misgiving {
         }
         let turn = ms(50) + 2 * env.cx.links.stranger_timeout();
         let my_turn = *self.quorum_since.get_or_insert(now) + turn * self.rank(env, present);
-        env.cx.is_due(my_turn) && (kept("a-silent-owner-is-replaced") || env.cx.is_me(&owner))
+        env.cx.is_due(my_turn) && (kept("a-silent-orderer-is-replaced") || env.cx.is_me(&orderer))
     }
 
     fn canvass(&self, env: &mut Env, probe: &ToElection) {
@@ -193,14 +193,14 @@ impl Misgiving {
     /// How many turns go to others first: those ahead in line that seem alive, and all if this node is ill suited.
     fn rank(&self, env: &mut Env, present: Votes) -> u32 {
         let roster = &self.route.roster;
-        let owner = roster.owner(self.route.ballot).0.id();
+        let orderer = roster.orderer(self.route.ballot).0.id();
         let line = placement::seated_orderers(roster, |seat| env.latest(seat));
         let ahead = line.iter().position(|peer| env.cx.is_me(peer)).unwrap_or(0);
         let earlier = line[..ahead].iter().filter_map(|peer| Some((roster.seat_of(peer.id())?, peer)));
         let is_rival = |(seat, peer): &(u8, &Peer)| {
-            // One that has ignored the canvass has likely died with the owner.
+            // One that has ignored the canvass has likely died with the orderer.
             let may_yet_answer =
-                peer.id() != owner && !env.cx.is_due(self.vacant_since + patience(env, peer));
+                peer.id() != orderer && !env.cx.is_due(self.vacant_since + patience(env, peer));
             let is_suited = env.ring.dead_since(peer.id()).is_none() && peer.fitness() == Fitness::Good;
             is_suited && (present.has(*seat) || may_yet_answer)
         };

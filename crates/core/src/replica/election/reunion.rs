@@ -1,4 +1,4 @@
-//! A range may have been recovered on the far side of a cut. Its owner asks as soon as any node of that side is in reach.
+//! A range may have been recovered on the far side of a cut. Its orderer asks as soon as any node of that side is in reach.
 //! This serves only until the ring requires 0.5.0. From then on `recovery/herald.rs` tells it.
 
 use std::time::Duration;
@@ -23,7 +23,7 @@ impl Reunion {
         }
         self.ask_at = env.cx.now + LOOK_INTERVAL;
         for (span, holding) in env.disk.slots.held(Span::ALL) {
-            if holding.superseded.is_none() && env.cx.is_me(holding.roster.owner(holding.promised).0) {
+            if holding.superseded.is_none() && env.cx.is_me(holding.roster.orderer(holding.promised).0) {
                 for bridge in env.ring.bridges_after(env.cx, span.last) {
                     self.ask_at = env.cx.now + ASK_INTERVAL;
                     let (route, held_epoch) = (holding.route(span), holding.roster.epoch);

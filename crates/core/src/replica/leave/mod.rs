@@ -14,7 +14,7 @@ use crate::types::{Id, Intake, Peer, Roster, Span, Stop, Time, hosts_min, ms, se
 /// How long a node that is shutting down waits for others to take its claims, and then for its clients.
 const SHUTDOWN_PATIENCE: Duration = ms(1500);
 /// How long a leave waits for a seat that this node has agreed to take. By then the seal shows to a
-/// clearance, or its owner has been silent for long enough to be replaced.
+/// clearance, or its orderer has been silent for long enough to be replaced.
 const OFFER_LIFE: Duration = secs(10);
 const REMINDER_LIFE: Duration = secs(3);
 /// A fellow member that was heard this lately counts as a host that could stay.

@@ -136,11 +136,11 @@ impl LineJudge {
         cx.me.fitness() != Fitness::Good || self.score.streak < 0 || self.was_choked_within(cx.now, REST)
     }
 
-    /// An owner offers its range. If the load has just choked it, it would choke a line that is not swift, so that is
+    /// An orderer offers its range. If the load has just choked it, it would choke a line that is not swift, so that is
     /// slow too.
-    pub fn note_offer(&mut self, cx: &mut Context, ring: &mut Overlay, owner: Id) {
-        let has_choked = self.choked_fellow.is_some_and(|(id, at)| id == owner && cx.now - at < REST)
-            && ring.peer(owner).is_some_and(|owner| owner.fitness() != Fitness::Good);
+    pub fn note_offer(&mut self, cx: &mut Context, ring: &mut Overlay, orderer: Id) {
+        let has_choked = self.choked_fellow.is_some_and(|(id, at)| id == orderer && cx.now - at < REST)
+            && ring.peer(orderer).is_some_and(|orderer| orderer.fitness() != Fitness::Good);
         if has_choked && !self.is_swift && cx.now - self.last.0 < 2 * REST && cx.me.fitness() == Fitness::Good
         {
             (self.choked_at, self.score.streak) = (Some(cx.now), -2 * STREAK);

@@ -111,7 +111,7 @@ impl Heat {
             (1.., _) if is_repeat => Treatment::Ignore,
             (0, _) | (1, false) => answer,
             // The write that waits for this costs less than its next canvass.
-            _ if read.owner == Some(cx.me.boot) => answer,
+            _ if read.orderer == Some(cx.me.boot) => answer,
             // Writers that ask for the route come after hubs, or the writes of a key could take its gets down.
             (2, false) if read.assumed != 0 || read.readers.is_some() => answer,
             (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => answer,

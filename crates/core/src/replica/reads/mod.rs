@@ -113,8 +113,8 @@ fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
         if let Some((state, cell)) = holding.report(&env.cx.me, || std::mem::take(&mut own)) {
             (report.state, report.record) = (Some(state), record_unless_had(cell, state.content, None));
             // A route is five reports long, so a member with a state sends it only if it was asked for bytes.
-            let knows_owner = read.owner == Some(holding.roster.owner(holding.promised).1);
-            if knows_owner || is_assumed(&holding.roster) || read.len_max == 0 && read.assumed != 0 {
+            let knows_orderer = read.orderer == Some(holding.roster.orderer(holding.promised).1);
+            if knows_orderer || is_assumed(&holding.roster) || read.len_max == 0 && read.assumed != 0 {
                 return Some(barrier);
             }
         } else if holding.seal_state.seal.is_some() && holding.superseded.is_none() {

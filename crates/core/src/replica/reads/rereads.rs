@@ -1,6 +1,6 @@
 //! Reads that came while their span was changing hands, and are answered again as soon as it has.
 //!
-//! Members' reports prove nothing while some are sealed, or stamped by the new owner and others not yet.
+//! Members' reports prove nothing while some are sealed, or stamped by the new orderer and others not yet.
 //! Nor does a newcomer's, until it has been sent the key. A second report, unasked, spares the reader a timeout and a round trip.
 
 use std::time::Duration;

@@ -244,7 +244,7 @@ mod tests {
         Roster::new(RosterInfo { epoch, nonce: epoch, recovered_at: epoch, ..RosterInfo::first(seats) })
     }
 
-    /// A seat's draft rests on one salvaged record. It hears that the draft is chosen, and is retired by the owner of an
+    /// A seat's draft rests on one salvaged record. It hears that the draft is chosen, and is retired by the orderer of an
     /// earlier recovery. Returns whether it then counts as full, and whether it has the record.
     fn chosen_and_retired(is_chosen_first: bool) -> (bool, bool) {
         let (mut bench, span, id) = (Bench::new(), Span::ALL, Id::of_key(b"k"));

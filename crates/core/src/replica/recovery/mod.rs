@@ -10,7 +10,7 @@
 //! | `decision` | Counts the seals, and adopts the draft or drops it. |
 //! | `herald` | Tells every node of a recovery that has taken effect. |
 //!
-//! The rules are in `rules/recovery/`. No owner takes part: to one, a node that stands still is only silent.
+//! The rules are in `rules/recovery/`. No orderer takes part: to one, a node that stands still is only silent.
 
 mod agent;
 mod decision;
@@ -28,7 +28,7 @@ pub(super) use self::party::{is_under_way, warm_up};
 use self::question::Question;
 use crate::replica::disk::Disk;
 use crate::replica::env::Env;
-use crate::replica::owner::Owner;
+use crate::replica::orderer::Orderer;
 use crate::types::{Doubts, RecoveryOrder, Sender, Span};
 use crate::wire::{Report, ToRecovery};
 
@@ -58,12 +58,12 @@ impl Recovery {
         self.agents.iter().map(Agent::span).collect()
     }
 
-    pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToRecovery) {
+    pub fn handle(&mut self, env: &mut Env, orderer: &mut Orderer, from: &Sender, message: ToRecovery) {
         self.stir();
         decision::end_overtaken(env);
         match message {
             ToRecovery::Errand { span, nonce, errand } => {
-                party::run(env, owner, &from.contact, (span, nonce), errand)
+                party::run(env, orderer, &from.contact, (span, nonce), errand)
             }
             ToRecovery::Done { span, nonce, done } => {
                 if let Some(agent) = self.agents.iter_mut().find(|agent| agent.nonce == nonce) {

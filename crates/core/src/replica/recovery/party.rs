@@ -7,7 +7,7 @@ use crate::context::pace::RealTime;
 use crate::replica::aside;
 use crate::replica::disk::{Disk, Draft};
 use crate::replica::env::Env;
-use crate::replica::owner::Owner;
+use crate::replica::orderer::Orderer;
 use crate::replica::transfer::Lead;
 use crate::rules::recovery::Trace;
 use crate::rules::recovery::bytes::{Credit, Testimony};
@@ -23,7 +23,7 @@ const SHORTFALLS_MAX: usize = 4;
 
 pub(super) fn run(
     env: &mut Env,
-    owner: &mut Owner,
+    orderer: &mut Orderer,
     agent: &Contact,
     (span, nonce): (Span, u64),
     errand: Errand,
@@ -47,7 +47,7 @@ pub(super) fn run(
                 .into_iter()
                 .for_each(|it| env.disk.end_drafts(it));
         }
-        (Errand::Hold(hold), draft) => (draft.is_some() || stand_still(env, owner, span, *hold))
+        (Errand::Hold(hold), draft) => (draft.is_some() || stand_still(env, orderer, span, *hold))
             .then(|| Done::Held(presence(env, span, nonce))),
         (_, None) => None,
         (Errand::List, _) => list(env, span),
@@ -135,7 +135,7 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
 
 /// A request is good for less time than the lease that it begins, so a late copy can't hide that one has lapsed.
 /// Only a recovery that may lose writes takes the place of one whose seats can't decide.
-fn stand_still(env: &mut Env, owner: &mut Owner, span: Span, hold: Hold) -> bool {
+fn stand_still(env: &mut Env, orderer: &mut Orderer, span: Span, hold: Hold) -> bool {
     let Hold { seen: (boot, seen_at), motion, is_intact, unproven, needed_len } = hold;
     let now = env.cx.pace.real_now();
     let gives_way =
@@ -148,7 +148,7 @@ fn stand_still(env: &mut Env, owner: &mut Owner, span: Span, hold: Hold) -> bool
         // Otherwise it now says that it is full, and the next order seats another.
         && env.disk.room.admits_copy(needed_len, env.cx.now);
     if may_hold {
-        owner.relinquish(env, span);
+        orderer.relinquish(env, span);
         // The earlier recovery may have been chosen, so its roster must never get these votes back.
         for pledged in Vec::from_iter(
             env.disk.drafts.within(span).filter(|it| it.is_pledged).filter_map(|it| it.span.overlap(span)),

@@ -1,7 +1,7 @@
-//! Rule 24 for a member: it holds the writes of an owner whose postmark is from its past, until that answers a challenge.
+//! Rule 24 for a member: it holds the writes of an orderer whose postmark is from its past, until that answers a challenge.
 //!
-//! Such an owner may have been put back, and have taken a write from its own client before any packet could show that.
-//! The challenge's postmark shows it. An owner whose packets were only late answers at once.
+//! Such an orderer may have been put back, and have taken a write from its own client before any packet could show that.
+//! The challenge's postmark shows it. An orderer whose packets were only late answers at once.
 
 use std::time::Duration;
 

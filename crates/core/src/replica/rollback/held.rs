@@ -1,4 +1,4 @@
-//! An owner's writes and sweeps, which a member holds until that owner has shown that it was not put back.
+//! An orderer's writes and sweeps, which a member holds until that orderer has shown that it was not put back.
 
 use crate::types::codec;
 use crate::wire::{Message, ToMember};

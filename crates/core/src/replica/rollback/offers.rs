@@ -15,7 +15,7 @@ use crate::wire::Route;
 
 /// By then a node has heard of every live roster that names it.
 const HEARD_AFTER: Duration = secs(600);
-/// By then no owner seals on an earlier run's word, and members show the seals that were on their way.
+/// By then no orderer seals on an earlier run's word, and members show the seals that were on their way.
 const ASK_AFTER: Duration = secs(5);
 const OFFERS_MAX: usize = 64;
 

@@ -1,4 +1,4 @@
-//! Noticing that this node's wall clock has been set. Owners date writes by it, and otherwise read it only in sweeps.
+//! Noticing that this node's wall clock has been set. Orderers date writes by it, and otherwise read it only in sweeps.
 
 use std::time::Duration;
 

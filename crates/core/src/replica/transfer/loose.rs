@@ -16,14 +16,14 @@ pub(super) fn fingerprint(id: Id, record: &Record) -> u32 {
 /// The parts of a span that take loose records, each with the floor above which a key's state counts.
 ///
 /// A node answers for nothing where it has no seat. Where it is hollow, it answers only for the writes that it
-/// has accepted, unless it owns the span: an owner compares its whole copy with a quorum's, and then trusts it.
+/// has accepted, unless it owns the span: an orderer compares its whole copy with a quorum's, and then trusts it.
 pub(super) fn open_parts(env: &Env, span: Span) -> Vec<(Span, Option<Stamp>)> {
     let open = |(part, slot)| match slot {
         None | Some(Slot::Fence(_)) => Some((part, None)),
         Some(Slot::Held(held)) => {
-            let is_owner = held.roster.owner(held.promised).1 == env.cx.me.boot;
+            let is_orderer = held.roster.orderer(held.promised).1 == env.cx.me.boot;
             let is_open = (held.hollow || !kept("a-copy-spares-full-members"))
-                && !(is_owner && kept("a-copy-spares-an-owner"));
+                && !(is_orderer && kept("a-copy-spares-an-orderer"));
             is_open.then_some((part, Some(held.floor)))
         }
     };
@@ -91,9 +91,9 @@ mod tests {
     }
 
     /// A seat for the bench's node, under that node or another.
-    fn seat(is_owner: bool, hollow: bool) -> Slot {
+    fn seat(is_orderer: bool, hollow: bool) -> Slot {
         let other = Peer::new(PeerInfo { boot: Boot(2), ..(*test_peer(2, "b")).clone() });
-        let (seats, lead) = (vec![test_peer(1, "a"), other], u8::from(!is_owner));
+        let (seats, lead) = (vec![test_peer(1, "a"), other], u8::from(!is_orderer));
         let info = RosterInfo { epoch: 5, lead, ..RosterInfo::first(seats) };
         Slot::Held(Holding::new(Roster::new(info), hollow))
     }
@@ -134,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn a_late_chunk_changes_nothing_at_a_full_member_or_an_owner() {
+    fn a_late_chunk_changes_nothing_at_a_full_member_or_an_orderer() {
         for slot in [seat(false, false), seat(true, true)] {
             assert_eq!(outcomes(slot, Stamp::default(), Some(record(1))), [Some(1); 2]);
         }

@@ -1,8 +1,8 @@
 //! Copying records, apart from everything that decides who holds them.
 //!
-//! An owner tells a node to *fill* a span, and names the members that have it. The node pulls the span in
+//! An orderer tells a node to *fill* a span, and names the members that have it. The node pulls the span in
 //! *chunks*, from all of those *sources* at once. What arrives is *loose*: it has no stamp, so no get or vote
-//! rests on it, and it may be out of date or mixed from several moments. The owner's next sweep compares
+//! rests on it, and it may be out of date or mixed from several moments. The orderer's next sweep compares
 //! digests, mends what differs, and only then makes the records count. So nothing here can make an answer
 //! wrong, provided that `loose.rs` leaves alone the records that count already.
 //!
@@ -69,7 +69,7 @@ impl Transfer {
             }
             ToTransfer::Compare { tag, chunks } => source::compare(env, &from.contact, tag, &chunks),
             ToTransfer::Compared { tag, alike } => self.puller.handle_compared(tag, &alike),
-            ToTransfer::SendPage(page) => pages::send_for_owner(env, *page),
+            ToTransfer::SendPage(page) => pages::send_for_orderer(env, *page),
             ToTransfer::Pull(pull) => self.source.handle_pull(env, from.contact, pull),
             ToTransfer::Coming { tag, len } => self.puller.handle_coming(tag, len),
             ToTransfer::Chunk(chunk) => self.puller.handle_chunk(env, &mut self.cache, chunk),

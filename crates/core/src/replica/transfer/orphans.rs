@@ -1,5 +1,5 @@
 //! Records under no slot, as salvage leaves them, may be their span's last copy. So they are never purged. The node
-//! finds each such span's roster and announces itself there, and an owner whose members have the records retires it.
+//! finds each such span's roster and announces itself there, and an orderer whose members have the records retires it.
 //! So does a node that holds nothing but a pledge, since the recovery's other seats may be gone.
 
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Reads the pages of scans, and sends them within the upload cap.
 //!
-//! An owner whose cap is taken has another member send a page. It has read and confirmed that page itself, and the
+//! An orderer whose cap is taken has another member send a page. It has read and confirmed that page itself, and the
 //! member sends only the very same bytes.
 
 use std::collections::VecDeque;
@@ -156,8 +156,8 @@ pub(super) fn flush(env: &mut Env) {
     }
 }
 
-/// Sends an owner's page, or else tells its asker to ask again.
-pub(super) fn send_for_owner(env: &mut Env, passed: PassedPage) {
+/// Sends an orderer's page, or else tells its asker to ask again.
+pub(super) fn send_for_orderer(env: &mut Env, passed: PassedPage) {
     let PassedPage { asker, covered, next, keys_only, filter, len, digest: wanted } = passed;
     let has_room = asker.0.contact.key == env.cx.me.contact.key
         || delay(env, keys_only) + time_for(env.cx, len as usize) <= 2 * QUEUE_TIME;
@@ -171,7 +171,7 @@ pub(super) fn send_for_owner(env: &mut Env, passed: PassedPage) {
 }
 
 #[test]
-fn a_member_sends_no_page_but_the_owners() {
+fn a_member_sends_no_page_but_the_orderers() {
     use crate::replica::env::Bench;
     use crate::types::{Boot, Id, Record, Stamp, Version};
     use crate::wire::Message;
@@ -195,7 +195,7 @@ fn a_member_sends_no_page_but_the_owners() {
             len: 9,
             digest: digest(&page),
         };
-        send_for_owner(&mut bench.env(), passed);
+        send_for_orderer(&mut bench.env(), passed);
         let outcome =
             if held == Some(2) { Outcome::Page(page.clone()) } else { Outcome::Later { wait_ms: 1 } };
         let sent = Vec::from_iter(bench.cx.outbox.values().flatten().cloned());

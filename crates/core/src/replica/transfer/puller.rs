@@ -14,13 +14,13 @@ use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
-use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer, Unproven};
+use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOrderer, ToTransfer, Unproven};
 
-/// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
+/// A job that no orderer has asked for in this long is given up. It outlasts a change of orderer.
 const JOB_LIFE: Duration = secs(10);
 /// A node that starts empty is joining for this long, and then until it has no job left.
 const JOINING_TIME: Duration = secs(30);
-/// An owner repeats its order every second.
+/// An orderer repeats its order every second.
 const WANTED_GAP_MAX: Duration = secs(3);
 const JOBS_MAX: usize = 256;
 /// From all sources together.
@@ -33,14 +33,14 @@ const LIGHT_SLACK: Duration = ms(150);
 /// The bytes a second at which a long chunk is still waited for.
 const RATE_MIN: u32 = 32 << 10;
 
-/// One span that an owner wants filled.
+/// One span that an orderer wants filled.
 #[derive(Clone, Debug)]
 struct Job {
     span: Span,
-    /// All that was asked for. Another owner's job may since have taken a part of it over.
+    /// All that was asked for. Another orderer's job may since have taken a part of it over.
     whole: Span,
-    owner: Contact,
-    /// How the owner names it: the start of its claim, and a tag.
+    orderer: Contact,
+    /// How the orderer names it: the start of its claim, and a tag.
     name: (Id, u64),
     sources: Vec<Contact>,
     priority: Priority,
@@ -148,7 +148,7 @@ impl Puller {
         }
         let needed_len = Room::needed(summary, own);
         if !is_seated && !is_under_way && !env.disk.room.admits_copy(needed_len, env.cx.now) {
-            // The node now says that it is full, and the owner turns to another.
+            // The node now says that it is full, and the orderer turns to another.
             env.cx.wake_after(Duration::ZERO);
             return;
         }
@@ -158,7 +158,7 @@ impl Puller {
             // An earlier roster's copy can't be brought up to date until it has been retired.
             member::learn_roster(env, span, roster);
             let reply = Reply::Filling { is_done: false, fence: env.disk.slots.fence_max(span) };
-            return env.cx.send(&from.contact, ToOwner::Reply { at: span.first, tag, reply });
+            return env.cx.send(&from.contact, ToOrderer::Reply { at: span.first, tag, reply });
         }
         loose::mark_as_spare(env, span);
 
@@ -174,7 +174,7 @@ impl Puller {
         let job = Job {
             span,
             whole: span,
-            owner: from.contact,
+            orderer: from.contact,
             name: (span.first, tag),
             sources: sources.collect(),
             priority,
@@ -218,7 +218,7 @@ impl Puller {
         self.jobs.sort_by_key(|job| job.priority);
     }
 
-    /// Whether another job may begin. At the limit, one that is stuck gives way until its owner asks again.
+    /// Whether another job may begin. At the limit, one that is stuck gives way until its orderer asks again.
     fn make_room(&mut self, now: Time) -> bool {
         if self.jobs.len() < JOBS_MAX {
             return true;
@@ -233,13 +233,13 @@ impl Puller {
         stuck.map(|job| self.missing.remove(job.span.range())).is_some()
     }
 
-    /// Tells the owner whether a job is done, and returns that.
+    /// Tells the orderer whether a job is done, and returns that.
     fn report(&self, env: &mut Env, job: &Job) -> bool {
         let ((at, tag), is_done) = (job.name, !self.missing.overlaps(&job.whole.range()));
         let reply = Reply::Filling { is_done, fence: env.disk.slots.fence_max(job.span) };
         // A living member gives up its seat on this word, so the copy must outlast a power cut.
         let barrier = if is_done { env.disk.full_barrier() } else { Default::default() };
-        env.send_synced(barrier, &job.owner, ToOwner::Reply { at, tag, reply });
+        env.send_synced(barrier, &job.orderer, ToOrderer::Reply { at, tag, reply });
         is_done
     }
 

@@ -1,8 +1,8 @@
-//! Rule 12: a member confirms an owner's copy only if the owner remembers all that it has sent that member.
+//! Rule 12: a member confirms an orderer's copy only if the orderer remembers all that it has sent that member.
 //!
-//! An owner that is put back with its memory keeps its ballot, so the ballot alone confirms nothing. It keeps a chain
+//! An orderer that is put back with its memory keeps its ballot, so the ballot alone confirms nothing. It keeps a chain
 //! of hashes over its proposals, and each write or sweep names a point on that chain. A member's answer to a
-//! heartbeat names the points that it has seen, and the owner looks them up.
+//! heartbeat names the points that it has seen, and the orderer looks them up.
 
 use std::collections::VecDeque;
 
@@ -13,10 +13,10 @@ use crate::wire::{Leg, Waypoint};
 
 /// A member that is further behind can't be checked.
 const REMEMBERED_MAX: usize = 1 << 18;
-/// A member with more gives up. A busy owner audits its members before that.
+/// A member with more gives up. A busy orderer audits its members before that.
 pub const STRETCHES_MAX: usize = 512;
 
-/// What an owner has proposed under one ballot.
+/// What an orderer has proposed under one ballot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Logbook {
     head: Waypoint,
@@ -69,7 +69,7 @@ impl Logbook {
                 Some(_) => Audit::Forgotten,
             }
         };
-        let worst = seen.iter().map(audit).max().filter(|_| kept("an-owner-remembers-what-it-sent"));
+        let worst = seen.iter().map(audit).max().filter(|_| kept("an-orderer-remembers-what-it-sent"));
         worst.unwrap_or(Audit::Remembered)
     }
 }
@@ -118,12 +118,12 @@ impl Sightings {
         self.count
     }
 
-    /// An owner that remembers these remembers all that this member has taken. `None` if that can't be said.
+    /// An orderer that remembers these remembers all that this member has taken. `None` if that can't be said.
     pub fn ends(&self) -> Option<Vec<Waypoint>> {
         (!self.is_partial).then(|| self.stretches.iter().map(|(leg, _)| leg.to).collect())
     }
 
-    /// The owner has found the ends as of `count` on one chain, so the last of them speaks for the rest.
+    /// The orderer has found the ends as of `count` on one chain, so the last of them speaks for the rest.
     pub fn note_audited(&mut self, count: u64) {
         let audited = self.stretches.iter().filter(|(_, seen)| *seen <= count);
         let last =

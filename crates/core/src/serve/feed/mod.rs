@@ -293,7 +293,7 @@ impl Asking {
 
     fn is_ready(&mut self, env: &Env, follower: &Follower, places: &Places, room: usize) -> bool {
         let now = env.cx.now;
-        // A range that is changing owners is waited for at the start, or it would be sent whole.
+        // A range that is changing orderers is waited for at the start, or it would be sent whole.
         let is_excused = |id| places.silent_until(id, now).filter(|_| !self.is_start);
         self.unchecked =
             self.unchecked.and_then(|from| follower.first_unread(from, self.came_at, is_excused));

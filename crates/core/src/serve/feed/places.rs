@@ -11,7 +11,7 @@ use crate::context::links::backoff;
 use crate::serve::search::{Search, likely_orderers};
 use crate::serve::{Env, paths};
 use crate::types::{Contact, Id, Span, Time, ms, secs};
-use crate::wire::{Poll, Read, ToOwner};
+use crate::wire::{Poll, Read, ToOrderer};
 
 /// A page of this length still goes in datagrams.
 pub(super) const SHORT_PAGE_LEN: usize = 2500;
@@ -230,8 +230,8 @@ impl Places {
                 named_orderer(env, span.first).or(*orderer).or_else(|| guessed_orderer(env, span.first));
         }
         if let Some(orderer) = orderer {
-            env.cx.send(orderer, ToOwner::Poll(trip.poll.clone()));
-            paths::send_by_relay(env, trip.search.answered(), orderer, ToOwner::Poll(trip.poll.clone()));
+            env.cx.send(orderer, ToOrderer::Poll(trip.poll.clone()));
+            paths::send_by_relay(env, trip.search.answered(), orderer, ToOrderer::Poll(trip.poll.clone()));
         }
         if *tries >= 2 || orderer.is_none() {
             // It may be several ranges, of which only the first is down.
@@ -265,13 +265,13 @@ impl Places {
         let Place { trip: Some(trip), orderer, .. } = self.get(first) else { return };
         if let Some(named) = named_orderer(env, trip.poll.span.first).filter(|it| Some(*it) != *orderer) {
             *orderer = Some(named);
-            env.cx.send(&named, ToOwner::Poll(trip.poll.clone()));
+            env.cx.send(&named, ToOrderer::Poll(trip.poll.clone()));
         }
     }
 }
 
 fn named_orderer(env: &Env, id: Id) -> Option<Contact> {
-    env.likely_route(id).map(|route| env.latest_contact(route.roster.owner(route.ballot).0))
+    env.likely_route(id).map(|route| env.latest_contact(route.roster.orderer(route.ballot).0))
 }
 
 fn guessed_orderer(env: &Env, id: Id) -> Option<Contact> {

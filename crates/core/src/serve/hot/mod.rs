@@ -100,8 +100,8 @@ impl Gets {
         self.questions.remove(tag);
     }
 
-    pub fn note_owner_failed(&mut self, tag: u64) {
-        self.reads.note_owner_failed(tag);
+    pub fn note_orderer_failed(&mut self, tag: u64) {
+        self.reads.note_orderer_failed(tag);
     }
 
     /// Ends a get that has an answer.

@@ -1,6 +1,6 @@
 //! One get: it asks the key's members what they hold, and ends when their reports prove an answer.
 //!
-//! No owner takes part, and nothing is written. Whether reports prove anything is for [`crate::rules::proof`]
+//! No orderer takes part, and nothing is written. Whether reports prove anything is for [`crate::rules::proof`]
 //! to say. This file decides only whom to ask, and when.
 
 use std::time::Duration;
@@ -45,8 +45,8 @@ pub(super) enum State {
 #[derive(Debug, PartialEq)]
 pub(in crate::serve) enum Step {
     Waiting,
-    /// The members disagree in a way that only a write by the owner will settle. The get goes on meanwhile.
-    NeedsOwner,
+    /// The members disagree in a way that only a write by the orderer will settle. The get goes on meanwhile.
+    NeedsOrderer,
     /// It sends nothing more until [`Get::take_room`].
     NeedsRoom(usize),
     OutOfReach,
@@ -78,7 +78,7 @@ pub(super) struct Get {
     retries: u32,
     /// Whether the range has lost a member lately.
     is_mending: bool,
-    has_asked_owner: bool,
+    has_asked_orderer: bool,
 }
 
 impl Timed for Get {
@@ -105,7 +105,7 @@ impl Get {
             asked_at: env.cx.now,
             retries: 0,
             is_mending: false,
-            has_asked_owner: false,
+            has_asked_orderer: false,
         };
         cached.into_iter().for_each(|record| get.evidence.add_record(&record));
         if get.search.recall(env, read.id) {
@@ -468,7 +468,7 @@ impl Get {
         // A lookup seldom finds more than a holder can tell, and a crowd's would all go to one node.
         let is_crowd = env.grants.direct(self.read.id, env.cx.config.replicas).is_some()
             && !self.evidence.reporters().is_empty();
-        // Those that have answered can add nothing, and the owner lacks the same members.
+        // Those that have answered can add nothing, and the orderer lacks the same members.
         let awaits_quorum = is_thrifty && self.search.surplus(env, |it| it.has_answered) < 0;
         let is_overdue = self.retries >= if awaits_quorum { THRIFTY_RETRIES } else { 3 };
         if may_dig && (is_lost || is_overdue && !is_crowd) {
@@ -488,16 +488,16 @@ impl Get {
         }
         self.start_timeout(env);
         // One retry nearly always settles a disagreement, as its reports are all at or above the first ones.
-        let needs_owner = self.evidence.is_contested()
+        let needs_orderer = self.evidence.is_contested()
             && self.retries >= 2
-            && !self.has_asked_owner
+            && !self.has_asked_orderer
             && (!awaits_quorum || is_overdue);
-        self.has_asked_owner |= needs_owner;
-        if needs_owner { Step::NeedsOwner } else { Step::Waiting }
+        self.has_asked_orderer |= needs_orderer;
+        if needs_orderer { Step::NeedsOrderer } else { Step::Waiting }
     }
 
-    pub fn note_owner_failed(&mut self) {
-        self.has_asked_owner = false;
+    pub fn note_orderer_failed(&mut self) {
+        self.has_asked_orderer = false;
     }
 
     /// The source tells of a new roster. A silent member likely has the earlier reads in its queue, and is asked every other time.

@@ -21,7 +21,7 @@ use crate::wire::{Read, Report};
 /// What a get has come to.
 #[derive(Debug, PartialEq)]
 pub(super) enum Progress {
-    NeedsOwner,
+    NeedsOrderer,
     /// Its members are beyond a cut.
     OutOfReach,
     /// For a get that does without a long record.
@@ -79,9 +79,9 @@ impl Reads {
         }
     }
 
-    /// The get may ask for the owner again, at its next timeout.
-    pub fn note_owner_failed(&mut self, tag: u64) {
-        self.gets.update(tag, Get::note_owner_failed);
+    /// The get may ask for the orderer again, at its next timeout.
+    pub fn note_orderer_failed(&mut self, tag: u64) {
+        self.gets.update(tag, Get::note_orderer_failed);
     }
 
     /// What a get was begun with, if it is under way.
@@ -135,7 +135,7 @@ impl Reads {
     fn follow(&mut self, tag: u64, step: Option<Step>) {
         let progress = match step {
             None | Some(Step::Waiting) => return,
-            Some(Step::NeedsOwner) => Progress::NeedsOwner,
+            Some(Step::NeedsOrderer) => Progress::NeedsOrderer,
             Some(Step::OutOfReach) => {
                 self.cancel(tag);
                 Progress::OutOfReach

@@ -73,12 +73,12 @@ fn a_restarted_member_lends_its_earlier_vote_to_no_later_report() {
 }
 
 #[test]
-fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
+fn a_disagreement_that_outlasts_two_retries_goes_to_the_orderer_once() {
     let (mut bench, mut get) = begin(Some(record(1)));
     hear(&mut bench, &mut get, &[0, 1], 1);
     hear(&mut bench, &mut get, &[2, 3], 2);
     let steps: Vec<Step> = (0..6).map(|_| time_out(&mut bench, &mut get)).collect();
-    assert_eq!(steps.iter().filter(|step| **step == Step::NeedsOwner).count(), 1);
+    assert_eq!(steps.iter().filter(|step| **step == Step::NeedsOrderer).count(), 1);
     assert_eq!((&steps[0], get.state), (&Step::Waiting, State::Retrying));
     assert!(bench.sent().iter().any(|(_, message)| matches!(message, Message::Relay { .. })));
 }
@@ -237,7 +237,7 @@ fn long_records_are_asked_for_no_faster_than_the_driver_passes_them_on() {
 }
 
 #[test]
-fn a_proven_get_waits_for_its_bytes_and_never_goes_to_the_owner() {
+fn a_proven_get_waits_for_its_bytes_and_never_goes_to_the_orderer() {
     let (mut bench, mut get) = begin(None);
     hear(&mut bench, &mut get, &[0, 1, 2, 3], 1);
     assert!((0..6).all(|_| time_out(&mut bench, &mut get) == Step::Waiting));

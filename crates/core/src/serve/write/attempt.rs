@@ -8,17 +8,17 @@ use crate::serve::{Env, paths};
 use crate::types::{Boot, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report, Resend};
 
-const OWNER_SILENCE_MAX: Duration = secs(3);
+const ORDERER_SILENCE_MAX: Duration = secs(3);
 
 #[derive(Clone, Debug)]
 pub(super) struct Attempt {
     pub serial: u64,
-    pub owner: Target,
-    /// Without this, a write goes nowhere else until the owner has refused it.
+    pub orderer: Target,
+    /// Without this, a write goes nowhere else until the orderer has refused it.
     pub resend: Option<Resend>,
     /// The members that have told this node directly that they have synced the write.
     pub receipts: Votes,
-    /// Whether one of them has shown that its owner turned the write down.
+    /// Whether one of them has shown that its orderer turned the write down.
     pub is_rejected: bool,
     /// Only a write has one.
     pub expiry: Option<Expiry>,
@@ -26,7 +26,7 @@ pub(super) struct Attempt {
     pub withheld: Duration,
     pub sent_at: Time,
     pub resent_at: Time,
-    /// Whether the members have been seen to follow another owner.
+    /// Whether the members have been seen to follow another orderer.
     pub is_overtaken: bool,
     /// And under a later ballot, so that it is no stale word.
     pub is_outvoted: bool,
@@ -36,14 +36,14 @@ impl Attempt {
     pub fn new(
         env: &Env,
         serial: u64,
-        owner: Target,
+        orderer: Target,
         expiry: Option<Expiry>,
         resend: Option<Resend>,
     ) -> Attempt {
         let (sent_at, resent_at, receipts) = (env.cx.now, env.cx.now, Votes::default());
         Attempt {
             serial,
-            owner,
+            orderer,
             resend,
             receipts,
             expiry,
@@ -58,34 +58,35 @@ impl Attempt {
 
     /// Takes in a member's word on who owns the key.
     pub fn handle_report(&mut self, from: &Sender, report: &Report) {
-        self.owner.follow(from);
+        self.orderer.follow(from);
         let route = report.route.as_ref().filter(|route| route.roster.is_well_formed());
-        let other = route.filter(|route| route.roster.owner(route.ballot).1 != self.owner.boot);
+        let other = route.filter(|route| route.roster.orderer(route.ballot).1 != self.orderer.boot);
         self.is_overtaken |= other.is_some();
-        self.is_outvoted |= other.is_some_and(|route| Some(route.ballot) > self.owner.ballot);
+        self.is_outvoted |= other.is_some_and(|route| Some(route.ballot) > self.orderer.ballot);
     }
 
-    /// When the owner was last heard from, or else when the attempt began.
+    /// When the orderer was last heard from, or else when the attempt began.
     pub fn heard_at(&self, env: &Env) -> Time {
-        env.cx.links.heard_at(self.owner.id(), self.owner.boot).unwrap_or_default().max(self.sent_at)
+        env.cx.links.heard_at(self.orderer.id(), self.orderer.boot).unwrap_or_default().max(self.sent_at)
     }
 
-    /// The silent owner, if it went to an heir ahead of the change.
+    /// The silent orderer, if it went to an heir ahead of the change.
     pub fn stands_by_for(&self) -> Option<Boot> {
         self.resend?.silent
     }
 
-    /// Whether the members follow another owner, and this one has been silent for several timeouts. A read, which
-    /// can go anywhere, needs only to have had no answer: a deaf owner is still heard.
+    /// Whether the members follow another orderer, and this one has been silent for several timeouts. A read, which
+    /// can go anywhere, needs only to have had no answer: a deaf orderer is still heard.
     pub fn is_deserted(&self, env: &Env) -> bool {
         let is_read = self.expiry.is_none();
         let silence =
             env.cx.now - if is_read && self.is_outvoted { self.sent_at } else { self.heard_at(env) };
-        self.is_overtaken && silence > ms(200) + 3 * paths::timeout(env, self.owner.id())
+        self.is_overtaken && silence > ms(200) + 3 * paths::timeout(env, self.orderer.id())
     }
 
-    /// An owner that has only stalled will yet say what became of the write.
+    /// An orderer that has only stalled will yet say what became of the write.
     pub fn is_past_hope(&self, env: &Env) -> bool {
-        env.cx.now - self.heard_at(env) > OWNER_SILENCE_MAX || env.ring.dead_since(self.owner.id()).is_some()
+        env.cx.now - self.heard_at(env) > ORDERER_SILENCE_MAX
+            || env.ring.dead_since(self.orderer.id()).is_some()
     }
 }

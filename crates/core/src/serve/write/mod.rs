@@ -1,4 +1,4 @@
-//! Forwarding requests to their keys' owners: writes above all, but also scans and the rare contested get.
+//! Forwarding requests to their keys' orderers: writes above all, but also scans and the rare contested get.
 
 mod attempt;
 mod forward;
@@ -46,7 +46,7 @@ impl<Caller> Forwards<Caller> {
         self.begin_by(env, caller, command, env.cx.ring_clock.due(deadline), deadline);
     }
 
-    /// For a write that no owner may begin after `begin_by`, which leaves it time to finish.
+    /// For a write that no orderer may begin after `begin_by`, which leaves it time to finish.
     pub fn begin_by(
         &mut self,
         env: &mut Env,

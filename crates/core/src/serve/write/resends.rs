@@ -12,13 +12,13 @@ const SKEW_MIN: Duration = secs(1);
 
 #[derive(Default)]
 pub(super) struct Resends {
-    /// The attempts that are open besides the latest: those at former owners, and one at a likely heir.
+    /// The attempts that are open besides the latest: those at former orderers, and one at a likely heir.
     pub others: Vec<Attempt>,
-    /// Whether some attempt's owner will never say what became of it.
+    /// Whether some attempt's orderer will never say what became of it.
     pub is_lost: bool,
     /// The latest attempt's.
     birth: Option<Birth>,
-    /// What an owner has asked for instead: another birth, or none.
+    /// What an orderer has asked for instead: another birth, or none.
     due: Option<Option<Birth>>,
 }
 
@@ -43,7 +43,7 @@ impl Resends {
         self.birth
     }
 
-    /// Takes in an owner's word on what birth would do. Returns whether the present one will, within `left`.
+    /// Takes in an orderer's word on what birth would do. Returns whether the present one will, within `left`.
     pub fn note_misborn(
         &mut self,
         env: &mut Env,

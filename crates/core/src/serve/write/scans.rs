@@ -1,4 +1,4 @@
-//! Where a scan's forward differs from a write's: its owner may have any member send the page, which may be long.
+//! Where a scan's forward differs from a write's: its orderer may have any member send the page, which may be long.
 
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ pub(super) fn let_any_member_answer(command: &mut Command) {
     }
 }
 
-/// Whether this counts as the owner's answer, whoever sent it.
-pub(super) fn speaks_for_owner(command: &Command, outcome: &Outcome) -> bool {
+/// Whether this counts as the orderer's answer, whoever sent it.
+pub(super) fn speaks_for_orderer(command: &Command, outcome: &Outcome) -> bool {
     matches!(command, Command::Scan { .. })
         && matches!(outcome, Outcome::Page(_) | Outcome::PageComing { .. } | Outcome::Later { .. })
 }

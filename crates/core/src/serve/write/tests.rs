@@ -7,7 +7,7 @@ use crate::types::{
     Answer, Ballot, Birth, Boot, Change, Failure, Response, Roster, Sender, Tick, TickBounds, Time, Vote,
     Warrant, Write, Written, ms, secs,
 };
-use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOwner};
+use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOrderer};
 
 const WRITTEN: Written =
     Written { applied: true, version: None, existed: None, previous: None, edited: None };
@@ -19,7 +19,7 @@ struct Case {
 }
 
 impl Case {
-    /// A write with ten seconds to go, whose owner has just been heard if it `is_known`.
+    /// A write with ten seconds to go, whose orderer has just been heard if it `is_known`.
     fn begin(change: Change, is_known: bool) -> Case {
         let (mut bench, mut forwards) = (Bench::new(), Forwards::default());
         bench.cx.clocks.note((node(0).id(), node(0).boot), RealTime::default(), RealTime::default());
@@ -38,7 +38,7 @@ impl Case {
         (case, submit)
     }
 
-    /// An owner of 0.4.1 whose range keeps no trails takes none with a birth.
+    /// An orderer of 0.4.1 whose range keeps no trails takes none with a birth.
     fn put_without_birth() -> (Case, Submit) {
         let (mut case, born) = Case::put();
         assert_eq!(case.hear(node(0), &born, Outcome::Misborn { due: None, clock: None }), None);
@@ -48,7 +48,7 @@ impl Case {
 
     fn submit(&mut self) -> Option<Submit> {
         self.bench.sent().into_iter().find_map(|(_, message)| match message {
-            Message::Owner(ToOwner::Submit(submit)) => Some(submit),
+            Message::Orderer(ToOrderer::Submit(submit)) => Some(submit),
             _ => None,
         })
     }
@@ -70,16 +70,16 @@ fn failed(failure: Failure) -> Option<((), Answer)> {
 }
 
 #[test]
-fn an_owner_that_may_be_dead_is_asked_before_it_is_sent_the_write() {
+fn an_orderer_that_may_be_dead_is_asked_before_it_is_sent_the_write() {
     let mut case = Case::begin(Change::Delete, false);
     let sent = case.bench.sent();
     let [(0, Message::Member(ToMember::Read(read))), ..] = sent[..] else { panic!("{sent:?}") };
-    assert!(sent.iter().all(|(_, message)| !matches!(message, Message::Owner(_))));
+    assert!(sent.iter().all(|(_, message)| !matches!(message, Message::Orderer(_))));
     let answer = Report { tag: read.tag, ..report(0, 1) };
     case.forwards.handle_report(&mut case.bench.env(), &Sender { boot: Boot(5), ..node(0) }, &answer);
     assert_eq!(case.submit(), None);
     case.forwards.handle_report(&mut case.bench.env(), &node(0), &answer);
-    assert_eq!(case.submit().unwrap().owner.0, node(0).boot);
+    assert_eq!(case.submit().unwrap().orderer.0, node(0).boot);
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
         assert_eq!(case.bench.cx.now < Time(0) + ms(10), is_spare);
         case.forwards.handle_timer(&mut case.bench.env());
         let next = case.submit().unwrap();
-        assert_eq!((next.serial, next.owner, next.resend), (first.serial, first.owner, first.resend));
+        assert_eq!((next.serial, next.orderer, next.resend), (first.serial, first.orderer, first.resend));
     }
 }
 
@@ -141,7 +141,7 @@ fn a_put_waits_a_while_for_a_rate_that_is_unsure() {
 }
 
 #[test]
-fn a_busy_owner_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
+fn a_busy_orderer_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
     let (mut case, mut submit) = Case::put();
     let mut gaps = Vec::new();
     let end = loop {
@@ -202,7 +202,7 @@ fn a_quorum_of_receipts_ends_the_write() {
 }
 
 #[test]
-fn another_run_of_the_owner_cannot_refuse_a_write() {
+fn another_run_of_the_orderer_cannot_refuse_a_write() {
     let (mut case, submit) = Case::put_without_birth();
     assert_eq!(case.hear(node(1), &submit, Outcome::Refused(None)), None);
     let other_run = Sender { boot: Boot(5), ..node(0) };
@@ -210,13 +210,13 @@ fn another_run_of_the_owner_cannot_refuse_a_write() {
 }
 
 #[test]
-fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time() {
+fn a_write_that_is_called_late_goes_again_by_the_orderers_clock_while_it_has_time() {
     let (mut case, first) = Case::put();
     case.bench.go_to(Time(0) + secs(4));
     case.hear(node(0), &first, Outcome::Expired { clock: 500, route: None });
     let second = case.submit().unwrap();
     assert!(second.serial > first.serial);
-    assert_eq!(second.expiry, Some(Expiry::At { owners_clock: 500 + 6_000_000 * 11 / 13, date: None }));
+    assert_eq!(second.expiry, Some(Expiry::At { orderers_clock: 500 + 6_000_000 * 11 / 13, date: None }));
     case.bench.go_to(Time(0) + secs(10));
     assert_eq!(
         case.hear(node(0), &second, Outcome::Expired { clock: 900, route: None }),
@@ -226,7 +226,7 @@ fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time(
 }
 
 #[test]
-fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile() {
+fn a_write_waits_for_a_reading_of_its_orderers_clock_and_is_not_in_doubt_meanwhile() {
     for is_answered in [true, false] {
         let mut case = Case::begin(Change::Delete, true);
         let Case { bench, forwards, .. } = &mut case;
@@ -249,7 +249,7 @@ fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile
 }
 
 #[test]
-fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
+fn an_orderer_is_given_only_the_time_in_which_a_write_may_begin() {
     let mut case = Case::begin(Change::Delete, true);
     (case.forwards, _) = (Forwards::default(), case.bench.sent());
     let write = Write::new(KEY.into(), Change::Delete, Vec::new());
@@ -257,7 +257,7 @@ fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
     let begin_by = case.bench.cx.ring_clock.due(begin_by);
     case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, deadline);
     let submit = case.submit().unwrap();
-    assert_eq!(submit.expiry, Some(Expiry::At { owners_clock: 9_000_000 * 11 / 13, date: None }));
+    assert_eq!(submit.expiry, Some(Expiry::At { orderers_clock: 9_000_000 * 11 / 13, date: None }));
     case.bench.go_to(Time(0) + ms(9200));
     assert_eq!(
         case.hear(node(0), &submit, Outcome::Expired { clock: 9_200_000, route: None }),
@@ -277,19 +277,19 @@ fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
 }
 
 /// The route once the member with that number has taken over, in a roster that keeps trails.
-fn route_to(owner: u8) -> Route {
-    let ballot = Ballot { epoch: 2, round: 1 + u32::from(owner), seat: owner, boot: node(owner).boot };
+fn route_to(orderer: u8) -> Route {
+    let ballot = Ballot { epoch: 2, round: 1 + u32::from(orderer), seat: orderer, boot: node(orderer).boot };
     let roster = (*route(ballot).roster).clone().with_ticks(Some(TickBounds::default()));
     Route { roster: Roster::new(roster), ..route(ballot) }
 }
 
 impl Case {
-    /// A put that has gone to the owner, and then to its heir as well. Gives both attempts.
-    fn put_to_a_silent_owner() -> (Case, Submit, Submit) {
-        Case::put_to_a_silent_owner_at(secs(0))
+    /// A put that has gone to the orderer, and then to its heir as well. Gives both attempts.
+    fn put_to_a_silent_orderer() -> (Case, Submit, Submit) {
+        Case::put_to_a_silent_orderer_at(secs(0))
     }
 
-    fn put_to_a_silent_owner_at(wall_clock: std::time::Duration) -> (Case, Submit, Submit) {
+    fn put_to_a_silent_orderer_at(wall_clock: std::time::Duration) -> (Case, Submit, Submit) {
         let mut case = Case::put().0;
         case.bench.cx.set_wall_clock(crate::types::Mark(wall_clock.as_micros() as u64));
         case.forwards = Forwards::default();
@@ -307,7 +307,7 @@ impl Case {
         self.bench.go_to(self.forwards.next_timer());
         self.forwards.handle_timer(&mut self.bench.env());
         self.bench.sent().into_iter().find_map(|(to, message)| match message {
-            Message::Owner(ToOwner::Submit(it))
+            Message::Orderer(ToOrderer::Submit(it))
                 if to == member && matches!(it.command, Command::Write(_)) =>
             {
                 Some(it)
@@ -327,7 +327,7 @@ fn a_write_with_no_birth_goes_to_no_heir_and_ends_in_doubt_once_it_is_lost() {
 
 #[test]
 fn the_heir_gets_the_same_write_and_the_receipts_of_two_attempts_make_no_quorum() {
-    let (mut case, first, standby) = Case::put_to_a_silent_owner();
+    let (mut case, first, standby) = Case::put_to_a_silent_orderer();
     let [origin, heirs] =
         [&first, &standby].map(|it| it.resend.map(|resend| (it.serial - resend.after, resend.birth)));
     assert!(origin.is_some() && origin == heirs && standby.serial != first.serial);
@@ -346,7 +346,7 @@ fn a_write_is_refused_only_once_every_attempt_is() {
     for (last_word, failure) in
         [(Outcome::Refused(None), Failure::NoRoom), (Outcome::Lost, Failure::OutcomeUnknown)]
     {
-        let (mut case, first, standby) = Case::put_to_a_silent_owner();
+        let (mut case, first, standby) = Case::put_to_a_silent_orderer();
         assert_eq!(case.hear(node(0), &first, Outcome::NoRoom), None);
         assert_eq!(case.next_write_to(1), Some(standby.clone()));
         assert_eq!(case.hear(node(1), &standby, last_word), failed(failure));
@@ -356,7 +356,7 @@ fn a_write_is_refused_only_once_every_attempt_is() {
 #[test]
 fn a_write_takes_another_birth_only_once_every_attempt_is_refused() {
     for is_late in [true, false] {
-        let (mut case, first, standby) = Case::put_to_a_silent_owner();
+        let (mut case, first, standby) = Case::put_to_a_silent_orderer();
         let birth = first.resend.unwrap().birth;
         let due = Birth { at: Tick(birth.at.0 + 5), recovered_at: 0 };
         case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
@@ -376,7 +376,7 @@ fn a_write_takes_another_birth_only_once_every_attempt_is_refused() {
 #[test]
 fn a_write_waits_for_its_birth_only_if_that_comes_before_its_deadline() {
     for (ahead, waits) in [(secs(5), true), (secs(5 * 3600), false)] {
-        let (mut case, first, standby) = Case::put_to_a_silent_owner_at(ahead);
+        let (mut case, first, standby) = Case::put_to_a_silent_orderer_at(ahead);
         let (birth, due) = (first.resend.unwrap().birth, Birth { at: Tick(1), recovered_at: 0 });
         case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
         assert_eq!(case.hear(node(0), &first, Outcome::Misborn { due: Some(due), clock: None }), None);
@@ -401,7 +401,7 @@ fn a_write_that_is_called_off_before_it_is_sent_is_refused() {
 }
 
 #[test]
-fn a_write_that_is_called_off_is_not_sent_again_and_ends_as_its_owner_says() {
+fn a_write_that_is_called_off_is_not_sent_again_and_ends_as_its_orderer_says() {
     for (outcome, answer) in [
         (Some(Outcome::Written(WRITTEN)), Ok(Response::Written(WRITTEN))),
         (Some(Outcome::Refused(None)), Err(Failure::Overdue)),

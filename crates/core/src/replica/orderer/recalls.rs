@@ -1,0 +1,72 @@
+//! An orderer that has restarted, joined late or missed accepts asks the members for the notes that it lacks.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::claim::Claim;
+use super::requests::Job;
+use crate::replica::env::Env;
+use crate::types::{Id, Record, Time, Write, ms, secs};
+use crate::wire::{Command, ToMember};
+
+const INQUIRY_TIME_MIN: Duration = ms(400);
+
+/// The latest question about a key.
+#[derive(Clone, Copy)]
+struct Question {
+    salt: u64,
+    /// How many notes were known then.
+    known: usize,
+    /// How long the answers have.
+    until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Recalls(FxHashMap<Id, Question>);
+
+impl Recalls {
+    /// Asks for the writes before those that this node knows of. Returns whether the job should wait for them.
+    pub fn ask(&mut self, env: &mut Env, claim: &Claim, job: &Job, tip: &Record) -> bool {
+        let timeout = claim.timeout(env);
+        let Some((salt, known)) = env.dropped.known_since(env.cx.now, job.id, tip) else { return false };
+        // Answers that find no room move the salt too, and each would set off a question to every member.
+        let is_new = |last: &Question| last.salt != salt && (known > last.known || env.cx.now >= last.until);
+        if self.0.get(&job.id).is_none_or(is_new) {
+            self.0.insert(job.id, Question { salt, known, until: env.cx.now + 2 * timeout });
+            ask_members(env, claim, ToMember::Recall { id: job.id, salt });
+        }
+        let until = self.0[&job.id].until;
+        match &job.command {
+            // While notes are coming, a refusal is better than an answer: the entry node then tries again.
+            Command::Write(Write { tag: Some(tag), .. }) => {
+                ask_about_tag(env, claim, job, (tip, tag.print.name())) | !env.cx.is_due(until)
+            }
+            _ => until < job.refuse_at && !env.cx.is_due(until),
+        }
+    }
+
+    pub fn tidy(&mut self, now: Time) {
+        self.0.retain(|_, last| now - last.until < secs(5));
+    }
+}
+
+/// Asks as often as the job has time for, since either message may be lost. Returns whether an answer is awaited.
+fn ask_about_tag(env: &mut Env, claim: &Claim, job: &Job, (tip, name): (&Record, u64)) -> bool {
+    if env.dropped.inquiry_ends_at(job.id, name).is_some_and(|until| !env.cx.is_due(until)) {
+        return true;
+    }
+    let until = env.cx.now + claim.timeout(env).max(INQUIRY_TIME_MIN);
+    let question = (until < job.refuse_at).then(|| env.dropped.inquire((job.id, tip), name, until));
+    let Some(question) = question.flatten() else { return false };
+    ask_members(env, claim, ToMember::RecallTag(question));
+    !env.cx.is_due(until)
+}
+
+fn ask_members(env: &mut Env, claim: &Claim, question: ToMember) {
+    for member in &claim.followers {
+        if !env.cx.is_me(&member.peer) {
+            env.cx.send(&member.peer.contact, question.clone());
+        }
+    }
+}
