@@ -7,6 +7,7 @@ import os
 import re
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,11 +20,12 @@ CATCHES = Path(__file__).with_name("catches.md")
 UNSCRIPTED = re.compile("^(seeds|long_runs|ring)::|known_issue_")
 # A script that strays from its story shows nothing, and nor does a known issue that stops showing.
 STRAYED = re.compile(r'kind: "(a snare never fired|a script)| - should panic ')
-FIRST_SEEDS = 256
 # A script may stage its race on only some seeds, and any change of the protocol changes which.
 RESHUFFLES = 40
 # Of processor time, so that a crowded machine cuts no script short.
 SCRIPT_SECONDS_MAX = 20
+# For one clause, so that the search for a new catch does not outlast all the rest.
+SEARCH_THREADS = 8
 
 
 def sources(crate: str) -> str:
@@ -58,32 +60,36 @@ class Simulator:
     scripts: dict[str, str]
     """For each test, the program that has it."""
 
-    def failed_scripts(self, without: str, names: list[str], reshuffle: int = 0) -> Iterator[Catch]:
-        """Leaves out those that fail with every clause in place."""
-        for name in names:
-            command = [self.scripts[name], "--exact", name]
-            # Without a clause, a script may wait for ever. With all in place, it must run to its end.
-            result = run(["prlimit", f"--cpu={SCRIPT_SECONDS_MAX}", *command], without, reshuffle)
-            if (
-                "FAILED" in result.stdout
-                and not STRAYED.search(result.stdout)
-                and not run(command, reshuffle=reshuffle).returncode
-            ):
-                broken = re.search(r'kind: "(.*?)"', result.stdout)
-                yield Catch.of(f"`{name}`", broken[1] if broken else "an assertion")
+    def failed_script(self, without: str, name: str, reshuffle: int) -> Catch | None:
+        """Not one that fails with every clause in place."""
+        command = [self.scripts[name], "--exact", name]
+        # Without a clause, a script may wait for ever. With all in place, it must run to its end.
+        output = run(["prlimit", f"--cpu={SCRIPT_SECONDS_MAX}", *command], without, reshuffle).stdout
+        if "FAILED" not in output or STRAYED.search(output) or run(command, reshuffle=reshuffle).returncode:
+            return None
+        broken = re.search(r'kind: "(.*?)"', output)
+        return Catch.of(f"`{name}`", broken[1] if broken else "an assertion")
+
+    def failed_scripts(self, without: str, tries: list[tuple[str, int]]) -> Iterator[Catch]:
+        """Each try is a script and a reshuffle."""
+        pool = ThreadPoolExecutor(SEARCH_THREADS)
+        try:
+            yield from filter(None, pool.map(lambda it: self.failed_script(without, *it), tries))
+        finally:
+            pool.shutdown(cancel_futures=True)
 
     def best_script(self, without: str) -> Iterator[Catch]:
         catches = []
-        for catch in self.failed_scripts(without, list(self.scripts)):
+        for catch in self.failed_scripts(without, [(name, 0) for name in self.scripts]):
             catches.append(catch)
             if catch.rank == 0:
                 break
         yield from sorted(catches)[:1]
 
     def failed_seeds(self, without: str, first: int, end: int) -> Iterator[Catch]:
-        """Likewise."""
+        """Not those that fail with every clause in place."""
         while first < end:
-            flags = [f"--seeds={first}..{end}", "--threads=1", "--fail-fast"]
+            flags = [f"--seeds={first}..{end}", f"--threads={SEARCH_THREADS}", "--fail-fast"]
             output = run([self.program, "campaign", *flags], without).stderr
             failed = re.search(r"^seed (\d+) failed: (.*)", output, re.M)
             if not failed:
@@ -128,34 +134,35 @@ def main() -> int:
 
     def attempts(clause: str) -> Iterator[Catch]:
         """The cheapest first. The model checker's own tests remove the clauses that it names."""
-        few, recorded = min(args.seeds, FIRST_SEEDS), rows.get(clause, "")
+        recorded = rows.get(clause, "")
         named = [
             it
             for it in simulator.scripts
             if f"`{it}`" in recorded or f"`{it.partition('::')[2]}`" in recorded
         ]
-        for reshuffle in range(RESHUFFLES):
-            yield from simulator.failed_scripts(clause, named, reshuffle)
+        is_modelled = f'"{clause}"' in modelled
+        # A model's catch needs no luck, so nothing is searched for in its place.
+        reshuffles = 1 if is_modelled and not args.record else RESHUFFLES
+        for some in (range(1), range(1, reshuffles)):
+            yield from simulator.failed_scripts(clause, [(name, it) for it in some for name in named])
         if not args.record and (seed := re.match(r"seed (\d+)", recorded)):
             yield from simulator.failed_seeds(clause, int(seed[1]), int(seed[1]) + 1)
-        is_modelled = f'"{clause}"' in modelled
-        if not args.record and not is_modelled:
-            yield from simulator.failed_seeds(clause, 0, few)
         if args.record or not is_modelled:
             yield from simulator.best_script(clause)
         if is_modelled:
             yield Catch.of("the model checker", "a counterexample")
-        yield from simulator.failed_seeds(clause, 0 if args.record else few, args.seeds)
+        yield from simulator.failed_seeds(clause, 0, args.seeds)
 
-    def catch(clause: str) -> Catch | None:
-        return next(attempts(clause), None)
+    def catch(clause: str) -> tuple[Catch | None, float]:
+        began = time.monotonic()
+        return next(attempts(clause), None), time.monotonic() - began
 
     chosen, missed = args.names or clauses, []
     with ThreadPoolExecutor(args.jobs) as pool:
-        for clause, caught in zip(chosen, pool.map(catch, chosen), strict=True):
+        for clause, (caught, seconds) in zip(chosen, pool.map(catch, chosen), strict=True):
             missed += [] if caught else [clause]
             rows[clause] = f"{caught.by} | {caught.kind}" if caught else "nothing | -"
-            print(f"{clause}: {rows[clause]}", flush=True)
+            print(f"{clause}: {rows[clause]} ({seconds:.0f} s)", flush=True)
     if args.record:
         table = "".join(f"| `{clause}` | {rows[clause]} |\n" for clause in clauses if clause in rows)
         CATCHES.write_text(f"| clause | caught by | as |\n| --- | --- | --- |\n{table}")

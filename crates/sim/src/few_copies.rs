@@ -1,7 +1,7 @@
 //! Rings that have yet to reach three copies or trails: a lone node, and those that 0.3.0 stored.
 
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, Table, codec, decode_set_aside};
+use ringkeep_core::{Features, Id, Peer, PeerInfo, Roster, RosterInfo, Row, Table, codec, decode_set_aside};
 
 use crate::disk::holding_in;
 use crate::{Checked, Disk, Micros, Ring, Rows};
@@ -66,6 +66,19 @@ impl Ring {
             machine.disk = Disk::holding(rows);
         }
         self.world.begin_ledger_anew();
+    }
+
+    /// Stops a machine, and leaves its rosters as 0.4.0 drew them up: with no list of restarts.
+    pub fn store_without_restarts(&mut self, m: usize) {
+        self.world.crash(m);
+        let unlisted = |(row, value): (Row, bytes::Bytes)| {
+            let (span, holding) = holding_in(&row, &value)?;
+            let roster = RosterInfo { restarts: Default::default(), ..RosterInfo::clone(&holding.roster) };
+            let slot = Slot::Held(Holding { roster: Roster::new(roster), ..holding });
+            Some((row, Some(codec::encode(&(span.last, slot)).into())))
+        };
+        let disk = &mut self.world.machines[m].disk;
+        disk.apply(&disk.copy().into_iter().filter_map(unlisted).collect());
     }
 
     /// Starts a machine on a backup. One of a stored ring has no digests, by which the world tells an old disk.

@@ -304,11 +304,16 @@ fn a_backup_from_before_the_raise_outranks_no_range_and_keeps_its_records() -> C
         ring.world.replace_disk(0, backup);
         ring.world.cuts = vec![Cut::Apart(vec![0])];
         ring.world.settings.replicas = 1;
+        let epoch =
+            |ring: &Ring| ring.world.machines[0].disk.holdings().iter().map(|it| it.1.roster.epoch).max();
+        let stored = epoch(&ring);
         for _ in 0..20 {
             ring.world.crash(0);
             ring.world.start(0);
             ring.run_for(2 * SECOND)?;
         }
+        assert!(ring.range_at(0, "k0").is_some_and(|range| range.ordering), "it does not serve");
+        assert_eq!(epoch(&ring), stored, "it has gained epochs");
         ring.raise_copies(3);
         ring.world.cuts.clear();
         ring.world.offer_seed(0, 1);

@@ -202,10 +202,22 @@ fn crowd_out_the_old_disks(ring: &mut Ring) -> Checked {
     })
 }
 
+/// The heirs' roster dates from release 0.4.0, which listed no restarts.
+fn drop_the_list(ring: &mut Ring) -> Checked {
+    (6..10).for_each(|m| ring.store_without_restarts(m));
+    // Or it would draw the next roster up.
+    ring.world.pause(1);
+    (6..10).for_each(|m| ring.world.start(m));
+    ring.run_for(20 * SECOND)?;
+    ring.world.resume(1);
+    ring.run_for(20 * SECOND)
+}
+
 /// Also where only the old disk that is left can give itself away.
 fn assert_pulses_keep_the_put(meanwhile: fn(&mut Ring) -> Checked) {
     assert_the_put_is_kept(meanwhile);
     assert_the_put_is_kept(|ring| crowd_out_the_old_disks(ring).and_then(|()| meanwhile(ring)));
+    assert_the_put_is_kept(|ring| drop_the_list(ring).and_then(|()| meanwhile(ring)));
 }
 
 #[test]
