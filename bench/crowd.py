@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One real node joins a ring of 100,000 under steady churn, over a line of 10 Mbit/s.
 
-    cargo build --release -p ringkeep -p ringkeep-net --bins --example crowd
+    cargo build --release -p ringkeep -p ringkeep-puppets
     unshare --net bench/crowd.py DIR
 
 One process plays all the other members.
@@ -11,55 +11,35 @@ This prints how long the node takes to fill its table, and its memory, upload an
 import argparse
 import json
 import os
-import re
 import subprocess
 import time
-import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
-RELEASE = Path(__file__).resolve().parent.parent / "target/release"
-IP, HTTP = "198.18.0.1", "127.0.0.1:7500"
+from puppets import HTTP, IP, PORT, RELEASE, enter_network, mebibytes, metrics
+
 IP_AND_UDP_HEADERS = 28
 JOIN_SECONDS_MAX, SETTLING_SECONDS = 120, 45
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("dir", type=Path)
 parser.add_argument("--node", type=Path, default=RELEASE / "ringkeep")
-parser.add_argument("--crowd", type=Path, default=RELEASE / "examples/crowd")
+parser.add_argument("--puppets", type=Path, default=RELEASE / "ringkeep-puppets")
 parser.add_argument("--members", type=int, default=100_000)
 parser.add_argument("--seconds", type=int, default=120, help="of rest")
 parser.add_argument("node_args", nargs="*")
 args = parser.parse_intermixed_args()
 
 
-def metrics() -> dict[str, float]:
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            f"http://{HTTP}/metrics"
-        ) as page:
-            text = page.read().decode()
-    except OSError:
-        return {}
-    return {name: float(value) for name, value in re.findall(r"^ringkeep_(\S+) (\S+)$", text, re.MULTILINE)}
-
-
 def processor_seconds(pid: int) -> float:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def mebibytes(pid: int, field: str) -> float:
-    return round(int(re.findall(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1024, 1)
-
-
-if subprocess.run(["ip", "route"], capture_output=True, check=True).stdout:
-    parser.error("run it under `unshare --net`")
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-subprocess.run(["ip", "address", "add", f"{IP}/15", "dev", "lo"], check=True)
+enter_network(parser)
 args.dir.mkdir(parents=True)
 with ExitStack() as stack:
     crowd = stack.enter_context(
-        subprocess.Popen([args.crowd, str(args.members), args.dir, IP], stdout=subprocess.PIPE)
+        subprocess.Popen([args.puppets, "joining", str(args.members), args.dir, IP], stdout=subprocess.PIPE)
     )
     stack.callback(crowd.kill)
     assert crowd.stdout
@@ -72,7 +52,14 @@ with ExitStack() as stack:
         args.dir / "invitation",
         *args.node_args,
     ]
-    command += ["--join", crowd.stdout.readline().decode().strip(), "--listen", f"{IP}:7502", "--http", HTTP]
+    command += [
+        "--join",
+        crowd.stdout.readline().decode().strip(),
+        "--listen",
+        f"{IP}:{PORT}",
+        "--http",
+        HTTP,
+    ]
     began = time.monotonic()
     node = stack.enter_context(
         subprocess.Popen(command, stderr=stack.enter_context((args.dir / "log").open("w")))

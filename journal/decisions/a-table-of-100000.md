@@ -7,7 +7,7 @@ The aim was the usual waits at 50,000 nodes, and a node that lists 100,000 in 64
 
 ## Measuring one real node
 
-Made-up records won't do, as a node pulls from random members and takes silent ones for a cut. So `crates/net/examples/crowd` plays all the others, each with a real key, and makes a member's node and transport when it is first called.
+Made-up records won't do, as a node pulls from random members and takes silent ones for a cut. So `crates/puppets` plays all the others, each with a real key, and makes a member's node and transport when it is first called.
 `bench/crowd.py` joins a real `ringkeep node` to them. Three versions of it ran away, as each member that woke greeted others. Only the real node's 48 neighbours may now call anyone.
 
 It is no whole ring. The other members share one true table and hold no records. News comes in batches as the heads would send them, and the real node has to pass one on as often as it would in the tree.

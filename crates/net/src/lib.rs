@@ -7,6 +7,7 @@ mod crypto;
 mod emulation;
 mod flow;
 mod keys;
+mod puppet;
 mod session;
 mod transport;
 mod wire;
@@ -16,6 +17,8 @@ pub use keys::{
     Acquaintance, Authority, AuthorityId, Candidate, Decree, Identity, Invitation, InvitationId,
     KeyFileError, Ledger, Notice, Refusal, RingId, Subject, Terms, Unauthorized,
 };
+#[doc(hidden)]
+pub use puppet::{Cast, Puppet};
 pub use transport::{
     Greeting, HelloError, Incoming, LineFault, PortMapping, Reachability, Reader, Traffic, Transport,
     TransportConfig,

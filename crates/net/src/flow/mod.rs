@@ -16,7 +16,7 @@ mod strain;
 #[cfg(test)]
 mod tests;
 
-pub use layout::{Ack, write_probe};
+pub use layout::{Ack, Header, Shape, write_probe};
 pub use receiver::Receiver;
 pub use sender::{Next, Sender};
 

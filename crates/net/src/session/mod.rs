@@ -34,7 +34,7 @@ use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments};
 pub use open::Output;
 pub use peers::PEERS_MAX;
 use peers::{FormerRun, PEER_LIFE, Peer};
-pub use recent::{Recent, TICKS_A_SECOND, Tick};
+pub use recent::{Recent, TICKS_A_SECOND, Tick, tick_at};
 pub use releases::draw_boot;
 use replay::ReplayWindow;
 use ringkeep_core::{Boot, Contact, Directory, NodeKey};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ringkeep_core::{Boot, Contact, Guest, NodeKey, Release};
 
-use super::datagram::{SessionId, name_of};
+use super::datagram::{Header, SessionId, name_of};
 use super::releases::FIRST_COUNTER;
 use super::width::Width;
 use super::{Recent, ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
@@ -164,6 +164,11 @@ impl Sessions {
     pub fn expect(&mut self, key: &NodeKey, now: Tick) -> bool {
         self.expects_members = true;
         self.known(key).is_none() && self.peer(key, now).is_some()
+    }
+
+    /// Checks the credential in a datagram that was sent to another node.
+    pub fn overhear(&mut self, datagram: &[u8], now: Tick) -> Option<()> {
+        self.admit(&Header::read(datagram)?.credential?.0, now).map(drop)
     }
 
     /// The member that a credential names. Its signatures are checked once.

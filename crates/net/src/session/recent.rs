@@ -1,11 +1,17 @@
 //! A bounded map that forgets what was used longest ago.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
 /// Tenths of a second on a monotonic clock. Zero means never.
 pub type Tick = u32;
 
 pub const TICKS_A_SECOND: Tick = 10;
+
+pub fn tick_at(age: Duration) -> Tick {
+    1 + (age.as_millis() as u64 * u64::from(TICKS_A_SECOND) / 1000) as Tick
+}
 
 /// Values lie in one dense array, so that the hash table's spare room costs only an index each.
 pub struct Recent<V> {

@@ -62,7 +62,7 @@ pub use traffic::Traffic;
 
 use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
 use crate::keys::{Acquaintance, Identity, Ledger, Membership, Notice, Unauthorized};
-use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick, draw_boot};
+use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick, draw_boot, tick_at};
 
 const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
 const OUTDATED_REPORT_GAP: Tick = 20 * TICKS_A_SECOND;
@@ -204,7 +204,7 @@ impl Drop for StopTasks {
 
 impl Shared {
     fn now(&self) -> Tick {
-        1 + (self.started.elapsed().as_millis() * u128::from(TICKS_A_SECOND) / 1000) as Tick
+        tick_at(self.started.elapsed())
     }
 
     fn me(&self) -> Contact {

@@ -1,31 +1,26 @@
-//! Plays every other member of a very large ring, for one real node to join. bench/crowd.py runs it.
+//! Plays every other member of a very large ring, for one real node to join.
 //!
 //! A member is the product's own [`Node`](ringkeep_core::Node) and [`Transport`], made when it is first called.
 //! Only the real node's neighbours have timers. All that is sent to the real node crosses its downlink.
 
-mod ring;
-
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::io::IoSliceMut;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use quinn_udp::{RecvMeta, UdpSocketState};
-use ringkeep_core::{Id, Packet, Time, Transmit, codec};
-use ringkeep_net::{
-    Authority, Candidate, Identity, Incoming, Invitation, Terms, Transport, TransportConfig, Wan,
-};
+use ringkeep_core::{Id, Packet, Release, Time, Transmit, codec};
+use ringkeep_net::{Cast, Identity, Incoming, Transport, TransportConfig, Wan};
 use ringkeep_wan::Queue;
 use rustc_hash::FxHashMap;
 
-use self::ring::{LINEAGE, REPLICAS, Ring, UNUSED_LIFE};
+use crate::ip_of;
+use crate::ring::{self, LINEAGE, REPLICAS, Ring, UNUSED_LIFE};
 
 /// The port in members' records. One socket takes it for all, and passes each datagram on to the next port.
 const FRONT_PORT: u16 = 7402;
-/// The real node must listen on this one.
-const REAL_PORT: u16 = 7502;
 const DOWNLINK_MBIT_S: f64 = 10.0;
 const DOWNLINK_BUFFER: Duration = Duration::from_millis(100);
 const HEADERS_LEN: usize = 62;
@@ -33,12 +28,17 @@ const HEADERS_LEN: usize = 62;
 const MEAN_LIFE: Duration = Duration::from_secs(20 * 3600);
 const NEWS_GAP: Duration = Duration::from_millis(400);
 
-type Failable<T> = Result<T, Box<dyn Error>>;
+#[derive(clap::Args)]
+pub struct Options {
+    members: usize,
+    folder: PathBuf,
+    /// Of the real node
+    real_ip: IpAddr,
+}
 
 struct Crowd {
     ring: Ring,
-    founder: serde_json::Value,
-    invitation: Invitation,
+    cast: Cast,
     identities: FxHashMap<IpAddr, Identity>,
     transports: FxHashMap<Id, (Transport, Time)>,
     downlink: Queue,
@@ -49,22 +49,18 @@ struct Crowd {
 
 impl Crowd {
     fn newcomer(&mut self) -> ringkeep_core::Peer {
-        let ip =
-            IpAddr::from((u32::from_be_bytes([198, 18, 1, 0]) + self.identities.len() as u32).to_be_bytes());
-        let identity = Identity::draft("".as_ref(), &self.invitation, Candidate::new());
+        let ip = IpAddr::from(ip_of(self.identities.len()));
+        let identity = self.cast.admit();
         let record = ring::record(identity.key(), (ip, FRONT_PORT).into());
         self.identities.insert(ip, identity);
         record
     }
 
-    fn transport(&mut self, id: Id, now: Time) -> Failable<&Transport> {
-        let record = self.ring.get(id).ok_or("it has gone")?;
+    fn transport(&mut self, id: Id, now: Time) -> Result<&Transport> {
+        let record = self.ring.get(id).context("it has gone")?;
         if !self.transports.contains_key(&id) {
             let ip = record.contact.addr.ip();
-            // As a seed would have admitted it.
-            let mut identity = serde_json::to_value(&self.identities[&ip])?;
-            ["ring_secret", "ledger"].iter().for_each(|part| identity[part] = self.founder[part].clone());
-            let config = TransportConfig::new(serde_json::from_value(identity)?, (ip, FRONT_PORT + 1).into());
+            let config = TransportConfig::new(self.identities[&ip].clone(), (ip, FRONT_PORT + 1).into());
             let advertise = Some(record.contact.addr);
             let transport = Transport::bind(TransportConfig { boot: record.boot, advertise, ..config })?;
             transport.set_directory(self.ring.directory());
@@ -109,24 +105,19 @@ impl Crowd {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Failable<()> {
-    let [_, count, folder, real_ip] = <[String; 4]>::try_from(Vec::from_iter(std::env::args()))
-        .map_err(|_| "usage: crowd MEMBERS FOLDER IP_OF_THE_REAL_NODE")?;
-    let (folder, authority) = (PathBuf::from(folder), Authority::found(REPLICAS));
-    let founder = serde_json::to_value(Identity::found(&folder.join("founder.key"), &authority)?)?;
-    let invitation = authority.invite(Terms { replicas: REPLICAS, lineage: Some(LINEAGE), expires: None });
+pub async fn run(Options { members, folder, real_ip }: Options) -> Result<()> {
+    let cast = Cast::new(&folder, REPLICAS, LINEAGE, Release::CURRENT);
     let (ring, wan) = (Ring::new(Vec::new()), Wan::assumed());
     let (identities, transports, downlink, in_flight) = Default::default();
-    let mut crowd = Crowd { ring, founder, invitation, identities, transports, downlink, in_flight, wan };
-    let members = Vec::from_iter((0..count.parse()?).map(|_: usize| crowd.newcomer()));
-    let seed = members.first().ok_or("a ring needs members")?.id();
+    let mut crowd = Crowd { ring, cast, identities, transports, downlink, in_flight, wan };
+    let members = Vec::from_iter((0..members).map(|_| crowd.newcomer()));
+    let seed = members.first().context("a ring needs members")?.id();
     crowd.ring = Ring::new(members);
 
     let (front, back) = (UdpSocket::bind(("0.0.0.0", FRONT_PORT))?, UdpSocket::bind((real_ip, 0))?);
     let (front_state, mut buffer) = (UdpSocketState::new((&front).into())?, vec![0; 1 << 16]);
     let (origin, mut news_at) = (Instant::now(), Time(0));
-    crowd.invitation.save(&folder.join("invitation"))?;
+    crowd.cast.invitation.save(&folder.join("invitation"))?;
     println!("{}", crowd.transport(seed, Time(0))?.local_addr());
     loop {
         tokio::time::sleep(Duration::from_millis(1)).await;

@@ -119,7 +119,7 @@ impl Ring {
     }
 
     pub fn hear_real_node(&mut self, to: Id, mut from: Sender, packet: Packet) {
-        from.contact.addr.set_port(super::REAL_PORT);
+        from.contact.addr.set_port(crate::REAL_PORT);
         self.real = Some(from.contact);
         self.inbox.push_back((to, from, packet));
     }

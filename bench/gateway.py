@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Loads one real gateway in a ring of 20,000, and checks every answer.
+
+    cargo build --release -p ringkeep -p ringkeep-load -p ringkeep-puppets
+    unshare --net bench/gateway.py resp:100000 http:68000
+
+One process plays all the members. Each step is PROTOCOL:RATE, and gets a line with the rate served,
+the waits in ms as p50/p99, and the gateway's CPU a request, in all and by thread.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from puppets import HTTP, IP, PORT, RELEASE, enter_network, mebibytes, metrics
+
+SEED, WARM_UP_SECONDS, JOIN_SECONDS_MAX, SETTLING_SECONDS = 1, 3, 90, 5
+
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+parser.add_argument("steps", nargs="*", default=["resp:100000", "http:68000"])
+parser.add_argument("--node", type=Path, default=RELEASE / "ringkeep")
+parser.add_argument("--tools", type=Path, default=RELEASE, help="the folder of the load tool and the puppets")
+parser.add_argument("--cpus", default="0-7", help="for the gateway")
+parser.add_argument("--rig-cpus", default="8-31", help="for the puppets and the load")
+parser.add_argument("--rig-threads", type=int, default=12)
+parser.add_argument("--load-threads", type=int, default=4)
+parser.add_argument("--connections", type=int, default=128, help="of each load thread, by Redis")
+parser.add_argument("--members", type=int, default=20_000)
+parser.add_argument("--keys", type=int, default=5_000_000)
+parser.add_argument("--workload", default="catalog")
+parser.add_argument("--seconds", type=int, default=8, help="of each step, after a warm-up")
+parser.add_argument("--perf", type=Path, help="a file for perf's record of the last step")
+args = parser.parse_args()
+
+
+@dataclass
+class Reading:
+    at: float
+    tally: dict[str, int]
+    socket_drops: int
+    # Each thread's name, and the nanoseconds that it has run.
+    threads: dict[Path, tuple[str, int]]
+
+
+def start(cpus: str, *command: object, log: str) -> subprocess.Popen[str]:
+    process = subprocess.Popen(
+        ["taskset", "--cpu-list", cpus, *map(str, command)],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=stack.enter_context((folder / log).open("a")),
+        text=True,
+    )
+    stack.enter_context(process)
+    stack.callback(process.kill)
+    return process
+
+
+def ask_rig(*prompt: str) -> str:
+    assert rig.stdin
+    assert rig.stdout
+    print(*prompt, end="", file=rig.stdin, flush=True)
+    return rig.stdout.readline().strip()
+
+
+def read_at(when: float) -> Reading:
+    time.sleep(max(0, when - time.time()))
+    sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
+    threads = {
+        task: ((task / "comm").read_text().strip(), int((task / "schedstat").read_text().split()[0]))
+        for task in Path(f"/proc/{node.pid}/task").iterdir()
+    }
+    drops = sum(int(fields[-1]) for fields in sockets if fields[1].endswith(f":{PORT:04X}"))
+    return Reading(time.time(), json.loads(ask_rig("\n")), drops, threads)
+
+
+def begin_load(protocol: str, rate: int, at: int, seconds: int) -> subprocess.Popen[str]:
+    options = {
+        "seed": SEED,
+        "keys": args.keys,
+        "nodes": HTTP,
+        "workload": args.workload,
+        "protocol": protocol,
+        "rate": rate,
+        "threads": args.load_threads,
+        "connections": args.connections,
+        "start": at,
+        "seconds": seconds,
+        "summary": folder / f"summary-{at}",
+        "history": folder / "histories" / str(at),
+    }
+    words = [f"--{name}={value}" for name, value in options.items()]
+    return start(args.rig_cpus, args.tools / "ringkeep-load", "run", *words, log="load.log")
+
+
+def measure(protocol: str, rate: int, profiles: bool) -> str:
+    at = int(time.time() + 1.5)
+    began, ends = at + WARM_UP_SECONDS, at + WARM_UP_SECONDS + args.seconds
+    load = begin_load(protocol, rate, at, ends - at)
+    first = read_at(began)
+    if profiles:
+        record = ["perf", "record", "-g", "-o", args.perf, "-p", node.pid, "sleep", args.seconds - 1]
+        start(args.rig_cpus, *record, log="perf.log").wait()
+    last = read_at(ends - 0.1)
+    load.communicate()
+
+    span = [folder / f"summary-{at}", "--from", began, "--to", ends]
+    merge = start(args.rig_cpus, args.tools / "ringkeep-load", "merge", *span, log="load.log")
+    waits = json.loads(merge.communicate()[0])["waits"]
+    served = (waits["all"]["count"] - waits["all"]["failed"]) / args.seconds
+    requests = max(served, 1) * (last.at - first.at)
+    micros: Counter[str] = Counter()
+    for task, (name, ran) in last.threads.items():
+        micros[name] += (ran - first.threads.get(task, (name, 0))[1]) // 1000
+    each = {name: (count - first.tally[name]) / requests for name, count in last.tally.items()}
+
+    def wait(kind: str) -> str:
+        return "/".join(
+            "-" if waits[kind][it] is None else f"{waits[kind][it]:.0f}" for it in ("p50_ms", "p99_ms")
+        )
+
+    threads = " ".join(
+        f"{name} {us / requests:.1f}" for name, us in micros.most_common() if us > requests / 5
+    )
+    return (
+        f"{protocol}:{rate} served {served:.0f}, gets {wait('gets')}, writes {wait('writes')}, "
+        f"{micros.total() / requests:.1f} us ({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; "
+        f"out {each['datagrams_out']:.2f} of {each['bytes_out']:.0f} B, "
+        f"in {each['datagrams_in']:.2f} of {each['bytes_in']:.0f} B, reads {each['reads']:.2f}, "
+        f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms"
+    )
+
+
+enter_network(parser)
+steps = [(protocol, int(rate)) for protocol, rate in (step.split(":") for step in args.steps)]
+with ExitStack() as stack:
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.tools)))
+    (folder / "histories").mkdir()
+    is_older = (
+        " 0.4." in subprocess.run([args.node, "--version"], capture_output=True, text=True, check=True).stdout
+    )
+    sizes = [
+        f"--members={args.members}",
+        f"--keys={args.keys}",
+        f"--threads={args.rig_threads}",
+        f"--seed={SEED}",
+    ]
+    sizes += ["--before-switch"] * is_older
+    rig = start(args.rig_cpus, args.tools / "ringkeep-puppets", "serving", folder, *sizes, log="rig.log")
+    ring = ["--data", folder / "node", "--invite", folder / "invitation", "--join", ask_rig()]
+    ports = [
+        "--listen",
+        f"{IP}:{PORT}",
+        "--advertise",
+        f"{IP}:{PORT}",
+        "--http",
+        HTTP,
+        "--resp",
+        "127.0.0.1:7501",
+    ]
+    node = start(args.cpus, args.node, "node", "--gateway", *ring, *ports, log="node.log")
+    give_up_at = time.monotonic() + JOIN_SECONDS_MAX
+    while metrics().get("known_peers", 0) < args.members - 1:
+        if time.monotonic() > give_up_at:
+            sys.exit("the gateway did not fill its table:\n" + (folder / "node.log").read_text())
+        time.sleep(0.25)
+    time.sleep(SETTLING_SECONDS)
+    # It meets its members, and opens its lanes.
+    begin_load(steps[0][0], steps[0][1] // 3, int(time.time() + 1.5), WARM_UP_SECONDS).communicate()
+    for number, (protocol, rate) in enumerate(steps, 1):
+        print(measure(protocol, rate, bool(args.perf) and number == len(steps)), flush=True)
+    check = start(args.rig_cpus, args.tools / "ringkeep-load", "check", folder / "histories", log="check.log")
+    verdict = check.communicate()[0]
+    if check.returncode:
+        sys.exit(f"WRONG ANSWERS\n{(folder / 'check.log').read_text()}{verdict}")
+    print("every answer was right")

@@ -1,0 +1,180 @@
+//! What a member answers to the gateway.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
+
+use ringkeep_core::wire::{
+    Command, Content, Expiry, KeyState, Outcome, Postmark, Read, Report, RingTime, Submit, TimeCheck,
+    Timeline, TimelineName, ToEntry, ToMember, ToOrderer,
+};
+use ringkeep_core::{Message, Packet, Record, Sender, Stamp, Version, Vote, Written, majority};
+
+use super::ForOverlay;
+use super::stage::Stage;
+use super::wheel::Wheel;
+use crate::FIRST_IP;
+use crate::ring::{LINEAGE, REPLICAS};
+
+const SYNC_TIME: Duration = Duration::from_millis(2);
+/// A real stamp counts all of its range's writes, and so takes more bytes than a small number.
+const FIRST_SEQ: u64 = 1000;
+const OVERHEARING_THREADS: usize = 4;
+
+fn ring_time(after: Duration) -> RingTime {
+    RingTime((UNIX_EPOCH.elapsed().unwrap_or_default() + after).as_micros() as u64)
+}
+
+fn vote(seat: usize) -> Vote {
+    Vote { keeps_trails: true, ..Vote::fresh(seat as u8) }
+}
+
+fn len_of(record: &Record) -> u32 {
+    (record.key.len() + record.value.len()) as u32
+}
+
+/// Real homes would check the gateway's signatures side by side, where the threads that serve would take seconds.
+fn introduce_to_all(stage: &'static Stage, datagram: &[u8]) {
+    for part in stage.puppets.chunks(stage.puppets.len().div_ceil(OVERHEARING_THREADS)) {
+        let datagram = datagram.to_vec();
+        std::thread::spawn(move || part.iter().all(|puppet| puppet.lock().overhear(&datagram, stage.age())));
+    }
+}
+
+pub fn hear(
+    stage: &'static Stage,
+    wheel: &mut Wheel,
+    at: Ipv4Addr,
+    (source, datagram): (SocketAddr, &[u8]),
+    overlay: &ForOverlay,
+) {
+    wheel.tally.datagrams_out += 1;
+    wheel.tally.bytes_out += datagram.len() as u64;
+    let me = at.to_bits().wrapping_sub(FIRST_IP.to_bits()) as usize;
+    let Some(puppet) = stage.puppets.get(me).filter(|_| !stage.loses_one()) else { return };
+    if !stage.has_met_gateway.load(Relaxed)
+        && puppet.lock().overhear(datagram, stage.age())
+        && !stage.has_met_gateway.swap(true, Relaxed)
+    {
+        introduce_to_all(stage, datagram);
+    }
+    let spent = stage.gateways_way(me);
+    let packets = puppet.lock().open((source, datagram), stage.age(), |it| wheel.put(me, source, spent, it));
+    for (from, packet) in packets {
+        Visit { stage, wheel, me, from, spent }.handle(packet, overlay);
+    }
+}
+
+/// One packet's stay at a member.
+struct Visit<'a> {
+    stage: &'static Stage,
+    wheel: &'a mut Wheel,
+    me: usize,
+    from: Sender,
+    /// On the way there.
+    spent: Duration,
+}
+
+impl Visit<'_> {
+    fn reply(&mut self, member: usize, after: Duration, mut messages: Vec<Message>) {
+        messages.insert(0, Message::Postmark(Postmark::new(Some(ring_time(self.spent + after)), None)));
+        let packet = Packet { lineage: Some(LINEAGE), messages };
+        self.wheel.send(member, &self.from.contact, self.spent + after, &packet);
+    }
+
+    fn handle(&mut self, Packet { lineage, messages }: Packet, overlay: &ForOverlay) {
+        let (mut replies, mut others) = (Vec::new(), Vec::new());
+        for message in messages {
+            match message {
+                Message::Member(ToMember::Read(read)) => {
+                    replies.push(ToEntry::Report(self.report(read)).into())
+                }
+                Message::Orderer(ToOrderer::Submit(submit)) => self.order(submit),
+                Message::Time(TimeCheck::Ask { nonce, standing, .. }) => {
+                    let time = ring_time(self.spent);
+                    let timeline = Some(Timeline { name: TimelineName(1), ..Timeline::default() });
+                    let (seconded, is_unproven) = (standing.map(|_| time), None);
+                    replies.push(
+                        TimeCheck::Tell { nonce, time, is_set: true, seconded, timeline, is_unproven }.into(),
+                    );
+                }
+                Message::Overlay(_) => others.push(message),
+                _ => {}
+            }
+        }
+        if !replies.is_empty() {
+            self.reply(self.me, Duration::ZERO, replies);
+        }
+        if !others.is_empty() {
+            _ = overlay.send((
+                self.stage.peers[self.me].id(),
+                self.from,
+                Packet { lineage, messages: others },
+            ));
+        }
+    }
+
+    fn report(&mut self, read: Read) -> Report {
+        let range = self.stage.range(read.id);
+        let (seat, ballot) = (range.seats.iter().position(|seat| *seat == self.me), range.route.ballot);
+        let (mut record, writes) = seat.map(|_| self.stage.archive.read(read.id)).unwrap_or_default();
+        let content = record
+            .as_ref()
+            .map_or(Content::Absent, |it| Content::Present { version: it.version, len: len_of(it) });
+        let stamp = Stamp { ballot, seq: FIRST_SEQ + writes };
+        let state = seat.map(|seat| KeyState { size: REPLICAS, vote: vote(seat), stamp, content });
+        let knows_route = read.assumed == range.fingerprint
+            || state.is_some()
+                && (read.orderer == Some(ballot.boot) || read.len_max == 0 && read.assumed != 0);
+        let withheld = record.take_if(|it| Some(it.version) == read.have || len_of(it) > read.len_max);
+        self.wheel.tally.reads += 1;
+        self.wheel.tally.records += u64::from(record.is_some());
+        let (route, sum) = ((!knows_route).then(|| range.route.clone()), withheld.and_then(|it| it.sum));
+        Report { state, record, route, sum, ..Report::empty(read.tag, None) }
+    }
+
+    fn order(&mut self, Submit { serial, command, expiry, resend, .. }: Submit) {
+        self.wheel.tally.submits += 1;
+        let (stage, me, id) = (self.stage, self.me, command.id());
+        let range = stage.range(id);
+        let outcome = match command {
+            _ if expiry == Some(Expiry::ONLY_ASKING) => {
+                Outcome::Expired { clock: stage.age().as_micros() as u64, route: None }
+            }
+            _ if range.orderer() != me => Outcome::Refused(Some(range.route.clone())),
+            Command::Scan { .. } => return,
+            Command::Get(_) => {
+                let (previous, _) = stage.archive.read(id);
+                Outcome::Written(Written {
+                    applied: true,
+                    version: None,
+                    existed: None,
+                    previous,
+                    edited: None,
+                })
+            }
+            Command::Write(write) => {
+                let version =
+                    Version { boot: self.from.boot, serial: serial - resend.map_or(0, |it| it.after) };
+                let (written, is_first) = stage.archive.write(id, version, &write);
+                let mut votes = Vec::new();
+                for (seat, &member) in range.seats.iter().enumerate() {
+                    let synced = stage.way(me, member) + SYNC_TIME;
+                    votes.push(synced + stage.way(member, me));
+                    if is_first {
+                        let (size, vote, written) = (REPLICAS, vote(seat), written.clone());
+                        self.reply(
+                            member,
+                            synced,
+                            vec![ToEntry::Receipt { serial, size, vote, written }.into()],
+                        );
+                    }
+                }
+                votes.sort();
+                let outcome = ToEntry::Outcome { serial, outcome: Outcome::Written(written) };
+                return self.reply(me, votes[majority(votes.len()) - 1], vec![outcome.into()]);
+            }
+        };
+        self.reply(me, Duration::ZERO, vec![ToEntry::Outcome { serial, outcome }.into()]);
+    }
+}
