@@ -96,7 +96,7 @@ fn may_condition_have_failed(put: &Record, all: &[Record]) -> bool {
     let state = |record: &Record| match (record.action, record.outcome) {
         (Action::Get, Outcome::Found(write)) => Some(Some(write)),
         (Action::Get, Outcome::Absent) => Some(None),
-        (Action::Get, _) | (_, Outcome::ConditionFailed) => None,
+        (Action::Get | Action::AgedGet { .. }, _) | (_, Outcome::ConditionFailed) => None,
         (_, Outcome::Failed(failure)) if !failure.may_have_applied() => None,
         (Action::Delete, _) => Some(None),
         (Action::Put(write) | Action::PutIfAbsent(write) | Action::PutIfValue { write, .. }, _) => {

@@ -1,6 +1,7 @@
 //! What clients sent and got.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,20 @@ pub enum Action {
     Put(WriteId),
     Delete,
     PutIfAbsent(WriteId),
-    PutIfValue { expected: WriteId, write: WriteId },
+    PutIfValue {
+        expected: WriteId,
+        write: WriteId,
+    },
+    /// A get whose answer may be so old: the age that it allowed, or a lesser one that its reply told.
+    AgedGet {
+        millis: u32,
+    },
+}
+
+impl Action {
+    pub fn aged_get(age: Duration) -> Action {
+        Action::AgedGet { millis: age.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,7 +97,11 @@ impl Record {
     }
 
     pub fn is_get(&self) -> bool {
-        self.action == Action::Get
+        self.action == Action::Get || self.is_aged()
+    }
+
+    pub fn is_aged(&self) -> bool {
+        matches!(self.action, Action::AgedGet { .. })
     }
 
     pub fn failure(&self) -> Option<Failure> {
@@ -125,9 +143,9 @@ impl History {
         (0..self.dataset.keys).chain(new).collect()
     }
 
-    /// The written keys that no get has been answered for since `time`.
+    /// The written keys that no plain get has been answered for since `time`.
     pub fn keys_unread_since(&self, time: Micros) -> Vec<Key> {
-        let is_read = |record: &&Record| record.is_get() && record.failure().is_none() && record.sent >= time;
+        let is_read = |it: &&Record| it.action == Action::Get && it.failure().is_none() && it.sent >= time;
         let read: HashSet<Key> = self.records.iter().filter(is_read).map(|record| record.key).collect();
         self.keys_written().into_iter().filter(|key| !read.contains(key)).collect()
     }

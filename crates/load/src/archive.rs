@@ -225,7 +225,7 @@ fn lost_writes(history: &History, plan: &Plan, shard: Shard) -> Vec<Record> {
     let window = last.saturating_sub(2 * timeout + UNSAVED_MAX)..last + UNSAVED_MAX;
     let name = |key, action, due| match action {
         Action::Put(write) | Action::PutIfAbsent(write) | Action::PutIfValue { write, .. } => (key, write),
-        Action::Get | Action::Delete => (key, due),
+        Action::Get | Action::AgedGet { .. } | Action::Delete => (key, due),
     };
     let recorded: HashSet<_> =
         own().filter(|r| !r.is_get()).map(|r| name(r.key, r.action, r.due())).collect();

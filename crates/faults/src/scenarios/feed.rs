@@ -70,7 +70,7 @@ impl Copy {
             Action::Put(write) | Action::PutIfAbsent(write) | Action::PutIfValue { write, .. } => {
                 Some((write, *record))
             }
-            Action::Get | Action::Delete => None,
+            Action::Get | Action::AgedGet { .. } | Action::Delete => None,
         };
         let puts: HashMap<WriteId, Record> = history.records.iter().filter_map(put).collect();
         for &(key, earlier, write) in self.shown.iter().filter(|(.., write)| *write != dataset::PRELOADED) {

@@ -3,8 +3,9 @@
 //! porcupine-rs searches a short history whole. Its search is exponential in the number of overlapping
 //! operations, so a long one is first put in order by [`witness`], and porcupine replays that order. If no
 //! order is found, porcupine is shown a [`culprits`] part of the history, which it must reject. A mistake
-//! in finding the order can therefore only leave a key undecided.
+//! in finding the order can therefore only leave a key undecided. Gets that allowed an age come last, in [`ages`].
 
+mod ages;
 mod culprits;
 mod model;
 #[cfg(test)]
@@ -116,9 +117,12 @@ fn check_key(dataset: &Dataset, records: &[&Record], margin: Micros) -> Verdict 
         verdict.violations = finding(vec![**garbled]);
         return verdict;
     }
-    let ops: Vec<Op> =
-        records.iter().enumerate().filter_map(|(at, record)| Op::new(at, record, margin)).collect();
-    let (result, evidence) = decide(dataset.initial(key), &ops);
+    let ops = records.iter().enumerate().filter_map(|(at, record)| Op::new(at, record, margin));
+    let (aged, ops): (Vec<Op>, Vec<Op>) = ops.partition(|op| records[op.record].is_aged());
+    let (result, evidence) = match decide(dataset.initial(key), &ops) {
+        (CheckResult::Ok, _) if !aged.is_empty() => ages::judge(dataset.initial(key), ops, aged),
+        verdict => verdict,
+    };
     let evidence = evidence.iter().map(|op| *records[op.record]).collect();
     match result {
         CheckResult::Ok => {}
@@ -128,16 +132,19 @@ fn check_key(dataset: &Dataset, records: &[&Record], margin: Micros) -> Verdict 
     verdict
 }
 
+/// An order that porcupine accepts, or else where the search for one was stuck.
+fn order_of(initial: model::State, ops: &[Op]) -> Result<Vec<usize>, Option<witness::Stuck>> {
+    let order = witness::find(initial, ops)?;
+    if model::accepts(initial, ops, &order) { Ok(order) } else { Err(None) }
+}
+
 fn decide(initial: model::State, ops: &[Op]) -> (CheckResult, Vec<Op>) {
     if ops.len() <= SHORT {
         let result = model::search(initial, ops, None);
         return if result == CheckResult::Ok { (result, Vec::new()) } else { (result, ops.to_vec()) };
     }
-    let mut parts = match witness::find(initial, ops) {
-        Ok(order) if model::accepts(initial, ops, &order) => return (CheckResult::Ok, Vec::new()),
-        Ok(_) => Vec::new(),
-        Err(stuck) => culprits::find(ops, stuck),
-    };
+    let Err(stuck) = order_of(initial, ops) else { return (CheckResult::Ok, Vec::new()) };
+    let mut parts = stuck.map_or(Vec::new(), |stuck| culprits::find(ops, stuck));
     let search = |ops: &[Op]| {
         let fits = ops.len() <= SEARCH_LEN_MAX;
         if fits { model::search(initial, ops, Some(SEARCH_LIMIT)) } else { CheckResult::Unknown }

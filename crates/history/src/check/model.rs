@@ -49,7 +49,7 @@ impl Op {
     /// `None` for a record that says nothing about the key.
     pub fn new(at: usize, record: &Record, margin: Micros) -> Option<Op> {
         let (condition, write) = match record.action {
-            Action::Get => (None, None),
+            Action::Get | Action::AgedGet { .. } => (None, None),
             Action::Put(write) => (None, Some(Some(write))),
             Action::Delete => (None, Some(None)),
             Action::PutIfAbsent(write) => (Some(None), Some(Some(write))),
@@ -64,7 +64,8 @@ impl Op {
             Outcome::Applied | Outcome::Failed(_) => (condition.map_or(Test::Any, Test::Is), Some(write?)),
         };
         let ret = if record.failure().is_some() { NEVER } else { (record.done() + margin) as i64 };
-        Some(Op { call: record.sent as i64 - margin as i64, ret, test, set, record: at })
+        let age = if let Action::AgedGet { millis } = record.action { i64::from(millis) * 1000 } else { 0 };
+        Some(Op { call: record.sent as i64 - margin as i64 - age, ret, test, set, record: at })
     }
 
     pub fn is_certain(&self) -> bool {

@@ -170,3 +170,88 @@ fn histories_that_defeat_the_sweep_are_decided() {
         assert!(verdict.passed(), "seed {seed}: {verdict}");
     }
 }
+
+const AGED: Action = Action::AgedGet { millis: 1 };
+
+#[test]
+fn an_aged_answer_is_rejected_if_it_is_too_old_unchosen_or_refused() {
+    let refused = Failed(Failure::Refused);
+    let bad: [&[Step]; 8] = [
+        // Too old: by a write's answer, by a read of an unknown write, and after a delete.
+        &[(1, 2, Put(1), Applied), (1003, 1004, AGED, Found(0))],
+        &[(1, 2, Put(1), UNKNOWN), (3, 4, Get, Found(1)), (1005, 1006, AGED, Found(0))],
+        &[(1, 2, Delete, Applied), (3, 4, Put(1), Applied), (1005, 1006, AGED, Absent)],
+        // Refused, lost to a rival, and with a condition that failed.
+        &[(1, 2, Put(1), refused), (3, 4, AGED, Found(1))],
+        &[
+            (1, 2, PutIfValue { expected: 0, write: 1 }, UNKNOWN),
+            (3, 4, AGED, Found(1)),
+            (5, 6, PutIfValue { expected: 0, write: 2 }, Applied),
+        ],
+        &[(1, 2, PutIfAbsent(1), ConditionFailed), (3, 4, AGED, Found(1))],
+        // From the future, and never had.
+        &[(1, 2, AGED, Found(1)), (3, 4, Put(1), Applied)],
+        &[(1, 2, AGED, Absent)],
+    ];
+    bad.iter().for_each(|steps| assert_violations(1, steps));
+}
+
+#[test]
+fn aged_answers_may_be_old_and_go_backwards() {
+    assert_violations(0, &[(1, 2, Put(1), Applied), (3, 4, AGED, Found(1)), (1002, 1003, AGED, Found(0))]);
+    assert_violations(0, &[(1, 2, Put(1), UNKNOWN), (3, 4, AGED, Found(1)), (2000, 2001, AGED, Found(1))]);
+    for last in [1, 2] {
+        assert_violations(
+            0,
+            &[(1, 9, Put(1), Applied), (2, 8, Put(2), Applied), (2000, 2001, AGED, Found(last))],
+        );
+    }
+}
+
+/// Gives most gets the state of an earlier one, which was sent up to `lag` before.
+fn age_the_gets(history: &mut History, lag: Micros, rng: &mut Xoshiro256PlusPlus) {
+    let is_read = |it: &&Record| it.is_get() && it.failure().is_none();
+    let reads = Vec::from_iter(history.records.iter().filter(is_read).copied());
+    for (turn, get) in history.records.iter_mut().filter(|it| is_read(&&**it)).enumerate() {
+        let earlier = reads[turn.saturating_sub(rng.random_range(0..=lag as usize / 10))];
+        if earlier.sent + lag >= get.sent && rng.random_ratio(9, 10) {
+            (get.action, get.outcome) = (AGED, earlier.outcome);
+        }
+    }
+}
+
+#[test]
+fn a_hot_keys_aged_answers_are_decided() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    for overlap in [2, 20] {
+        let mut history = simulate(Workload::contended(), 20_000, overlap, 0.01, overlap);
+        let mut too_old = history.clone();
+        age_the_gets(&mut history, 1000, &mut rng);
+        let verdict = check(&history, Duration::ZERO);
+        assert!(verdict.passed(), "{overlap} in flight: {verdict}");
+        age_the_gets(&mut too_old, 2000, &mut rng);
+        assert_eq!(check(&too_old, Duration::ZERO).violations.len(), 1);
+    }
+}
+
+#[test]
+fn an_order_clears_only_the_aged_answers_that_a_whole_search_would() {
+    let (mut rng, mut rejected) = (Xoshiro256PlusPlus::seed_from_u64(1), 0);
+    for seed in 0..2000 {
+        let workload = Workload { delete_share: 0.25, ..Workload::conditional() };
+        let history = simulate(workload, 16, 1 + seed % 5, 0.1, seed);
+        let ops = Vec::from_iter(history.records.iter().filter_map(|record| Op::new(0, record, 0)));
+        let aged = [(); 3].map(|()| {
+            let write = ops[rng.random_range(0..ops.len())];
+            let call = write.call + rng.random_range(-60..60);
+            let test = model::Test::Is(write.set.unwrap_or(None));
+            Op { call, ret: call + rng.random_range(0..150), test, set: None, record: 0 }
+        });
+        let passes =
+            |get: &Op| model::search(Some(0), &[&ops[..], &[*get]].concat(), None) == CheckResult::Ok;
+        let truth = if aged.iter().all(passes) { CheckResult::Ok } else { CheckResult::Illegal };
+        assert_eq!(ages::judge(Some(0), ops, aged.to_vec()).0, truth, "seed {seed}");
+        rejected += usize::from(truth == CheckResult::Illegal);
+    }
+    assert!((200..1800).contains(&rejected), "{rejected} rejected");
+}

@@ -65,6 +65,7 @@ pub(super) async fn exchange(
     let head = |method| request(method, path, worker.options.token.as_deref());
     let (head, write) = match pending.action {
         Action::Get => (head(Method::GET), None),
+        Action::AgedGet { millis } => (head(Method::GET).header("ringkeep-max-age", millis / 1000), None),
         Action::Delete => (head(Method::DELETE), None),
         Action::Put(write) => (head(Method::PUT), Some(write)),
         Action::PutIfAbsent(write) => (head(Method::PUT).header(header::IF_NONE_MATCH, "*"), Some(write)),

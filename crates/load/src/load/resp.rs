@@ -61,7 +61,7 @@ pub fn send(worker: &Rc<Worker>, entry: Endpoint, pending: Pending) {
     let (key, value) = (name.as_bytes(), |write| dataset.value(pending.key, write));
     let unsent = &mut *pipe.unsent.borrow_mut();
     match pending.action {
-        Action::Get => encode(unsent, &[b"GET", key]),
+        Action::Get | Action::AgedGet { .. } => encode(unsent, &[b"GET", key]),
         Action::Delete => encode(unsent, &[b"DEL", key]),
         Action::Put(write) => encode(unsent, &[b"SET", key, &value(write)]),
         Action::PutIfAbsent(write) => encode(unsent, &[b"SET", key, &value(write), b"NX"]),
