@@ -6,6 +6,7 @@
 //! Two shortcuts lose no execution. A reply is counted as it is made, and its delay shows as the orderer's putting
 //! off its decision. And a promise that nobody hears is left out, since it could only make a member refuse.
 
+pub mod ages;
 pub mod altered;
 mod bounds;
 pub mod cache;
@@ -24,6 +25,7 @@ pub mod serials;
 pub mod strangers;
 pub mod tidings;
 mod trails;
+pub mod vouching;
 mod world;
 
 pub use self::bounds::{Bounds, SCENARIOS, Scenario};

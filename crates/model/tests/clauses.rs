@@ -280,3 +280,36 @@ fn an_altered_disk_is_believed_without_any_of_these_clauses() {
         assert!(finding.fault.is_some(), "safe without {clause}");
     }
 }
+
+#[test]
+fn a_vouch_goes_wrong_without_any_one_clause() {
+    use ringkeep_model::vouching::{Fault, explore};
+    for (fault, clause, broken) in [
+        (Fault::Rival, "a-page-waits-for-its-ballot", "older than its vouch"),
+        (Fault::Rival, "a-page-waits-for-its-writes", "never chosen"),
+        (Fault::Rival, "a-kept-state-has-its-digest", "an answer"),
+        (Fault::Revert, "an-orderer-remembers-what-it-sent", "older than its vouch"),
+        (Fault::Alteration, "only-a-swept-run-keeps-a-state", "altered"),
+        (Fault::Alteration, "a-held-record-is-checked", "altered"),
+        (Fault::Recovery, "a-recovery-ends-a-vouch", "an answer"),
+        (Fault::Recovery, "a-kept-state-outlasts-its-changes", "an answer"),
+    ] {
+        let fault = explore(fault, false, move || remove_clause(Some(clause))).fault;
+        assert!(fault.as_ref().is_some_and(|it| it.contains(broken)), "without {clause}: {fault:?}");
+    }
+}
+
+#[test]
+fn an_answer_is_too_old_without_any_one_clause() {
+    for clause in [
+        "a-steady-clock-ages-a-state",
+        "a-vouch-from-the-future-is-void",
+        "an-age-allows-for-slow-clocks",
+        "an-age-is-of-one-timeline",
+        "an-answer-tells-its-age",
+        "the-rings-clock-ages-a-state",
+    ] {
+        let mut findings = ringkeep_model::ages::explore(move || remove_clause(Some(clause)));
+        assert!(findings.any(|it| it.fault.is_some()), "safe without {clause}");
+    }
+}

@@ -1,5 +1,7 @@
 //! What clients ask of a node, and what they get back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -10,6 +12,8 @@ use crate::types::{
 
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
+/// The greatest age that a get may allow.
+pub const MAX_AGE_MAX: Duration = Duration::from_secs(86_400);
 
 /// How many keys the ring has for records of its own.
 pub const RESERVED_KEYS: u8 = 18;

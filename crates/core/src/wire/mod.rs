@@ -16,6 +16,7 @@ mod tests;
 mod tidings;
 mod time;
 mod transfer;
+mod vouch;
 
 use minicbor::{Decode, Decoder, Encode};
 use smallvec::SmallVec;
@@ -33,6 +34,7 @@ pub use self::sounding::*;
 pub use self::tidings::Tidings;
 pub use self::time::*;
 pub use self::transfer::*;
+pub use self::vouch::*;
 use crate::types::{Contact, Lineage, Sender, Vitals};
 use crate::wire::ring::OverlayMessage;
 
