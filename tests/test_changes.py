@@ -38,6 +38,25 @@ def lines(output: bytes) -> list[Any]:
     return [json.loads(line) for line in output.splitlines()]
 
 
+def test_a_delete_that_the_feed_repeats_keeps_its_version(node: Node, key: str) -> None:
+    cursor = node.http("POST", "/v1/changes", {"prefix": key}).json["cursor"]
+
+    def deletes() -> list[Any]:
+        changes = node.http("POST", "/v1/changes", {"cursor": cursor, "prefix": key}).json["changes"]
+        return [change for change in changes if change.get("deleted")]
+
+    def delete_and_follow() -> Any:
+        assert node.http("DELETE", f"/v1/keys/{key}").status < 500
+        while not (found := deletes()):
+            assert time.monotonic() < deadline, "the feed lacks the delete"
+        return found[-1]
+
+    deadline = time.monotonic() + 60
+    assert node.http("PUT", f"/v1/keys/{key}", b"v").status == 201
+    first, again = delete_and_follow(), delete_and_follow()
+    assert again["revision"] > first["revision"] or again == first
+
+
 def test_a_cursor_brings_each_later_change_once_through_any_node(ring: Ring, node: Node, key: str) -> None:
     node.http("PUT", f"/v1/keys/{key}/before", b"v")
     start = node.http("GET", f"/v1/changes?prefix={key}&wait=60").json

@@ -138,23 +138,3 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
             past_it = served_a_second(100_000)
             with the_bug():
                 assert past_it >= 0.8 * at_the_limit
-
-
-def test_a_delete_that_the_feed_repeats_keeps_its_version(node: Node, key: str) -> None:
-    cursor = node.http("POST", "/v1/changes", {"prefix": key}).json["cursor"]
-
-    def deletes() -> list[Any]:
-        changes = node.http("POST", "/v1/changes", {"cursor": cursor, "prefix": key}).json["changes"]
-        return [change for change in changes if change.get("deleted")]
-
-    def delete_and_follow() -> Any:
-        assert node.http("DELETE", f"/v1/keys/{key}").status < 500
-        while not (found := deletes()):
-            assert time.monotonic() < deadline, "the feed lacks the delete"
-        return found[-1]
-
-    deadline = time.monotonic() + 60
-    assert node.http("PUT", f"/v1/keys/{key}", b"v").status == 201
-    first, again = delete_and_follow(), delete_and_follow()
-    with the_bug():
-        assert again["revision"] > first["revision"] or again == first

@@ -260,3 +260,12 @@ fn a_delete_of_a_key_that_never_was_is_no_change() {
     let delete = Write { writer: Some("bot".into()), ..write(Change::Delete, &[]) };
     assert_eq!(history(&[delete]).0.trail.unwrap().time(), None);
 }
+
+#[test]
+fn a_grave_has_a_new_version_only_with_a_new_revision() {
+    let delete = || write(Change::Delete, &[]);
+    let (first, again) = (history(&[put(), delete()]).0, history(&[put(), delete(), delete()]).0);
+    assert_eq!((again.version, again.changed_at()), (first.version, first.changed_at()));
+    let by_another = history(&[put(), delete(), Write { writer: Some("b".into()), ..delete() }]).0;
+    assert!(by_another.version != first.version && by_another.changed_at() > first.changed_at());
+}
