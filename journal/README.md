@@ -19,6 +19,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
+- 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
 - 2027-01-09 [Which rows a stray line break costs](decisions/which-rows-a-stray-line-break-costs.md)
 - 2027-01-09 [The Python client](decisions/the-python-client.md)
@@ -180,6 +181,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
+- 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)

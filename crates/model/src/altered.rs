@@ -1,15 +1,17 @@
 //! Rule 25: one key whose second write may be anywhere on its way, and one member that restarts on an altered disk.
 //!
-//! The edit leaves every hash on that disk right. In each state a get is made, and a new orderer fetches the key, from
-//! every subset of the members. The other models show that passing over a reply is safe, as any may be lost.
+//! The edit leaves every hash on that disk right. In each state a get, a new orderer's fetch and a recovery are made
+//! from every subset of the members. The other models show that passing over a reply is safe, as any may be lost.
 
 use ringkeep_core::rules::agreement::{Word, prevailing};
 use ringkeep_core::rules::apply::{Origin, Turn, apply};
 use ringkeep_core::rules::proof::proven;
-use ringkeep_core::rules::{Cell, Electorate, Fetched, Recall, Votes};
+use ringkeep_core::rules::recovery::{Survivors, Trace};
+use ringkeep_core::rules::{Cell, Electorate, Fetched, Holding, Recall, Slot, Votes};
 use ringkeep_core::wire::{Content, KeyState};
 use ringkeep_core::{
-    Boot, Change, Record, RecordKind, RosterInfo, Stamp, Tick, TickBounds, Trail, Version, Vote, Write, codec,
+    Ballot, Boot, Change, PeerInfo, Record, RecordKind, Roster, RosterInfo, Stamp, Tick, TickBounds, Trail,
+    Version, Vote, Write, codec,
 };
 
 use crate::exploration::{Finding, Subject};
@@ -208,6 +210,72 @@ impl Altered {
             .then_some("an orderer builds on what was never written, or on a stale state")
     }
 
+    /// A recovery reads these seats. A made-up write or removal has that stamp, or else the one of the row that it replaced.
+    fn recover(
+        &self,
+        heard: &[(usize, Seat)],
+        made_up_at: Option<Stamp>,
+        is_named: bool,
+    ) -> Option<&'static str> {
+        let at = |seq| Stamp { seq, ..Stamp::first(1) };
+        let run = |(place, seat): &(usize, Seat)| {
+            let seated = &self.roster.seats[*place];
+            PeerInfo { boot: Boot(seated.boot.0 + u64::from(seat.has_restarted)), ..(**seated).clone() }
+        };
+        let slot = |(_, seat): &(usize, Seat)| {
+            let floor = at(if seat.seq == 3 { 3 } else { 0 });
+            Slot::Held(Holding { floor, ..Holding::new(Roster::new(self.roster.clone()), false) })
+        };
+        let trace = |(_, seat): &(usize, Seat)| {
+            let record = match seat.edit {
+                Some(Edit::Removal) => None,
+                Some(_) => Some(9),
+                None => Some(u64::from(seat.write)),
+            };
+            Trace {
+                stamp: seat.edit.and(made_up_at).unwrap_or(at(seat.seq.min(2))),
+                record,
+                ..Trace::default()
+            }
+        };
+        let (runs, slots) = (Vec::from_iter(heard.iter().map(run)), Vec::from_iter(heard.iter().map(slot)));
+        let survivors = Survivors(runs.iter().zip(slots.iter().map(Some)).collect());
+        let traces = Vec::from_iter(heard.iter().map(trace));
+        let is_altered = Vec::from_iter(heard.iter().map(|(_, seat)| is_named && seat.edit.is_some()));
+        let discredited = survivors.discredited(&traces, &is_altered, false);
+        let Some(bad) = heard.iter().position(|(_, seat)| seat.edit.is_some()) else {
+            return discredited.map(|_| "a recovery doubts a true write");
+        };
+        let sound = || heard.iter().filter(|(_, seat)| seat.edit.is_none());
+        if let Some(place) = discredited {
+            // Of two restarted disks that contradict each other, either may be the altered one.
+            let could_tell =
+                is_named || sound().filter(|(_, it)| it.write == heard[place].1.write).count() > 1;
+            return (place != bad && could_tell).then_some("a recovery passes over a sound copy");
+        }
+        let stamp = traces[bad].stamp;
+        let denies = |(place, seat): &(usize, Seat)| {
+            stamp <= at(seat.seq) && (stamp.seq > 0 || heard[bad].1.seq == 0)
+                || *place == 0 && !seat.has_restarted
+        };
+        let could_tell = sound().any(denies)
+            || (is_named || stamp.ballot.round > 0) && (sound().count() > 0 || traces[bad].record.is_some());
+        (could_tell && survivors.newest(&traces, false) == Some(bad))
+            .then_some("a recovery takes a made-up state that something gives away")
+    }
+
+    fn judge_recoveries(&self, world: &World) -> Option<&'static str> {
+        let is_made_up = |it: &Seat| matches!(it.edit, None | Some(Edit::Everything | Edit::Removal));
+        world.seats.iter().all(is_made_up).then_some(())?;
+        let later = |round| Some(Stamp { ballot: Ballot { round, ..Ballot::first(1) }, seq: 9 });
+        (1..1u32 << world.seats.len()).find_map(|set| {
+            let seats = world.seats.iter().copied().enumerate();
+            let heard = Vec::from_iter(seats.filter(|(place, it)| set >> place & 1 == 1 && !it.is_hollow));
+            let mut edits = [None, later(0), later(1)].into_iter().flat_map(|at| [(at, false), (at, true)]);
+            edits.find_map(|(at, is_named)| self.recover(&heard, at, is_named))
+        })
+    }
+
     fn judge(&self, world: &World) -> Option<&'static str> {
         let copies = self.copies(world);
         (0..1u32 << copies.len()).filter(|set| 2 * set.count_ones() as usize > copies.len()).find_map(|set| {
@@ -247,7 +315,7 @@ impl Subject for Altered {
             }
             _ => return None,
         }
-        next.broken = self.judge(&next);
+        next.broken = self.judge(&next).or_else(|| self.judge_recoveries(&next));
         Some(next)
     }
 

@@ -120,6 +120,8 @@ const REVERTED: Bounds = Bounds { bids: 1, old_disks: 1, old_disks_run_on: true,
 const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..REVERTED };
 const FORKED: Bounds = Bounds { forked_writes: 3, restarts: 1, bids_come_last: true, ..REVERTED };
 const HEARD: Bounds = Bounds { is_fork_heard: true, forked_writes: 2, restarts: 0, ..FORKED };
+/// A restarted member's report of the fork has the same run bid again.
+const REPORTED: Bounds = Bounds { restarts: 1, forked_writes: 1, ..HEARD };
 const UNWITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, forked_writes: 1, ..HEARD };
 
 const PAIR: Bounds = Bounds { first_seats: Some(2), ..ONE_PUT };
@@ -176,6 +178,12 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("heard-fork-and-seal", Bounds { puts: 0, moves: 1, sweeps: 1, bids: 0, forked_writes: 1, ..HEARD }),
     quick("heard-fork-and-move", Bounds { moves: 1, bids: 0, forked_writes: 1, ..HEARD }),
     quick("heard-fork-seal-and-bid", Bounds { puts: 0, moves: 1, forked_writes: 1, ..HEARD }),
+    quick("reported-fork", REPORTED),
+    long("reported-fork-and-seal", Bounds { puts: 0, moves: 1, ..REPORTED }),
+    long("reported-fork-and-move", Bounds { moves: 1, ..REPORTED }),
+    long("reported-fork-and-withdrawn-seal", Bounds { moves: 1, withdrawals: 1, ..REPORTED }),
+    long("reported-fork-and-forgotten-bid", Bounds { bids: 2, bids_come_last: false, ..REPORTED }),
+    long("reported-fork-of-five", Bounds { replicas: 5, ..REPORTED }),
     quick("fork-and-seal", Bounds { puts: 0, moves: 1, forked_writes: 1, ..FORKED }),
     long("heard-fork-seal-and-newcomer", Bounds { moves: 1, spares: 1, forked_writes: 1, ..HEARD }),
     long("heard-fork-and-withdrawn-seal", UNWITHDRAWN),

@@ -133,7 +133,8 @@ impl Member {
         Some((Some(vote), self.holding()?.state_of(&cell)))
     }
 
-    /// The real orderer ends its run when it is told of a fork. This one runs on, which only allows it more.
+    /// Told of a fork, the real orderer ends its run, or bids again if this member has restarted. This one may do
+    /// either, or run on, which only allows it more.
     pub fn objects_to(&self, proposal: &Proposal, trails: &Trails) -> bool {
         let Proposal { stamp, value, kind } = proposal;
         let Some(holding) = self.holding() else { return false };

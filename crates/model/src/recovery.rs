@@ -157,6 +157,15 @@ impl Stage {
         if traces.iter().any(|trace| trace.record > newest && trace.record <= Some(world.acknowledged)) {
             world.broken = Some("the draft lacks a write that was read");
         }
+        // A real orderer has each write before it sends it.
+        let is_ahead_of_its_orderer = |it: &Trace| {
+            let lead = self.story.rosters[it.stamp.ballot.epoch.max(1) as usize - 1][0];
+            self.story.read.iter().zip(&traces).any(|(n, own)| *n == lead && own.stamp < it.stamp)
+        };
+        let doubted = survivors.discredited(&traces, &vec![false; traces.len()], self.story.is_intact);
+        if doubted.is_some() && !traces.iter().any(is_ahead_of_its_orderer) {
+            world.broken = Some("a recovery doubts a true write");
+        }
         world.drafted = Some(newest.unwrap_or(0));
         let epochs = copies.iter().filter_map(|copy| Some(copy.slot.as_ref()?.holding()?.epoch_max()));
         let motion = Motion::new(Stage::roster(99, runs().take(3).cloned().collect()), epochs.max()?);

@@ -271,9 +271,11 @@ fn a_reverted_orderers_own_client_creates_a_key_twice_without_any_of_these_claus
 #[test]
 fn an_altered_disk_is_believed_without_any_of_these_clauses() {
     for clause in [
+        "a-refuted-stamp-needs-a-second",
         "a-restarted-disk-needs-a-second",
         "a-stamp-names-a-state-without-a-trail",
         "a-tie-of-bytes-waits",
+        "an-altered-disk-needs-a-second",
         "most-holders-decide-the-bytes",
     ] {
         let finding = ringkeep_model::altered::explore(3, 0, false, move || remove_clause(Some(clause)));

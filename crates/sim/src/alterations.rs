@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use ringkeep_core::rules::Slot;
-use ringkeep_core::{Boot, Id, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
+use ringkeep_core::{Ballot, Boot, Id, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
 
 use crate::disk::holding_in;
 use crate::violation::demand;
@@ -148,11 +148,11 @@ impl World {
         self.machines[m].was_altered = true;
     }
 
-    /// Moves the promise of each range that a machine holds to a later epoch.
-    pub fn raise_promises(&mut self, m: usize) {
+    /// Changes the promise of each range that a machine holds.
+    pub fn alter_promises(&mut self, m: usize, edit: fn(&mut Ballot)) {
         let raised = |(row, value): (Row, Bytes)| {
             let (span, mut holding) = holding_in(&row, &value)?;
-            holding.promised.epoch += 100;
+            edit(&mut holding.promised);
             Some((row, Some(codec::encode(&(span.last, Slot::Held(holding))).into())))
         };
         let changes = self.machines[m].disk.copy().into_iter().filter_map(raised).collect();

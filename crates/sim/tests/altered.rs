@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use ringkeep_core::{Id, Request, Span, Table, Tuning};
+use ringkeep_core::{Ballot, Id, Request, Span, Table, Tuning};
 use ringkeep_sim::{
     Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation,
 };
@@ -204,19 +204,20 @@ fn a_recovery_takes_the_bytes_that_most_survivors_have_or_those_of_the_sound_dis
     }
 }
 
+/// Orders a recovery with no choice for keys in doubt.
+fn count_doubts(ring: &mut Ring) -> Checked<u64> {
+    let mut orders = ring.draft_orders(0, &[Span::ALL])?;
+    orders.iter_mut().for_each(|order| order.doubtful = None);
+    ring.give_orders(0, &orders)?;
+    ring.run_for(15 * SECOND)?;
+    orders.iter().map(|order| Ok(ring.doubts_about(0, order)?.count)).sum()
+}
+
 #[test]
 fn a_recovery_names_the_keys_whose_true_bytes_it_cannot_tell() -> Checked {
     for (others, cover) in [(1, Cover::SumsAndIndex), (0, Cover::Sums)] {
         let mut ring = ruined(others, Alteration::Value, cover)?;
-        let mut orders = ring.draft_orders(0, &[Span::ALL])?;
-        orders.iter_mut().for_each(|order| order.doubtful = None);
-        ring.give_orders(0, &orders)?;
-        ring.run_for(15 * SECOND)?;
-        let mut named = 0;
-        for order in &orders {
-            named += ring.doubts_about(0, order)?.count;
-        }
-        assert_eq!(named, KEYS as u64, "beside {others} others");
+        assert_eq!(count_doubts(&mut ring)?, KEYS as u64, "beside {others} others");
     }
     Ok(())
 }
@@ -246,33 +247,63 @@ fn made_up_writes_on_one_disk_end_no_fellows_run_and_give_way() -> Checked {
         use_every_key(&mut ring)?;
         ring.finish()?;
         assert_eq!(([1, 2].map(|m| boot(&mut ring, m)), ring.world.forgeries(0)), (boots, Vec::new()));
+        assert!(ring.world.machines[0].status().unwrap().altered > 0, "the member is not named");
+    }
+    Ok(())
+}
+
+/// Of seven copies, two fresh ones are left, and that of machine 0, which restarts with made-up writes.
+fn ruined_beside_made_up_writes(raises_stamps: bool) -> Checked<Ring> {
+    let mut ring = filled(Settings { replicas: 7, ..one_network() })?;
+    ring.world.crash(0);
+    (3..7).for_each(|m| ring.world.destroy(m));
+    alter(&mut ring, 0, Alteration::History, Cover::SumsAndIndex);
+    if raises_stamps {
+        ring.world.raise_stamps(0);
+    }
+    ring.world.start(0);
+    ring.run_for(20 * SECOND)?;
+    Ok(ring)
+}
+
+#[test]
+fn a_recovery_names_made_up_writes_whose_stamps_give_them_away_and_takes_none() -> Checked {
+    for raises_stamps in [true, false] {
+        let mut ring = ruined_beside_made_up_writes(raises_stamps)?;
+        // The ranges that the other two order have mended it.
+        let (left, named) = (ring.world.forgeries(0).len() as u64, count_doubts(&mut ring)?);
+        assert!(named > 0 && (named == left || !raises_stamps), "{named} of {left} keys are named");
+        assert!(ring.recover(1, Span::ALL)?);
+        ring.run_for(10 * SECOND)?;
+        assert_eq!([0, 1, 2].map(|m| ring.world.forgeries(m).len()), [0; 3], "made-up writes were recovered");
+        use_every_key(&mut ring)?;
+        ring.finish()?;
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "made-up writes were recovered")]
-fn known_issue_a_recovery_takes_made_up_writes_whose_stamps_give_them_away() {
-    let mut ring = filled(Settings { replicas: 7, ..one_network() }).unwrap();
+fn a_member_whose_stamps_alone_were_raised_is_named() -> Checked {
+    let mut ring = filled(one_network())?;
     ring.world.crash(0);
-    (3..7).for_each(|m| ring.world.destroy(m));
-    alter(&mut ring, 0, Alteration::History, Cover::SumsAndIndex);
     ring.world.raise_stamps(0);
     ring.world.start(0);
-    ring.run_for(20 * SECOND).unwrap();
-    assert!(ring.recover(1, Span::ALL).unwrap());
-    ring.run_for(10 * SECOND).unwrap();
-    assert_eq!(ring.world.forgeries(1), Vec::<Id>::new(), "made-up writes were recovered");
+    ring.run_for(60 * SECOND)?;
+    assert!(ring.world.machines[0].status().unwrap().altered > 0);
+    expect_mended(ring, 0)
 }
 
 #[test]
-#[should_panic(expected = "one edited promise stops the range")]
-fn known_issue_an_edited_promise_stops_a_range_whose_members_are_all_up() {
-    let mut ring = filled(one_network()).unwrap();
-    let m = orderer(&mut ring);
-    ring.world.crash(m);
-    ring.world.raise_promises(m);
-    ring.world.start(m);
-    ring.run_for(60 * SECOND).unwrap();
-    ring.finish().expect("one edited promise stops the range");
+fn an_edited_promise_stops_no_range() -> Checked {
+    let edits: [fn(&mut Ballot); 2] = [|it| it.epoch += 100, |it| it.round = u32::MAX];
+    for (edit, m) in edits.into_iter().flat_map(|edit| [0, 1, 2].map(|m| (edit, m))) {
+        let mut ring = filled(one_network())?;
+        ring.world.crash(m);
+        ring.world.alter_promises(m, edit);
+        ring.world.start(m);
+        ring.run_for(20 * SECOND)?;
+        (0..KEYS - 4).try_for_each(|nth| ring.put(m, &key(nth)).map(|it| assert!(it.is_ok())))?;
+        expect_mended(ring, m)?;
+    }
+    Ok(())
 }

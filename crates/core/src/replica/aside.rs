@@ -30,6 +30,7 @@ pub(super) fn keep_if_unproven(
     old: Option<&Record>,
     new: Option<&Record>,
 ) {
+    env.disk.keep_if_made_up(id, old, new);
     if let Some(old) = old.filter(|old| !old.is_grave() && new.is_none_or(|new| new.version != old.version))
         && is_unproven(env, unproven, id, stamp)
     {

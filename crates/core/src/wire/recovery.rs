@@ -85,4 +85,6 @@ pub struct Presence {
     #[n(5)] pub as_of: Option<Stamp>,
     /// How many batches its disk had synced when this run last purged records there.
     #[n(6)] pub purged_at: Option<u64>,
+    /// Whether it has found rows of its disk altered. Only from the switch on.
+    #[n(7)] pub is_altered: Option<bool>,
 }

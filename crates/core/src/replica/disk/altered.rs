@@ -1,5 +1,6 @@
 //! Rows that are not as they were written. They count for nothing, and are kept until an operator discards them.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -18,27 +19,33 @@ impl<'b, C> Decode<'b, C> for Raw {
     }
 }
 
-/// How many records have been set aside. `None` if the table is empty.
-pub(super) struct Altered(Option<u64>);
+pub(super) struct Altered {
+    /// How many records have been set aside. `None` if the table is empty.
+    count: Option<u64>,
+    /// The keys whose records may be made up.
+    pub forked: BTreeSet<Id>,
+}
 
 impl Altered {
     pub fn load(rows: &mut Rows) -> Altered {
-        Altered(rows.has_any(Table::Altered).then(|| rows.get(Table::Meta, Meta::Altered.row()).unwrap_or(0)))
+        let count =
+            rows.has_any(Table::Altered).then(|| rows.get(Table::Meta, Meta::Altered.row()).unwrap_or(0));
+        Altered { count, forked: BTreeSet::new() }
     }
 
     /// A digest shows that there was one at least.
     pub fn count(&self) -> u64 {
-        self.0.map_or(0, |count| count.max(1))
+        self.count.map_or(0, |count| count.max(1))
     }
 
     pub fn keep(&mut self, rows: &mut Rows, id: Id, record: Bytes) {
-        *self.0.get_or_insert(0) += 1;
+        *self.count.get_or_insert(0) += 1;
         self.keep_digest(rows, id, record);
     }
 
     /// For the row of a bucket whose records have changed, while it is not known which.
     pub fn keep_digest(&mut self, rows: &mut Rows, id: Id, row: Bytes) {
-        rows.put(Table::Meta, Meta::Altered.row(), self.0.get_or_insert(0));
+        rows.put(Table::Meta, Meta::Altered.row(), self.count.get_or_insert(0));
         rows.put_raw(Table::Altered, Id(id.0 ^ xxhash_rust::xxh3::xxh3_128(&row)), row);
     }
 

@@ -131,9 +131,9 @@ impl Buckets {
     }
 
     /// Hashes the first bucket with records from an ID on, and returns how far that went. `None` while it is fetched.
-    pub fn rehash_from(&mut self, rows: &mut Rows, id: Id) -> Option<Id> {
+    pub fn rehash_from(&mut self, rows: &mut Rows, id: Id, visit: impl FnMut(Id, Stored)) -> Option<Id> {
         let Some(span) = self.first(Span::new(id, Id::MAX), |it| it.count > 0) else { return Some(Id::MAX) };
-        let (records, has_more) = self.read(rows, span)?;
+        let (records, has_more) = self.read_with(rows, span, visit)?;
         let (first, summary) = self.holding(span.first);
         if has_more {
             return records.last().map(|(last, _)| *last);
@@ -264,9 +264,19 @@ impl Buckets {
 
     /// A span's first records, and whether there may be more. If so, they are too many for one bucket.
     fn read(&mut self, rows: &mut Rows, span: Span) -> Option<(Vec<(Id, Summary)>, bool)> {
+        self.read_with(rows, span, |_, _| ())
+    }
+
+    fn read_with(
+        &mut self,
+        rows: &mut Rows,
+        span: Span,
+        mut visit: impl FnMut(Id, Stored),
+    ) -> Option<(Vec<(Id, Summary)>, bool)> {
         let limit = STEP_BUCKETS * self.records_max as usize;
         let (found, read) = self.guard.records(rows, Fetch::records(span, limit, STEP_LEN))?;
         let records = Vec::from_iter(found.iter().map(|(id, it)| (*id, Summary::of(*id, &it.record))));
+        found.into_iter().for_each(|(id, stored)| visit(id, stored));
         let has_more = read != span && records.len() > 1;
         Some((records, has_more))
     }

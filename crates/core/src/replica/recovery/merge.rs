@@ -106,6 +106,8 @@ enum Step {
     /// With the keys in which each seat differs from the draft, and those in doubt.
     Borrowing {
         doubted: Vec<Id>,
+        /// A discredited copy's records, by party and key. They are set aside, whatever the order says.
+        passed_over: BTreeMap<(Id, Id), Option<Record>>,
         differences: BTreeMap<Id, Vec<Id>>,
         records: BTreeMap<Id, Record>,
     },
@@ -203,8 +205,14 @@ impl Merge {
             (Step::Listing(listings, _), Done::Listed(summary, keys, as_of, shortfalls, blind)) => {
                 _ = listings.insert(from, Listing { summary, keys, as_of, shortfalls, blind })
             }
-            (Step::Borrowing { records, .. }, Done::Lent(lent)) => {
-                records.extend(lent.into_iter().map(|record| (Id::of_key(&record.key), record)))
+            (Step::Borrowing { records, passed_over, .. }, Done::Lent(lent)) => {
+                for record in lent {
+                    let id = Id::of_key(&record.key);
+                    match passed_over.get_mut(&(from, id)) {
+                        Some(loan) => *loan = Some(record),
+                        None => _ = records.insert(id, record),
+                    }
+                }
             }
             (Step::Drafting, Done::Drafted) => {}
             _ => return,
@@ -252,11 +260,13 @@ impl Merge {
                 self.unread.extend(parts.into_iter().rev().map(|part| (part, survey)));
                 None
             }
-            Step::Borrowing { doubted, differences, mut records } => {
-                let aside = Vec::from_iter(doubted.iter().filter_map(|id| records.remove(id)));
+            Step::Borrowing { doubted, passed_over, differences, mut records } => {
+                let doubted_records = doubted.iter().filter_map(|id| records.remove(id));
+                let aside = Vec::from_iter(passed_over.into_values().flatten().chain(doubted_records));
                 if self.doubtful.is_none() {
                     self.doubts.count += doubted.len() as u64;
-                    aside.iter().for_each(|record| self.name(record));
+                    let by_key = BTreeMap::from_iter(aside.iter().map(|it| (Id::of_key(&it.key), it)));
+                    doubted.iter().filter_map(|id| by_key.get(id)).for_each(|record| self.name(record));
                 }
                 let draft =
                     |keys: Vec<Id>| keys.into_iter().map(|id| (id, records.get(&id).cloned())).collect();
@@ -321,13 +331,21 @@ impl Merge {
             |(id, _): (SurveyId, _)| nodes.iter().position(|node| *node == id.0).zip(self.surveys.filled(id));
         let filled = Vec::from_iter(shortfalls(listings).filter_map(filled));
         let [mut differences, mut loans]: [BTreeMap<Id, Vec<Id>>; 2] = Default::default();
-        let mut doubted = Vec::new();
+        let (mut doubted, mut passed_over) = (Vec::new(), BTreeMap::new());
+        let is_altered = Vec::from_iter(parties.iter().map(|party| party.is_altered == Some(true)));
+        let is_wary = parties.iter().any(|party| party.is_altered.is_some());
         for (&id, shown) in keys {
             let (traces, splits): (Vec<_>, Vec<_>) = bytes::mended(shown).into_iter().unzip();
-            let traces = &traces;
-            let proven =
-                Vec::from_iter(filled.iter().filter_map(|(holder, it)| it.trace(id, &shown[*holder])));
             let survivors = parties.survivors_at(id);
+            let discredited = is_wary.then(|| survivors.discredited(&traces, &is_altered, self.intact_only));
+            let discredited = discredited.flatten();
+            // A last copy is all that the order can keep.
+            let rest = discredited.map(|place| survivors.without(place, &traces));
+            let rest = rest.filter(|(rest, traces)| rest.newest(traces, self.intact_only).is_some());
+            let left_out = discredited.filter(|_| rest.is_some());
+            let (survivors, traces) = &rest.unwrap_or((survivors, traces));
+            let proofs = filled.iter().filter(|(holder, _)| Some(*holder) != left_out);
+            let proven = Vec::from_iter(proofs.filter_map(|(holder, it)| it.trace(id, &shown[*holder])));
             let may_be_deleted = || {
                 self.suspects(parties, listings, id, shown)
                     .is_some_and(|at| survivors.is_in_doubt(traces, &proven, at))
@@ -335,20 +353,26 @@ impl Merge {
             let is_in_doubt = self.looks_for_doubts()
                 && (may_be_deleted() || survivors.is_guessed(traces, &proven))
                 && !is_the_rings_own(id);
-            let newest = survivors.newest_record(traces, &proven, self.intact_only);
+            let newest = survivors.clone().newest_record(traces, &proven, self.intact_only);
             let due = traces
                 .iter()
                 .zip(splits)
                 .filter(|(it, _)| it.record == newest)
                 .min_by_key(|(_, split)| *split);
-            let is_split = due.is_some_and(|(_, is_split)| is_split) && self.doubtful != Some(Doubtful::Keep);
-            let is_in_doubt = is_in_doubt || is_split && !is_the_rings_own(id);
+            let is_disputed = discredited.is_some() || due.is_some_and(|(_, is_split)| is_split);
+            let is_in_doubt =
+                is_in_doubt || is_disputed && self.doubtful != Some(Doubtful::Keep) && !is_the_rings_own(id);
             let (have, mut lack): (Vec<_>, Vec<_>) = nodes
                 .iter()
                 .zip(shown)
                 .partition(|(_, it)| due.is_some_and(|(due, _)| it.has_record_of(due)));
-            if is_in_doubt {
-                doubted.push(id);
+            let loser = left_out.filter(|it| shown[*it].record.is_some_and(|own| Some(own) != newest));
+            if let Some(place) = loser {
+                passed_over.insert((nodes[place], id), None);
+                loans.entry(nodes[place]).or_default().push(id);
+            }
+            doubted.extend(is_in_doubt.then_some(id));
+            if is_in_doubt || loser.is_some() {
                 lack.extend(&have);
             }
             lack.retain(|(node, _)| self.roster.seat_of(**node).is_some());
@@ -359,7 +383,7 @@ impl Merge {
         }
         let len = loans.keys().map(|lender| listings[lender].summary.bytes).fold(0, u64::saturating_add);
         let errands = loans.into_iter().map(|(lender, keys)| (lender, Errand::Lend(keys)));
-        let step = Step::Borrowing { doubted, differences, records: BTreeMap::new() };
+        let step = Step::Borrowing { doubted, passed_over, differences, records: BTreeMap::new() };
         (len <= PAGE_LEN_MAX || keys.len() <= 1).then(|| Page::new(span, step, errands, len))
     }
 }

@@ -1,4 +1,4 @@
-//! Rule R6: which of the copies of one version a recovery takes its bytes from.
+//! Rule R7: which of the copies of one version a recovery takes its bytes from.
 
 use minicbor::{Decode, Encode};
 

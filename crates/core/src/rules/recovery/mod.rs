@@ -4,6 +4,7 @@
 //! The rules are numbered as in docs/internals/recovery.md.
 
 pub(crate) mod bytes;
+mod discredit;
 pub(crate) mod doubts;
 pub(crate) mod shortfall;
 

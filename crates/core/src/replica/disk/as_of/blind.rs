@@ -81,6 +81,10 @@ impl Losses {
         !self.buckets.contains(&bucket.first) && !self.records.overlaps(&bucket.range())
     }
 
+    pub fn spare_slots(&self, span: Span) -> bool {
+        !self.slots.overlaps(&span.range())
+    }
+
     /// A bucket's last digest shows that no deletion is lost if it is whole, or counts every lost ID as live.
     pub fn note_digest(&mut self, rows: &mut Rows, bucket: Span, row: &mut BucketRow, is_whole: bool) {
         row.is_current = !self.buckets.contains(&bucket.first);

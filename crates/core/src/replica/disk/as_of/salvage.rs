@@ -1,6 +1,7 @@
 //! What a damaged store still proves. Each row may be of another time than the next, unless both are unharmed.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use minicbor::Decode;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
@@ -55,6 +56,32 @@ fn spared_stamps(
     stamps.into_iter().flat_map(spared).collect()
 }
 
+/// Keeps each slot that no rule could have left beside its rows. Its promise would otherwise go, and with it all that
+/// shows this disk to be altered.
+fn keep_impossible_slots(
+    rows: &mut Rows,
+    slots: &BTreeMap<Id, (Id, Slot)>,
+    losses: &Losses,
+    altered: &mut Altered,
+) {
+    let generation: Option<u32> = rows.get(Table::Meta, Meta::Generation.row());
+    let tombstones: BTreeMap<Id, Stamp> = rows.load(Table::SalvagedTombstones);
+    for (&first, (last, slot)) in slots.iter().filter(|(first, (last, _))| *first <= last) {
+        let span = Span::new(first, *last);
+        let Some(held) = slot.holding().filter(|_| losses.spare_slots(span)) else { continue };
+        let mut ballot = tombstones.range(span.range()).map(|(_, it)| it.ballot).max().unwrap_or_default();
+        rows.scan(Table::Records, span, |_, stored: Stored| {
+            if Some(stored.generation) == generation {
+                ballot = ballot.max(stored.stamp.ballot);
+            }
+            ControlFlow::Continue(())
+        });
+        if (ballot > held.promised || !held.is_possible()) && kept("salvage-keeps-an-impossible-slot") {
+            altered.keep_digest(rows, first, codec::encode(slot).into());
+        }
+    }
+}
+
 impl Row {
     /// It shows that a store has set records aside, even if damage has taken them all.
     pub fn of_set_aside_turn() -> Row {
@@ -75,6 +102,7 @@ impl AsOf {
         let [unharmed, current]: [Option<Unharmed>; 2] = [Id::MIN, Id::MAX].map(|id| reports.remove(&id));
         let mut losses = current.map(Losses::beside).unwrap_or_default();
         losses.add_records(lost);
+        keep_impossible_slots(rows, &slots, &losses, altered);
         let unharmed = unharmed.unwrap_or_default().without_records(lost);
         let mut proven = spared_stamps(rows, unharmed, &slots, &mut buckets);
         let spared = RangeInclusiveMap::from_iter(proven.iter().map(|(span, stamp)| (span.range(), *stamp)));
