@@ -17,6 +17,7 @@ const VOUCHING_LIFE: Duration = secs(1);
 const VOUCHINGS_LEN: usize = 128;
 const SILENCE_MIN: Duration = secs(20);
 const UNRESPONSIVE_LIFE: Duration = secs(10);
+const FULL_LINE_LIFE: Duration = secs(3);
 const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
 const TIMEOUT_UNMEASURED: Duration = ms(400);
@@ -103,6 +104,8 @@ struct Link {
     unanswered: Option<Time>,
     /// When another node finished a write that it had left unanswered, if it has replied to nothing since.
     passed_over: Option<Time>,
+    /// Until when its line is taken to be full, by its own word.
+    full_until: Time,
 }
 
 /// What this node and another have told each other of the direct path between them.
@@ -244,13 +247,22 @@ impl Links {
         self.get(id).passed_over.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
     }
 
+    pub fn note_full_line(&mut self, id: Id, now: Time) {
+        self.touch(id).full_until = now + FULL_LINE_LIFE;
+    }
+
+    pub fn has_full_line(&self, id: Id, now: Time) -> bool {
+        now < self.get(id).full_until
+    }
+
     pub fn is_heavily_strained(&self) -> bool {
         self.strain >= HEAVY_STRAIN
     }
 
-    /// Whether a node that has not replied is most likely only waiting for a processor, as this one does.
+    /// Whether a node that has not replied is most likely only waiting for its line, or for a processor as this one does.
     pub fn seems_only_slow(&self, id: Id, now: Time) -> bool {
         self.is_heavily_strained() && self.heard_directly_within(id, now, REPLY_DETOUR_LIFE)
+            || self.has_full_line(id, now)
     }
 
     pub fn last_heard_directly(&self, id: Id) -> Option<Time> {

@@ -34,6 +34,7 @@ use crate::context::pace::Pace;
 use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Serials, Time, codec};
 use crate::wire::{Class, Message};
 
+const DIRECT_PATH_LIFE: Duration = Duration::from_secs(3);
 const RESEND_WAIT_MAX: Duration = Duration::from_millis(150);
 
 /// Messages by destination, and whether they are bulk.
@@ -262,7 +263,10 @@ impl Context {
         if to.key == self.me.contact.key {
             return self.loopback.push_back(message);
         }
-        if let Some(via) = self.links.detour(to.id(), self.now) {
+        // A full line begins detours, and their copies would keep it full.
+        let is_spare =
+            || self.budget.is_full() && self.links.heard_directly_within(to.id(), self.now, DIRECT_PATH_LIFE);
+        if let Some(via) = self.links.detour(to.id(), self.now).filter(|_| !is_spare()) {
             let relay = Message::Relay { to: *to, message: codec::encode(&message) };
             self.outbox.entry((via, bulk)).or_default().push(relay);
         }

@@ -12,7 +12,7 @@ const MEMBERS_MAX: usize = 16;
 const SPARE_WORTH: Duration = ms(40);
 
 /// Why a member is asked, and how many reads this node may then be ahead of its grant.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Turn {
     First = 4,
     /// Less, so that one get's second thoughts can't take the next one's turn.

@@ -22,6 +22,8 @@ pub(super) struct Path {
     /// Whether a round trip costs less than the work of a spare message.
     pub is_near: bool,
     pub is_unresponsive: bool,
+    /// The other node has lately said so of its line.
+    pub is_full: bool,
 }
 
 fn patience(round_trip: Duration, usual_lateness: Duration) -> Duration {
@@ -39,6 +41,7 @@ impl Path {
                 is_congested: false,
                 is_near: true,
                 is_unresponsive: false,
+                is_full: false,
             };
         }
         let links = &env.cx.links;
@@ -51,6 +54,7 @@ impl Path {
             timeout: links.timeout_for(node),
             is_near: links.is_near(node.id()),
             is_unresponsive: links.is_unresponsive(node.id(), env.cx.now) || env.ring.is_absent(node.id()),
+            is_full: links.has_full_line(node.id(), env.cx.now),
         }
     }
 
@@ -169,6 +173,7 @@ mod tests {
                 is_congested,
                 timeout: ms(400),
                 is_near: trip == 1,
+                is_full: false,
                 is_unresponsive: false,
             }
         };

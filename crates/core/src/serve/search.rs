@@ -208,6 +208,11 @@ impl Search {
         !absent.is_empty()
     }
 
+    /// Whether silence among these nodes likely means a queue, which more messages would lengthen.
+    pub fn has_full_lines(&self, env: &Env) -> bool {
+        self.nodes.iter().any(|node| env.cx.links.has_full_line(node.id(), env.cx.now))
+    }
+
     pub fn has_majority_answered(&self) -> bool {
         self.answered().count() >= majority(self.members)
     }

@@ -23,9 +23,12 @@ const HEADERS_LEN: usize = 70;
 const BURST: Duration = ms(20);
 const BURST_LEN_MIN: f64 = 16_000.0;
 const MEMORY: Duration = ms(3000);
-const LEFT_PARTS_MAX: f64 = 4.0;
+const LEFT_PARTS_MAX: f64 = 2.0;
 /// About all that a slow line's queue holds. A fast one's is too long to search.
 const REPEATS_SOUGHT: usize = 128;
+/// So much of the line's time in replies keeps it busy. Further ones are better made when it has room.
+pub(crate) const REPLIES_HELD: Duration = ms(20);
+const FULL_WAIT: Duration = ms(40);
 const WAKE_GAP: Duration = ms(2);
 
 /// Its sender will have sent an older message again.
@@ -41,6 +44,8 @@ fn wait_max(kind: Kind) -> Duration {
 fn weight(kind: Kind) -> u64 {
     match kind.class() {
         Class::Vital | Class::Write => 1,
+        // A reply ends work that a request has begun.
+        Class::Request if kind == Kind::Reply => 2,
         Class::Request => 4,
         Class::Background => 16,
     }
@@ -124,6 +129,21 @@ impl Budget {
     /// Whether there is room for what can be done without, such as a spare copy.
     pub fn has_room(&self, class: Class) -> bool {
         self.wait(class).is_zero()
+    }
+
+    /// Whether more than a burst waits here.
+    pub fn is_full(&self) -> bool {
+        self.wait(Class::Request) > FULL_WAIT
+    }
+
+    /// Whether the replies that wait here, and so many bytes more, could leave the line idle.
+    pub fn has_room_for_replies(&self, len: usize) -> bool {
+        self.time_for((self.queues[Kind::Reply as usize].len + len) as f64) < REPLIES_HELD
+    }
+
+    /// What has been [expected](Budget::expect) since the last spending.
+    pub fn expected_len(&self) -> usize {
+        self.expected_len
     }
 
     /// How long so many bytes may take between this node and another, whose line is not known.

@@ -27,6 +27,8 @@ pub(super) const OVERHEAD: usize = 1024;
 const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
 const TRIES_FOR_ALL: u32 = 3;
+/// A full line sends only one try in so many to members that are held dead.
+const TRIES_PER_FULL_ROUND: u32 = 4;
 const OVERDUE_MIN: Duration = Duration::from_millis(250);
 const STALLED_WRITES_MIN: usize = 3;
 const CHOSEN_TIME_MAX: Duration = secs(3);
@@ -140,6 +142,14 @@ impl Proposal {
         let mut seats = SmallVec::<[u8; 8]>::from_iter((0..self.roster.size()).filter(lacks_it));
         if self.is_chosen() || self.tries < TRIES_FOR_ALL {
             seats.retain(|seat| self.spared >> *seat & 1 == 0);
+        }
+        // After three deaths, half of the copies would be for nobody. But a verdict may be wrong.
+        if self.tries % TRIES_PER_FULL_ROUND < TRIES_PER_FULL_ROUND - 1 && env.cx.budget.is_full() {
+            let is_alive = |seat: &Peer| env.ring.dead_since(seat.id()).is_none();
+            if self.roster.seats.iter().filter(|it| is_alive(it)).count() >= majority(self.roster.seats.len())
+            {
+                seats.retain(|seat| is_alive(&self.roster.seats[usize::from(*seat)]));
+            }
         }
         let timeout = |seat: &u8| env.cx.links.timeout(self.roster.seats[usize::from(*seat)].id());
         let mut timeouts = SmallVec::<[_; 8]>::from_iter(seats.iter().map(timeout));

@@ -52,6 +52,9 @@ pub(super) enum Treatment {
     Ignore,
 }
 
+/// A grant comes with the answer if its key is hot.
+pub(super) type Admitted = (Treatment, Option<Grant>);
+
 #[derive(Default)]
 pub(super) struct Heat {
     keys: FxHashMap<Id, Key>,
@@ -68,7 +71,7 @@ pub(super) fn cut_back(cx: &Context, grant: Grant) -> Grant {
 }
 
 impl Heat {
-    /// Counts a read, unless it `is_repeat` of one that was answered. A grant comes with the answer if its key is hot.
+    /// Counts a read, unless it `is_repeat` of one that was answered.
     pub fn admit(
         &mut self,
         cx: &Context,
@@ -76,7 +79,7 @@ impl Heat {
         read: &Read,
         ring_size: usize,
         is_repeat: bool,
-    ) -> (Treatment, Option<Grant>) {
+    ) -> Admitted {
         let (now, tuning) = (cx.now, &cx.config.tuning);
         self.tidy(now);
         let share = self.share(cx, read.id);
@@ -110,10 +113,12 @@ impl Heat {
         let treatment = match (debt as u32, read.may_be_shed) {
             (1.., _) if is_repeat => Treatment::Ignore,
             (0, _) | (1, false) => answer,
+            // A hub that is ignored sends its readers to further hubs.
+            _ if read.readers.is_some() => answer,
             // The write that waits for this costs less than its next canvass.
             _ if read.orderer == Some(cx.me.boot) => answer,
             // Writers that ask for the route come after hubs, or the writes of a key could take its gets down.
-            (2, false) if read.assumed != 0 || read.readers.is_some() => answer,
+            (2, false) if read.assumed != 0 => answer,
             (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => answer,
             (1, true) => Treatment::Refuse,
             _ => Treatment::Ignore,

@@ -1,23 +1,37 @@
 //! A member's answers to gets: when to answer, and how much to send. None of it bears on what is true.
 
+mod backlog;
 mod crowd;
 mod heat;
 mod rate;
 mod rereads;
 mod versions;
 
-use self::heat::{Heat, Treatment};
+use self::backlog::{Backlog, Waiting};
+use self::heat::{Admitted, Heat, Treatment};
 use self::rereads::Rereads;
 use self::versions::Versions;
+use crate::context::budget::REPLIES_HELD;
 use crate::replica::disk::Barrier;
 use crate::replica::env::Env;
 use crate::replica::member::record_unless_had;
-use crate::types::{Contact, Id, Mode, Roster, Time, fingerprint};
-use crate::wire::{Read, Report, ToEntry};
+use crate::types::{Contact, Id, Mode, Record, Roster, Time, fingerprint};
+use crate::wire::{Read, Report, SHORT_MESSAGE_LEN, ToEntry};
+
+/// Why a report is made now.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Arrival,
+    /// A write has overtaken the last one.
+    Repeat,
+    /// The line has room at last.
+    Backlog,
+}
 
 #[derive(Default)]
 pub(super) struct Reads {
     heat: Heat,
+    backlog: Backlog,
     rereads: Rereads,
     versions: Versions,
     /// Far readers' reads that a write has just overtaken.
@@ -25,13 +39,32 @@ pub(super) struct Reads {
 }
 
 impl Reads {
-    /// Answers again the reads that came while their spans were changing hands, or before their keys. Returns whether there were any.
+    /// Answers again the reads that came while their spans were changing hands, or before their keys, and those that waited
+    /// for the line. Returns whether there were any.
     pub fn reread(&mut self, env: &mut Env) -> bool {
         let due = self.rereads.take_due(&env.disk.slots, env.cx.now);
         due.iter().for_each(|(reader, request)| self.read(env, reader, *request));
         let overtaken = std::mem::take(&mut self.overtaken);
         overtaken.iter().for_each(|(reader, request)| self.answer(env, reader, *request, true));
-        !due.is_empty() || !overtaken.is_empty()
+        self.work_off_backlog(env) || !due.is_empty() || !overtaken.is_empty()
+    }
+
+    fn is_full(&self, env: &Env) -> bool {
+        !self.backlog.is_empty() || !env.cx.budget.has_room_for_replies(0)
+    }
+
+    fn work_off_backlog(&mut self, env: &mut Env) -> bool {
+        let mut has_answered = false;
+        while !self.backlog.is_empty() {
+            if !env.cx.budget.has_room_for_replies(env.cx.budget.expected_len()) {
+                env.cx.wake_after(REPLIES_HELD);
+                break;
+            }
+            let Some(Waiting { reader, read, admitted, .. }) = self.backlog.pop(env.cx.now) else { break };
+            self.report(env, &reader, read, admitted, Occasion::Backlog);
+            has_answered = true;
+        }
+        has_answered
     }
 
     pub fn note_write(&mut self, id: Id, now: Time) {
@@ -46,8 +79,7 @@ impl Reads {
     }
 
     fn answer(&mut self, env: &mut Env, from: &Contact, read: Read, is_repeat: bool) {
-        let is_metered = env.cx.links.policy().meters_uplink;
-        let (treatment, grant) = match is_metered {
+        let (treatment, grant) = match env.cx.links.policy().meters_uplink {
             true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count(), is_repeat),
             false => (Treatment::Answer, None),
         };
@@ -56,22 +88,39 @@ impl Reads {
             return;
         }
         grant.iter().for_each(|_| env.cx.modes.note(Mode::HotKey));
-        let mut report = Report::empty(read.tag, grant);
-        if treatment == Treatment::Ignore {
-            return env.cx.modes.note(Mode::SpentKey);
-        } else if treatment == Treatment::Refuse {
-            env.cx.modes.note(Mode::FloodedKey);
-            self.heat.charge(env.cx, &read, &report);
-            return env.cx.send(from, ToEntry::Report(report));
+        let must_wait = self.is_full(env) && read.is_for_get() && from.key != env.cx.me.contact.key;
+        match treatment {
+            Treatment::Ignore => env.cx.modes.note(Mode::SpentKey),
+            Treatment::Refuse => {
+                let refusal = Report::empty(read.tag, grant);
+                env.cx.modes.note(Mode::FloodedKey);
+                self.heat.charge(env.cx, &read, &refusal);
+                env.cx.send(from, ToEntry::Report(refusal));
+            }
+            _ if must_wait && is_repeat => {}
+            _ if must_wait => self.backlog.add(*from, read, (treatment, grant), env.cx.now),
+            _ if is_repeat => self.report(env, from, read, (treatment, grant), Occasion::Repeat),
+            _ => self.report(env, from, read, (treatment, grant), Occasion::Arrival),
         }
+    }
+
+    fn report(&mut self, env: &mut Env, from: &Contact, read: Read, admitted: Admitted, occasion: Occasion) {
+        let ((treatment, grant), is_repeat) = (admitted, occasion == Occasion::Repeat);
+        let is_line_full = occasion == Occasion::Backlog || self.is_full(env);
+        let mut report = Report { is_line_full, ..Report::empty(read.tag, grant) };
         let Some(barrier) = fill_in(env, &read, &mut report) else { return };
+        // A route would take the report to the back of the queue. A reader that needs one assumes nothing.
+        if is_line_full && read.assumed != 0 && (report.state.is_some() || report.sealed_state.is_some()) {
+            report.route = None;
+        }
         let (mut len_max, own) = (read.len_max, report.record.as_ref().map(|it| (it.version, it.sum)));
         if let Treatment::AnswerOften { has_room } = treatment {
             let short_max = env.cx.config.tuning.short_record_max;
             let short = report.record.as_ref().filter(|record| env.cx.config.tuning.is_short(record));
             // The reader of a restless key can't know whose version it will need.
             let noted = Read { is_far: read.is_far && !is_repeat, ..read };
-            let is_at_ease = has_room || read.is_far && grant.is_none_or(|grant| grant.strain().is_zero());
+            let is_at_ease = !report.is_line_full
+                && (has_room || read.is_far && grant.is_none_or(|grant| grant.strain().is_zero()));
             match self.versions.note(from, noted, short, env.cx.now) {
                 true if is_repeat => len_max = 0,
                 true if is_at_ease => len_max = short_max,
@@ -95,7 +144,10 @@ impl Reads {
         let sent = report.record.as_ref().map(|record| record.version);
         report.sum = own.and_then(|(version, sum)| sum.filter(|_| Some(version) != sent));
         report.record.iter().for_each(|record| env.cx.note_value(from, record.len()));
-        if is_metered {
+        if occasion == Occasion::Backlog {
+            env.cx.budget.expect(SHORT_MESSAGE_LEN + report.record.as_ref().map_or(0, Record::len));
+        }
+        if env.cx.links.policy().meters_uplink {
             self.heat.charge(env.cx, &read, &report);
             self.rereads.note(&env.disk.slots, from, (read, &report), env.cx.now);
         }

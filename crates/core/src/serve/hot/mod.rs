@@ -190,7 +190,7 @@ impl Gets {
 
     /// Replies to a question that is put to this node as a hub, and returns whether it will be answered.
     pub fn take(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory, has_room: bool) -> bool {
-        let takes = has_room && !self.answers.is_busy(env.cx.now);
+        let takes = has_room && !self.answers.is_busy(env.cx.now) && !env.cx.budget.is_full();
         if takes {
             self.answers.acknowledge(env, asker, memory);
         } else {

@@ -25,7 +25,7 @@ const SOURCES_MAX: usize = 3;
 /// How long members that have left a record out get to make room for it.
 const ROOM_WAIT: Duration = ms(200);
 const RETRY_MAX: Duration = secs(1);
-/// In an upheaval, a member is taken to be only slow for so many retries.
+/// In an upheaval, or beside a full line, a member is taken to be only slow for so many retries.
 const THRIFTY_RETRIES: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,6 +79,8 @@ pub(super) struct Get {
     /// Whether the range has lost a member lately.
     is_mending: bool,
     has_asked_orderer: bool,
+    /// A member whose line is full sends its roster only if it is asked to.
+    seeks_route: bool,
 }
 
 impl Timed for Get {
@@ -106,6 +108,7 @@ impl Get {
             retries: 0,
             is_mending: false,
             has_asked_orderer: false,
+            seeks_route: false,
         };
         cached.into_iter().for_each(|record| get.evidence.add_record(&record));
         if get.search.recall(env, read.id) {
@@ -119,7 +122,8 @@ impl Get {
     fn read(&self, len_max: u32) -> Read {
         let (have, want) = (self.evidence.have().map(|record| record.version), self.evidence.want());
         let behind = (self.retries >= 2).then(|| self.evidence.seats_behind()).filter(|seats| *seats != 0);
-        Read { assumed: self.search.assumed, len_max, have, want, behind, ..self.read }
+        let assumed = if self.seeks_route && len_max > 0 { 0 } else { self.search.assumed };
+        Read { assumed, len_max, have, want, behind, ..self.read }
     }
 
     pub fn last_record(&self) -> Option<&Record> {
@@ -146,10 +150,14 @@ impl Get {
         if asks_all {
             (fanout.asked, fanout.sources) = (paths.len(), fanout.sources.max(2));
         }
+        if paths.iter().any(|path| path.is_full) {
+            fanout.sources = 1;
+        }
         // A record is five reports long, so it is left to the members whose lines have room.
         let mut ranks = Vec::from_iter(fanout.pick_sources(paths.len(), &mut env.cx.rng));
-        let (count, strain) = (ranks.len(), |rank: &usize| env.grants.strain(id, members[*rank].id()));
-        if ranks.iter().any(|rank| !strain(rank).is_zero()) {
+        let (count, strain) =
+            (ranks.len(), |rank: &usize| (paths[*rank].is_full, env.grants.strain(id, members[*rank].id())));
+        if ranks.iter().any(|rank| strain(rank) != Default::default()) {
             let is_fit = |it: &Candidate| !is_resting(it) && !it.path.is_unresponsive;
             let others =
                 Vec::from_iter((0..fanout.asked).filter(|it| !ranks.contains(it) && is_fit(&members[*it])));
@@ -180,11 +188,16 @@ impl Get {
         for index in 0..self.search.nodes.len() {
             let member = self.search.nodes[index];
             let turn = if member.is_unasked() { Turn::First } else { Turn::Again };
-            if is_chosen(index, &member) && env.grants.take(self.read.id, member.id(), turn, env.cx.now) {
+            // A range that has lost members may have none to spare, whatever they grant.
+            let is_needed = self.is_mending && turn == Turn::First;
+            if is_chosen(index, &member)
+                && (env.grants.take(self.read.id, member.id(), turn, env.cx.now) || is_needed)
+            {
                 let len_max = match self.sources.iter().position(|source| *source == member.id()) {
                     Some(0) if self.room >= RECORD_LEN_MAX => u32::MAX,
                     Some(0) => env.cx.config.tuning.short_record_max.max(self.room as u32),
                     None if self.evidence.is_unanimous() => 0,
+                    None if member.path.is_full => 0,
                     None if !env.grants.strain(self.read.id, member.id()).is_zero() => 0,
                     _ => env.cx.config.tuning.short_record_max,
                 };
@@ -224,7 +237,9 @@ impl Get {
         }
         let now = env.cx.now;
         if self.evidence.lacks_record() && !self.awaits_source(env) && self.sources.len() < SOURCES_MAX {
-            let is_fit = |member: &&Candidate| !member.is_late(now) && !self.sources.contains(&member.id());
+            let is_fit = |member: &&Candidate| {
+                !member.is_late(now) && !member.path.is_full && !self.sources.contains(&member.id())
+            };
             if let Some(source) = self.search.nodes.iter().find(is_fit).map(Candidate::id) {
                 self.sources.push(source);
                 self.ask(env, |_, member| member.id() == source);
@@ -444,9 +459,12 @@ impl Get {
     fn retry(&mut self, env: &mut Env, is_afforded: bool) -> Step {
         env.cx.counters.slow_gets += u64::from(self.retries == 0);
         (self.state, self.retries) = (State::Retrying, self.retries + 1);
-        let may_dig = is_afforded && self.search.may_dig(env.cx.now);
         let has_met_no_member = self.evidence.reporters().is_empty() && !self.evidence.is_sealed();
-        let is_thrifty = env.ring.is_in_upheaval(env.cx) && !has_met_no_member;
+        let has_full_lines = self.search.has_full_lines(env);
+        let is_queued = has_full_lines && (self.retries < THRIFTY_RETRIES || self.needs_only_room(env));
+        self.seeks_route = has_full_lines && !is_queued;
+        let is_thrifty = is_queued || env.ring.is_in_upheaval(env.cx) && !has_met_no_member;
+        let may_dig = is_afforded && !is_queued && self.search.may_dig(env.cx.now);
         for silent in self.search.nodes.iter().filter(|member| member.is_awaited) {
             env.cx.links.note_unanswered(silent.id(), env.cx.now);
             let is_worth_it = !is_thrifty
@@ -482,7 +500,7 @@ impl Get {
         let source = source.or_else(|| env.cx.rng.choice(&self.search.nodes).map(Candidate::id));
         self.sources = source.into_iter().collect();
         if is_thrifty && !self.retries.is_multiple_of(TRIES_PER_FULL_ROUND) {
-            self.ask_those_needed(env, awaits_quorum);
+            self.ask_those_needed(env, awaits_quorum, is_queued);
         } else {
             self.ask(env, |_, _| true);
         }
@@ -491,9 +509,18 @@ impl Get {
         let needs_orderer = self.evidence.is_contested()
             && self.retries >= 2
             && !self.has_asked_orderer
-            && (!awaits_quorum || is_overdue);
+            && (!awaits_quorum || is_overdue && !is_queued);
         self.has_asked_orderer |= needs_orderer;
         if needs_orderer { Step::NeedsOrderer } else { Step::Waiting }
+    }
+
+    /// Whether a quorum is known to be in reach, so that nothing but room on its lines is lacking.
+    fn needs_only_room(&self, env: &Env) -> bool {
+        let is_in_reach = |it: &Candidate| match it.has_answered {
+            true => self.evidence.reporters().contains(&it.contact),
+            false => env.cx.links.has_full_line(it.id(), env.cx.now),
+        };
+        self.search.surplus(env, is_in_reach) >= 0
     }
 
     pub fn note_orderer_failed(&mut self) {
@@ -501,10 +528,11 @@ impl Get {
     }
 
     /// The source tells of a new roster. A silent member likely has the earlier reads in its queue, and is asked every other time.
-    fn ask_those_needed(&mut self, env: &mut Env, awaits_quorum: bool) {
-        let asks_silent = self.retries == 1 || self.retries.is_multiple_of(2);
+    /// But a read that `is_queued` for a line moves ahead each time.
+    fn ask_those_needed(&mut self, env: &mut Env, awaits_quorum: bool, is_queued: bool) {
+        let asks_silent = is_queued || self.retries == 1 || self.retries.is_multiple_of(2);
         let is_needed = |it: &&Candidate| {
-            self.sources.contains(&it.id())
+            self.sources.contains(&it.id()) && (!is_queued || self.evidence.lacks_record())
                 || it.may_count(env) && if it.has_answered { !awaits_quorum } else { asks_silent }
         };
         let needed = Vec::from_iter(self.search.nodes.iter().filter(is_needed).map(Candidate::id));
