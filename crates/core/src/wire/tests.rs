@@ -51,6 +51,7 @@ fn a_get() {
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
     let report = Report {
+        is_line_full: true,
         sealed_state: None,
         sum: None,
         tag: 1,
