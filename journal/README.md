@@ -12,6 +12,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
+- 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
@@ -131,7 +132,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [An independent test of 0.5.0's first fixes](figures/an-independent-test-of-0.5.0s-first-fixes.md)
 - 2027-01-10 [A second reading of 0.5.0's changed tests](figures/a-second-reading-of-0.5.0s-changed-tests.md)
 - 2027-01-10 [A fork's report in the model](figures/a-forks-report-in-the-model.md)
-- 2027-01-10 [A flash crowd collapsed in CI](figures/a-flash-crowd-collapsed-in-ci.md)
+- 2027-01-10 [A flash crowd collapsed in CI](figures/a-flash-crowd-collapsed-in-ci.md) ([superseded](decisions/reads-wait-for-a-full-line.md))
 - 2027-01-09 [What the fixes of 0.4.1 cost](figures/what-the-fixes-of-0.4.1-cost.md)
 - 2027-01-09 [What seeds never drew](figures/what-seeds-never-drew.md)
 - 2027-01-09 [What releases up to 0.4.1 changed](figures/what-releases-up-to-0.4.1-changed.md)
@@ -139,7 +140,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-09 [Seeds that fail in 0.4.1](figures/seeds-that-fail-in-0.4.1.md)
 - 2027-01-09 [Checking 0.4.1](figures/checking-0.4.1.md)
 - 2027-01-09 [Bounds that had no recorded run](figures/bounds-that-had-no-run.md)
-- 2027-01-09 [A flash crowd seldom meets its figures](figures/a-flash-crowd-seldom-meets-its-figures.md)
+- 2027-01-09 [A flash crowd seldom meets its figures](figures/a-flash-crowd-seldom-meets-its-figures.md) ([superseded](decisions/reads-wait-for-a-full-line.md))
 - 2027-01-08 [Why real medians at 20,000 nodes are above the simulator's](figures/real-medians-at-20000.md)
 - 2027-01-08 [What trails cost](figures/what-trails-cost.md)
 - 2027-01-08 [What 0.4.0 added to the core](figures/what-0.4.0-added-to-the-core.md)

@@ -1,5 +1,7 @@
 # A flash crowd collapsed in CI
 
+> Superseded by [Reads wait for a full line, and reports don't](../decisions/reads-wait-for-a-full-line.md).
+
 `a_flash_crowd_on_slow_lines_is_served_*` runs seeds in rounds of twelve until one meets its figures, and fails if any of them serves 99% or less. With 0.5.0's first fixes, seed 2 collapsed.
 After an unrelated change to the clock, seed 2 passed, none of the first 24 met the figures, and seed 31 served 96.1%. Its busiest lines stayed full for ten seconds after the deaths.
 

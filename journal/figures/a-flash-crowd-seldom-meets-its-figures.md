@@ -1,5 +1,7 @@
 # A flash crowd seldom meets its figures
 
+> Superseded by [Reads wait for a full line, and reports don't](../decisions/reads-wait-for-a-full-line.md).
+
 **Found by** counting the seeds that its test needed. It passed on any one of 52, and 7 of 20 had met the figures when it was written. This is open. No answer was wrong.
 
 Seeds 0 to 11 ran with `--progress`, which makes each tell another story than in the test. A *slow* get takes over 1 s, from 10 s after the three deaths. The figures are no failed get, and under 1% slow.

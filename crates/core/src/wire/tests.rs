@@ -51,7 +51,6 @@ fn a_get() {
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
     let report = Report {
-        is_line_full: true,
         sealed_state: None,
         sum: None,
         tag: 1,
@@ -62,6 +61,7 @@ fn a_get() {
         grant: None,
         sealed: None,
         is_blank: false,
+        is_line_full: false,
     };
     let frozen = [
         "078203818200818601500102030405060708090a0b0c0d0e0f100203f5821b1122334455667788098206818200818501",
