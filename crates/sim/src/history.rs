@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use porcupine_rs::{Model, Operation};
-use ringkeep_history::{Action, Dataset, History, Outcome, Record, Verdict, check};
+use ringkeep_history::{Action, Dataset, Failure, History, Outcome, Record, Verdict, check};
 
 /// Every put writes a value of its own, named by the number of its request.
 pub(crate) type Value = u64;
@@ -149,21 +149,27 @@ pub(crate) fn is_linearizable(history: &[Entry]) -> bool {
     porcupine_rs::check_operations(&operations)
 }
 
-/// Puts that were all applied. A swap counts as a put whose condition was the value that it returned.
-pub(crate) fn judge_crowd(puts: &[Entry]) -> Verdict {
+/// Gets, and puts with no condition. A swap counts as a put whose condition was the value that it returned.
+pub(crate) fn judge_crowd(entries: &[Entry]) -> Verdict {
     let record = |Entry { tag, called, answered, step }: &Entry| {
-        let swap = step.saw.iter().find_map(|test| match *test {
-            Test::Absent => Some(Action::PutIfAbsent(*tag)),
-            Test::Is(expected) => Some(Action::PutIfValue { expected, write: *tag }),
+        let seen = step.saw.iter().find_map(|test| match *test {
+            Test::Absent => Some(None),
+            Test::Is(value) => Some(Some(value)),
             _ => None,
         });
-        assert_eq!((step.writes, step.applied), (Some(Some(*tag)), Some(true)));
-        let (action, outcome) = (swap.unwrap_or(Action::Put(*tag)), Outcome::Applied);
+        assert!(step.writes.is_none_or(|value| value == Some(*tag)) && step.applied != Some(false));
+        let (action, outcome) = match (step.writes, step.applied, seen) {
+            (None, ..) => (Action::Get, seen.flatten().map_or(Outcome::Absent, Outcome::Found)),
+            (_, None, _) => (Action::Put(*tag), Outcome::Failed(Failure::Unknown)),
+            (_, _, None) => (Action::Put(*tag), Outcome::Applied),
+            (_, _, Some(None)) => (Action::PutIfAbsent(*tag), Outcome::Applied),
+            (_, _, Some(Some(expected))) => (Action::PutIfValue { expected, write: *tag }, Outcome::Applied),
+        };
         let (sent, took) = (*called as u64, (answered - called) as u32);
         Record { key: 0, action, outcome, sent, late: 0, took, entry: 0, generator: 0, entry_killed: false }
     };
     check(
-        &History { dataset: Dataset::new(0, 0), records: puts.iter().map(record).collect() },
+        &History { dataset: Dataset::new(0, 0), records: entries.iter().map(record).collect() },
         Duration::ZERO,
     )
 }

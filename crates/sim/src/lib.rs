@@ -9,6 +9,7 @@ mod audit;
 pub mod campaign;
 mod clients;
 mod crush;
+pub mod day;
 mod disk;
 mod faults;
 mod few_copies;

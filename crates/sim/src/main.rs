@@ -60,6 +60,14 @@ enum Command {
         #[command(flatten)]
         matrix: ringkeep_sim::scale::Matrix,
     },
+    /// Put 24 homes under load through everyday faults, and count the requests that fail or take over a second
+    Day {
+        /// The first seed, and the one after the last
+        #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..16")]
+        seeds: Range<u64>,
+        #[command(flatten)]
+        day: ringkeep_sim::day::Day,
+    },
 }
 
 /// A seed replays only with the same mix.
@@ -151,6 +159,7 @@ fn main() -> ExitCode {
             report.faults.is_empty()
         })),
         Command::Matrix { seeds, matrix } => verdict(matrix.run(seeds)),
+        Command::Day { seeds, day } => verdict(day.run(seeds).map(|()| true)),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -13,6 +13,8 @@ use crate::wire::{exchange, exchange_bytes};
 
 const SECONDS_TO_GO_ROUND: u64 = 15;
 const P99_MICROS_MAX: u32 = 1_000_000;
+const BARE_SECONDS: u64 = 30;
+const MISSED_PERCENT_MAX: f64 = 2.0;
 
 pub fn bloated(trial: &mut Trial) -> Result<()> {
     go_round(trial, BadLine { delay_ms: 2000, ..BadLine::default() })
@@ -80,5 +82,43 @@ fn go_round(trial: &mut Trial, line: BadLine) -> Result<()> {
     let p99 = waits[waits.len() * 99 / 100];
     trial.note(format!("{} writes to its keys, p99 {} ms", waits.len(), p99 / 1000));
     ensure!(p99 <= P99_MICROS_MAX, "promise 9: writes to the node's keys have a p99 of {} ms", p99 / 1000);
+    Ok(())
+}
+
+/// Three of a range's seven members are cut off, and a fourth is behind its household's upload.
+pub fn bare_quorum(trial: &mut Trial) -> Result<()> {
+    trial.begin(14)?;
+    let successor = trial.ring_order_from_longest()?[0];
+    let (survey, (_, end)) = (trial.survey_at_rest()?, trial.range_of(successor)?);
+    let (holders, mut members) = (survey.holders(&end), Vec::new());
+    for node in trial.members() {
+        let id = trial.status(node)?.id;
+        members.extend(holders.iter().any(|holder| holder.id == id).then_some(node));
+    }
+    members.sort_by_key(|node| *node != successor);
+    let (cut_off, slow) = (&members[..3], members[3]);
+    let (line, port) = (
+        BadLine { delay_ms: 400, loss_percent: 3, kbit_s: 1000, ..BadLine::default() },
+        trial.spec(slow).peer.port(),
+    );
+    trial.expect_available_except_through(&members[..4]);
+    trial.fault(format!("give node {slow} a {line:?}"));
+    trial.ring.emulate(|emulation| emulation.bad_lines = [(port, line)].into())?;
+    let began = clock::now();
+    trial.isolate(cut_off)?;
+    trial.run_for(BARE_SECONDS);
+    let measured = began..clock::now();
+    trial.ring.emulate(|emulation| emulation.bad_lines.clear())?;
+    trial.mend_cuts()?;
+    trial.await_healed()?;
+    trial.stop_traffic();
+
+    let harmed = Vec::from_iter(members[..4].iter().map(|node| trial.port(*node)));
+    let is_owed = |record: &&Record| !harmed.contains(&record.entry) && measured.contains(&record.sent);
+    let owed = Vec::from_iter(trial.history.records.iter().filter(is_owed));
+    let missed = owed.iter().filter(|it| it.failure().is_some() || it.took > P99_MICROS_MAX).count();
+    let percent = 100.0 * missed as f64 / owed.len() as f64;
+    trial.note(format!("{percent:.2}% of {} requests failed or took over 1 s", owed.len()));
+    ensure!(percent <= MISSED_PERCENT_MAX, "promise 9: {percent:.2}% failed or took over 1 s");
     Ok(())
 }

@@ -273,7 +273,7 @@ impl Clients {
         }
     }
 
-    /// For a key with hundreds of puts open at once, which is too many for a search. None has a condition, or failed.
+    /// For a key with hundreds of requests open at once, which is too many for a search. None has a condition.
     pub fn check_crowded_history(&self, key: usize) -> Checked {
         let verdict = judge_crowd(&self.keys[key].history);
         demand!(verdict.passed(), NOT_LINEARIZABLE, "{verdict}");

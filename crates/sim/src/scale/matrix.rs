@@ -5,14 +5,18 @@ use std::path::{Path, PathBuf};
 
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 
+use super::ordeal::Trial;
 use super::{Mix, Options, Report, measure};
 use crate::Checked;
 
 /// What a ring of 20,000 nodes is asked, whatever the size of this one.
 const FULL_LOAD: &str = "--rate 68000 --keys 5000000 --records 50000 --ramp 3 --warm-up 5";
 const ORDEAL: &str = "--ordeal die,leave,displaced,cut --hottest-members 3";
+/// Of the requests outside a cut in its first 10 s. A small ring has too few ranges to be held to it.
+const CUT_AT_FIRST_PERCENT_MAX: f64 = 3.0;
 
 #[derive(Args)]
+#[group(skip)]
 pub struct Matrix {
     /// Files in the format of wan.json
     #[arg(long, required = true, value_name = "FILE", value_delimiter = ',')]
@@ -64,17 +68,23 @@ fn parse(flags: &[String]) -> Options {
 }
 
 fn show(flags: &[String], report: Checked<Report>) -> bool {
-    let (stages, faults) = match report {
+    let (stages, mut faults) = match report {
         Ok(report) => (report.stages, report.faults),
         Err(violation) => (Vec::new(), vec![violation.to_string()]),
     };
+    for cut in
+        stages.iter().filter(|it| it.trial == Trial::Cut && it.at_first_percent > CUT_AT_FIRST_PERCENT_MAX)
+    {
+        faults.push(format!("Cut: {:.2}% failed or took over 1 s in its first 10 s", cut.at_first_percent));
+    }
     println!("{}: scale {}", if faults.is_empty() { "passed" } else { "FAILED" }, flags.join(" "));
     for stage in stages {
         println!(
-            "  {:<9} {:7.3}% served; {:6.3}% failed or over 1 s; p99 of gets {:.0} ms, of writes {:.0}",
+            "  {:<9} {:7.3}% served; {:6.3}% failed or over 1 s, and {:.2}% at first; p99 of gets {:.0} ms, of writes {:.0}",
             format!("{:?}", stage.trial),
             stage.served_percent,
             stage.failed_or_over_1_s_percent,
+            stage.at_first_percent,
             stage.gets.ms.p99,
             stage.writes.ms.p99
         );

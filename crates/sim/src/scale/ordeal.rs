@@ -100,6 +100,8 @@ pub struct Stage {
     pub writes: Waits,
     /// From 15 s on.
     pub failed_or_over_1_s_percent: f64,
+    /// The same in a fault's first 10 s.
+    pub at_first_percent: f64,
     pub misses: Vec<String>,
     #[serde(flatten)]
     pub blame: Blame,
@@ -123,6 +125,8 @@ pub(super) fn judge(ended: &[Ended], load: &[&Record]) -> Vec<Stage> {
             gets: Waits::of(&records, Record::is_get),
             writes: Waits::of(&records, |record| !record.is_get()),
             failed_or_over_1_s_percent: Waits::of(&records, |record| record.sent >= after(RECOVERY))
+                .failed_or_over_1_s_percent(),
+            at_first_percent: Waits::of(load, |it| (time.start..after(CUT_GRACE)).contains(&it.sent))
                 .failed_or_over_1_s_percent(),
             misses: Vec::new(),
             blame: Blame::of(&records, holders),
