@@ -28,6 +28,7 @@ const RANGE_MOVES_MIN: u64 = 10_000;
 /// A known issue excuses no more of a scenario's requests.
 const EXCUSED_PERCENT: usize = 2;
 const REPORT_LINES_SHOWN: usize = 12;
+const RECAP_LINES: usize = 10;
 /// For one scenario, whatever it waits for: a command, a process, a socket or a disk.
 const SHORT_TIME_MAX: Duration = Duration::from_secs(600);
 const FULL_TIME_MAX: Duration = Duration::from_secs(3600);
@@ -103,6 +104,7 @@ fn main() -> Result<ExitCode> {
             Ending::Skipped(_) => skipped += 1,
         }
     }
+    print!("{}", recap(&endings));
     println!("\n{passed} passed, {failed} failed, {skipped} skipped, in {:.0?}", start.elapsed());
     if known > 0 {
         println!("{known} more failed, as their known issues say.");
@@ -111,6 +113,20 @@ fn main() -> Result<ExitCode> {
     let is_full = args.filters.is_empty() && !args.short && !args.known_issues;
     ensure!(!is_full || moves >= RANGE_MOVES_MIN, "the full suite needs {RANGE_MOVES_MIN} range moves");
     Ok(if failed + skipped == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The first lines of each failure's report, for a reader who sees only the last few lines that begin with FAIL.
+fn recap(endings: &[(&Scenario, Ending)]) -> String {
+    let failures = Vec::from_iter(endings.iter().filter_map(|(scenario, ending)| match ending {
+        Ending::Failed(_, report) | Ending::Skipped(report) => Some((scenario.name, report)),
+        _ => None,
+    }));
+    let each = (RECAP_LINES / failures.len().max(1)).max(1);
+    let mut text = String::new();
+    for (name, report) in failures {
+        text.extend(report.lines().take(each).map(|line| format!("\nFAIL {name}: {}", line.trim_start())));
+    }
+    text
 }
 
 /// Whether a report tells only of a few requests that failed or were slow. Its indented lines are examples.

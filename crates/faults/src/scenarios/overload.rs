@@ -16,7 +16,7 @@ const FLOOD_TIME: Duration = Duration::from_secs(12);
 /// Mostly on keys that don't exist yet, so that writes of unknown outcome don't pile up on any one.
 fn flood_options(trial: &Trial, rate: f64) -> LoadOptions {
     let workload = Workload { new_share: 0.98, ..Workload::uniform() };
-    let options = trial.load_options(workload, rate);
+    let options = LoadOptions { reasons: None, ..trial.load_options(workload, rate) };
     LoadOptions { protocol: Protocol::Resp, generator: FLOOD, threads: 2, connections: 32, ..options }
 }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ringkeep_load::clock::{self, Micros};
+use ringkeep_load::load::Reasons;
 use ringkeep_load::ring::{Emulation, Wan};
 use ringkeep_load::{Dataset, History, Load, NodeSpec, Ring, RingOptions};
 
@@ -48,6 +49,7 @@ pub struct Trial {
     has_website: bool,
     website: Option<website::Website>,
     pub history: History,
+    reasons: Reasons,
     loads: Vec<Load>,
     timeline: Timeline,
     started: Micros,
@@ -83,6 +85,7 @@ impl Trial {
             has_website: site.has_website,
             website: None,
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
+            reasons: Reasons::default(),
             loads: Vec::new(),
             timeline: Timeline { services: vec![(started, Service::Flawless)], ..Timeline::default() },
             started,

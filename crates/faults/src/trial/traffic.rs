@@ -25,6 +25,7 @@ impl Trial {
         LoadOptions {
             window: WINDOW,
             patience: HEALING,
+            reasons: Some(self.reasons.clone()),
             ..LoadOptions::new(self.history.dataset, workload, rate)
         }
     }

@@ -123,7 +123,10 @@ impl Trial {
         let entry = (0..self.ring.nodes.len()).rfind(|&node| self.port(node) == record.entry);
         let entry = entry.map_or("no node".into(), |node| format!("node {node}"));
         let (sent, done) = (self.age(record.sent), self.age(record.done()));
-        format!("  {sent:.2} to {done:.2} s: {action:?} of {name} ({id:.8}) through {entry}: {outcome:?}\n")
+        let reason = self.reasons.of(record).map(|it| format!(" {it:.90?}")).unwrap_or_default();
+        format!(
+            "  {sent:.2} to {done:.2} s, {entry}: {outcome:?}{reason}, for {action:?} of {name} ({id:.8})\n"
+        )
     }
 
     fn save_statuses(&mut self) {

@@ -91,8 +91,8 @@ pub(super) fn outcome(worker: &Worker, pending: &Pending, reply: &Response<Bytes
         (404, Action::Get) => Outcome::Absent,
         (200 | 201 | 204, action) if action != Action::Get => Outcome::Applied,
         (412, Action::PutIfAbsent(_) | Action::PutIfValue { .. }) => Outcome::ConditionFailed,
-        (503, _) => Outcome::Failed(Failure::Refused),
-        (504, _) => Outcome::Failed(Failure::Unknown),
-        _ => Outcome::Failed(Failure::Unexpected),
+        (503, _) => worker.failed(pending, Failure::Refused, reply.body()),
+        (504, _) => worker.failed(pending, Failure::Unknown, reply.body()),
+        _ => worker.failed(pending, Failure::Unexpected, reply.body()),
     }
 }

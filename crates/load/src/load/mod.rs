@@ -5,6 +5,7 @@ mod http;
 pub mod http2;
 mod plan;
 mod prober;
+mod reasons;
 mod resp;
 mod script;
 mod tries;
@@ -25,6 +26,7 @@ use crate::targets::Targets;
 use crate::workload::{Request, Workload};
 pub use plan::Plan;
 pub(crate) use prober::Prober;
+pub use reasons::Reasons;
 pub use script::{keys_within, preload, read_back, run_script, until_answered};
 use worker::Worker;
 
@@ -77,6 +79,8 @@ pub struct LoadOptions {
     pub patience: Duration,
     /// Whether a write over HTTP has an idempotency key, and is sent again until it has an answer.
     pub retries: bool,
+    /// Where to keep what nodes say of their failures.
+    pub reasons: Option<Reasons>,
 }
 
 impl LoadOptions {
@@ -97,6 +101,7 @@ impl LoadOptions {
             window: 512,
             patience: Duration::from_secs(60),
             retries: false,
+            reasons: None,
         }
     }
 }

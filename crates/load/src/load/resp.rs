@@ -193,9 +193,13 @@ async fn read_replies(
             (Reply::Line(b"+OK"), _) if conditional => Outcome::Applied,
             (Reply::Line(b"+OK"), Action::Put(_)) => Outcome::Applied,
             (Reply::Line(b":0" | b":1"), Action::Delete) => Outcome::Applied,
-            (Reply::Line(line), _) if line.starts_with(b"-TRYAGAIN") => Outcome::Failed(Failure::Refused),
-            (Reply::Line(line), _) if line.starts_with(b"-UNKNOWN") => Outcome::Failed(Failure::Unknown),
-            _ => Outcome::Failed(Failure::Unexpected),
+            (Reply::Line(line), _) if line.starts_with(b"-TRYAGAIN") => {
+                worker.failed(&pending, Failure::Refused, line)
+            }
+            (Reply::Line(line), _) if line.starts_with(b"-UNKNOWN") => {
+                worker.failed(&pending, Failure::Unknown, line)
+            }
+            (Reply::Line(said) | Reply::Bulk(said), _) => worker.failed(&pending, Failure::Unexpected, said),
         };
         if pipe.awaits_syncs {
             pipe.unsynced.borrow_mut().push((pending, outcome));

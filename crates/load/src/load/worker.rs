@@ -118,6 +118,11 @@ impl Worker {
         self.options.dataset.identify(key, value).map_or(Outcome::Garbled, Outcome::Found)
     }
 
+    pub(super) fn failed(&self, request: &Pending, failure: Failure, reply: &[u8]) -> Outcome {
+        self.options.reasons.iter().for_each(|reasons| reasons.note(request, reply));
+        Outcome::Failed(failure)
+    }
+
     pub fn finish(
         self: &Rc<Self>,
         entry: Endpoint,
