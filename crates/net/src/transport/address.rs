@@ -2,7 +2,7 @@
 //!
 //! When a home router's address changes, the UDP flows that peers had opened to a forwarded port may
 //! keep the old one for as long as the node sends on them. So witnesses are also asked over TCP, and
-//! after a move the node prefers the flows that peers open anew.
+//! after a move the node prefers the flows that peers open anew, and goes back only on a word over TCP.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -53,7 +53,8 @@ pub struct AddressVotes {
     heard: Tick,
     unanswered_since: Option<Tick>,
     ask_due: Tick,
-    stale_flows_until: Tick,
+    /// The address that it has last moved from, and until when flows may still show it.
+    former: Option<(IpAddr, Tick)>,
 }
 
 impl AddressVotes {
@@ -65,7 +66,7 @@ impl AddressVotes {
             heard: 0,
             unanswered_since: None,
             ask_due: 0,
-            stale_flows_until: 0,
+            former: None,
         }
     }
 
@@ -76,6 +77,10 @@ impl AddressVotes {
             *until = Tick::MAX;
         }
         (self.heard, self.unanswered_since) = (now, None);
+    }
+
+    fn address_of_stale_flows(&self, now: Tick) -> Option<IpAddr> {
+        self.former.filter(|(_, until)| now < *until).map(|(ip, _)| ip)
     }
 
     /// Whether to move to `seen`. A wider address wins at once, an equal one needs a second witness if
@@ -96,6 +101,17 @@ impl AddressVotes {
 }
 
 impl Shared {
+    /// A housemate passes on what it has made sure of. Any other peer tells what its own flow shows.
+    pub fn note_seen_by_datagram(self: &Arc<Self>, state: &mut State, witness: NodeKey, ip: IpAddr) {
+        let now = self.now();
+        if state.votes.address_of_stale_flows(now) == Some(ip)
+            && state.live_housemates(now).iter().all(|it| it.key != witness)
+        {
+            return self.ask_witnesses(state, now);
+        }
+        self.note_seen(state, witness, ip);
+    }
+
     pub fn note_seen(self: &Arc<Self>, state: &mut State, witness: NodeKey, ip: IpAddr) {
         let (old, now) = (state.sessions.me, self.now());
         state.votes.doubted_until.take_if(|_| ip == old.addr.ip());
@@ -114,7 +130,7 @@ impl Shared {
         }
         self.move_to(state, SocketAddr::new(ip, old.addr.port()));
         if is_same_scope {
-            state.votes.stale_flows_until = now + STALE_FLOWS_LIFE;
+            state.votes.former = Some((old.addr.ip(), now + STALE_FLOWS_LIFE));
             let request = codec::encode(&Control::PleaseProbe(state.sessions.me, 0));
             for peer in state.last_heard(TOLD_OF_MOVE) {
                 self.enqueue(state, peer, Lane::Probe, frame::CONTROL, request.clone());
@@ -179,7 +195,8 @@ impl State {
     /// The router shows a peer's new flow under another port, since a stale one holds the real port.
     /// But two copies of a node behind one router differ only by their ports, and each must get what is meant for it.
     pub fn around_stale_flows(&self, to: Contact, now: Tick) -> Contact {
-        let may_be_stale = now < self.votes.stale_flows_until && !self.sessions.has_twin(&to.key, now);
+        let may_be_stale =
+            self.votes.address_of_stale_flows(now).is_some() && !self.sessions.has_twin(&to.key, now);
         let source = may_be_stale.then(|| self.sessions.source_of(&to.key, now)).flatten();
         source.filter(|(addr, _)| addr.ip() == to.addr.ip()).map_or(to, |(addr, _)| Contact { addr, ..to })
     }

@@ -396,7 +396,7 @@ impl Shared {
             Control::Ping | Control::Probe(_) => {}
             // A peer may still hold notices that a retirement has dropped here.
             Control::Notices(notices) => self.learn(state, notices).unwrap_or_default(),
-            Control::Seen(ip) => self.note_seen(state, from.contact.key, ip),
+            Control::Seen(ip) => self.note_seen_by_datagram(state, from.contact.key, ip),
             // Its own router would be what failed them.
             Control::PleaseProbe(..) | Control::PleaseKnock(..)
                 if state.relaying.switchboard.is_tunnelled() => {}

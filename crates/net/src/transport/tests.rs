@@ -233,3 +233,17 @@ async fn a_node_that_is_shut_out_spends_no_relays_budget_under_a_false_name() {
 fn rename(datagram: &mut [u8]) {
     datagram[5] ^= 1;
 }
+
+#[tokio::test]
+async fn a_flow_from_before_a_move_does_not_undo_it() {
+    let mut scene = Scene::new(Authority::invite);
+    scene.node.shared.state.lock().votes.is_open = true;
+    let mut address_once_seen_at = |last: u8| {
+        let seen = Control::Seen([203, 0, 113, last].into());
+        let datagram = scene.seal_frame(frame::CONTROL, &codec::encode(&seen));
+        scene.send(&datagram);
+        scene.node.contact().addr.ip()
+    };
+    let expected = [1, 2, 2, 3].map(|last| std::net::IpAddr::from([203, 0, 113, last]));
+    assert_eq!([1, 2, 1, 3].map(&mut address_once_seen_at), expected);
+}
