@@ -154,7 +154,7 @@ pub const ALL: &[Scenario] = &[
     full("relays-die", 7, relays::die, "most members are behind NAT; a relay and its tenant die, and a relay leaves"),
     full("relays-all-restart", 7, relays::all_restart, "every node of such a ring is killed and started again"),
     full("join-storm", 7, membership::join_storm, "500 joins a minute through one seed, which then dies").short().cores(2),
-    internet("internet-join-storm", membership::join_storm).short(),
+    internet("internet-join-storm", membership::join_storm).short().cores(4),
     full("host-destroyed", 3, membership::host_destroyed, "a host that runs most of the nodes is lost").short(),
     full("replace-all", 3, membership::replace_all, "every original node is replaced in turn"),
     full("leave-together", 3, membership::leave_together, "all of a range's replicas leave at once").short(),

@@ -2,6 +2,7 @@
 
 mod gained_time;
 mod healing;
+mod newcomers;
 mod pauses;
 mod restarts;
 mod wrong_rates;

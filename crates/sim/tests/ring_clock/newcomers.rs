@@ -1,0 +1,57 @@
+//! Nodes that join take up the ring's time without voiding a write.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use ringkeep_sim::Workload;
+use ringkeep_sim::luck::assert_every_seed;
+
+use super::*;
+
+/// One answer is lost, so the poll lasts a second, and ends before any fellow has been asked.
+#[test]
+fn a_newcomer_that_is_seated_during_its_first_poll_breaks_no_time() -> Checked {
+    for seed in 0..4 {
+        let settings = Settings { replicas: 7, latency: Latency::Flat(20 * MS), ..settings() };
+        let (mut ring, key) = ring_with(seed, 0..30, settings)?;
+        let newcomer = ring.join_at(ring.world.machines[ORDERER].id().previous(), 30);
+        let is_first = AtomicBool::new(true);
+        ring.world.snare([newcomer], move |message| {
+            is!(Time(wire::TimeCheck::Tell { .. }))(message) && is_first.swap(false, Ordering::Relaxed)
+        });
+        ring.forbid_failures(true);
+        for _ in 0..300 {
+            ring.begin_write(ENTRY, &key, true);
+            ring.run_for(10 * MS)?;
+        }
+        ring.world.lift_snares();
+        ring.run_for(10 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// As `internet-join-storm` does on real processes.
+#[test]
+fn a_join_storm_on_home_lines_fails_no_request() {
+    assert_every_seed(2, |seed| {
+        let settings =
+            Settings { replicas: 7, latency: Latency::Wan, uplink_mbit_s: Some(10.0), ..settings() };
+        let mut ring = Ring::formed(seed, Settings { wall_clock_error: MS, ..settings }, 0..9)?;
+        ring.world.noise.loss = 0.005;
+        ring.pad_values_to(500);
+        ring.workload = Some(Workload {
+            keys: 2000,
+            hot_keys: 48,
+            gap: 3 * MS,
+            burst_max: 1,
+            write_percent: 50,
+            open_max: 1000,
+        });
+        ring.forbid_failures(true);
+        ring.run_for(8 * SECOND)?;
+        for _ in 0..20 {
+            ring.join();
+            ring.run_for(120 * MS)?;
+        }
+        ring.run_for(15 * SECOND).map(|()| true)
+    });
+}
