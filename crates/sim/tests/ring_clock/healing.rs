@@ -1,5 +1,7 @@
 //! The rules against late writes refuse no sound ones during a cut, or as it heals.
 
+use ringkeep_core::Vote;
+
 use super::*;
 
 #[test]
@@ -188,5 +190,52 @@ fn a_node_that_started_behind_a_cut_sets_later_fences_apart_too() -> Checked {
     ring.world.cuts.clear();
     ring.run_for(60 * SECOND)?;
     assert_ne!(ring.world.machines[gateway].last_return(), before);
+    Ok(())
+}
+
+/// Of its three members, one is long dead, and one has just shut down.
+#[test]
+fn a_stale_route_of_absent_members_refuses_no_write() -> Checked {
+    let (mut ring, key) = ring_on_one_network(0)?;
+    ring.run_for(10 * SECOND)?;
+    // A reader that assumes nothing is sent the route.
+    ring.world.snare([ORDERER + 1], is!(Member(Read(_))));
+    ring.begin_write(ENTRY, &key, true);
+    let mut reads = ring.await_snared(ORDERER + 1)?;
+    if let Message::Member(wire::ToMember::Read(read)) = reads[0].message_mut() {
+        (read.assumed, read.orderer) = (0, None);
+    }
+    ring.world.snare([ENTRY], is!(Entry(Report(wire::Report { route: Some(_), .. }))));
+    ring.world.deliver(reads);
+    let mut reports = ring.await_snared(ENTRY)?;
+    ring.run_for(SECOND)?;
+    ring.world.destroy(ORDERER + 2);
+    ring.run_for(30 * SECOND)?;
+    ring.world.shut_down(ORDERER + 1);
+    ring.run_for(SECOND)?;
+
+    ring.world.snare([ENTRY], is!(Entry(Report(_))));
+    let put = ring.begin_write(ENTRY, &key, true);
+    ring.watch(put);
+    ring.run_for(10 * MS)?;
+    reports.extend(ring.world.lift_snares());
+    let Message::Entry(wire::ToEntry::Report(wire::Report { tag, .. })) = *reports.last().unwrap().message()
+    else {
+        unreachable!()
+    };
+    if let Message::Entry(wire::ToEntry::Report(stale)) = reports[0].message_mut() {
+        stale.tag = tag;
+    }
+    // The rest of a quorum is slower than the orderer.
+    let is_third = is!(Entry(Report(wire::Report {
+        state: Some(wire::KeyState { vote: Vote { seat: 2, .. }, .. }),
+        ..
+    })));
+    let (later, first) = reports.into_iter().partition(|it| is_third(it.message()));
+    ring.world.deliver(first);
+    ring.run_for(10 * MS)?;
+    ring.world.deliver(later);
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.take_watched(put).map(Result::err), Some(None));
     Ok(())
 }
