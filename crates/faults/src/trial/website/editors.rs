@@ -163,7 +163,6 @@ pub fn work(door: &Door, is_over: &AtomicBool) -> Result<Vec<Visit>> {
         visits
     };
     let keep_lanes_open = async {
-        client.read_batches(BATCHES_TO_OPEN_LANES).await?;
         while !is_over.load(Relaxed) {
             tokio::join!(client.read_batches(BATCHES_TO_KEEP_LANES), sleep(BATCHES_EVERY)).0?;
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::thread::JoinHandle;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ringkeep_load::load::http2::Tls;
 use ringkeep_load::{History, Load, LoadOptions, Protocol, Record, Targets, Workload};
 
@@ -119,6 +119,8 @@ impl Trial {
         };
         let keyed = LoadOptions { retries: true, generator: RETRYING, ..plain.clone() };
         website.await_visitors(&mut self.history);
+        // This burst can be more than the ring serves in a second, and the gateway may then refuse any request.
+        website.errors.extend(editors::open_lanes(&website.door).err());
         let loads = [plain, keyed].map(|options| Load::start(&targets, options));
         let is_over = Arc::new(AtomicBool::new(false));
         let editors = visit(&website.door, &is_over, editors::work);
@@ -151,12 +153,14 @@ impl Trial {
     pub(super) fn await_lanes(&mut self) -> Result<()> {
         let Some(Website { gateway, .. }) = self.website else { return Ok(()) };
         self.within(HEALING, "the gateway's lanes are open, which takes four cores", |trial| {
-            trial.website.iter_mut().for_each(|it| it.errors.extend(editors::open_lanes(&it.door).err()));
             let pid = trial.ring.nodes[gateway].process.as_ref().context("it is not running")?.pid();
             let mut threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
             let name =
                 |thread: std::fs::DirEntry| std::fs::read(thread.path().join("comm")).unwrap_or_default();
-            ensure!(threads.any(|thread| name(thread) == b"lane\n"), "it has no such thread");
+            if !threads.any(|thread| name(thread) == b"lane\n") {
+                trial.start_website_traffic();
+                bail!("it has no such thread");
+            }
             Ok(())
         })
     }
