@@ -9,6 +9,7 @@ import shutil
 import socket
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -56,12 +57,12 @@ def test_a_read_that_waits_for_the_file_systems_index_holds_up_no_other_key(
     node.http("GET", "/v1/keys/k0")
     for file in (lab.founder / "store").glob("*.*"):
         run("dd", f"if={file}", "iflag=nocache", "count=0", "status=none")
-    delay = ["-e", "trace=preadv2", "-e", "inject=preadv2:delay_exit=2s:when=1"]
+    delay = ["-e", "trace=preadv2", "-e", "inject=preadv2:delay_exit=5s:when=1"]
     stack.enter_context(running(["strace", "-f", *delay, "-p", str(pid)], tmp_path / "strace.log"))
     wait_for(lambda: "attached" in (tmp_path / "strace.log").read_text(), "strace", 10)
     with closing(connect(node.resp_port)) as other:
         other.sendall(b"*2\r\n$3\r\nGET\r\n$3\r\nk10\r\n")
-        time.sleep(0.3)
+        wait_for(lambda: "DELAYED" in (tmp_path / "strace.log").read_text(), "the read", 10)
         began = time.monotonic()
         assert node.http("GET", "/v1/keys/k0").status == 200
         with the_bug():
@@ -86,8 +87,8 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
 
 
 def test_a_pipeline_of_additions_to_one_set_is_served(lab: Lab) -> None:
-    node = lab.form(3)[0]
     lab.emulate(wan=internet(40, 1000))
+    node = lab.form(3)[0]
     with closing(node.redis(socket_timeout=30)) as client:
         pipeline = client.pipeline(transaction=False)
         for member in range(200):
@@ -126,15 +127,18 @@ def offer(ring: int, rate: int, protocol: str, seconds: int) -> Any:
 @needs_root
 @needs_tools
 def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
-    def served_a_second(rate: int) -> float:
+    def served_a_second(*rates: int) -> float:
         """Of the ring's own processor time, which other work on its processor does not shorten."""
         began = processor_seconds(ring)
-        requests = offer(ring, rate, "http", 2)["all"]
-        return float(requests["count"] - requests["failed"]) / (processor_seconds(ring) - began)
+        with ThreadPoolExecutor() as generators:
+            loads = generators.map(lambda rate: offer(ring, rate, "http", 2)["all"], rates)
+            served: int = sum(requests["count"] - requests["failed"] for requests in loads)
+        return served / (processor_seconds(ring) - began)
 
     with ring_on_one_processor(tmp_path) as ring:
         at_the_limit = max(map(served_a_second, (2_500, 5_000, 10_000)))
         for _ in range(5):
-            past_it = served_a_second(100_000)
+            # A generator keeps 16,000 requests in flight and sheds the rest, so one alone is hardly a flood.
+            past_it = served_a_second(100_000, 100_001, 100_002)
             with the_bug():
                 assert past_it >= 0.8 * at_the_limit
