@@ -182,6 +182,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Valid files were doubted, and odd keys were not](bugs/valid-files-were-doubted-and-odd-keys-were-not.md)
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
+- 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
 - 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
