@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use ringkeep_core::rules::Slot;
-use ringkeep_core::{Ballot, Boot, Id, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
+use ringkeep_core::{Ballot, Boot, Id, Note, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
 
 use crate::disk::holding_in;
 use crate::violation::demand;
@@ -20,6 +20,8 @@ pub enum Alteration {
     Grave,
     Version,
     Writer,
+    /// What its latest writes were told. No digest in the index covers that.
+    Notes,
     /// The value, version and trail of a later write that nobody made.
     History,
 }
@@ -38,9 +40,9 @@ impl Cover {
 
 impl Alteration {
     /// But for [`Alteration::History`], which only fresh fellows can tell from a write.
-    pub const ALL: [Alteration; 6] = {
+    pub const ALL: [Alteration; 7] = {
         use Alteration::*;
-        [Value, Key, Kind, Grave, Version, Writer]
+        [Value, Key, Kind, Grave, Version, Writer, Notes]
     };
 
     /// Lengths stay, since digests have always had those.
@@ -61,6 +63,11 @@ impl Alteration {
             }
             (Alteration::Value | Alteration::Kind | Alteration::Grave, _) => record.kind = RecordKind::Plain,
             (Alteration::Version, _) => record.version.boot = Boot(record.version.boot.0.wrapping_add(1)),
+            (Alteration::Notes, _) => {
+                let Some(trail) = record.trail.as_deref().cloned() else { return };
+                let spoilt = |note: Note| Note { existed: !note.existed, tag: None, ..note };
+                *record = record.clone().with_trail(trail, record.notes().map(spoilt).collect());
+            }
             (Alteration::Writer, _) => {
                 let mut trail = record.trail.as_deref().cloned().unwrap_or_else(Trail::default);
                 trail.writer = Some("mallory".into());
@@ -108,10 +115,10 @@ impl World {
             let changed = match row.table {
                 Table::Records if ids.contains(&row.id) => {
                     edited(row.table, &value, |record: &mut Record| {
-                        let (before, sum) = (record.full_name(), record.sum.take());
+                        let (before, sum) = (record.exact_name(), record.sum.take());
                         alteration.apply(record);
-                        if record.full_name() != before {
-                            self.forged.insert(record.full_name());
+                        if record.exact_name() != before {
+                            self.forged.insert(record.exact_name());
                             count += 1;
                         }
                         record.sum = if cover == Cover::None { sum } else { sum.map(|_| record.sum()) };
@@ -131,13 +138,52 @@ impl World {
         count
     }
 
+    /// Changes a record's value with every hash, and takes the difference from the next bucket's digest, or else from the
+    /// one before. So the digest of any span with both stays as it was.
+    pub fn alter_and_make_up(&mut self, m: usize, id: Id) {
+        let name = |world: &World| world.machines[m].record(id).map_or(0, |it| it.full_name().bits());
+        let before = name(self);
+        self.alter_disk(m, &[id], Alteration::Value, Cover::Sums);
+        let (change, disk) = (name(self).wrapping_sub(before), &self.machines[m].disk);
+        let firsts = disk.ids(Table::Buckets);
+        let own = firsts.partition_point(|first| *first <= id) - 1;
+        let other = if own + 1 < firsts.len() { own + 1 } else { own - 1 };
+        let refitted = |(nth, change): (usize, u128)| {
+            let row = Row { table: Table::Buckets, id: firsts[nth] };
+            let refit = |summary: &mut Summary| summary.sum = summary.sum.wrapping_add(change);
+            (row, disk.synced(row).and_then(|value| edited(row.table, &value, refit)))
+        };
+        let changes = [(own, change), (other, change.wrapping_neg())].map(refitted);
+        self.machines[m].disk.apply(&changes.into_iter().collect());
+    }
+
+    /// Changes the dropped notes that a machine has saved, and the old records of its swaps. Returns how many rows.
+    pub fn alter_saved_notes(&mut self, m: usize) -> usize {
+        type Saved = (Id, Record, bool, Vec<(u64, Record)>);
+        let spoil = |(_, excerpt, _, swapped): &mut Saved| {
+            Alteration::Notes.apply(excerpt);
+            for (_, old) in swapped {
+                Alteration::Value.apply(old);
+                old.sum = None;
+            }
+        };
+        let rows = self.machines[m].disk.copy().into_iter().filter(|(row, _)| row.table == Table::Notes);
+        let changes = Vec::from_iter(rows.map(|(row, value)| (row, edited(row.table, &value, spoil))));
+        self.machines[m].disk.apply(&changes.iter().cloned().collect());
+        changes.len()
+    }
+
     /// Moves the stamp of each of a machine's records to a later epoch.
     pub fn raise_stamps(&mut self, m: usize) {
+        self.edit_stamps(m, |stamp| stamp.ballot.epoch += 100);
+    }
+
+    pub fn edit_stamps(&mut self, m: usize, edit: impl Fn(&mut Stamp)) {
         let raised = |(row, value): (Row, Bytes)| {
             let mut decoder = Decoder::new(&value);
             decoder.array().and_then(|_| decoder.skip()).ok().filter(|()| row.table == Table::Records)?;
             let (start, mut stamp): (_, Stamp) = (decoder.position(), decoder.decode().ok()?);
-            stamp.ballot.epoch += 100;
+            edit(&mut stamp);
             Some((
                 row,
                 Some([&value[..start], &codec::encode(&stamp), &value[decoder.position()..]].concat().into()),
@@ -181,7 +227,7 @@ impl World {
         }
         let is_forged = |(row, value): &(Row, Bytes)| {
             row.table == Table::Records
-                && record_in(row.table, value).is_none_or(|it| self.forged.contains(&it.full_name()))
+                && record_in(row.table, value).is_none_or(|it| self.forged.contains(&it.exact_name()))
         };
         self.machines[m].disk.copy().into_iter().filter(is_forged).map(|(row, _)| row.id).collect()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use ringkeep_core::{Ballot, Id, Request, Span, Table, Tuning};
+use ringkeep_core::{Ballot, Change, Id, Request, Response, Span, Table, Tag, Tuning, Version, Write};
 use ringkeep_sim::{
     Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation,
 };
@@ -179,6 +179,96 @@ fn a_write_that_one_restarted_member_alone_has_kept_is_not_outvoted() -> Checked
     ring.finish()
 }
 
+/// The version that a put with that idempotency key is told of, if it gets an answer.
+fn put_tagged(ring: &mut Ring, entry: usize, name: u8) -> Checked<Option<Version>> {
+    let write = Write::new("busy".into(), Change::Put(vec![name].into()), Vec::new());
+    let tag = Some(Tag::new(&[name], &write, Duration::from_secs(39)));
+    match ring.ask(entry, Request::Write(Write { tag, ..write }))? {
+        Ok(Response::Written(written)) => Ok(written.version),
+        _ => Ok(None),
+    }
+}
+
+/// The first of some puts is sent again, once those machines have restarted and one's notes have been edited.
+fn resend_after_an_edit(puts: u8, restarted: &[usize], edit: impl Fn(&mut Ring)) -> Checked {
+    let mut ring = filled(one_network())?;
+    let first = put_tagged(&mut ring, 0, 0)?;
+    (1..puts).try_for_each(|name| put_tagged(&mut ring, 0, name).map(drop))?;
+    ring.run_for(SECOND)?;
+    restarted.iter().for_each(|m| ring.world.crash(*m));
+    edit(&mut ring);
+    restarted.iter().for_each(|m| ring.world.start(*m));
+    for _ in 0..10 {
+        ring.run_for(2 * SECOND)?;
+        if let Some(version) = put_tagged(&mut ring, 0, 0)? {
+            assert_eq!(Some(version), first, "it was applied again");
+            return Ok(());
+        }
+    }
+    Err(Violation::new("a write that is sent again gets no answer", ""))
+}
+
+#[test]
+fn an_edit_of_a_trails_notes_changes_no_answer_to_a_write_that_is_sent_again() -> Checked {
+    for m in 0..3 {
+        for restarted in [&[m][..], &[0, 1, 2]] {
+            resend_after_an_edit(3, restarted, |ring| {
+                assert_eq!(
+                    ring.world.alter_disk(m, &[Id::of_key(b"busy")], Alteration::Notes, Cover::None),
+                    1
+                )
+            })?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edit_of_a_busy_keys_saved_notes_changes_no_answer_to_a_write_that_is_sent_again() -> Checked {
+    for m in 0..3 {
+        for restarted in [&[m][..], &[0, 1, 2]] {
+            resend_after_an_edit(60, restarted, |ring| assert!(ring.world.alter_saved_notes(m) > 0))?;
+        }
+    }
+    Ok(())
+}
+
+/// The two buckets are among the last that the node would read by itself.
+#[test]
+fn an_edit_that_another_bucket_makes_up_for_is_neither_served_nor_spread() -> Checked {
+    let mut ring = filled(one_network())?;
+    ring.fill(1000)?;
+    ring.run_for(10 * SECOND)?;
+    let last = (0..1000).map(key).max_by_key(|key| Id::of_key(key.as_bytes())).unwrap();
+    let id = Id::of_key(last.as_bytes());
+    let m = (0..3).find(|m| ring.range_at(*m, &last).is_some_and(|range| range.ordering)).unwrap();
+    ring.world.crash(m);
+    ring.world.alter_and_make_up(m, id);
+    ring.world.start(m);
+    for _ in 0..20 {
+        ring.run_for(SECOND / 4)?;
+        let (span, filter) = (Span::new(id, Id::MAX), Default::default());
+        let page = ring.begin((m + 1) % 3, Request::Scan { span, limit: 1, keys_only: false, filter });
+        let condition = ring.begin_put_if_absent((m + 1) % 3, &last);
+        ring.wait_for(&[page, condition])?;
+    }
+    ring.finish()?;
+    assert_eq!(ring.world.forgeries(m), Vec::<Id>::new());
+    Ok(())
+}
+
+#[test]
+fn a_late_stamp_under_the_present_ballot_keeps_no_altered_record_in_place() -> Checked {
+    let mut ring = filled(one_network())?;
+    let m = (orderer(&mut ring) + 1) % 3;
+    ring.world.crash(m);
+    alter(&mut ring, m, Alteration::Notes, Cover::None);
+    ring.world.edit_stamps(m, |stamp| stamp.seq = u64::MAX);
+    ring.world.start(m);
+    ring.run_for(10 * SECOND)?;
+    expect_mended(ring, m)
+}
+
 /// Of seven copies, those of machine 0 and the next `others` are left. They restart, machine 0 on an altered disk.
 fn ruined(others: usize, alteration: Alteration, cover: Cover) -> Checked<Ring> {
     let mut ring = filled(Settings { replicas: 7, ..one_network() })?;
@@ -196,6 +286,10 @@ fn ruined(others: usize, alteration: Alteration, cover: Cover) -> Checked<Ring> 
 fn a_recovery_takes_the_bytes_that_most_survivors_have_or_those_of_the_sound_disk() {
     for (others, covers) in [(2, &Cover::ALL[..]), (1, &[Cover::None, Cover::Sums])] {
         for_each_edit(covers, |alteration, cover| {
+            // No disk's own hashes give its notes away, so that is for the next test.
+            if (others, alteration) == (1, Alteration::Notes) {
+                return Ok(());
+            }
             let mut ring = ruined(others, alteration, cover)?;
             assert!(ring.recover(1, Span::ALL)?);
             use_every_key(&mut ring)?;
@@ -215,8 +309,12 @@ fn count_doubts(ring: &mut Ring) -> Checked<u64> {
 
 #[test]
 fn a_recovery_names_the_keys_whose_true_bytes_it_cannot_tell() -> Checked {
-    for (others, cover) in [(1, Cover::SumsAndIndex), (0, Cover::Sums)] {
-        let mut ring = ruined(others, Alteration::Value, cover)?;
+    for (others, alteration, cover) in [
+        (1, Alteration::Value, Cover::SumsAndIndex),
+        (0, Alteration::Value, Cover::Sums),
+        (1, Alteration::Notes, Cover::None),
+    ] {
+        let mut ring = ruined(others, alteration, cover)?;
         assert_eq!(count_doubts(&mut ring)?, KEYS as u64, "beside {others} others");
     }
     Ok(())

@@ -104,10 +104,12 @@ fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> 
     match message {
         Message::Member(ToMember::Read(read)) => disk.warm_cell(read.id),
         Message::Member(ToMember::Accept(accept)) => disk.warm_cell(accept.id),
+        Message::Member(ToMember::CheckNotes(stretch)) => disk.warm_cell(stretch.id),
         Message::Member(ToMember::Fetch { order, .. }) => disk.warm_cell(order.span.first),
         Message::Member(ToMember::Sweep(Sweep { order, contents, .. })) => match contents {
             Contents::Digest(_) => disk.summary(order.span).map(drop),
             Contents::Records { .. } => disk.records(order.span).map(drop),
+            Contents::Hash(_) => disk.summary(order.span).and_then(|_| disk.records(order.span)).map(drop),
         },
         Message::Member(ToMember::Survey { order, list, .. }) => {
             disk.summary(order.span)?;

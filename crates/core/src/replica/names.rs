@@ -3,13 +3,15 @@
 //! The asker cuts the span into cells of a few records, and sends a *sketch*: two bytes of each cell's digest. The
 //! other lists only the cells in which it differs, and gives the whole digest of the rest. So two bytes that match
 //! by chance hide nothing. Each sketch has its own salt, and the next one finds that cell.
+//!
+//! From the switch on, that digest is a cryptographic hash of the rows as they are read, which no edit can keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeInclusiveSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::types::{self, Id, Record, Span, Stamp, Version};
+use crate::types::{self, Id, Record, Span, Stamp, Sum, Version};
 use crate::wire::{Likeness, Sketch, Surveyed};
 
 /// A cell costs the asker 2 bytes, and one that differs costs the other 34 for each record.
@@ -20,6 +22,11 @@ const CELL_RECORDS: usize = 4;
 pub(crate) struct Names {
     span: Span,
     names: BTreeMap<Id, Version>,
+    in_full: bool,
+}
+
+fn hash_of<'a>(names: impl Iterator<Item = (&'a Id, &'a Version)>) -> Sum {
+    Sum::of_all(names.flat_map(|(id, name)| [id.0, name.bits()]).map(u128::to_be_bytes))
 }
 
 fn digest_of((id, name): (&Id, &Version)) -> u128 {
@@ -40,7 +47,12 @@ impl Surveyed {
 
 impl Names {
     pub fn of(span: Span, records: &[(Id, Stamp, Record)], in_full: bool) -> Names {
-        Names { span, names: records.iter().map(|(id, _, record)| (*id, record.name_in(in_full))).collect() }
+        let names = records.iter().map(|(id, _, record)| (*id, record.name_in(in_full))).collect();
+        Names { span, names, in_full }
+    }
+
+    pub fn hash(&self) -> Sum {
+        hash_of(self.names.iter())
     }
 
     /// Up to so many cells of one width, each with its two bytes.
@@ -57,7 +69,7 @@ impl Names {
 
     fn digest_of_rest(&self, likeness: &Likeness) -> u128 {
         let rest = self.names.iter().filter(|(id, _)| !likeness.differs_at(**id));
-        rest.map(digest_of).fold(0, u128::wrapping_add)
+        if self.in_full { hash_of(rest).bits() } else { rest.map(digest_of).fold(0, u128::wrapping_add) }
     }
 
     pub fn sketch(&self, salt: u64) -> Sketch {
@@ -101,7 +113,7 @@ mod tests {
     fn random_names(rng: &mut fastrand::Rng, span: Span, count: usize) -> Names {
         let mut name =
             || (Id(rng.u128(span.first.0..=span.last.0)), Version { boot: Boot(1), serial: rng.u64(..) });
-        Names { span, names: std::iter::repeat_with(&mut name).take(count).collect() }
+        Names { span, names: std::iter::repeat_with(&mut name).take(count).collect(), in_full: true }
     }
 
     fn reply(theirs: &Names, sketch: &Sketch, salt: u64) -> Surveyed {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Mode, Record, Span, Tick, Time, ms};
+use crate::types::{Id, Intake, Mode, Record, Span, Stamp, Tick, Time, ms};
 
 /// In notes' lives. A member goes by its own wall clock, which may be a few minutes out.
 const REST_MIN: u32 = 5;
@@ -27,26 +27,29 @@ impl Trimming {
             (self.next, self.step_at) = (Id::MIN, env.cx.now + rest);
             return;
         };
-        let Some(records) = env.disk.records(bucket) else { return };
-        let rested_by = Tick::from(env.cx.mark()) - rest;
-        // The next orderer must know that the notes which have gone were old, and so chosen (rule 22).
-        let past = |id| Some(env.disk.slots.holding(id)?.1.ticks?.past.recent);
-        let has_rested = |id, record: &Record| {
-            let rested_by = past(id).unwrap_or_default().min(rested_by);
-            record.trail.as_ref().is_some_and(|trail| trail.last_tick() <= rested_by)
-        };
-        let due =
-            records.iter().filter(|(id, .., record)| record.needs_trimming() && has_rested(*id, record));
-        let due = Vec::from_iter(due);
-        let mut is_done = true;
-        for (id, ..) in due {
-            env.cx.modes.note(Mode::TrailTrimmed);
-            is_done &= env.disk.drop_notes(*id).is_some();
-        }
-        if !is_done {
+        if trimmed_records(env, bucket).is_none() {
             return;
         }
         self.next = bucket.last.next();
         self.step_at = if self.next == Id::MIN { env.cx.now + rest } else { env.cx.wake_after(STEP_GAP) };
     }
+}
+
+/// A short span's records, once those that have rested are trimmed. Members that compare notes do this first, so that
+/// few differ only in when they were trimmed. `None` while they are fetched.
+pub(super) fn trimmed_records(env: &mut Env, span: Span) -> Option<Vec<(Id, Stamp, Record)>> {
+    let mut records = env.disk.records(span)?;
+    let rested_by = Tick::from(env.cx.mark()) - env.cx.config.trails.note_life * REST_MIN;
+    let has_room = env.cx.me.intake != Intake::Spent;
+    for (id, _, record) in records.iter_mut().filter(|_| has_room) {
+        // The next orderer must know that the notes which have gone were old, and so chosen (rule 22).
+        let past = env.disk.slots.holding(*id).and_then(|(_, held)| Some(held.ticks?.past.recent));
+        let rested_by = past.unwrap_or_default().min(rested_by);
+        if record.trail.as_ref().is_some_and(|it| it.last_tick() <= rested_by) && record.needs_trimming() {
+            env.cx.modes.note(Mode::TrailTrimmed);
+            env.disk.drop_notes(*id)?;
+            *record = record.without_notes();
+        }
+    }
+    Some(records)
 }

@@ -4,7 +4,7 @@ use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use sha2::{Digest, Sha256};
 
-use crate::types::{Boot, Id, Record, Version};
+use crate::types::{Boot, Id, Record, Version, codec, kept};
 
 /// The first half of the SHA-256 of what a reader sees: a record's version, kind, key and value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -13,6 +13,22 @@ pub struct Sum(ByteArray<16>);
 
 fn half_of(hasher: Sha256) -> u128 {
     Id::from_prefix(&hasher.finalize().into()).0
+}
+
+impl Sum {
+    /// Of any items, in their order. Unlike a digest that is added up, it can't be steered.
+    pub(crate) fn of_all<T: AsRef<[u8]>>(items: impl IntoIterator<Item = T>) -> Sum {
+        let hasher = items.into_iter().fold(Sha256::new(), Sha256::chain_update);
+        Sum(half_of(hasher).to_be_bytes().into())
+    }
+
+    pub(crate) fn bits(self) -> u128 {
+        u128::from_be_bytes(*self.0)
+    }
+}
+
+fn name_from(bits: u128) -> Version {
+    Version { boot: Boot((bits >> 64) as u64), serial: bits as u64 }
 }
 
 impl Record {
@@ -39,8 +55,7 @@ impl Record {
         self.sum.is_none_or(|sum| sum == self.hash_bytes())
     }
 
-    /// What members compare from the switch on, in place of [`Record::name`]. It covers the sum, and all of the trail
-    /// that outlasts its notes.
+    /// What the index adds up. It covers the sum, and all of the trail that outlasts its notes.
     pub fn full_name(&self) -> Version {
         let mut hasher = Sha256::new_with_prefix(*self.sum().0);
         if let Some(trail) = &self.trail {
@@ -50,16 +65,23 @@ impl Record {
                 hasher.update(writer.as_bytes());
             }
         }
-        let bits = half_of(hasher);
-        Version { boot: Boot((bits >> 64) as u64), serial: bits as u64 }
+        name_from(half_of(hasher))
+    }
+
+    /// What members compare from the switch on, in place of [`Record::name`]. It covers the notes too, so it changes
+    /// when a trail is trimmed.
+    pub fn exact_name(&self) -> Version {
+        let trail = self.trail.as_ref().filter(|_| kept("an-exact-name-covers-the-notes"));
+        let notes = codec::encode(&trail.map(|trail| trail.passing_fields()));
+        name_from(Sum::of_all([&self.full_name().bits().to_be_bytes()[..], &notes]).bits())
     }
 
     pub fn name_in(&self, full: bool) -> Version {
-        if full { self.full_name() } else { self.name() }
+        if full { self.exact_name() } else { self.name() }
     }
 
     pub fn is_called(&self, name: Version) -> bool {
-        self.name() == name || self.full_name() == name
+        self.name() == name || self.exact_name() == name
     }
 
     pub fn hashes(&self) -> Hashes {
@@ -69,12 +91,15 @@ impl Record {
 
     /// Whether one of two records of a key has been altered since it was written.
     pub fn is_at_odds_with(&self, other: &Record) -> bool {
-        let (own, other) = (self.hashes(), other.hashes());
-        if own.has_history_of(&other) {
-            own != other
-        } else {
-            own.has_version_of(&other) && own.sum != other.sum
+        let (own, theirs) = (self.hashes(), other.hashes());
+        if !own.has_history_of(&theirs) {
+            return own.has_version_of(&theirs) && own.sum != theirs.sum;
         }
+        let is_trimmed_from = |one: &Record, other: &Record| one.trail == other.without_notes().trail;
+        own != theirs
+            || self.exact_name() != other.exact_name()
+                && !is_trimmed_from(self, other)
+                && !is_trimmed_from(other, self)
     }
 }
 

@@ -6,7 +6,7 @@ use minicbor::data::Type;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
 use crate::types::codec::Shared;
-use crate::types::{Edited, Tick, Version, WriteTag, codec, kept};
+use crate::types::{Edited, Sum, Tick, Version, WriteTag, codec, kept};
 
 /// What a trail may add to a record that is no longer written. A longer one loses its notes.
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
@@ -59,6 +59,8 @@ pub struct Note {
     pub version: Option<Version>,
     pub tag: Option<WriteTag>,
     pub edited: Option<Edited>,
+    /// From the switch on, that of the old record which it was answered with.
+    pub previous: Option<Sum>,
 }
 
 impl Note {
@@ -88,6 +90,7 @@ struct BriefNote {
     /// Unless it is the ID, or there is none.
     #[n(4)] version: Option<Version>,
     #[n(5)] edited: Option<Edited>,
+    #[n(6)] previous: Option<Sum>,
 }
 
 /// Most trails have one, and a list that grew would take room for four.
@@ -217,23 +220,27 @@ impl Trail {
                 version: has(EXISTS).then(|| brief.version.unwrap_or(id)),
                 tag: brief.tag,
                 edited: brief.edited,
+                previous: brief.previous,
             }
         })
     }
 
     pub(super) fn with_notes(self, notes: Vec<Note>, own: Version) -> Trail {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
-        let brief = |Note { id, tick, born_below, applied, existed, version, tag, edited }| BriefNote {
-            flags: flag(applied, APPLIED)
-                | flag(existed, EXISTED)
-                | flag(version.is_some(), EXISTS)
-                | born_below.map_or(0, |below| (((tick.0 - below.0) / BIRTH_STEP) as u32 + 1) << FLAG_BITS),
-            tag,
-            tick: (tick != self.tick).then_some(tick),
-            id: (id != own).then_some(id),
-            version: version.filter(|version| *version != id),
-            edited,
-        };
+        let brief =
+            |Note { id, tick, born_below, applied, existed, version, tag, edited, previous }| BriefNote {
+                flags: flag(applied, APPLIED)
+                    | flag(existed, EXISTED)
+                    | flag(version.is_some(), EXISTS)
+                    | born_below
+                        .map_or(0, |below| (((tick.0 - below.0) / BIRTH_STEP) as u32 + 1) << FLAG_BITS),
+                tag,
+                tick: (tick != self.tick).then_some(tick),
+                id: (id != own).then_some(id),
+                version: version.filter(|version| *version != id),
+                edited,
+                previous,
+            };
         Trail { notes: notes.into_iter().map(brief).collect(), ..self }
     }
 
@@ -245,6 +252,11 @@ impl Trail {
     /// What stays the same when notes are dropped, but for the writer.
     pub(super) fn lasting_words(&self) -> [u64; 5] {
         [self.salt, self.tick.0, self.last_tick().0, self.earlier_changes, self.lead as u64]
+    }
+
+    /// What goes when notes are dropped, but for the unchosen states, which one state is sent with and without.
+    pub(super) fn passing_fields(&self) -> impl Encode<()> {
+        (self.floor(), self.birth_floor(), &self.notes)
     }
 
     pub fn is_too_long_to_rest(&self) -> bool {

@@ -59,6 +59,7 @@ impl Message {
                 ToOrderer::Accepted { .. }
                 | ToOrderer::Unrestored { .. }
                 | ToOrderer::Recalled { .. }
+                | ToOrderer::NotesChecked(_)
                 | ToOrderer::Untried { .. },
             )
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })

@@ -139,7 +139,7 @@ fn ask(env: &mut Env, id: Id, mut gap: Gap, edge: Edge) {
         }
     }
     if gap.misses < ROUNDS * gap.sources.len() {
-        env.cx.send(&gap.sources[0], ToMember::Recall { id, salt: edge.salt });
+        env.dropped.questions(id, edge.salt).for_each(|question| env.cx.send(&gap.sources[0], question));
         env.dropped.gaps.step_at = env.cx.now + STEP_GAP;
         env.dropped.gaps.put(id, Gap { ask_at: env.cx.now + ASK_GAP, ..gap });
     }
@@ -160,7 +160,14 @@ pub(crate) fn answer_recall(env: &mut Env, from: &Contact, id: Id, salt: u64) {
     if !is_urgent && !has_room {
         return;
     }
-    let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) else { return };
+    env.dropped.saved_swaps(env.cx.now, id, salt).into_iter().for_each(|swaps| env.cx.send(from, swaps));
+    let Some(recalled) = env.dropped.excerpt(env.cx.now, id, salt) else {
+        // It can answer the next question, if a fellow bears its disk out.
+        if let Some(stretch) = env.dropped.unchecked(id, salt) {
+            fellows(env, id).iter().for_each(|fellow| env.cx.send(fellow, ToMember::CheckNotes(stretch)));
+        }
+        return;
+    };
     env.dropped.gaps.in_demand_until = env.cx.now + DEMAND_LIFE;
     env.cx.send(from, recalled);
 }

@@ -7,11 +7,13 @@
 //! It also keeps the old records that swaps were answered with, which no trail has.
 
 mod gaps;
+mod hearsay;
 mod inquiries;
 mod saved;
 mod stubs;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -49,6 +51,8 @@ pub(crate) struct DroppedNotes {
     gaps: gaps::Gaps,
     inquiries: inquiries::Inquiries,
     saved: saved::Saved,
+    /// What the disk had at the start, until another member has the same.
+    hearsay: Option<Box<DroppedNotes>>,
 }
 
 #[derive(Clone)]
@@ -144,6 +148,20 @@ impl Chain {
         back.map(|back| self.links.len() - back).or((self.salt == salt).then_some(0))
     }
 
+    /// The same, however far back it is.
+    fn len_at_any(&self, salt: u64) -> Option<usize> {
+        let last = self.links.iter().rposition(|link| link.salt == salt);
+        last.map(|last| last + 1).or((self.salt == salt).then_some(0))
+    }
+
+    /// Some of its links as an excerpt, and whether every tag before them is old.
+    fn excerpt(&self, now: Time, salt: u64, Range { start, end }: Range<usize>) -> (Record, bool) {
+        let floors =
+            self.links.range(..start).fold((self.floor, self.birth_floor), |floors, link| link.raise(floors));
+        let notes = self.links.range(start..end).map(|link| link.note.clone()).collect();
+        (excerpt_of(salt, floors, notes), self.has_only_old_tags(start, now))
+    }
+
     /// Takes in links that begin at `salt`, in place of any rivals. Returns how many were news, if they fit.
     fn graft(&mut self, salt: u64, links: &[Link]) -> Option<usize> {
         let start = self.len_at(salt)?;
@@ -178,6 +196,7 @@ impl Chain {
 impl DroppedNotes {
     /// Call it with each state that an orderer sends, and the one that this member had.
     pub fn observe(&mut self, cx: &Context, id: Id, old: Option<&Record>, new: Option<&Record>) {
+        old.iter().for_each(|old| self.extend_hearsay(cx.now, id, old));
         let tuning = &cx.config.trails;
         let is_busy = |trail: &Trail| {
             trail.note_count() >= tuning.notes_max
@@ -248,27 +267,15 @@ impl DroppedNotes {
     /// The salt from which on this node knows every write that led to `tip`, and how many those are.
     pub fn known_since(&mut self, now: Time, id: Id, tip: &Record) -> Option<(u64, usize)> {
         self.revive(id);
+        self.extend_hearsay(now, id, tip);
         self.absorb(id, tip, now);
         self.chain_to(id, tip).map(|(chain, len)| (chain.salt, len))
     }
 
     /// The last writes that led to a salt, and the swaps among the key's latest writes.
     pub fn excerpt(&mut self, now: Time, id: Id, salt: u64) -> Option<ToOrderer> {
-        self.revive(id);
-        let ends = self.keys.get(&id)?.iter().filter_map(|it| {
-            match it.links.iter().rposition(|link| link.salt == salt) {
-                None => (it.salt == salt).then_some((it, 0)),
-                Some(last) => Some((it, last + 1)),
-            }
-        });
-        let (chain, end) = ends.max_by_key(|(_, end)| *end)?;
-        let start = end.saturating_sub(EXCERPT_NOTES);
-        let floors = chain
-            .links
-            .range(..start)
-            .fold((chain.floor, chain.birth_floor), |floors, link| link.raise(floors));
-        let notes = chain.links.range(start..end).map(|link| link.note.clone()).collect();
-        let (excerpt, is_floor_old) = (excerpt_of(salt, floors, notes), chain.has_only_old_tags(start, now));
+        let (chain, end) = self.longest_chain_to(id, salt)?;
+        let (excerpt, is_floor_old) = chain.excerpt(now, salt, end.saturating_sub(EXCERPT_NOTES)..end);
         let mut room = EXCERPT_SWAPS_LEN_MAX;
         let swapped = chain
             .links
@@ -279,6 +286,12 @@ impl DroppedNotes {
         let swapped =
             swapped.take_while(|(_, old)| room.checked_sub(old.len()).inspect(|left| room = *left).is_some());
         Some(ToOrderer::Recalled { id, excerpt, swapped: swapped.collect(), is_floor_old })
+    }
+
+    fn longest_chain_to(&mut self, id: Id, salt: u64) -> Option<(&Chain, usize)> {
+        self.revive(id);
+        let ends = self.keys.get(&id)?.iter().filter_map(|chain| Some((chain, chain.len_at_any(salt)?)));
+        ends.max_by_key(|(_, end)| *end)
     }
 
     fn make_room(&mut self, cx: &Context) {
@@ -349,7 +362,10 @@ impl DroppedNotes {
         tag: Option<Tag>,
     ) -> Option<Recalled> {
         self.revive(id);
-        if self.keys.contains_key(&id) && self.chain_to(id, tip).is_none() {
+        let is_known = |memory: &DroppedNotes| memory.keys.contains_key(&id);
+        if (is_known(self) || self.hearsay.as_deref().is_some_and(is_known))
+            && self.chain_to(id, tip).is_none()
+        {
             self.absorb(id, tip, now);
         }
         let ((chain, len), name) = (self.chain_to(id, tip)?, tag.map(|tag| tag.print.name()));
@@ -358,11 +374,12 @@ impl DroppedNotes {
             |note: &Note| note.id == write || name.is_some() && note.tag.map(|it| it.name()) == name;
         let len = if clues(write, name).any(|clue| chain.index.contains_key(&clue)) { len } else { 0 };
         let links = || chain.links.range(..len).filter(|link| is_meant(&link.note));
+        let own = links().find(|link| link.note.id == write);
         Some(Recalled {
             notes: links().map(|link| link.note.clone()).collect(),
-            previous: links()
-                .find(|link| link.note.id == write)
-                .and_then(|link| link.previous.as_deref().cloned()),
+            previous: own
+                .and_then(|link| link.previous.as_deref().or_else(|| self.saved_swap(id, link)))
+                .cloned(),
             floor,
             is_floor_old,
             birth_floor: chain.birth_floor,
@@ -393,6 +410,11 @@ impl DroppedNotes {
 
     /// `past` gives a key's stored one. A new orderer has no later date for a tag until it has taken its own samples.
     pub fn tidy(&mut self, cx: &Context, past: impl Fn(Id) -> Option<Tick>) {
+        self.hearsay.iter_mut().for_each(|hearsay| hearsay.forget_old(cx, &past));
+        self.forget_old(cx, past);
+    }
+
+    fn forget_old(&mut self, cx: &Context, past: impl Fn(Id) -> Option<Tick>) {
         if let Some(time) = cx.now.0.checked_sub(cx.config.trails.dropped_life.as_micros() as u64) {
             self.forget_until(Time(time), |_| true, &past);
         }

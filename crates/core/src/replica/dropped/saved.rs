@@ -1,7 +1,7 @@
 //! A copy of the dropped notes on the disk, so that a busy key still takes tags after all of its members restart.
 //!
 //! A key's notes are saved a trail's worth at a time, before the first of them is dropped. As in memory, they are
-//! believed only where they lead to the record in hand.
+//! believed only where they lead to the record in hand, and at first they are [hearsay](super::hearsay).
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::{Chain, DroppedNotes, SEARCH_MAX, excerpt_of};
 use crate::context::Context;
 use crate::replica::disk::Disk;
-use crate::types::{Id, Record, Tick, Time, secs};
+use crate::types::{Id, Record, Tick, Time, kept, secs};
 
 /// Longer than a fresh tag looks back, by any clock.
 const LIFE: Duration = secs(60);
@@ -126,7 +126,12 @@ impl DroppedNotes {
         let mut memory = DroppedNotes::default();
         for (id, row) in disk.load_notes::<Row>() {
             memory.saved.list(cx, id, &row);
-            memory.take_excerpt(cx, row.key, (&row.excerpt, row.is_floor_old), row.swapped);
+            let is_only_copy = disk.slots.holding(row.key).is_some_and(|(_, held)| held.roster.size() == 1);
+            let taker = match disk.has_sums && !is_only_copy && kept("saved-notes-need-a-second") {
+                true => memory.hearsay.get_or_insert_default(),
+                false => &mut memory,
+            };
+            taker.take_excerpt(cx, row.key, (&row.excerpt, row.is_floor_old), row.swapped);
         }
         memory
     }

@@ -173,6 +173,10 @@ impl Orderer {
                 env.dropped.take_excerpt(env.cx, id, (&excerpt, is_floor_old), swapped);
                 self.release(env, Span::point(id));
             }
+            ToOrderer::NotesChecked(theirs) => {
+                env.dropped.take_check(env.cx, theirs);
+                self.release(env, Span::point(theirs.stretch.id));
+            }
             ToOrderer::Untried { question, floor, is_floor_old } => {
                 if env.dropped.take_denial(question, floor, is_floor_old) {
                     self.release(env, Span::point(question.id));
@@ -269,7 +273,7 @@ impl Orderer {
             Reply::Filling { is_done, fence } => {
                 claim.fills.handle_progress(from, tag, is_done, fence, env.cx.now)
             }
-            Reply::Swept(..) | Reply::Differs(_) | Reply::Lacks(_) => {
+            Reply::Swept(..) | Reply::Differs(_) | Reply::Unhashed | Reply::Lacks(_) => {
                 claim.handle_swept(env, from, (at, tag), reply)
             }
         }

@@ -34,7 +34,7 @@ impl Recalls {
         let is_new = |last: &Question| last.salt != salt && (known > last.known || env.cx.now >= last.until);
         if self.0.get(&job.id).is_none_or(is_new) {
             self.0.insert(job.id, Question { salt, known, until: env.cx.now + 2 * timeout });
-            ask_members(env, claim, ToMember::Recall { id: job.id, salt });
+            env.dropped.questions(job.id, salt).for_each(|question| ask_members(env, claim, question));
         }
         let until = self.0[&job.id].until;
         match &job.command {

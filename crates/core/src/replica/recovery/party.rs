@@ -206,8 +206,7 @@ fn list(env: &mut Env, span: Span) -> Option<Done> {
     };
     let trace = |(id, (cell, date)): (Id, (Cell, _))| {
         let record = cell.record.as_ref().filter(|_| env.disk.has_sums);
-        let bytes =
-            record.map(|record| Testimony { hashes: record.hashes(), credit: credit(id, cell.stamp) });
+        let bytes = record.map(|record| Testimony::of(record, credit(id, cell.stamp)));
         (id, Trace { bytes, ..Trace::of(id, &cell, date) })
     };
     let as_of = cells.iter().flat_map(|_| env.disk.as_of(span)).collect();

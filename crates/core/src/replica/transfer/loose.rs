@@ -69,6 +69,7 @@ pub(super) fn store(
                 aside::keep_if_unproven(env, unproven, (id, stamp), old.as_ref(), new.as_ref());
                 new.iter().for_each(|record| env.dropped.look_for_gap(env.cx, id, record));
                 env.disk.copy_record(id, old.as_ref(), new, date);
+                env.disk.swept.remove(id..=id);
             }
         }
     }

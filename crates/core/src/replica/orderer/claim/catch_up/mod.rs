@@ -17,6 +17,7 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::names::Names;
+use crate::replica::trimming::trimmed_records;
 use crate::rules::{Cell, Electorate, Fetched, Resolve};
 use crate::types::{Id, Record, Span, Time, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
@@ -68,7 +69,7 @@ impl Claim {
             && may_add_request(env, catch_up.surveys.len())
             && let Some(&(span, list)) = catch_up.unsurveyed.front()
             && let Some(own) = env.disk.summary(span)
-            && let Some(records) = if list { env.disk.records(span) } else { Some(Vec::new()) }
+            && let Some(records) = if list { trimmed_records(env, span) } else { Some(Vec::new()) }
         {
             env.cx.budget.expect(round_len + self.sources().count() * records.len() / 2);
             catch_up.unsurveyed.pop_front();
@@ -167,12 +168,16 @@ impl Claim {
             return;
         }
         let survey = &self.catch_up.surveys[index];
-        let agrees =
+        let digests_agree =
             self.suffices(survey.span, survey.replies.iter().filter(|reply| reply.summary == survey.own));
-        if !agrees && (!self.suffices(survey.span, survey.replies.iter()) || self.may_yet_agree(env, survey))
+        if !digests_agree
+            && (!self.suffices(survey.span, survey.replies.iter()) || self.may_yet_agree(env, survey))
         {
             return;
         }
+        // Rule 25: elsewhere it goes on to sketches, which hash the rows.
+        let agrees =
+            digests_agree && (env.disk.is_swept(survey.span) || !kept("an-unswept-orderer-compares-hashes"));
         let disputed = match &survey.names {
             Some(names) if !agrees => self.disputed_keys(env, survey, names),
             _ => Some(Vec::new()),
@@ -253,6 +258,8 @@ impl Claim {
                 || !self.witnesses.is_empty());
         let terms = (&*self.roster, &self.electorate, self.ticker.ticks.offered().horizon);
         let Some(best) = fetch.recall.conclude_warily(terms, more_may_come) else { return };
+        let past = self.ticker.ticks.offered().past.recent;
+        let Some(best) = fetch.recall.with_agreed_notes(best, past, more_may_come) else { return };
         if let Phase::Sealing(seal) = &mut self.phase
             && seal.drawn_at.is_none()
             && fetch.recall.shows_forked_seal(&best)

@@ -215,6 +215,11 @@ impl Claim {
     }
 
     fn send_sweeps(&mut self, env: &mut Env, index: usize, (write_tag, tag): (u64, u64)) {
+        let Follower { peer, in_step, sweeps, .. } = &mut self.followers[index];
+        let is_fresh = self.roster.vote_of(peer).is_some_and(|vote| vote.fresh);
+        // Such a run would ask for a hash.
+        let is_new = !*in_step && (!is_fresh || sweeps.pulling == Pulling::Over) && !env.cx.is_me(peer);
+        sweeps.is_by_hash |= is_new && self.has_sums;
         let Follower { in_step, sweeps, .. } = &self.followers[index];
         // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
         let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
@@ -247,7 +252,7 @@ impl Claim {
         let Some(Flight { span, means, .. }) = sweeps.land((at, tag), env.cx.now) else { return };
         follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
-        sweeps.needed_repair |= !matches!(reply, Reply::Swept(..));
+        sweeps.needed_repair |= !matches!(reply, Reply::Swept(..) | Reply::Unhashed);
         if matches!(reply, Reply::Swept(..)) && !follower.in_step {
             sweeps.swept.insert(span.range());
         }
@@ -275,7 +280,11 @@ impl Claim {
                     sweeps.owed.push_front((span, Means::Sketch));
                 }
             }
-
+            Reply::Unhashed => {
+                sweeps.is_by_hash = true;
+                let sketches = env.disk.rough_summary(span).sketches(env.cx.config.tuning.bucket_records_max);
+                sweeps.owe_parts(span, sketches, &Means::Digest);
+            }
             Reply::Surveyed(theirs) => sweeps.owed.push_front((span, Means::Rewrite(theirs.into()))),
             // Lacking twice, the member is chasing writes; sending everything ends that.
             Reply::Lacks(_) if means != Means::Names(Vec::new()) => {

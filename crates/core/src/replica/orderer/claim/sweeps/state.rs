@@ -10,6 +10,7 @@ use super::super::parts::{may_add_request, parts_of};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::transfer::Lead;
+use crate::replica::trimming::trimmed_records;
 use crate::types::{Id, Record, Span, Summary, Time, ms};
 use crate::wire::{Contents, Surveyed};
 
@@ -27,6 +28,8 @@ pub struct Sweeps {
     pub needed_repair: bool,
     pub sent_len: usize,
     pub pulling: Pulling,
+    /// Whether short parts go by hash, for a run that has yet to match one.
+    pub is_by_hash: bool,
     /// The tag of a pass that the orderer's own disk takes once another member has answered.
     pub held_back: Option<u64>,
     /// The parts that a member which is not in step has acknowledged.
@@ -86,6 +89,7 @@ impl Sweeps {
             needed_repair: false,
             sent_len: 0,
             pulling: Pulling::NotYet,
+            is_by_hash: false,
             held_back: None,
             swept: RangeInclusiveSet::new(),
             listed_until: Time(0),
@@ -179,13 +183,19 @@ impl Sweeps {
                     self.owe_parts(span, buckets, &means);
                     continue;
                 }
-                Means::Sketch => Step::Ask(Names::of(span, &env.disk.records(span)?, env.disk.has_sums)),
+                Means::Sketch => Step::Ask(Names::of(span, &trimmed_records(env, span)?, env.disk.has_sums)),
+                Means::Digest | Means::Recheck | Means::Rewrite(_)
+                    if self.is_by_hash && summary.sketches(records_max) == 1 =>
+                {
+                    let hash = Names::of(span, &trimmed_records(env, span)?, true).hash();
+                    Step::Sweep { writes, contents: Contents::Hash(hash) }
+                }
                 Means::Digest | Means::Recheck | Means::Rewrite(_) => {
                     Step::Sweep { writes, contents: Contents::Digest(summary) }
                 }
                 Means::Names(_) | Means::Copy => {
                     let (mut named, mut full) = (Vec::new(), Vec::new());
-                    for (id, _, record) in env.disk.records(span)? {
+                    for (id, _, record) in trimmed_records(env, span)? {
                         match &means {
                             Means::Names(lacking) if !lacking.contains(&id) => {
                                 named.push((id, record.name_in(env.disk.has_sums)))
@@ -205,7 +215,7 @@ impl Sweeps {
 
 /// This node's state of each key in which a member differs, and the summary of those.
 fn writes_for(env: &mut Env, span: Span, theirs: &Surveyed) -> Option<(Writes, Summary)> {
-    let records = env.disk.records(span)?;
+    let records = trimmed_records(env, span)?;
     let own = |id: Id| Some(records[records.binary_search_by_key(&id, |it| it.0).ok()?].2.clone());
     let differences = Names::of(span, &records, env.disk.has_sums).differences(theirs, |_| true);
     let writes: Writes = differences.into_iter().map(|id| (id, own(id))).collect();
