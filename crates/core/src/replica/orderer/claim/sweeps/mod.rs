@@ -283,6 +283,7 @@ impl Claim {
             Reply::Unhashed => {
                 sweeps.is_by_hash = true;
                 let sketches = env.disk.rough_summary(span).sketches(env.cx.config.tuning.bucket_records_max);
+                sweeps.needed_repair |= sketches > 1;
                 sweeps.owe_parts(span, sketches, &Means::Digest);
             }
             Reply::Surveyed(theirs) => sweeps.owed.push_front((span, Means::Rewrite(theirs.into()))),
