@@ -258,6 +258,19 @@ fn an_edit_that_another_bucket_makes_up_for_is_neither_served_nor_spread() -> Ch
 }
 
 #[test]
+fn a_run_of_a_long_range_is_swept_by_hash_in_parts() -> Checked {
+    let mut ring = filled(one_network())?;
+    ring.fill(600)?;
+    ring.run_for(10 * SECOND)?;
+    let m = (orderer(&mut ring) + 1) % 3;
+    ring.world.crash(m);
+    alter(&mut ring, m, Alteration::Notes, Cover::None);
+    ring.world.start(m);
+    ring.run_for(10 * SECOND)?;
+    expect_mended(ring, m)
+}
+
+#[test]
 fn a_late_stamp_under_the_present_ballot_keeps_no_altered_record_in_place() -> Checked {
     let mut ring = filled(one_network())?;
     let m = (orderer(&mut ring) + 1) % 3;
