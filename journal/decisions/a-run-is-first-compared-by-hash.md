@@ -19,7 +19,7 @@
 | **A plain SHA-256 over the rows as they are read, once for each run and span** | Chosen. It needs no salt, no memory and nothing on a write, and what it reads includes the notes. |
 
 So there is one rule: a digest that matches counts only where this run has matched a hash. The sums stay for what they do well, which is to say cheaply that copies differ, and where.
-It replaces no message. A member answers a digest that it can't yet trust with `Unhashed`, and the orderer goes over that span in parts of one sketch. An orderer that knows a member to be restarted or just copied to hashes short spans at once, so a small range takes no extra round trip.
+It replaces no message. A member answers a digest that it can't yet trust with `Unhashed`, and the orderer goes over that span in parts of one sketch. An orderer that knows a member to have restarted hashes short spans at once, so a small range takes no extra round trip. I first did that after every pull too, which had sound laggards read whole ranges.
 An orderer that has had no sweep itself goes on from digests to sketches, whose digest of the rest is now that hash.
 
 The cost is one reading of a range on both sides after each restart or copy, where the restarted node alone read it before, at 2 MB/s. Routine sweeps, and a sound member's taking over, read nothing more.

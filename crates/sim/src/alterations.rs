@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use ringkeep_core::rules::Slot;
-use ringkeep_core::{Ballot, Boot, Id, Note, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
+use ringkeep_core::{
+    Ballot, Boot, Id, Note, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec,
+};
 
 use crate::disk::holding_in;
 use crate::violation::demand;

@@ -217,9 +217,8 @@ impl Claim {
     fn send_sweeps(&mut self, env: &mut Env, index: usize, (write_tag, tag): (u64, u64)) {
         let Follower { peer, in_step, sweeps, .. } = &mut self.followers[index];
         let is_fresh = self.roster.vote_of(peer).is_some_and(|vote| vote.fresh);
-        // Such a run would ask for a hash.
-        let is_new = !*in_step && (!is_fresh || sweeps.pulling == Pulling::Over) && !env.cx.is_me(peer);
-        sweeps.is_by_hash |= is_new && self.has_sums;
+        // A run that has restarted would ask for a hash.
+        sweeps.is_by_hash |= !*in_step && !is_fresh && !env.cx.is_me(peer) && self.has_sums;
         let Follower { in_step, sweeps, .. } = &self.followers[index];
         // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
         let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
