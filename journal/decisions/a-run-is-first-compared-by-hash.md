@@ -37,3 +37,6 @@ To fetch them all again, 256 in a round trip, would have taken about 15 s for th
 A row whose stamp was raised within the present ballot outranked every sweep, and its member answered that it had been swept. A restarted member now reports such a row if this run was not sent it, and the orderer bids again.
 
 The list of a record's unchosen ancestors is still in no hash, as one state is sent with and without it. It decides something only after an orderer was put back with its memory, which is a second fault.
+
+Those 17 bytes moved the timing of the story with a slow disk in a bare quorum, and four writes were refused. Its orderer took the range for stalled whenever a sync took half as long again as usual, though the member had told of its lag.
+So writes were put off over and over, until a seal used up the rest of their time. A write is now overdue only past that lag, up to 4 s.

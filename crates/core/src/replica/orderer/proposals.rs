@@ -30,6 +30,8 @@ const TRIES_FOR_ALL: u32 = 3;
 /// A full line sends only one try in so many to members that are held dead.
 const TRIES_PER_FULL_ROUND: u32 = 4;
 const OVERDUE_MIN: Duration = Duration::from_millis(250);
+/// A write that waits so long for a disk still has time to be answered.
+const EXCUSED_LAG_MAX: Duration = secs(4);
 const STALLED_WRITES_MIN: usize = 3;
 const CHOSEN_TIME_MAX: Duration = secs(3);
 /// One key's writes take at most one part in this many of the uplink.
@@ -534,7 +536,10 @@ impl Proposals {
                 let backlog =
                     self.backlogs.entry((write.roster.nonce, write.accept.order.ballot)).or_default();
                 backlog.len += 1;
-                backlog.overdue += usize::from(write.tries > 1 && now - write.sent_at > time_max);
+                // A member that tells of its slow disk is not cut off.
+                let lag = || write.roster.seats.iter().map(|seat| env.lag_of(seat)).max().unwrap_or_default();
+                let is_late = |age| age > time_max && age > lag().min(EXCUSED_LAG_MAX);
+                backlog.overdue += usize::from(write.tries > 1 && is_late(now - write.sent_at));
             }
         }
         troubles
