@@ -40,3 +40,6 @@ The list of a record's unchosen ancestors is still in no hash, as one state is s
 
 Those 17 bytes moved the timing of the story with a slow disk in a bare quorum, and four writes were refused. Its orderer took the range for stalled whenever a sync took half as long again as usual, though the member had told of its lag.
 So writes were put off over and over, until a seal used up the rest of their time. A write is now overdue only past that lag, up to 4 s.
+
+Two seeds then failed one write each in a healed ring. A lane had guessed the orderer rightly, and needed the route to date the write. But its question named that orderer, and members that agree send no route, so it asked until its deadline.
+A write that waits to be dated, and has no route, now names no orderer.

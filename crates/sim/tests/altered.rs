@@ -267,6 +267,7 @@ fn a_run_of_a_long_range_is_swept_by_hash_in_parts() -> Checked {
     alter(&mut ring, m, Alteration::Notes, Cover::None);
     ring.world.start(m);
     ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.world.forgeries(m), Vec::<Id>::new());
     expect_mended(ring, m)
 }
 
@@ -279,6 +280,7 @@ fn a_late_stamp_under_the_present_ballot_keeps_no_altered_record_in_place() -> C
     ring.world.edit_stamps(m, |stamp| stamp.seq = u64::MAX);
     ring.world.start(m);
     ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.world.forgeries(m), Vec::<Id>::new());
     expect_mended(ring, m)
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::is_zero;
-use crate::types::{Id, Record, Tick, Version, kept};
+use crate::types::{Id, Record, Tick, Version};
 
 /// The most bytes in a bucket, and in one message of a copy, unless one record is longer.
 pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
@@ -41,7 +41,7 @@ pub struct Summary {
 impl PartialEq for Summary {
     fn eq(&self, other: &Summary) -> bool {
         (self.digest, self.count, self.bytes) == (other.digest, other.count, other.bytes)
-            && (self.sum == other.sum || self.sum == 0 || other.sum == 0 || !kept("digests-cover-the-bytes"))
+            && (self.sum == other.sum || self.sum == 0 || other.sum == 0)
     }
 }
 
