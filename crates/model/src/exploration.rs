@@ -25,6 +25,11 @@ pub(crate) trait Subject: Sized + Send + Sync + 'static {
     /// `None` if the event can't happen there.
     fn after(&self, world: &Self::World, event: Self::Event) -> Option<Self::World>;
 
+    /// Worlds with one representative must have the same futures, so that only one of them need be explored.
+    fn representative(world: &Self::World) -> Self::World {
+        world.clone()
+    }
+
     fn broken(world: &Self::World) -> Option<&'static str>;
 
     fn is_complete(&self, world: &Self::World) -> bool;
@@ -36,6 +41,7 @@ pub(crate) trait Subject: Sized + Send + Sync + 'static {
         prepare: impl Fn() + Send + Sync + 'static,
     ) -> Finding {
         let checker = Exploration { subject: self, first, prepare: Box::new(prepare) }.checker();
+        let checker = checker.symmetry_fn(Self::representative);
         let checker = checker.threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
         let fault = checker.discovery(SAFE).map(|path| {
             let broken = Self::broken(path.last_state()).unwrap_or_default();

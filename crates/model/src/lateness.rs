@@ -2,6 +2,9 @@
 //!
 //! A cut is whoever is not asked. A clock has *seen* the deadline pass if it ran meanwhile. Once a quorum has such clocks
 //! at one moment, it may save a newer write, so this one must never begin, whatever becomes of those clocks.
+//! A member whose answers about the time are held up is like one that gets them at once, and is then paused.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use ringkeep_core::rules::lateness::is_vouched_for;
 use ringkeep_core::wire::{Break, Outset, Rank, RingTime, Timeline, TimelineName};
@@ -172,8 +175,7 @@ impl Subject for Lateness {
             return;
         }
         let groups = || 0..1 << MEMBERS;
-        // The members are alike, so the one that is paused before the write is sent may as well be the first.
-        let may_run = |running: &Group| world.waits < WAITS && (world.write.is_some() || *running == 0b110);
+        let may_run = |it: &Group| world.waits < WAITS && (world.write.is_some() || it.count_ones() == 2);
         events.extend(groups().filter(may_run).map(Event::Wait));
         for member in 0..MEMBERS {
             match &world.clocks[member] {
@@ -203,7 +205,25 @@ impl Subject for Lateness {
 
     fn after(&self, world: &World, event: Event) -> Option<World> {
         let mut next = world.clone();
-        next.apply(event).map(|()| next)
+        next.apply(event)?;
+        // Only a wait can make the write late. After the last, one that is not late need only be seen to begin.
+        let is_harmless = world.waits == WAITS && !world.is_overtaken;
+        (!is_harmless || next.is_begun).then_some(next)
+    }
+
+    /// The members are alike, and what can no longer matter is forgotten.
+    fn representative(world: &World) -> World {
+        let mut like = world.clone();
+        if world.is_begun {
+            (like.clocks, like.write, like.names) = Default::default();
+        }
+        let marks = if world.is_overtaken || world.is_begun { [0, 0] } else { [world.seen, world.laggards] };
+        let mut members: [_; MEMBERS] =
+            std::array::from_fn(|it| (like.clocks[it].take(), marks.map(|group| has(group, it))));
+        members.sort_by_cached_key(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it));
+        [like.seen, like.laggards] =
+            [0, 1].map(|mark| (0..MEMBERS).map(|it| Group::from(members[it].1[mark]) << it).sum());
+        World { clocks: members.map(|it| it.0), ..like }
     }
 
     fn broken(world: &World) -> Option<&'static str> {

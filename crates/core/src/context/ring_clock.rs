@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::config::Config;
 use super::pace::RealTime;
-use crate::rules::lateness::{LEAD_UNHEEDED_MICROS, may_lead_a_break, may_pass_a_break};
+use crate::rules::lateness::{LEAD_UNHEEDED_MICROS, lead_over_paused, may_lead_a_break, may_pass_a_break};
 use crate::types::{Boot, Id, Mark, Span, kept, least_elsewhere, ms, secs};
 use crate::wire::{
     Break, Date, Outset, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName,
@@ -85,6 +85,25 @@ impl News {
     }
 }
 
+/// When peers have lately agreed with a clock.
+#[derive(Clone, Debug, Default)]
+struct Agreements {
+    /// The oldest first. One is older than any write.
+    times: Vec<RingTime>,
+    /// The time from which it last stepped forward.
+    stepped_from: Option<RingTime>,
+}
+
+impl Agreements {
+    fn add(&mut self, time: RingTime, write_life: Duration) {
+        if self.times.last().is_none_or(|it| time.lead_over(*it) > LEAD_UNHEEDED_MICROS) {
+            let old = self.times.partition_point(|it| time.lead_over(*it) > write_life.as_micros() as i64);
+            self.times.drain(..old.saturating_sub(1));
+            self.times.push(time);
+        }
+    }
+}
+
 /// What a run's clock hands to the next, which takes over its requests.
 #[derive(Clone, Debug)]
 pub struct KeptTime {
@@ -94,6 +113,7 @@ pub struct KeptTime {
     seconded: Option<RingTime>,
     voided_at: Option<RingTime>,
     given_up: Option<RingTime>,
+    agreements: Agreements,
     is_proven: bool,
 }
 
@@ -124,6 +144,7 @@ pub(crate) struct RingClock {
     seconded: Option<RingTime>,
     /// The latest time that it has stepped back from.
     given_up: Option<RingTime>,
+    agreements: Agreements,
     pub missed: Duration,
     /// How often this node has set it anew, put it back or broken it.
     pub setbacks: u32,
@@ -208,7 +229,7 @@ impl RingClock {
     /// Sets it, to a time that has yet to be proven.
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));
-        (self.news, self.given_up) = Default::default();
+        (self.news, self.given_up, self.agreements) = Default::default();
         self.setbacks += 1;
         self.void_own_writes(now);
         self.doubt = Some(Doubt {
@@ -320,6 +341,7 @@ impl RingClock {
             seconded: self.seconded.filter(|_| with_seconded),
             timeline: self.told(),
             is_unproven: (!self.is_proven).then_some(true),
+            has_lost_seat: None,
         }
     }
 
@@ -440,8 +462,9 @@ impl RingClock {
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
         let RingClock { seconded, voided_at, given_up, is_proven, .. } = *self;
-        let (timeline, news) = (self.timeline.clone(), self.news.clone());
-        KeptTime { time: self.at(now), timeline, news, seconded, voided_at, given_up, is_proven }
+        let (timeline, news, agreements) =
+            (self.timeline.clone(), self.news.clone(), self.agreements.clone());
+        KeptTime { time: self.at(now), timeline, news, seconded, voided_at, given_up, agreements, is_proven }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
@@ -453,6 +476,7 @@ impl RingClock {
             seconded: self.seconded,
             voided_at: self.voided_at,
             given_up: self.given_up,
+            agreements: self.agreements,
             is_proven: self.is_proven,
             ..
         } = kept;
@@ -475,6 +499,13 @@ impl RingClock {
         if self.is_set && by < -LEAD_UNHEEDED_MICROS && kept("a-step-back-may-end-a-cut") {
             self.given_up = Some(self.given_up.map_or(before, |it| it.or_later(before)));
         }
+        if by > LEAD_UNHEEDED_MICROS {
+            self.agreements.stepped_from = Some(self.at(now + self.drain_time));
+            self.agreements.add(RingTime(before.0.wrapping_add_signed(by)), self.lead_life);
+        }
+        // A step back takes the outsets of writes with it.
+        let Agreements { times, stepped_from } = &mut self.agreements;
+        times.iter_mut().chain(stepped_from).for_each(|it| it.0 = it.0.wrapping_add_signed(by.min(0)));
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
         let (at, life) = (self.at(now), self.lead_life);
         let passed = self.news.values_mut().filter(|it| may_pass_a_break(by) && it.is_within(life, before));
@@ -492,6 +523,19 @@ impl RingClock {
 
     pub fn confirm(&mut self, error: Duration, now: RealTime) {
         (self.confirmed, self.is_disputed) = (Some((now, error)), false);
+    }
+
+    /// For a moment at which it was not ahead of some peer's. That does not speak for what the sockets held by then.
+    pub fn note_agreement(&mut self, at: RealTime) {
+        self.agreements.add(self.at(at + self.drain_time + Duration::from_micros(1)), self.lead_life);
+    }
+
+    /// How far ahead of all other nodes it may have been at a write's outset, had they been paused.
+    pub fn unchecked_lead(&self, due: Due) -> Duration {
+        let (began, Agreements { times, stepped_from }) = (self.began(due), &self.agreements);
+        let unchecked = times.iter().rev().find_map(|it| began.lead_over(*it).try_into().ok());
+        let has_stepped = stepped_from.is_some_and(|it| it.lead_over(began) >= 0);
+        lead_over_paused(Duration::from_micros(unchecked.unwrap_or_default()), has_stepped)
     }
 
     fn error(&self, now: RealTime) -> Option<Duration> {

@@ -15,6 +15,8 @@ use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
+/// A node that reaches any peer has had its clock checked within this.
+const UNCHECKED_MAX: Duration = Duration::from_secs(8);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 
@@ -151,6 +153,14 @@ pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     lead.copied().unwrap_or_default()
 }
 
+/// Takes how long no peer had agreed with an entry node's clock, at a write's outset. All of them may have been paused for
+/// that long, which hides as much of its own pause. It must have been long, or left a step, to hide a whole deadline.
+pub fn lead_over_paused(unchecked: Duration, has_stepped_since: bool) -> Duration {
+    let counts = unchecked > UNCHECKED_MAX && kept("a-write-loses-a-long-unchecked-time")
+        || has_stepped_since && kept("a-paused-write-loses-its-unchecked-time");
+    if counts { unchecked } else { Duration::ZERO }
+}
+
 /// For a member that the entry node neither listed nor missed at a write's outset, so that any cut may have lain between
 /// them. That is ruled out only if most members of an earlier roster, all known and near, have held the range since.
 pub fn time_apart_of_stranger(was_held_nearby: bool) -> Duration {
@@ -165,6 +175,11 @@ pub fn allows_for_cuts(named: Option<u64>, epoch: u64, were_apart: impl Iterator
         Some(named) => named == epoch || !kept("a-date-names-the-roster-that-it-allows-for"),
         None => lead().is_zero() || !kept("an-orderer-that-was-apart-asks-for-a-charge"),
     }
+}
+
+/// Whether a member still has what the runs that were `seated` saved. One that has lost it was proven without it.
+pub fn may_vouch(seated: &[Boot], remembered: &[Boot]) -> bool {
+    seated.iter().all(|run| remembered.contains(run)) || !kept("a-wiped-member-vouches-for-no-time")
 }
 
 /// Takes whether each member of a range vouches. Any majority has one that saved the range's latest write.

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::Span;
+use crate::types::{Boot, Span};
 
 /// Microseconds on the clock that a ring's nodes keep together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -55,7 +55,13 @@ pub struct Outset {
 #[rustfmt::skip]
 pub enum TimeCheck {
     /// Only a node in doubt gives its `standing` and `timeline`, and only that is answered with `seconded`.
-    #[n(0)] Ask { #[n(0)] nonce: u32, #[n(1)] standing: Option<Standing>, #[n(2)] timeline: Option<Timeline> },
+    #[n(0)] Ask {
+        #[n(0)] nonce: u32,
+        #[n(1)] standing: Option<Standing>,
+        #[n(2)] timeline: Option<Timeline>,
+        /// The receiver's runs that have seats in the sender's rosters, if the answer may have to vouch for a time.
+        #[n(3)] seated: Option<Vec<Boot>>,
+    },
     /// A clock that no peer has yet `set` goes by its machine's wall clock.
     #[n(1)] Tell {
         #[n(0)] nonce: u32,
@@ -66,7 +72,15 @@ pub enum TimeCheck {
         #[n(4)] timeline: Option<Timeline>,
         /// True while the sender may have saved writes in this time's future.
         #[n(5)] is_unproven: Option<bool>,
+        /// True if its disk has not been through every run that was `seated`.
+        #[n(6)] has_lost_seat: Option<bool>,
     },
+}
+
+impl TimeCheck {
+    /// It is part of no poll.
+    pub const BARE_QUESTION: TimeCheck =
+        TimeCheck::Ask { nonce: 0, standing: None, timeline: None, seated: None };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

@@ -31,7 +31,7 @@ pub(super) struct Snare {
 /// A message that has yet to arrive, and never will unless it is given to [`World::deliver`].
 #[derive(Clone)]
 pub struct Snared {
-    pub(crate) to: usize,
+    pub to: usize,
     from: Sender,
     packet: Packet,
 }

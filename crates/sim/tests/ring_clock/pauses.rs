@@ -193,3 +193,58 @@ fn stated_limit_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
     ring.run_for(SECOND).unwrap();
     assert_eq!(ring.version(ORDERER, &key).unwrap(), newer.version, "a late write undid a newer one");
 }
+
+/// The node that ran is ahead of the rest as they wake. It takes a put, and is paused for longer than its deadline.
+fn pause_as_the_rest_wake(first_pause: u64) -> Checked {
+    for seed in 0..16 {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        let gateway = add_gateway(&mut ring);
+        let entry = [ENTRY, gateway][seed as usize % 2];
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.put(entry, &key)?.is_ok());
+        let rest = Vec::from_iter((0..=gateway).filter(|m| *m != entry));
+        rest.iter().for_each(|&m| ring.world.freeze(m));
+        ring.run_for(first_pause)?;
+        rest.iter().for_each(|&m| ring.world.resume(m));
+        ring.run_for(seed / 2 * 30 * MS)?;
+        ring.world.freeze(entry);
+        ring.begin_write(entry, &key, true);
+        ring.run_for(12 * SECOND)?;
+        assert!(ring.put(ORDERER, &key)?.is_ok());
+        let newer = ring.version(ORDERER, &key)?;
+        ring.world.resume(entry);
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(ORDERER, &key)?, newer, "a late write undid a newer one, on seed {seed}");
+        assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_short_pause_of_the_rest_hides_no_part_of_an_entry_nodes() -> Checked {
+    [3, 4, 5, 6].into_iter().try_for_each(|seconds| pause_as_the_rest_wake(seconds * SECOND))
+}
+
+#[test]
+fn an_entry_nodes_pause_that_is_as_long_as_that_of_the_rest_begins_no_write_late() -> Checked {
+    [10, 12, 14].into_iter().try_for_each(|seconds| pause_as_the_rest_wake(seconds * SECOND))
+}
+
+/// No member tells the gateway who orders the key.
+#[test]
+fn a_write_that_is_known_to_be_late_waits_for_no_orderer() -> Checked {
+    let (mut ring, key) = ring_with(0, 0..6, Settings { latency: Latency::Flat(MS), ..settings() })?;
+    let gateway = add_gateway(&mut ring);
+    ring.run_for(10 * SECOND)?;
+    ring.world.screen([gateway], is!(Entry(_)));
+    ring.world.screen(0..6, is!(Orderer(Submit(_))));
+    ring.world.freeze(gateway);
+    let late = ring.begin_write(gateway, &key, true);
+    ring.run_for(15 * SECOND)?;
+    ring.world.resume(gateway);
+    let woke_at = ring.world.now;
+    let answer = ring.wait_for(&[late])?.remove(0);
+    assert!(matches!(answer, Err(Failure::Overdue | Failure::Unavailable)), "{answer:?}");
+    assert!(ring.world.now - woke_at < 5 * SECOND, "it was held for its whole deadline");
+    Ok(())
+}

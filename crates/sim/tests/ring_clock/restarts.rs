@@ -1,5 +1,8 @@
 //! Nodes that start take up a time, which may have stood still.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use super::*;
 
 #[test]
@@ -222,6 +225,95 @@ fn a_node_that_is_paused_ahead_of_a_broken_time_begins_no_write_late() -> Checke
         freeze_with_a_put(&mut ring, &[gateway], &key)?;
         ring.run_for(20 * SECOND)?;
         assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Four members of seven save a newer put. One is then wiped and three restart, onto the time of the three that were paused.
+/// The deadline is short, so that those keep their seats.
+#[test]
+fn a_wiped_member_vouches_for_no_time() -> Checked {
+    for seed in 0..7 {
+        let deadline = Duration::from_secs(3);
+        let settings = Settings { replicas: 7, deadline, latency: Latency::Flat(MS), ..settings() };
+        let (mut ring, key) = ring_with(seed, 0..7, settings)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.put(gateway, &key)?.is_ok());
+        let members = Vec::from_iter((0..7).map(|m| (m + seed as usize) % 7));
+        let (paused, wiped, kept) = (&members[..3], members[3], &members[4..]);
+        // What was sent to them would tell the time as they woke.
+        ring.world.cuts.push(Cut::Apart(paused.to_vec()));
+        paused.iter().chain([&gateway]).for_each(|&m| ring.world.freeze(m));
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(4100 * MS)?;
+        assert!(ring.put(wiped, &key)?.is_ok());
+        let newer = ring.version(wiped, &key)?;
+        kept.iter().for_each(|&m| ring.world.crash(m));
+        ring.world.replace_disk(wiped, Default::default());
+        ring.run_for(50 * MS)?;
+        ring.world.cuts.clear();
+        paused.iter().for_each(|&m| ring.world.resume(m));
+        ring.world.screen([wiped], is!(Member(_) | Election(_) | Pulse(_) | Entry(_)));
+        ring.world.start(wiped);
+        ring.world.offer_seed(wiped, paused[0]);
+        ring.run_for(400 * MS)?;
+        kept.iter().for_each(|&m| ring.world.start(m));
+        ring.run_for(900 * MS)?;
+        ring.world.screen([gateway], is!(Time(_) | Postmark(_)));
+        ring.world.resume(gateway);
+        ring.run_for(MS)?;
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(kept[0], &key)?, newer, "a late write undid a newer one, on seed {seed}");
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The orderer restarts, and its clock is set to a time that has passed, as what it is sent is held up: all of it, or only
+/// the time. A put reaches a gateway that is frozen from then on, and can't reach the members until after its deadline.
+fn restart_behind_a_delay(delay: u64, frozen_for: u64) -> Checked {
+    const STEP: u64 = 100 * MS;
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, 0..3)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.put(gateway, &key)?.is_ok());
+        ring.world.crash(ORDERER);
+        ring.world.start(ORDERER);
+        let sent_at = ring.world.now + seed / 2 * 2 * SECOND;
+        let mut on_the_way = VecDeque::from(vec![Vec::new(); (delay / STEP) as usize]);
+        while ring.world.now < sent_at + 15 * SECOND {
+            let now = ring.world.now;
+            if now == sent_at {
+                ring.world.freeze(gateway);
+                ring.begin_write(gateway, &key, true);
+            } else if now == sent_at + frozen_for {
+                ring.world.resume(gateway);
+            }
+            let is_write = is!(Orderer(Submit(_)));
+            let is_lost = move |it: &Message| now < sent_at + 11 * SECOND && is_write(it);
+            ring.world.screen(0..3, is_lost);
+            // So it can't find out that it has missed time.
+            ring.world.screen([gateway], is!(Time(_) if frozen_for == delay));
+            ring.world.screen([ORDERER], move |it| seed % 2 == 0 || matches!(it, Message::Time(_)));
+            ring.run_for(STEP)?;
+            let held = ring.world.lift_snares().into_iter();
+            on_the_way.push_back(held.filter(|it| it.to == ORDERER && !is_lost(it.message())).collect());
+            ring.world.deliver(on_the_way.pop_front().unwrap());
+        }
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_is_set_by_delayed_answers_begins_no_write_late() -> Checked {
+    for delay in [900 * MS, 3 * SECOND] {
+        restart_behind_a_delay(delay, delay)?;
+        restart_behind_a_delay(delay, 11_100 * MS)?;
     }
     Ok(())
 }

@@ -1,0 +1,45 @@
+# Three suspected late writes, of which two were real
+
+[An earlier entry](../decisions/strangers-are-refused.md#what-is-left) left two by reading, and [another](a-newcomer-was-ready-too-soon.md) a third. Each now has a story in `ring_clock`.
+
+## A wiped member vouched for a time that nobody kept
+
+It held no range as it took up a lagging time, so it was proven at once. Members that restarted then counted it, though the write that it had saved was gone.
+
+Earlier stagings showed nothing, and so did my first five. A pause of over 6 s cost the laggards their seats, so nobody asked them. Three or five copies have no quorum beside a wiped member and a restart.
+It takes seven copies and a deadline of 3 s.
+
+| option | verdict |
+| --- | --- |
+| A member vouches only for ranges that it holds | A node that returns with a stale roster would break the time, as former members would decline. |
+| A node that has had another disk never vouches | That mark stays for ever, and an old disk has none. |
+| **The question names the seated runs, and the answer says if the disk has lost one** | Chosen. It is the test that makes a member blank. 0.4.1 skips the field and is believed, so it needs no switch. |
+
+## An entry node was paused as the rest woke
+
+It had run on, so it was ahead by their pause, which hid as much of its own. Of 176 stagings, 13 undid a newer write, with first pauses of 4 to 12 s.
+A cut's charge missed them: it begins only when members are unlisted, and ends as they are listed, before the clocks have met.
+
+A write now loses the time for which no peer had agreed with its node's clock, if that is over 8 s or the clock has since stepped forward. None of the 176 then began late.
+
+| wrong turn | what showed it |
+| --- | --- |
+| To count a poll as agreement when it ends | A question that waited out the members' pause has so wide an answer that any lead fits. It counts from when it was asked. |
+| To count only polls | A gateway whose polls were all lost refused writes, and so never heard from their orderer. Any answer in time counts, and a refused write asks. |
+| To void all writes in hand at a step | Not built. A cut-off node with one copy must still write its own keys. |
+| To charge every write its unchecked time | Not built. It is up to 4 s at an idle gateway, and would refuse short deadlines and fences in a calm ring. |
+
+What is left is two equal pauses that both fall between two checks. No packet passes, so every node sees just what it would have with no pause. Only the last option would cover it, and only among hosts that were asked.
+The write must also be held up until its deadline by something else. The promises' limits say so.
+
+## A first setting that lags
+
+No write began late, with answers 0.9 s and 3 s on their way, in 48 stagings. The clock does lag by the delay, and is vouched for. But each answer was given after the restart, and the clock lands at or past it.
+So all that the member saved before is in its past, which is all that vouching claims. Afterwards it is as a member that was paused for the delay: postmarks, dates and promises tell it the time.
+The model has just that order of events, as `TakeUp`, `Prove` and a `Wait` without the member.
+
+## Besides
+
+- A write with no time left waited for an orderer before it was refused, for a whole deadline if none answered. That fits the `unavailable` after 9.7 s in `test_a_fence_is_void_*`, though I did not find why none answered there.
+- A run that follows lost time is ready only once it may read.
+- The model of lateness took 15 minutes in CI. It now treats the members as alike, and drops worlds that can no longer become late: 8.7 million states, and about five processor-minutes. It lets any member be the one that is paused first, so it checks a little more.
