@@ -20,17 +20,18 @@ It takes seven copies and a deadline of 3 s.
 It had run on, so it was ahead by their pause, which hid as much of its own. Of 176 stagings, 13 undid a newer write, with first pauses of 4 to 12 s.
 A cut's charge missed them: it begins only when members are unlisted, and ends as they are listed, before the clocks have met.
 
-A write now loses the time for which no peer had agreed with its node's clock, if that is over 8 s or the clock has since stepped forward. None of the 176 then began late.
+A write now loses the time for which no peer had agreed with its node's clock, if it had asked in vain for over 4 s, or the clock has since stepped forward. The two stories have 112 such stagings, and none begins late.
 
 | wrong turn | what showed it |
 | --- | --- |
 | To count a poll as agreement when it ends | A question that waited out the members' pause has so wide an answer that any lead fits. It counts from when it was asked. |
-| To count only polls | A gateway whose polls were all lost refused writes, and so never heard from their orderer. Any answer in time counts, and a refused write asks. |
+| To count only polls | A gateway whose polls were all lost refused writes, and so never heard from their orderer. Any answer or postmark in time counts, and a refused write asks. |
+| To count any 8 s with no agreement | A process that had only been stopped refused its first write. Its questions must have gone unanswered. |
 | To void all writes in hand at a step | Not built. A cut-off node with one copy must still write its own keys. |
 | To charge every write its unchecked time | Not built. It is up to 4 s at an idle gateway, and would refuse short deadlines and fences in a calm ring. |
 
-What is left is two equal pauses that both fall between two checks. No packet passes, so every node sees just what it would have with no pause. Only the last option would cover it, and only among hosts that were asked.
-The write must also be held up until its deadline by something else. The promises' limits say so.
+What is left is two equal pauses that the entry node had no time to notice. Every node then sees just what it would have with neither. Only the last option would cover that, and only among hosts that were asked.
+Pauses of under 8 s make a write late only if something else holds it up too. The promises' limits say so.
 
 ## A first setting that lags
 

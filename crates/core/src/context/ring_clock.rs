@@ -88,18 +88,22 @@ impl News {
 /// When peers have lately agreed with a clock.
 #[derive(Clone, Debug, Default)]
 struct Agreements {
-    /// The oldest first. One is older than any write.
-    times: Vec<RingTime>,
+    /// The oldest first, and one is older than any write. Each has when the node next asked, unless that was answered.
+    times: Vec<(RingTime, Option<RingTime>)>,
     /// The time from which it last stepped forward.
     stepped_from: Option<RingTime>,
 }
 
 impl Agreements {
     fn add(&mut self, time: RingTime, write_life: Duration) {
-        if self.times.last().is_none_or(|it| time.lead_over(*it) > LEAD_UNHEEDED_MICROS) {
-            let old = self.times.partition_point(|it| time.lead_over(*it) > write_life.as_micros() as i64);
-            self.times.drain(..old.saturating_sub(1));
-            self.times.push(time);
+        match self.times.last_mut() {
+            Some((last, asked_at)) if time.lead_over(*last) <= LEAD_UNHEEDED_MICROS => *asked_at = None,
+            _ => {
+                let old =
+                    self.times.partition_point(|it| time.lead_over(it.0) > write_life.as_micros() as i64);
+                self.times.drain(..old.saturating_sub(1));
+                self.times.push((time, None));
+            }
         }
     }
 }
@@ -429,6 +433,9 @@ impl RingClock {
 
     /// The votes for any newer write came with postmarks, however slowly this clock has run since its last poll.
     pub fn hear_postmark(&mut self, postmark: Postmark, now: RealTime) {
+        if self.is_set && postmark.is_in_time(self.at(now)) {
+            self.note_agreement(now);
+        }
         if self.is_set && postmark.is_after(self.at(now)) && kept("a-later-postmark-holds-a-late-write") {
             let is_later =
                 |it: &Postmark| it.lead(0).zip(postmark.lead(0)).is_some_and(|(it, new)| it.exceeds(new));
@@ -505,7 +512,8 @@ impl RingClock {
         }
         // A step back takes the outsets of writes with it.
         let Agreements { times, stepped_from } = &mut self.agreements;
-        times.iter_mut().chain(stepped_from).for_each(|it| it.0 = it.0.wrapping_add_signed(by.min(0)));
+        let times = times.iter_mut().flat_map(|(time, asked_at)| [time].into_iter().chain(asked_at));
+        times.chain(stepped_from).for_each(|it| it.0 = it.0.wrapping_add_signed(by.min(0)));
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
         let (at, life) = (self.at(now), self.lead_life);
         let passed = self.news.values_mut().filter(|it| may_pass_a_break(by) && it.is_within(life, before));
@@ -530,12 +538,20 @@ impl RingClock {
         self.agreements.add(self.at(at + self.drain_time + Duration::from_micros(1)), self.lead_life);
     }
 
+    pub fn note_question(&mut self, now: RealTime) {
+        let time = self.at(now);
+        self.agreements.times.last_mut().into_iter().for_each(|last| _ = last.1.get_or_insert(time));
+    }
+
     /// How far ahead of all other nodes it may have been at a write's outset, had they been paused.
     pub fn unchecked_lead(&self, due: Due) -> Duration {
         let (began, Agreements { times, stepped_from }) = (self.began(due), &self.agreements);
-        let unchecked = times.iter().rev().find_map(|it| began.lead_over(*it).try_into().ok());
+        let Some((agreed_at, asked_at)) = times.iter().rfind(|it| began.lead_over(it.0) >= 0) else {
+            return Duration::ZERO;
+        };
+        let since = |time: RingTime| Duration::from_micros(began.lead_over(time).max(0) as u64);
         let has_stepped = stepped_from.is_some_and(|it| it.lead_over(began) >= 0);
-        lead_over_paused(Duration::from_micros(unchecked.unwrap_or_default()), has_stepped)
+        lead_over_paused(since(*agreed_at), since(asked_at.unwrap_or(began)), has_stepped)
     }
 
     fn error(&self, now: RealTime) -> Option<Duration> {

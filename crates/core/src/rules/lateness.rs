@@ -15,8 +15,8 @@ use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
-/// A node that reaches any peer has had its clock checked within this.
-const UNCHECKED_MAX: Duration = Duration::from_secs(8);
+/// A node that reaches any peer has had an answer about the time within this.
+const UNANSWERED_MAX: Duration = Duration::from_secs(4);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 
@@ -153,10 +153,10 @@ pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     lead.copied().unwrap_or_default()
 }
 
-/// Takes how long no peer had agreed with an entry node's clock, at a write's outset. All of them may have been paused for
-/// that long, which hides as much of its own pause. It must have been long, or left a step, to hide a whole deadline.
-pub fn lead_over_paused(unchecked: Duration, has_stepped_since: bool) -> Duration {
-    let counts = unchecked > UNCHECKED_MAX && kept("a-write-loses-a-long-unchecked-time")
+/// Takes how long no peer had agreed with an entry node's clock at a write's outset, and how long it had asked in vain.
+/// All of them may have been paused, which hides as much of its own pause. One of the two shows, if a deadline is hidden.
+pub fn lead_over_paused(unchecked: Duration, unanswered: Duration, has_stepped_since: bool) -> Duration {
+    let counts = unanswered > UNANSWERED_MAX && kept("a-write-loses-a-long-unchecked-time")
         || has_stepped_since && kept("a-paused-write-loses-its-unchecked-time");
     if counts { unchecked } else { Duration::ZERO }
 }

@@ -71,6 +71,10 @@ impl Postmark {
         Some(Lag((in_units(now).wrapping_sub(self.time?) as i32).max(0)))
     }
 
+    pub fn is_in_time(self, now: RingTime) -> bool {
+        self.lag(now).is_some_and(|lag| lag.0 < LEAD_MAX)
+    }
+
     /// Whether it was sent in the future of a clock that shows `now`. Delay on the way only hides that.
     pub fn is_after(self, now: RingTime) -> bool {
         self.time.is_some_and(|time| time.wrapping_sub(in_units(now)) as i32 > LEAD_MAX)
