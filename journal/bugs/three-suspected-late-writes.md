@@ -41,6 +41,7 @@ The model has just that order of events, as `TakeUp`, `Prove` and a `Wait` witho
 
 ## Besides
 
-- A write with no time left waited for an orderer before it was refused, for a whole deadline if none answered. That fits the `unavailable` after 9.7 s in `test_a_fence_is_void_*`, though I did not find why none answered there.
+- A write could wait out its deadline beside a sound orderer, as a seed showed. Its date had to name an epoch, its node had no route, and members send none to a node that has guessed the orderer. It now asks as if it had not.
+  That fits the `unavailable` after 9.7 s in `test_a_fence_is_void_*`, whose member had restarted. A write with no time left also no longer waits for an orderer before it is refused.
 - A run that follows lost time is ready only once it may read.
 - The model of lateness took 15 minutes in CI. It now treats the members as alike, and drops worlds that can no longer become late: 8.7 million states, and about five processor-minutes. It lets any member be the one that is paused first, so it checks a little more.
