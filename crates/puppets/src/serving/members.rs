@@ -95,7 +95,16 @@ impl Visit<'_> {
                     let timeline = Some(Timeline { name: TimelineName(1), ..Timeline::default() });
                     let (seconded, is_unproven) = (standing.map(|_| time), None);
                     replies.push(
-                        TimeCheck::Tell { nonce, time, is_set: true, seconded, timeline, is_unproven }.into(),
+                        TimeCheck::Tell {
+                            nonce,
+                            time,
+                            is_set: true,
+                            seconded,
+                            timeline,
+                            is_unproven,
+                            has_lost_seat: None,
+                        }
+                        .into(),
                     );
                 }
                 Message::Overlay(_) => others.push(message),
