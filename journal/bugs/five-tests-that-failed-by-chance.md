@@ -37,7 +37,9 @@ With six such rings on eight cores, 14 gateways of 24 did so: their lines held a
 | --- | --- |
 | Excuse the gateway's refusals during the burst | It would judge less. |
 | A smaller burst | Lanes need 1,024 requests in hand, and six batches had failed to open them. |
-| **Send the burst before the judged requests begin** | Chosen. No request is excused. Lanes no longer open under other clients' requests, which only the simulator now does. |
+| **Send the burst before the judged requests begin** | Chosen. No request is excused. |
+
+A second reader found that no real process then opened its lanes under racing writes. `website-stops` now does, after the gateway's restart. Only that gateway's refusals during that burst are excused.
 
 ## An expected failure sat on its bound
 

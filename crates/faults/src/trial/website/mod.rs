@@ -12,11 +12,11 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
 use ringkeep_load::load::http2::Tls;
-use ringkeep_load::{History, Load, LoadOptions, Protocol, Record, Targets, Workload};
+use ringkeep_load::{Failure, History, Load, LoadOptions, Protocol, Record, Targets, Workload};
 
 use super::traffic::HOT_KEYS;
 use super::{HEALING, Trial};
-use crate::audit::RETRYING;
+use crate::audit::{RETRYING, Service};
 
 const TOKEN: &str = "the-token-of-the-website";
 const CERTIFICATE: &str = "gateway.crt";
@@ -149,6 +149,14 @@ impl Trial {
         self.await_lanes()
     }
 
+    /// In a healed ring. The gateway may refuse requests until the burst has ended, and fail them in no other way.
+    fn open_lanes_under_traffic(&mut self, gateway: usize) {
+        let refusal = (self.port(gateway), Some(Failure::Refused));
+        self.expect(Service::AvailableTo(Box::new(move |it| (it.entry, it.failure()) != refusal)));
+        self.website.iter_mut().for_each(|it| it.errors.extend(editors::open_lanes(&it.door).err()));
+        self.expect(Service::Flawless);
+    }
+
     /// Without them, a run would show less than it claims.
     pub(super) fn await_lanes(&mut self) -> Result<()> {
         let Some(Website { gateway, .. }) = self.website else { return Ok(()) };
@@ -158,7 +166,7 @@ impl Trial {
             let name =
                 |thread: std::fs::DirEntry| std::fs::read(thread.path().join("comm")).unwrap_or_default();
             if !threads.any(|thread| name(thread) == b"lane\n") {
-                trial.start_website_traffic();
+                trial.open_lanes_under_traffic(gateway);
                 bail!("it has no such thread");
             }
             Ok(())
