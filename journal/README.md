@@ -20,6 +20,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A run is first compared by hash](decisions/a-run-is-first-compared-by-hash.md)
+- 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)

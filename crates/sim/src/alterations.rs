@@ -2,10 +2,8 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
-use ringkeep_core::rules::Slot;
-use ringkeep_core::{
-    Ballot, Boot, Id, Note, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec,
-};
+use ringkeep_core::rules::{Holding, Slot};
+use ringkeep_core::{Boot, Id, Note, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
 
 use crate::disk::holding_in;
 use crate::violation::demand;
@@ -196,16 +194,15 @@ impl World {
         self.machines[m].was_altered = true;
     }
 
-    /// Changes the promise of each range that a machine holds.
-    pub fn alter_promises(&mut self, m: usize, edit: fn(&mut Ballot)) {
-        let raised = |(row, value): (Row, Bytes)| {
-            let (span, mut holding) = holding_in(&row, &value)?;
-            edit(&mut holding.promised);
-            Some((row, Some(codec::encode(&(span.last, Slot::Held(holding))).into())))
+    /// Changes each range that a machine holds.
+    pub fn alter_holdings(&mut self, m: usize, edit: impl Fn(Holding) -> Slot) {
+        let edited = |(row, value): (Row, Bytes)| {
+            let (span, holding) = holding_in(&row, &value)?;
+            Some((row, Some(codec::encode(&(span.last, edit(holding))).into())))
         };
-        let changes = self.machines[m].disk.copy().into_iter().filter_map(raised).collect();
+        let changes = self.machines[m].disk.copy().into_iter().filter_map(edited).collect();
         self.machines[m].disk.apply(&changes);
-        self.machines[m].was_altered = true;
+        (self.machines[m].was_altered, self.machines[m].has_edited_slots) = (true, true);
     }
 
     /// Changes every record that a running node has cached. Returns how many.

@@ -54,6 +54,7 @@ pub struct Machine {
     pub(crate) has_old_disk: bool,
     /// Whether its disk or its memory has ever changed a record.
     pub(crate) was_altered: bool,
+    pub(crate) has_edited_slots: bool,
     /// What a run in quarantine does to its own disk is undone too.
     pub(crate) disk_before_quarantine: Option<Rows>,
     pub(crate) clock: Clock,
@@ -85,6 +86,7 @@ impl Machine {
             boots_on_disk: Vec::new(),
             has_old_disk: false,
             was_altered: false,
+            has_edited_slots: false,
             clock: Clock::starting_at(0, Time(0)),
             process: None,
         }

@@ -3,19 +3,20 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use ringkeep_core::rules::Slot;
 use ringkeep_core::{Ballot, Change, Id, Request, Response, Span, Table, Tag, Tuning, Version, Write};
 use ringkeep_sim::{
     Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation,
 };
 
-const KEYS: usize = 24;
+pub const KEYS: usize = 24;
 
-fn key(nth: usize) -> String {
+pub fn key(nth: usize) -> String {
     format!("k{nth}")
 }
 
 /// Every machine holds every key, of which the last few are deleted.
-fn filled(settings: Settings) -> Checked<Ring> {
+pub fn filled(settings: Settings) -> Checked<Ring> {
     let (nodes, tuning) =
         (usize::from(settings.replicas), Tuning { bucket_records_max: 4, ..settings.tuning });
     let mut ring = Ring::formed(1, Settings { tuning, ..settings }, 0..nodes)?;
@@ -27,11 +28,11 @@ fn filled(settings: Settings) -> Checked<Ring> {
     Ok(ring)
 }
 
-fn one_network() -> Settings {
+pub fn one_network() -> Settings {
     Settings { latency: Latency::Flat(100), ..Settings::default() }
 }
 
-fn internet() -> Settings {
+pub fn internet() -> Settings {
     Settings { replicas: 7, latency: Latency::Wan, ..Settings::default() }
 }
 
@@ -58,7 +59,7 @@ fn use_every_key(ring: &mut Ring) -> Checked {
 }
 
 /// The machine has been refilled, and says what happened. No other has anything to say.
-fn expect_mended(mut ring: Ring, m: usize) -> Checked {
+pub fn expect_mended(mut ring: Ring, m: usize) -> Checked {
     ring.finish()?;
     assert_eq!(ring.world.forgeries(m), Vec::<Id>::new());
     match ring.world.machines[m].status().unwrap().altered {
@@ -412,7 +413,10 @@ fn an_edited_promise_stops_no_range() -> Checked {
     for (edit, m) in edits.into_iter().flat_map(|edit| [0, 1, 2].map(|m| (edit, m))) {
         let mut ring = filled(one_network())?;
         ring.world.crash(m);
-        ring.world.alter_promises(m, edit);
+        ring.world.alter_holdings(m, |mut holding| {
+            edit(&mut holding.promised);
+            Slot::Held(holding)
+        });
         ring.world.start(m);
         ring.run_for(20 * SECOND)?;
         (0..KEYS - 4).try_for_each(|nth| ring.put(m, &key(nth)).map(|it| assert!(it.is_ok())))?;

@@ -1,6 +1,7 @@
 //! Every story, in one program, as each program takes long to link. A new file needs a line here.
 
 mod altered;
+mod altered_rosters;
 mod bare_quorums;
 mod clauses;
 mod copying;

@@ -1,0 +1,108 @@
+//! One stopped member's disk changes what it says of its ranges.
+
+use rayon::prelude::*;
+use ringkeep_core::rules::{Holding, Slot};
+use ringkeep_core::{Id, Roster, RosterInfo};
+use ringkeep_sim::{Checked, Ring, SECOND, Violation};
+
+use crate::altered::{KEYS, expect_mended, filled, internet, key, one_network};
+
+/// One that the range never had, with the seats that `stays` keeps.
+fn later(roster: &Roster, stays: impl Fn(Id) -> bool) -> Roster {
+    let seats = roster.seats.iter().filter(|seat| stays(seat.id())).cloned().collect();
+    let (epoch, nonce) = (roster.epoch + 8, roster.nonce ^ 1);
+    Roster::new(RosterInfo { epoch, nonce, seats, lead: 0, ..RosterInfo::clone(roster) })
+}
+
+fn sealed(mut held: Holding, next: Roster) -> Slot {
+    held.promised.round += 100;
+    (held.seal_state.ballot, held.seal_state.seal) = (held.promised, Some(next));
+    Slot::Held(held)
+}
+
+/// A member misses a put to every key, and comes back with its slots edited. Gets go through the machine that is so
+/// many places after it.
+fn edit_slots(
+    edit: fn(Holding, Id) -> Slot,
+    readers: &[usize],
+    ending: fn(Ring, usize) -> Checked,
+) -> Checked {
+    let cases = Vec::from_iter([one_network, internet].into_iter().flat_map(|it| [0, 1, 2].map(|m| (it, m))));
+    cases.into_par_iter().try_for_each(|(settings, m)| {
+        let mut ring = filled(settings())?;
+        let put_all = |ring: &mut Ring| {
+            (0..KEYS).try_for_each(|nth| {
+                ring.put((m + 1) % 3, &key(nth))?
+                    .map(drop)
+                    .map_err(|it| Violation::new("a put fails", it.to_string()))
+            })
+        };
+        ring.world.crash(m);
+        put_all(&mut ring)?;
+        let me = ring.world.machines[m].id();
+        ring.world.alter_holdings(m, |holding| edit(holding, me));
+        ring.world.start(m);
+        for _ in 0..10 {
+            let gets = readers.iter().flat_map(|after| (0..KEYS).map(move |nth| ((m + after) % 3, key(nth))));
+            let tags = Vec::from_iter(gets.map(|(reader, key)| ring.begin_get(reader, &key)));
+            ring.wait_for(&tags)?;
+            ring.run_for(2 * SECOND)?;
+        }
+        put_all(&mut ring)?;
+        ending(ring, m)
+    })
+}
+
+#[test]
+fn a_made_up_roster_undoes_no_put() -> Checked {
+    edit_slots(
+        |held, _| Slot::Held(Holding::new(later(&held.roster, |_| true), false)),
+        &[0, 1],
+        expect_mended,
+    )
+}
+
+#[test]
+fn a_made_up_successor_stops_no_range() -> Checked {
+    let edit = |held: Holding, me| {
+        Slot::Held(Holding { superseded: Some(later(&held.roster, |seat| seat != me)), ..held })
+    };
+    edit_slots(edit, &[0, 1], expect_mended)
+}
+
+fn alone(held: Holding, me: Id) -> Slot {
+    Slot::Held(Holding::new(later(&held.roster, |seat| seat == me), false))
+}
+
+#[test]
+fn a_made_up_roster_of_one_undoes_no_put_for_other_nodes() -> Checked {
+    edit_slots(alone, &[1, 2], expect_mended)
+}
+
+#[test]
+#[should_panic(expected = "promise 1")]
+fn stated_limit_a_disk_that_is_made_to_look_lone_is_believed_by_its_own_node() {
+    edit_slots(alone, &[0], expect_mended).unwrap()
+}
+
+#[test]
+fn a_made_up_seal_into_one_seat_is_not_installed() -> Checked {
+    edit_slots(
+        |held, me| sealed(held.clone(), later(&held.roster, |seat| seat == me)),
+        &[0, 1],
+        expect_mended,
+    )
+}
+
+#[test]
+#[should_panic(expected = "a put fails")]
+fn known_issue_a_made_up_seal_stops_writes() {
+    let edit = |held: Holding, _| sealed(held.clone(), later(&held.roster, |_| true));
+    edit_slots(edit, &[0, 1], |mut ring, _| ring.finish()).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "promise 8")]
+fn known_issue_a_made_up_fence_keeps_its_ranges_a_copy_short() {
+    edit_slots(|held, _| Slot::Fence(held.roster.epoch + 8), &[0, 1], |mut ring, _| ring.finish()).unwrap()
+}
