@@ -135,7 +135,7 @@ pub const ALL: &[Scenario] = &[
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
     internet("internet-cut-one-node", cuts::one_node),
     internet("internet-cut-half", cuts::half).known_issue(),
-    Scenario { story: "three of a range's members are cut off, and a fourth has a slow line", ..internet("internet-bare-quorum", bad_lines::bare_quorum).known_issue().cores(3) },
+    Scenario { story: "three of a range's members are cut off, and a fourth has a slow line", in_short: false, ..internet("internet-bare-quorum", bad_lines::bare_quorum).known_issue().cores(3) },
     internet("internet-cut-one-way", cuts::one_way).short(),
     internet("internet-cut-neighbours", cuts::neighbours),
     internet("internet-disk-wiped", disks::wiped).short(),
