@@ -86,6 +86,29 @@ fn stated_limit_a_disk_that_is_made_to_look_lone_is_believed_by_its_own_node() {
 }
 
 #[test]
+fn a_made_up_recovery_onto_one_seat_undoes_no_put() -> Checked {
+    let edit = |held: Holding, me| {
+        let next = later(&held.roster, |seat| seat == me);
+        Slot::Held(Holding::new(
+            Roster::new(RosterInfo { recovered_at: next.epoch, ..(*next).clone() }),
+            false,
+        ))
+    };
+    edit_slots(edit, &[1, 2], expect_mended)
+}
+
+#[test]
+fn a_roster_that_is_cut_to_three_seats_gathers_no_quorum() -> Checked {
+    let edit = |held: Holding, me| {
+        let mut cut = RosterInfo { lead: 0, ..(*held.roster).clone() };
+        cut.seats.sort_by_key(|seat| seat.id() != me);
+        cut.seats.truncate(3);
+        Slot::Held(Holding { roster: Roster::new(cut), ..held })
+    };
+    edit_slots(edit, &[1, 2], |mut ring, _| ring.finish())
+}
+
+#[test]
 fn a_made_up_seal_into_one_seat_is_not_installed() -> Checked {
     edit_slots(
         |held, me| sealed(held.clone(), later(&held.roster, |seat| seat == me)),

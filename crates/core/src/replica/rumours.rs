@@ -12,7 +12,7 @@ use crate::context::config::REPLICAS_MIN;
 use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Slot};
-use crate::types::{Id, Roster, Sender, Span, Time, kept, majority, ms};
+use crate::types::{Id, Peer, Roster, Sender, Span, Time, kept, majority, ms};
 use crate::wire::{Message, Refusal, ToElection, ToMember, ToOrderer, ToTransfer, Unproven};
 
 /// Of each kind. Those that are forgotten are said again.
@@ -69,8 +69,12 @@ fn known_parts(env: &Env, span: Span, roster: &Roster) -> RangeInclusiveSet<Id> 
         }
         Slot::Fence(epoch) => *epoch >= roster.epoch,
     };
-    let slots =
-        env.disk.slots.parts(span).into_iter().filter(|(_, slot)| slot.as_ref().is_some_and(is_known));
+    // An emptied disk takes its seat back blank, so that `check` can name it, and has nothing there to lose.
+    let history = &env.disk.history;
+    let is_lost = |seat: &Peer| env.cx.is_me(seat) && !history.boots().contains(&seat.boot);
+    let was_emptied = history.may_have_lost_seats() && roster.seats.iter().any(is_lost);
+    let parts = env.disk.slots.parts(span).into_iter();
+    let slots = parts.filter(|(_, slot)| slot.as_ref().map_or(was_emptied, is_known));
     let drafts = env.disk.drafts.within(span).filter(|draft| draft.motion.roster == *roster);
     slots.map(|(part, _)| part).chain(drafts.map(|draft| draft.span)).map(Span::range).collect()
 }
@@ -79,10 +83,11 @@ fn known_parts(env: &Env, span: Span, roster: &Roster) -> RangeInclusiveSet<Id> 
 fn denies(env: &Env, held: &Holding, told: &Roster) -> bool {
     let is_fresh = held.vote(&env.cx.me).is_some_and(|vote| vote.fresh && !vote.blank);
     let is_unsealed = held.seal_state.seal.is_none() && held.superseded.is_none();
-    is_fresh && is_unsealed && held.roster.epoch < told.epoch && held.roster.recovered_at == told.recovered_at
+    let is_successor = held.roster.epoch < told.epoch && held.roster.recovered_at == told.recovered_at;
+    is_fresh && is_unsealed && (is_successor || held.rules_out(told))
 }
 
-/// Such a roster is a lone node's as it grows, or an earlier release's.
+/// Such a roster is a lone node's as it grows, or an earlier release's. It may have no second seat to ask.
 fn is_small(roster: &Roster) -> bool {
     roster.size() < REPLICAS_MIN
 }
@@ -99,14 +104,11 @@ impl Rumours {
             !env.cx.config.requires_0_5 || from.id() == env.cx.me.id() || !roster.is_well_formed();
         if is_exempt || !kept("a-restarted-nodes-roster-needs-a-second-word") {
             return true;
-        } else if is_small(roster) {
-            // It has no second seat to ask. But no roster shrinks to that, so a larger one refutes it, whoever speaks.
-            let is_refuted = env.disk.slots.held(span).any(|(_, held)| held.would_shrink_to(roster));
-            if is_refuted {
-                deny(env, from, span, roster);
-            }
-            return !is_refuted;
-        } else if roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh) {
+        } else if env.disk.slots.held(span).any(|(_, held)| held.rules_out(roster)) {
+            deny(env, from, span, roster);
+            return false;
+        } else if is_small(roster) || roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh)
+        {
             return true;
         }
         let is_own = |word: &Word| word.from == from.id() && word.span == span && word.roster == *roster;
