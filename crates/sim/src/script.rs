@@ -80,7 +80,7 @@ impl Ring {
     /// Runs until a message to a machine is snared. Then it lifts every snare, and returns what was for that machine.
     pub fn await_snared(&mut self, to: usize) -> Checked<Vec<Snared>> {
         let give_up = self.world.now + 60 * SECOND;
-        while self.world.snared.iter().all(|snared| snared.to != to) {
+        while self.world.has_unfired_snare() || self.world.snared.iter().all(|snared| snared.to != to) {
             demand!(self.world.now < give_up, "a scripted message never came", "to machine {to}");
             self.run_for(MS)?;
         }

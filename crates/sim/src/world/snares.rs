@@ -76,6 +76,10 @@ impl World {
             || self.is_in_quarantine(m)
     }
 
+    pub(crate) fn has_unfired_snare(&self) -> bool {
+        self.snares.iter().any(|snare| snare.unfired.is_some())
+    }
+
     /// Removes every snare, and returns what they hold.
     pub fn lift_snares(&mut self) -> Vec<Snared> {
         if let Some(place) = std::mem::take(&mut self.snares).iter().find_map(|snare| snare.unfired) {
