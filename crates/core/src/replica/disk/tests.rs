@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 
 use super::*;
-use crate::types::{Boot, Row, Version, test_peer};
+use crate::types::{Ballot, Boot, Roster, RosterInfo, Row, Version, test_peer};
 
 const WARM_LEN_MAX: usize = 16 << 20;
 
@@ -237,4 +237,22 @@ fn a_listing_that_passes_a_row_which_has_gone_finds_damage() {
     assert_eq!(case.disk.fault(), None);
     case.disk.records_up_to(Span::ALL, 2, usize::MAX);
     assert!(matches!(case.disk.fault(), Some(StoreError::Damaged(_))));
+}
+
+#[test]
+fn a_row_whose_stamp_is_above_its_slots_promise_is_damage() {
+    let is_damage = |round| {
+        let mut case = Case::new(false, 128);
+        let held = Holding::new(Roster::new(RosterInfo::first(vec![test_peer(1, "a")])), false);
+        let stamp = Stamp { ballot: Ballot { round, ..held.promised }, seq: 1 };
+        let record = Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial: 1 });
+        case.disk.replace_record(Id(1), None, Some((stamp, record)));
+        case.disk.slots.set(Span::ALL, Slot::Held(held));
+        case.store.sync(&mut case.disk);
+        let config = Config { requires_0_5: true, ..Config::new((*test_peer(1, "a")).clone(), 3, 1) };
+        let mut disk = Disk::open(Box::new(case.store.clone()), &config);
+        disk.cell(Id(1));
+        disk.fault().is_some()
+    };
+    assert_eq!([0, 1].map(is_damage), [false, true]);
 }
