@@ -12,7 +12,7 @@ use crate::context::config::REPLICAS_MIN;
 use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Slot};
-use crate::types::{Id, Peer, Roster, Sender, Span, Time, kept, majority, ms};
+use crate::types::{Id, Roster, Sender, Span, Time, Vote, kept, majority, ms};
 use crate::wire::{Message, Refusal, ToElection, ToMember, ToOrderer, ToTransfer, Unproven};
 
 /// Of each kind. Those that are forgotten are said again.
@@ -69,12 +69,8 @@ fn known_parts(env: &Env, span: Span, roster: &Roster) -> RangeInclusiveSet<Id> 
         }
         Slot::Fence(epoch) => *epoch >= roster.epoch,
     };
-    // An emptied disk takes its seat back blank, so that `check` can name it, and has nothing there to lose.
-    let history = &env.disk.history;
-    let is_lost = |seat: &Peer| env.cx.is_me(seat) && !history.boots().contains(&seat.boot);
-    let was_emptied = history.may_have_lost_seats() && roster.seats.iter().any(is_lost);
-    let parts = env.disk.slots.parts(span).into_iter();
-    let slots = parts.filter(|(_, slot)| slot.as_ref().map_or(was_emptied, is_known));
+    let slots =
+        env.disk.slots.parts(span).into_iter().filter(|(_, slot)| slot.as_ref().is_some_and(is_known));
     let drafts = env.disk.drafts.within(span).filter(|draft| draft.motion.roster == *roster);
     slots.map(|(part, _)| part).chain(drafts.map(|draft| draft.span)).map(Span::range).collect()
 }
@@ -155,6 +151,18 @@ impl Rumours {
         if deniers.len() >= majority(standing.seats.len()) && !is_small(&standing) {
             give_way(env, span, told, &standing);
         }
+    }
+}
+
+/// For a probe that is not believed. A seat that this disk has lost is blank whether or not its roster is true, and
+/// `check` should say so.
+pub(super) fn admit_lost_seat(env: &mut Env, from: &Sender, message: &Message) {
+    if let Message::Election(ToElection::Probe { order, roster, .. }) = message
+        && let Some(vote) = roster.vote_of(&env.cx.me)
+        && !env.disk.history.boots().contains(&roster.seats[usize::from(vote.seat)].boot)
+    {
+        let vote = Vote { blank: true, ..vote };
+        env.cx.send(&from.contact, ToElection::Opinion { tag: order.tag, vote, vacant: true });
     }
 }
 
