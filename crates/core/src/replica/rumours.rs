@@ -98,9 +98,11 @@ impl Rumours {
     pub fn believes(&mut self, env: &mut Env, from: &Sender, span: Span, roster: &Roster) -> bool {
         let is_exempt =
             !env.cx.config.requires_0_5 || from.id() == env.cx.me.id() || !roster.is_well_formed();
+        // Release 0.3.0 recovered a range by a seal into its few survivors, which may yet be finished.
+        let is_sealed = |held: &Holding| held.seal_state.seal.as_ref() == Some(roster);
         if is_exempt || !kept("a-restarted-nodes-roster-needs-a-second-word") {
             return true;
-        } else if env.disk.slots.held(span).any(|(_, held)| held.rules_out(roster)) {
+        } else if env.disk.slots.held(span).any(|(_, held)| held.rules_out(roster) && !is_sealed(held)) {
             deny(env, from, span, roster);
             return false;
         } else if is_small(roster) || roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh)
