@@ -22,3 +22,9 @@ The same holds of a write that arrives after a cut has healed and before its nod
 
 It was no break, though I had guessed one. A traced build showed a node whose wall clock was five hours ahead, with a second attempt open, so that its write had to keep its birth.
 The owner called that birth early, and the node waited for it until its deadline. It now waits only for a birth that comes in time, and otherwise settles the other attempt and takes a new one (`a_write_waits_for_its_birth_only_if_*`).
+
+## A node that had given its table up
+
+A throttled node heard nobody, and dropped its table. Its line mended, and it talked with every peer, but pulled a table only 3.3 s later. Writes meanwhile were charged the whole cut, and refused.
+The first guess was the charge for an unchecked clock, but the seed failed without either of its clauses. Unlisted nodes that are heard were already asked the time, but not those that went with a table. They now are.
+`a_node_whose_line_has_mended_takes_writes` is that seed. Plain cuts of 25 and 30 s did not show it.

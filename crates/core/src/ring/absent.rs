@@ -46,7 +46,7 @@ pub(super) struct Absent {
     pub returned_at: Option<Time>,
     /// Since when those have been apart whose records have been dropped.
     forgotten: Arc<BTreeMap<Id, Time>>,
-    /// Those that went with the table, when nobody answered any more. They are kept only to be reported.
+    /// Those that went with the table, when nobody answered any more. They are reported, and asked the time.
     pub written_off: BTreeMap<Id, Absence>,
 }
 
@@ -125,6 +125,10 @@ impl Absent {
         if let (shard, Ok(index)) = self.search(id) {
             self.note_listed(id, now);
             self.shards[shard][index].apart_from = now + WORD_LIFE;
+        } else if let Some(absence) = self.written_off.remove(&id) {
+            self.note_listed(id, now);
+            self.forget(id, now + WORD_LIFE);
+            self.written_off.insert(id, absence);
         }
     }
 

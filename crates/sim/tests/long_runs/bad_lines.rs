@@ -420,3 +420,9 @@ fn mend_a_choked_line_beside_writes_to(orderer: usize) -> Checked {
     }
     Ok(())
 }
+
+/// The throttled node had given its table up, and listed its peers again only seconds after they were back.
+#[test]
+fn a_node_whose_line_has_mended_takes_writes() -> Checked {
+    longest_get_beside_a_throttle(180).map(drop)
+}
