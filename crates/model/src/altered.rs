@@ -29,11 +29,13 @@ enum Edit {
     /// Nothing but the other members can tell this from a write.
     Everything,
     Removal,
+    /// Only its stamp, which is of a ballot that nobody held.
+    Round,
 }
 
-const EDITS: [Edit; 8] = {
+const EDITS: [Edit; 9] = {
     use Edit::*;
-    [Value, Kind, Grave, Version, Writer, ValueAndHistory, Everything, Removal]
+    [Value, Kind, Grave, Version, Writer, ValueAndHistory, Everything, Removal, Round]
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -96,6 +98,7 @@ fn altered(mut record: Record, edit: Edit) -> Option<Record> {
         Edit::ValueAndHistory => (record.value, trail.salt) = (value, 9),
         Edit::Everything => return Some(Record { value, ..put(9, Some(record)) }),
         Edit::Removal => return None,
+        Edit::Round => {}
     }
     Some(Record { trail: record.trail.map(|_| codec::Shared::new(trail)), ..record })
 }
@@ -118,7 +121,8 @@ impl Altered {
         let copy = |(place, &seat): (u8, &Seat)| {
             let record = self.written[usize::from(seat.write)].clone();
             let record = seat.edit.into_iter().try_fold(record, altered);
-            let stamp = Stamp { seq: seat.seq, ..Stamp::first(1) };
+            let ballot = Ballot { round: (seat.edit == Some(Edit::Round)).into(), ..Ballot::first(1) };
+            let stamp = Stamp { ballot, seq: seat.seq };
             let vote = Vote { fresh: !seat.has_restarted, ..Vote::fresh(place) };
             Copy { seat, vote, cell: Cell { stamp, record: record.filter(|_| !seat.is_hollow) } }
         };
@@ -155,6 +159,8 @@ impl Altered {
         for copy in heard {
             let (Cell { stamp, record }, content) = (copy.cell.clone(), copy.content(&copy.cell));
             recall.add(Fetched {
+                from: self.roster.seats[usize::from(copy.vote.seat)].id(),
+                is_own: false,
                 vote: Some(copy.vote),
                 stamp,
                 content,
@@ -191,6 +197,7 @@ impl Altered {
             match bad.seat.edit {
                 None => false,
                 Some(Edit::Everything | Edit::Removal) => true,
+                Some(Edit::Round) => 2 * sound().filter(|it| it.seat.write == 1).count() <= world.seats.len(),
                 Some(Edit::Version) if self.written[usize::from(bad.seat.write)].trail.is_none() => {
                     sound().filter(|it| it.cell.record == Some(self.written[0].clone())).count() < 2
                 }

@@ -121,7 +121,7 @@ impl Member {
         let record = value.and_then(|value| trails.record(value));
         let is_sealed = vote.is_some() && self.holding()?.seal_state.seal.is_some();
         let horizon = if content == Content::Absent { self.holding()?.horizon() } else { Default::default() };
-        Some(Fetched { vote, stamp, content, record, is_sealed, horizon })
+        Some(Fetched { from: self.me.id(), is_own: false, vote, stamp, content, record, is_sealed, horizon })
     }
 
     fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {

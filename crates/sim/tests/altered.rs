@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use ringkeep_core::rules::Slot;
-use ringkeep_core::{Ballot, Change, Id, Request, Response, Span, Table, Tag, Tuning, Version, Write};
+use ringkeep_core::rules::{Holding, Slot};
+use ringkeep_core::{Ballot, Change, Id, Request, Response, Span, Stamp, Table, Tag, Tuning, Version, Write};
 use ringkeep_sim::{
-    Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation,
+    Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation, is,
 };
 
 pub const KEYS: usize = 24;
@@ -421,6 +421,30 @@ fn an_edited_promise_stops_no_range() -> Checked {
         ring.run_for(20 * SECOND)?;
         (0..KEYS - 4).try_for_each(|nth| ring.put(m, &key(nth)).map(|it| assert!(it.is_ok())))?;
         expect_mended(ring, m)?;
+    }
+    Ok(())
+}
+
+/// The power fails just after a put, which the altered member has missed, and so has a sound one if there is any to spare.
+#[test]
+fn a_raised_round_undoes_no_put_after_a_power_cut() -> Checked {
+    for (replicas, m) in [3, 5, 7].into_iter().flat_map(|replicas| (0..3).map(move |m| (replicas, m))) {
+        let (mut ring, all) = (filled(Settings { replicas, ..one_network() })?, 0..usize::from(replicas));
+        ring.world.crash(m);
+        ring.run_for(3 * SECOND)?;
+        ring.world.screen((replicas > 3).then_some(3), is!(Member(Accept(_) | Sweep(_))));
+        for nth in 0..KEYS {
+            assert!(ring.put((m + 1) % 3, &key(nth))?.is_ok());
+        }
+        all.clone().for_each(|m| ring.world.crash(m));
+        ring.world.lift_snares();
+        ring.world.alter_holdings(m, |held| {
+            let promised = Ballot { round: held.promised.round + 9, ..held.promised };
+            Slot::Held(Holding { promised, floor: Stamp { ballot: promised, seq: 9 }, ..held })
+        });
+        all.for_each(|m| ring.world.start(m));
+        ring.run_for(10 * SECOND)?;
+        ring.finish()?;
     }
     Ok(())
 }

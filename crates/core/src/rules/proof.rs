@@ -26,7 +26,7 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
             let is_of_epoch = move |other: &KeyState| other.stamp.ballot.epoch == ballot.epoch;
             let of_epoch =
                 reports.iter().filter(move |it| is_of_epoch(it) || !kept("a-get-counts-one-epoch"));
-            of_epoch.filter(|other| !is_twin(other))
+            of_epoch.filter(|other| !is_twin(other) && has_same_roster(candidate, other))
         };
         let is_alike = |other: &&KeyState| {
             other.stamp.ballot == ballot
@@ -56,6 +56,11 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         .filter(is_proven)
         .filter(|report| has_second(reports, report))
         .map(|report| report.content)
+}
+
+/// Rule 25: no reporter sets the quorum for the others.
+fn has_same_roster(one: &KeyState, other: &KeyState) -> bool {
+    (one.size, one.vote.has_excused) == (other.size, other.vote.has_excused)
 }
 
 /// Rule 25. Hollow members vote for whatever the first state is, so one report could otherwise prove itself.
@@ -105,6 +110,17 @@ mod tests {
     fn a_sweep_that_reached_one_member_delays_only_absent_keys() {
         assert_eq!(answer(&[(1, 1, value(1)), (1, 9, value(1))]), Some(value(1)));
         assert_eq!(answer(&[(1, 1, Content::Absent), (1, 9, Content::Absent)]), None);
+    }
+
+    #[test]
+    fn one_report_of_a_smaller_roster_makes_no_quorum_of_the_others() {
+        let state = |(seat, size)| KeyState {
+            size,
+            vote: Vote::fresh(seat),
+            stamp: Stamp::first(1),
+            content: value(1),
+        };
+        assert_eq!(proven(&[(0, 3), (1, 7), (2, 7)].map(state)).next(), None);
     }
 
     #[test]

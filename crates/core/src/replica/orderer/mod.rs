@@ -262,11 +262,9 @@ impl Orderer {
                 if claim.sealed_into().is_none() => {}
             Reply::Fetched { vote, stamp, content, record, is_sealed, horizon, .. } => {
                 let horizon = horizon.unwrap_or_default();
-                claim.handle_fetched(
-                    env,
-                    (at, tag),
-                    Fetched { vote, stamp, content, record, is_sealed, horizon },
-                );
+                let (from, is_own) = (from.id(), from.id() == env.cx.me.id());
+                let reply = Fetched { from, is_own, vote, stamp, content, record, is_sealed, horizon };
+                claim.handle_fetched(env, (at, tag), reply);
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),
             Reply::Filling { fence, .. } if is_a_recovery_ahead(fence, claim.roster.epoch) => {}

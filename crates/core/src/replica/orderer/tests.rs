@@ -361,6 +361,8 @@ fn a_fetch_that_ends_after_a_write_to_its_key_stores_nothing() {
     member::store_cell(env, &Bench::contact(1), write, (id, None), None).unwrap();
     for seat in 1..=2 {
         let reply = Fetched {
+            from: Id(seat.into()),
+            is_own: false,
             vote: Some(vote_of(seat)),
             stamp: Stamp::first(1),
             content: Content::Absent,

@@ -252,9 +252,12 @@ impl Claim {
         let is_unheard = |it: &Follower| {
             self.roster.vote_of(&it.peer).is_some_and(|it| !fetch.recall.votes().has(it.seat))
         };
+        // The last orderer was found silent before this claim began.
+        let may_answer =
+            |it: &Follower| it.may_answer(env) && !env.cx.links.is_unresponsive(it.peer.id(), env.cx.now);
         let more_may_come = fetch.tries <= AGREEMENT_TRIES
             && self.electorate == Electorate::AnyQuorum
-            && (self.followers.iter().any(|it| is_unheard(it) && it.may_answer(env))
+            && (self.followers.iter().any(|it| is_unheard(it) && may_answer(it))
                 || !self.witnesses.is_empty());
         let terms = (&*self.roster, &self.electorate, self.ticker.ticks.offered().horizon);
         let Some(best) = fetch.recall.conclude_warily(terms, more_may_come) else { return };
