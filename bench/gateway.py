@@ -112,7 +112,7 @@ def measure(protocol: str, rate: int, profiles: bool) -> str:
 
     span = [folder / f"summary-{at}", "--from", began, "--to", ends]
     merge = start(args.rig_cpus, args.tools / "ringkeep-load", "merge", *span, log="load.log")
-    waits = json.loads(merge.communicate()[0])["waits"]
+    waits = json.loads(merge.communicate()[0])
     served = (waits["all"]["count"] - waits["all"]["failed"]) / args.seconds
     requests = max(served, 1) * (last.at - first.at)
     micros: Counter[str] = Counter()
