@@ -8,13 +8,25 @@ A report gave only the kind of a failure, such as `Refused`, which a dozen cause
 
 A member that has just started breaks the timeline if its fellows have not vouched for its clock within 1 s of its first poll, as it "has asked them in every poll". A newcomer has not: it had no fellows then.
 One lost answer makes a poll last 1 s. If the newcomer was seated meanwhile, its patience had run out before it had asked any fellow, and its break voided every write in flight to its ranges.
-The second now begins with its first poll as a member. Waiting longer to break is always safe, as the member begins no write meanwhile.
+The second now begins with its first poll as a member.
 
 My first suspects, strangers and restarts for lost time, were innocent. The simulator's storm had missed this for want of loss, and of writes: it sends 25 a second.
 With 0.5% loss and 170 writes a second, its second seed failed. With the fix 64 seeds passed, with no break.
 
 The scenario uses 1.3 cores on average, with 0.4.1 too, and far more during the storm. Five at once on eight busy cores, with a debug build, failed 4 runs of 10 in another way: requests waited for their whole deadline.
 It now counts for four cores.
+
+## An old disk broke the time too
+
+`upgrade-switch`, `handoff-kill-sender` and `disk-old` then refused writes 0.1 s after they had started a node on an old disk. Its rosters name earlier runs of its fellows, which a node forgets once it is seated again.
+Those fellows answered that they had lost their seats, as a wiped one must. That counted as declining, which breaks the time at once, past the 5 s for which an old disk waits to hear of newer rosters.
+
+Before that rule, `upgrade-switch` had refused four writes 1.6 s after such a start. By reading, the node won its own range back while it waited for dead members of another. That renewed its doubt and voided its vouchers, and its second had passed.
+A story with dead members did not show that, so this cause is not proven.
+
+A member now names no blank seat when it asks, as it has lost that range's writes just as a wiped one has, which asks about none. And it breaks after 1 s only if the poll could have cleared the doubt.
+My first version gave *every* answer of a lost seat the 5 s. `a_wiped_member_vouches_for_no_time` then began a write late: the wiped member was seated again meanwhile, and vouched. So waiting to break is not always safe.
+None of this was model-checked. A sound disk that was off while its fellows restarted still breaks the time as it returns.
 
 ## A stale route refused a write at once
 

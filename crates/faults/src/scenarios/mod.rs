@@ -75,7 +75,7 @@ const fn full(
 const fn internet(name: &'static str, script: fn(&mut Trial) -> Result<()>) -> Scenario {
     Scenario {
         is_on_internet: true,
-        cores: 2,
+        cores: 3,
         ..full(name, 7, script, "as its namesake, at R = 7 across an internet")
     }
 }

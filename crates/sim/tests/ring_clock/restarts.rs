@@ -317,3 +317,51 @@ fn a_clock_that_is_set_by_delayed_answers_begins_no_write_late() -> Checked {
     }
     Ok(())
 }
+
+/// Puts a member back to its disk from before `meanwhile`, under puts of one of its keys. None may be refused.
+fn restore_under_puts(meanwhile: fn(&mut Ring) -> Checked) -> Checked {
+    for (seed, round_trip) in (0..8).zip([MS, 30 * MS].into_iter().cycle()) {
+        let (mut ring, _) =
+            ring_with(seed, 0..7, Settings { latency: Latency::Flat(round_trip), ..settings() })?;
+        let (restored, old_disk) = (3, ring.world.machines[3].disk.copy());
+        let key = ring.keys_of(restored).next().unwrap();
+        meanwhile(&mut ring)?;
+        assert!(ring.put(ENTRY, &key)?.is_ok());
+        ring.run_for(10 * SECOND)?;
+        ring.world.crash(restored);
+        ring.world.replace_disk(restored, old_disk);
+        ring.world.start(restored);
+        for step in 0..600 {
+            let (began, put) = (ring.world.now, ring.put(ENTRY, &key)?);
+            assert!(matches!(put, Ok(_) | Err(Failure::OutcomeUnknown)), "seed {seed}, put {step}: {put:?}");
+            assert!(
+                ring.world.now - began < 2 * SECOND,
+                "seed {seed}, put {step}: {}",
+                ring.world.now - began
+            );
+            ring.run_for(10 * MS)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_that_names_dead_members_voids_no_write() -> Checked {
+    restore_under_puts(|ring| {
+        (1..3).try_for_each(|gone| {
+            ring.world.destroy(gone);
+            ring.run_for(30 * SECOND)
+        })
+    })
+}
+
+#[test]
+fn an_old_disk_that_names_its_fellows_forgotten_runs_voids_no_write() -> Checked {
+    restore_under_puts(|ring| {
+        [4, 5].into_iter().try_for_each(|fellow| {
+            ring.world.crash(fellow);
+            ring.world.start(fellow);
+            ring.run_for(30 * SECOND)
+        })
+    })
+}
