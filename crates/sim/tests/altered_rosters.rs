@@ -2,8 +2,8 @@
 
 use rayon::prelude::*;
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Id, Roster, RosterInfo};
-use ringkeep_sim::{Checked, Ring, SECOND, Violation};
+use ringkeep_core::{Ballot, Id, Roster, RosterInfo};
+use ringkeep_sim::{Checked, Cut, Ring, Rows, SECOND, Settings, Violation};
 
 use crate::altered::{KEYS, expect_mended, filled, internet, key, one_network};
 
@@ -128,4 +128,72 @@ fn known_issue_a_made_up_seal_stops_writes() {
 #[should_panic(expected = "promise 8")]
 fn known_issue_a_made_up_fence_keeps_its_ranges_a_copy_short() {
     edit_slots(|held, _| Slot::Fence(held.roster.epoch + 8), &[0, 1], |mut ring, _| ring.finish()).unwrap()
+}
+
+/// Of seven copies on `nodes` machines: those with the seats of `k0`'s range in order, and then the rest.
+fn seated(nodes: usize) -> Checked<(Ring, Vec<usize>)> {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..one_network() }, 0..nodes)?;
+    ring.fill(KEYS)?;
+    ring.run_for(10 * SECOND)?;
+    let seats = (0..nodes).find_map(|m| ring.range_at(m, "k0")).unwrap().members;
+    let mut machines = Vec::from_iter(0..nodes);
+    let seat_of = |m: &usize| seats.iter().position(|it| it.id() == ring.world.machines[*m].id());
+    machines.sort_by_key(|m| seat_of(m).unwrap_or(nodes));
+    Ok((ring, machines))
+}
+
+/// The `few` are cut off, and the first of them is stopped. The rest take a put, and it starts with its slots edited.
+fn edit_behind_a_cut(
+    ring: &mut Ring,
+    few: &[usize],
+    writer: usize,
+    edit: impl Fn(Holding, Id) -> Slot,
+) -> Checked {
+    ring.world.crash(few[0]);
+    ring.world.cuts = vec![Cut::Apart(few.to_vec())];
+    assert!(ring.put(writer, "k0")?.is_ok());
+    let me = ring.world.machines[few[0]].id();
+    ring.world.alter_holdings(few[0], |held| edit(held, me));
+    ring.world.start(few[0]);
+    Ok(())
+}
+
+#[test]
+fn three_of_seven_behind_a_cut_are_no_quorum_though_one_says_so() -> Checked {
+    let (mut ring, seats) = seated(7)?;
+    edit_behind_a_cut(&mut ring, &[seats[1], seats[0], seats[2]], seats[5], |held, me| {
+        let Some(seat) = held.roster.seat_of(me).filter(|seat| *seat < 3) else { return Slot::Held(held) };
+        let cut = RosterInfo { seats: held.roster.seats[..3].to_vec(), lead: seat, ..(*held.roster).clone() };
+        let promised = Ballot { round: held.promised.round + 9, seat, ..held.promised };
+        Slot::Held(Holding { roster: Roster::new(cut), promised, ..held })
+    })?;
+    for _ in 0..3 {
+        ring.run_for(3 * SECOND)?;
+        assert!(ring.get(seats[0], "k0")?.is_err(), "a minority has answered");
+    }
+    ring.finish()
+}
+
+#[test]
+fn an_emptied_member_seconds_no_made_up_roster() -> Checked {
+    let (mut ring, seats) = seated(7)?;
+    let (edited, emptied) = (seats[1], seats[2]);
+    edit_behind_a_cut(&mut ring, &[edited, emptied], seats[5], |held, _| {
+        Slot::Held(Holding::new(later(&held.roster, |_| true), false))
+    })?;
+    ring.world.replace_disk(emptied, Rows::new());
+    ring.world.start(emptied);
+    ring.world.offer_seed(emptied, edited);
+    ring.run_for(3 * SECOND)?;
+    ring.finish()
+}
+
+/// The judge stops it as the first stranger takes a seat. Left to run, it undoes the put on every node.
+#[test]
+#[should_panic(expected = "a range serves with under three copies")]
+fn known_issue_a_made_up_roster_of_one_grows_onto_strangers() {
+    let (mut ring, seats) = seated(10).unwrap();
+    edit_behind_a_cut(&mut ring, &[seats[1], seats[7], seats[8], seats[9]], seats[5], alone).unwrap();
+    ring.run_for(60 * SECOND).unwrap();
+    ring.finish().unwrap()
 }
