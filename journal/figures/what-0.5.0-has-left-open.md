@@ -4,7 +4,7 @@
 
 ## Losses and wrong answers, which come before any speed work
 
-- A made-up roster of one can [grow onto strangers](../decisions/a-roster-needs-a-second-word.md) behind a cut. That entry has a fix to model.
+- A made-up roster of one can [grow onto strangers](../decisions/a-roster-needs-a-second-word.md) behind a cut. The branch `strangers` mends that.
 - Members' programs are still trusted not to lie. The guard is on the branch `edits-liars`.
 - A wiped member vouches for the time again once it is seated again, so [a break must come first](../bugs/five-tests-that-failed-by-chance.md). No late write has been shown, and the rule has no model. A member that was blank should prove its clock anew.
 - An older node could be seated briefly after the switch, if it and an orderer that has not heard return at once. The barrier has no model.
@@ -25,10 +25,12 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 
 ## Built, and not in main
 
-None of these has passed CI, and none was compiled after its last rebase. Each has its docs and journal entries. Land them one at a time, in this order.
+None of these has passed CI, and only the first two were compiled after their last rebase. The features have their docs and journal entries. Land them one at a time, in this order.
 
 | branch | what | figures | to do first |
 | --- | --- | --- | --- |
+| `strangers` | A ring that never was a lone node refuses a roster of one or two | | Clippy, the 300 seeds and 640 other tests pass. Run the long runs and the fault suite. |
+| `heirs` | A blank member takes no turn ahead of an orderer's heir | | Seed 84 fails, as it did on `lean`: a founder on its first day's disk sends postmarks 1 s ahead, and a sound node restarts. Mend that first. |
 | `edits-liars` | A proof by two holders, and a lying member in the model, the simulator and real processes | p99 within 0.4 ms, simulated | Most of its tests have never run. `twists::a_member_that_lies` needs its measurement. |
 | `crowd` | Hidden nodes go round a busy relay | 2 of 230 crushes fail, against 7 of 118 | No test punches through a real or emulated NAT. |
 | `late` | A failed condition beside a dead orderer gets 412. How a write ends is a modelled table. Merges keep their dates. | Failed writes 89 of 2,400 to 0, simulated | Run the long runs, and `orderers-replaced`, whose judge is stricter. |
@@ -48,7 +50,7 @@ Not begun: a get that finishes a write, serving through a change of members, enc
 ## Tests
 
 - A change to the protocol can still fail one of the 300 seeds by chance: by [a crush](../bugs/a-crush-behind-relays.md), or by a sound node that restarts for lost time.
-- `internet-orderers-replaced` passed its cap in two runs of four on a crowded machine, and `disk-old-beside-blank` met the known issue of an old disk beside a laggard once. Neither is traced.
+- **Three fault scenarios [can fail CI by chance](scenarios-that-fail-ci-by-chance.md):** `internet-orderers-replaced`, `internet-disk-altered` and `disk-old-beside-blank`.
 - About a sixth of the seeds are a real ring, and about ten of CI's scenarios cross an internet. Half of each is the aim.
 - Expected failures still search for their seeds. `RINGKEEP_RECORD=1 cargo nextest run -p ringkeep-sim known_issue` records them.
 - These have no test that fails without them: a blank member's wait before a break, the wait for a poll that could clear a doubt, the ports' early mark, readiness after lost time, and the route that a lane's undated write is sent.
