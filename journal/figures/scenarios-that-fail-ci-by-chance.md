@@ -5,7 +5,7 @@
 Its busy key keeps the orderer's 10 Mbit/s line about three quarters full. In a bad run a restarted node takes the range back, its line floods, and it calls itself slow. So does each stand-in in turn: five of eight nodes, in one run.
 That is the known issue of a flooded orderer. The scenario's cap then fails CI, by over 2% of requests or by a range that settles late.
 
-It did so in two full runs of CI, soon after the rules on hashes, saved notes and rosters had been added. So I compared builds, 8 to 18 rings at once, in release builds.
+It did so in two full runs of CI out of three, soon after the rules on hashes, saved notes and rosters had been added. So I compared builds, 8 to 18 rings at once, in release builds.
 
 | build and load | runs | past the cap | failed requests in a run |
 | --- | --- | --- | --- |
@@ -25,3 +25,8 @@ Two Redis writes were refused when their orderer came back empty in 0.3 s, and i
 ## `disk-old-beside-blank`
 
 Once, on a crowded machine, the right disk was taken for old after the wrong one had run. That looks like the known issue of an old disk beside a laggard. It passed the next four runs.
+
+## `clocks`
+
+Its last newcomer was refused once, as its invitation had "expired". Two of seven clocks were ten years ahead, and the seed's was behind.
+By reading, `weigh` in the transport's hello.rs goes by the first peers to answer, and refuses if all of those call the invitation expired. It should wait for most of those that it asked.
