@@ -10,6 +10,7 @@ A superseded entry says so under its title, as `> Superseded by [title](path).`
 Each design: its problem, the options that were tried, and why one was chosen.
 
 - 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md)
+- 2027-01-10 [The heir settles a write](decisions/the-heir-settles-a-write.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
 - 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
@@ -619,7 +620,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-07 [A recovery passed over copies that answered](bugs/a-recovery-passed-over-copies.md)
 - 2027-01-07 [A recovery erased the records that it passed over](bugs/recovery-erased-what-it-passed-over.md)
 - 2027-01-07 [A recovery did other than it showed, or did it twice](bugs/a-recovery-did-other-than-it-showed.md)
-- 2027-01-07 [A recovery can bring back an attempt that was void](bugs/a-recovery-revives-a-void-attempt.md)
+- 2027-01-07 [A recovery can bring back an attempt that was void](bugs/a-recovery-revives-a-void-attempt.md) ([superseded](decisions/the-heir-settles-a-write.md))
 - 2027-01-07 [A read-only node wrote after one edited bit](bugs/read-only-mark-cleared.md)
 - 2027-01-07 [A read-only node answered some writes, and did not refuse them](bugs/a-read-only-node-answered-a-swap.md)
 - 2027-01-07 [A read waits for the file system's index](bugs/a-read-waits-for-the-file-systems-index.md)

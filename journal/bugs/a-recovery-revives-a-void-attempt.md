@@ -1,5 +1,7 @@
 # A recovery can bring back an attempt that was void
 
+> Superseded by [The heir settles a write](../decisions/the-heir-settles-a-write.md).
+
 **Found by** the simulator, and shown on real processes by an independent test of recovery. It is fixed in part.
 
 **How it showed.** An owner was cut off just as it stored a put. The put was shown void, sent to the next owner, and acknowledged under a new version. The other

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ringkeep_load::clock::{Micros, SECOND};
-use ringkeep_load::{Action, Failure, Outcome, Record};
+use ringkeep_load::{Failure, Record};
 
 /// The nodes' deadlines of 10 s and 4 s, and a second for the answer to be read on a busy machine.
 const HTTP_DEADLINE: Micros = 11 * SECOND;
@@ -38,15 +38,15 @@ pub struct Timeline {
     /// In time order. Each holds until the next.
     pub services: Vec<(Micros, Service)>,
     pub faults: Vec<Micros>,
-    /// A fault excuses no unknown outcome, but of a condition that may have held at the silent orderer and failed at the next.
+    /// A fault excuses no unknown outcome.
     pub is_strict: bool,
     /// Entry nodes, by HTTP port, that were paused or not running, and so owed no answer.
     pub silences: Vec<(u16, Range<Micros>)>,
 }
 
 impl Timeline {
-    /// The promise that this record breaks, if any. `all` are the run's records.
-    pub fn broken_by(&self, record: &Record, all: &[Record]) -> Option<&'static str> {
+    /// The promise that this record breaks, if any.
+    pub fn broken_by(&self, record: &Record) -> Option<&'static str> {
         let failure = record.failure();
         if failure == Some(Failure::Unexpected) {
             return Some("an answer that the interface does not allow");
@@ -64,15 +64,15 @@ impl Timeline {
         {
             return Some("promise 4, an answer by the deadline");
         }
-        (record.generator != FORCED && !self.may_fail(record, all)).then_some("promise 9, no failed request")
+        (record.generator != FORCED && !self.may_fail(record)).then_some("promise 9, no failed request")
     }
 
     /// A request is held to the weakest service in force while it was in flight.
-    fn may_fail(&self, record: &Record, all: &[Record]) -> bool {
+    fn may_fail(&self, record: &Record) -> bool {
         let met_takeover = !record.is_get()
             && record.failure() == Some(Failure::Unknown)
             && self.faults.iter().any(|&fault| overlaps(record, &(fault..fault + TAKEOVER)))
-            && (!self.is_strict || may_condition_have_failed(record, all));
+            && !self.is_strict;
         let ends = self.services.iter().skip(1).map(|(start, _)| *start).chain([Micros::MAX]);
         let mut in_force =
             self.services.iter().zip(ends).filter(|((start, _), end)| overlaps(record, &(*start..*end)));
@@ -85,38 +85,14 @@ impl Timeline {
     }
 }
 
-/// Whether another write may have changed the key, between the last sign that the condition held and the put's end.
-fn may_condition_have_failed(put: &Record, all: &[Record]) -> bool {
-    let expected = match put.action {
-        Action::PutIfAbsent(_) => None,
-        Action::PutIfValue { expected, .. } => Some(expected),
-        _ => return false,
-    };
-    // What a request read or may have written.
-    let state = |record: &Record| match (record.action, record.outcome) {
-        (Action::Get, Outcome::Found(write)) => Some(Some(write)),
-        (Action::Get, Outcome::Absent) => Some(None),
-        (Action::Get | Action::AgedGet { .. }, _) | (_, Outcome::ConditionFailed) => None,
-        (_, Outcome::Failed(failure)) if !failure.may_have_applied() => None,
-        (Action::Delete, _) => Some(None),
-        (Action::Put(write) | Action::PutIfAbsent(write) | Action::PutIfValue { write, .. }, _) => {
-            Some(Some(write))
-        }
-    };
-    let others = || all.iter().filter(|it| it.key == put.key && *it != put);
-    let is_sign =
-        |it: &&Record| it.failure().is_none() && it.done() <= put.sent && state(it) == Some(expected);
-    let Some(held_at) = others().filter(is_sign).map(|it| it.sent).max() else { return true };
-    let mut rivals = others().filter(|it| !it.is_get() && state(it).is_some_and(|state| state != expected));
-    rivals.any(|it| it.sent <= put.done() && (it.failure().is_some() || it.done() >= held_at))
-}
-
 fn overlaps(record: &Record, time: &Range<Micros>) -> bool {
     record.sent < time.end && time.start <= record.done()
 }
 
 #[cfg(test)]
 mod tests {
+    use ringkeep_load::{Action, Outcome};
+
     use super::*;
 
     #[test]
@@ -166,46 +142,33 @@ mod tests {
                 generator: 0,
                 entry_killed: false,
             };
-            let verdict = timeline.broken_by(&record, &[]).map(|promise| &promise[.."promise 9".len()]);
+            let verdict = timeline.broken_by(&record).map(|promise| &promise[.."promise 9".len()]);
             assert_eq!(verdict, broken, "{record:?}");
             if sent == 10 * SECOND && broken.is_none() {
                 let is_late =
-                    |generator| timeline.broken_by(&Record { generator, took: 6_000_000, ..record }, &[]);
+                    |generator| timeline.broken_by(&Record { generator, took: 6_000_000, ..record });
                 assert!(is_late(0).is_none() && is_late(REDIS).is_some());
             }
         }
     }
 
     #[test]
-    fn a_strict_run_excuses_an_unknown_condition_only_beside_a_rival_write() {
-        let (services, faults) = (vec![(0, Service::Available)], vec![20 * SECOND]);
-        let timeline = Timeline { services, faults, is_strict: true, ..Timeline::default() };
-        let at = |second, action, outcome| Record {
+    fn a_strict_run_excuses_no_unknown_outcome() {
+        let put = Record {
             key: 0,
-            action,
-            outcome,
-            sent: second * SECOND,
+            action: Action::PutIfValue { expected: 1, write: 2 },
+            outcome: Outcome::Failed(Failure::Unknown),
+            sent: 20 * SECOND,
             took: SECOND as u32,
             late: 0,
             entry: 7,
             generator: 0,
             entry_killed: false,
         };
-        let [refused, unknown] = [Failure::Refused, Failure::Unknown].map(Outcome::Failed);
-        let get = at(18, Action::Get, Outcome::Found(1));
-        let put = at(20, Action::PutIfValue { expected: 1, write: 2 }, unknown);
-        for (other, is_excused) in [
-            (at(19, Action::Delete, Outcome::Applied), true),
-            (at(21, Action::Put(3), Outcome::Applied), true),
-            (at(10, Action::Put(3), unknown), true),
-            (at(10, Action::Put(3), Outcome::Applied), false),
-            (at(22, Action::Put(3), Outcome::Applied), false),
-            (at(18, Action::Put(1), Outcome::Applied), false),
-            (at(19, Action::Put(3), refused), false),
-            (at(19, Action::PutIfAbsent(3), Outcome::ConditionFailed), false),
-            (Record { key: 1, ..at(19, Action::Delete, Outcome::Applied) }, false),
-        ] {
-            assert_eq!(timeline.broken_by(&put, &[get, other, put]).is_none(), is_excused, "{other:?}");
+        for is_strict in [false, true] {
+            let (services, faults) = (vec![(0, Service::Available)], vec![20 * SECOND]);
+            let timeline = Timeline { services, faults, is_strict, ..Timeline::default() };
+            assert_eq!(timeline.broken_by(&put).is_some(), is_strict);
         }
     }
 }

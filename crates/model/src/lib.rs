@@ -12,6 +12,7 @@ mod bounds;
 pub mod cache;
 pub mod challenges;
 mod clients;
+pub mod endings;
 mod exploration;
 pub mod healing;
 pub mod horizon;

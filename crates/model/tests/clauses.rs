@@ -315,3 +315,15 @@ fn an_answer_is_too_old_without_any_one_clause() {
         assert!(findings.any(|it| it.fault.is_some()), "safe without {clause}");
     }
 }
+
+#[test]
+fn a_write_ends_wrongly_without_any_of_these_clauses() {
+    for (clause, broken) in [
+        ("a-refusal-speaks-for-every-attempt", "a recovery could bring back"),
+        ("a-new-birth-waits-for-every-attempt", "a write takes effect"),
+        ("a-write-that-changes-nothing-is-noted", "a write takes effect after its condition failed"),
+    ] {
+        let fault = ringkeep_model::endings::explore(move || remove_clause(Some(clause))).fault;
+        assert!(fault.as_ref().is_some_and(|it| it.starts_with(broken)), "without {clause}: {fault:?}");
+    }
+}

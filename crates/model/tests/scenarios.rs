@@ -18,6 +18,13 @@ fn a_node_that_is_put_back_gives_no_request_the_number_of_another() {
 }
 
 #[test]
+fn what_a_write_is_told_holds_whatever_its_other_attempts_do() {
+    let finding = ringkeep_model::endings::explore(|| ());
+    println!("endings: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}
+
+#[test]
 fn no_horizon_or_late_answer_undoes_a_forgotten_put() {
     for story in ringkeep_model::horizon::STORIES {
         let finding = ringkeep_model::horizon::explore(*story, 2, || ());

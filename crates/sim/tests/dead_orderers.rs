@@ -1,6 +1,6 @@
 //! Requests that meet the death of their key's orderer.
 
-use ringkeep_core::{Answer, Failure, Id, RangePhase, RangeStatus, Response, Span, TrailTuning};
+use ringkeep_core::{Answer, Failure, Id, RangePhase, RangeStatus, Response, Span, TrailTuning, Version};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Snared, is};
 
 const ORDERER: usize = 2;
@@ -317,7 +317,6 @@ fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checke
     Ok(())
 }
 
-/// The fault suite can't tell this from a condition that failed, and so excuses both.
 #[test]
 fn a_condition_that_holds_is_finished_by_the_next_orderer() -> Checked {
     let (mut ring, _) = ring(0, Settings::default())?;
@@ -363,10 +362,9 @@ fn no_write_goes_back_to_a_deaf_orderer() -> Checked {
     Ok(())
 }
 
-/// Nobody can tell what the dead orderer made of the first. The second is sent once the first has met its silence.
+/// The first goes to the dead orderer. The second is sent once the first has met its silence.
 #[test]
-fn a_condition_that_fails_beside_a_dead_orderer_is_reported_as_failed_and_soon_unless_it_went_there()
--> Checked {
+fn a_condition_that_fails_beside_a_dead_orderer_is_reported_as_failed_and_soon() -> Checked {
     let (mut ring, key) = ring(0, Settings::default())?;
     ring.world.destroy(ORDERER);
     ring.run_for(30 * MS)?;
@@ -376,14 +374,49 @@ fn a_condition_that_fails_beside_a_dead_orderer_is_reported_as_failed_and_soon_u
     let second = ring.begin_put_if_absent(ENTRY, &key);
     assert!(matches!(&ring.wait_for(&[second])?[0], Ok(Response::Written(it)) if !it.applied));
     assert!(ring.world.now - sent_at < 1_200 * MS);
-    ring.run_for(2_500 * MS)?;
-    assert_eq!(ring.take_watched(first), Some(Err(Failure::OutcomeUnknown)));
+    ring.run_for((sent_at + 1_200 * MS) - ring.world.now)?;
+    assert!(matches!(ring.take_watched(first), Some(Ok(Response::Written(it))) if !it.applied));
     ring.finish()
 }
 
-/// The orderer is cut off just as it stores the put, and a rival creates the key at its heir.
+/// Clients race to create keys and delete them, through every node but the orderer.
 #[test]
-fn a_write_that_a_recovery_brings_back_was_not_told_that_its_condition_failed() -> Checked {
+fn no_conditional_write_fails_as_its_orderer_dies() -> Checked {
+    let mut failures = Vec::new();
+    for seed in 0..12 {
+        let settings =
+            Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..12)?;
+        let keys = Vec::from_iter(ring.keys_of(ORDERER).take(5));
+        ring.run_for(10 * SECOND)?;
+        let orders = |m: &usize| ring.range_at(*m, &keys[0]).is_some_and(|range| range.ordering);
+        let orderer = Vec::from_iter((0..12).filter(orders))[0];
+        let mut writes = Vec::new();
+        for n in 0..200 {
+            if n == 80 {
+                ring.world.crash(orderer);
+            }
+            let (entry, key) = ((orderer + 1 + n % 11) % 12, &keys[n % keys.len()]);
+            let deletes = n % 4 == 0;
+            writes.push(if deletes {
+                ring.begin_write(entry, key, false)
+            } else {
+                ring.begin_put_if_absent(entry, key)
+            });
+            ring.watch(writes[n]);
+            ring.run_for(25 * MS)?;
+        }
+        ring.run_for(10 * SECOND)?;
+        failures.extend(writes.into_iter().filter_map(|write| ring.take_watched(write).unwrap().err()));
+        ring.finish()?;
+    }
+    assert_eq!(failures, [], "{} of 2,400", failures.len());
+    Ok(())
+}
+
+/// The orderer is cut off just as it stores the put, and a rival creates the key at its heir. Gives the ring, the key and
+/// the rival's version.
+fn fail_a_condition_that_held_at_a_former_orderer() -> Checked<(Ring, String, Option<Version>)> {
     let settings = Settings { table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..7)?;
     ring.clear_away()?;
@@ -400,12 +433,38 @@ fn a_write_that_a_recovery_brings_back_was_not_told_that_its_condition_failed() 
     let rivals = ring.version(ORDERER + 1, &key)?;
     ring.world.cuts.pop();
     let answer = ring.wait_for(&[put])?.remove(0);
+    assert!(
+        matches!(&answer, Ok(Response::Written(it)) if !it.applied && it.version == rivals),
+        "{answer:?}"
+    );
+    Ok((ring, key, rivals))
+}
+
+#[test]
+fn a_condition_that_failed_at_the_heir_stays_failed_when_the_orderer_that_applied_it_returns() -> Checked {
+    for heir_dies in [false, true] {
+        let (mut ring, key, rivals) = fail_a_condition_that_held_at_a_former_orderer()?;
+        if heir_dies {
+            ring.world.crash(ORDERER + 1);
+        }
+        ring.world.cuts.clear();
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(ORDERER, &key)?, rivals);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// That disk is all that is left, and the rival's put is lost too.
+#[test]
+fn a_recovery_from_the_orderer_that_applied_a_write_keeps_it_though_its_condition_failed_later() -> Checked {
+    let (mut ring, key, rivals) = fail_a_condition_that_held_at_a_former_orderer()?;
     ring.world.crash(ORDERER);
     (ORDERER + 1..ORDERER + 3).for_each(|m| ring.world.destroy(m));
     ring.stop_faults();
     ring.allow_loss();
     assert!(ring.recover(ENTRY, Span::point(Id::of_key(key.as_bytes())))?);
     assert!(ring.version(ENTRY, &key)?.is_some_and(|version| Some(version) != rivals));
-    assert_eq!(answer, Err(Failure::OutcomeUnknown));
     Ok(())
 }

@@ -10,7 +10,7 @@ use crate::trial::Trial;
 
 const BUSY_KEY_WRITES: f64 = 200.0;
 
-/// Only a conditional write that has a rival may end unknown, and none may fail in any other way.
+/// No write may fail, or end unknown.
 pub fn replaced(trial: &mut Trial) -> Result<()> {
     trial.begin(9)?;
     let owner = trial.ring_order_from_longest()?[0];

@@ -103,7 +103,7 @@ impl Trial {
         let mut broken = BTreeMap::<_, Vec<&Record>>::new();
         let edits = self.website.iter().flat_map(|website| website.edits());
         for record in self.history.records.iter().chain(edits) {
-            if let Some(promise) = self.timeline.broken_by(record, &self.history.records) {
+            if let Some(promise) = self.timeline.broken_by(record) {
                 broken.entry(promise).or_default().push(record);
             }
         }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
+use crate::rules::ending::Open;
 use crate::serve::Env;
 use crate::types::{Birth, Id, Tick, kept, secs};
 
@@ -26,6 +27,11 @@ impl Resends {
     /// Whether an attempt besides the latest may have been applied, or may yet be.
     pub fn is_in_doubt(&self) -> bool {
         self.is_lost || !self.others.is_empty()
+    }
+
+    pub fn open(&self, env: &Env) -> impl Iterator<Item = Open> {
+        let open = |it: &Attempt| Open { is_awaited: !it.is_past_hope(env), is_rejected: it.is_rejected };
+        self.others.iter().map(open).chain(self.is_lost.then(Open::default))
     }
 
     /// Whether it is likely to stay in doubt, unless some attempt goes through.

@@ -75,15 +75,21 @@ impl Dates {
         self.add(earlier.samples.iter().copied(), now);
     }
 
-    /// Keeps only what holds of another span too.
+    /// Keeps only what holds of another span too. Each side's ages count, as they seldom coincide.
     pub fn join(&mut self, other: &Dates, now: RealTime) {
-        for sample in &mut self.samples {
-            sample.closed = sample.closed.min(other.closed_before(sample.age(now), now));
-        }
+        let of_both = |sample: &Sample| {
+            let closed =
+                self.closed_before(sample.age(now), now).min(other.closed_before(sample.age(now), now));
+            Sample { closed, ..*sample }
+        };
+        let samples = Vec::from_iter(self.samples.iter().chain(&other.samples).map(of_both));
+        self.samples.clear();
+        self.add(samples, now);
     }
 
     fn add(&mut self, samples: impl IntoIterator<Item = Sample>, now: RealTime) {
-        self.samples.extend(samples);
+        // One that says nothing would be kept as the oldest, and have the next thinned out.
+        self.samples.extend(samples.into_iter().filter(|sample| sample.closed > Tick::default()));
         self.samples.sort_by_key(|sample| std::cmp::Reverse(sample.age(now)));
         self.samples.dedup_by(|younger, older| younger.closed <= older.closed);
         let mut index = 1;
@@ -129,6 +135,17 @@ mod tests {
         dates.note_past(Past { recent: Tick(7), old: Tick(3) }, at(5));
         let asked = |age, now| dates.closed_before(secs(age), at(now)).0;
         assert_eq!([asked(40, 5), asked(41, 5), asked(331, 5), asked(41, 7)], [7, 3, 0, 7]);
+    }
+
+    #[test]
+    fn spans_whose_orderer_heard_their_pasts_at_different_times_keep_a_past() {
+        let [mut earlier, later] = [5, 6].map(|heard_at| {
+            let mut dates = Dates::default();
+            dates.note_past(Past { recent: Tick(heard_at), old: Tick(0) }, at(heard_at));
+            dates
+        });
+        earlier.join(&later, at(7));
+        assert_eq!(earlier.past(at(7)).recent, Tick(5));
     }
 
     #[test]
