@@ -1,6 +1,6 @@
 //! An orderer goes back to a snapshot of its memory, from before a key was created, replaced or deleted.
 
-use ringkeep_core::Version;
+use ringkeep_core::{Boot, Version};
 use ringkeep_sim::{Checked, Clocks, Cut, MS, Ring, SECOND, Settings, is};
 
 /// Whether the key had a value before the forgotten write, and whether it has one after.
@@ -12,6 +12,8 @@ struct Story {
     key: String,
     /// Of the same orderer, machine 0, and with values.
     other_keys: Vec<String>,
+    /// The run through which puts if absent were sent, if any were. No other write of the key comes through it.
+    creator: Option<Boot>,
 }
 
 fn story(seed: u64, hosts: usize, has_value: bool) -> Checked<Story> {
@@ -22,7 +24,7 @@ fn story(seed: u64, hosts: usize, has_value: bool) -> Checked<Story> {
         assert!(ring.put(1, key)?.is_ok());
     }
     ring.run_for(40 * SECOND)?;
-    Ok(Story { ring, key, other_keys })
+    Ok(Story { ring, key, other_keys, creator: None })
 }
 
 /// Also returns the version that the orderer has forgotten. No pulse gives it away.
@@ -47,6 +49,7 @@ fn put_back(
 
 impl Story {
     fn create_key(&mut self) {
+        self.creator = self.ring.world.machines[0].status().map(|status| status.me.boot);
         (0..OTHER_KEYS).for_each(|_| _ = self.ring.begin_put_if_absent(0, &self.key));
     }
 
@@ -62,7 +65,10 @@ impl Story {
         self.ring.world.cuts.clear();
         machines.iter().for_each(|m| self.ring.world.start(*m));
         self.ring.run_for(15 * SECOND)?;
-        assert!(self.ring.version(1, &self.key)? == version, "the write is undone");
+        let found = self.ring.version(1, &self.key)?;
+        // After a delete their condition truly holds, so the heir may apply one.
+        let is_created = version.is_none() && found.is_some_and(|found| Some(found.boot) == self.creator);
+        assert!(found == version || is_created, "the write is undone");
         self.ring.finish()
     }
 }
