@@ -18,4 +18,5 @@ mod proxies;
 mod relays;
 mod ring;
 mod shell;
+mod sorting;
 mod stand_in;

@@ -46,13 +46,15 @@ pub struct Line {
 }
 
 /// How `diff` found a record. The line that undoes it applies only while it is still so.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, minicbor::Encode, minicbor::Decode)]
 pub enum Seen {
     #[serde(rename = "if_version")]
-    Version(String),
+    #[n(0)]
+    Version(#[n(0)] String),
     /// Missing ever since this tick of the change feed.
     #[serde(rename = "if_absent_since")]
-    AbsentSince(u64),
+    #[n(1)]
+    AbsentSince(#[n(0)] u64),
 }
 
 impl Seen {

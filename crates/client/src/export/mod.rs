@@ -39,7 +39,7 @@ use frame::Frame;
 use outages::Outages;
 use output::{Output, Position, Safeguards};
 pub use slice::{Form, Source};
-pub use spool::Spool;
+pub use spool::{Piece, Shelf, Spool};
 pub use walk::{Order, Walk};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! Reads the input on its own thread, reports bad lines, and passes records on.
+//! Reads the input, reports bad lines, and passes records on.
 
 use std::collections::HashSet;
 use std::collections::VecDeque;
@@ -8,29 +8,24 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use ringkeep_json::{FeedPlace, Value};
-use tokio::sync::mpsc;
+use minicbor::{Decode, Encode};
+use ringkeep_core::Since;
+use ringkeep_json::FeedPlace;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::audit::Audit;
 use super::extent::Extent;
-use super::ledger::{Entry, Mark, Trouble};
-use super::resume::Done;
-use super::returned::Returned;
+use super::ledger::Mark;
 use super::{Job, Mode, base};
 use crate::backup::{COARSE_STRETCHES_MAX, Pinned, STRETCHES_MEMORY, Seam, Seen, is_vouched_for};
 use crate::compression::{self, WINDOW_MAX, unpacked};
-use crate::feed::Moment;
 use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
 
-/// With the record limit of 1 MiB, this bounds what waits between the two threads.
-const QUEUED_RECORDS_MAX: usize = 64;
 /// A dump may have millions of records with no key.
 const KEYLESS_NAMED_MAX: u64 = 3;
 /// Ctrl-C ends a pipe's writer too, perhaps in the middle of a line. The interrupt must be seen before that end.
@@ -44,6 +39,7 @@ const NO_BASE: &str = "the input holds changes, and has no manifest to say what 
 #[derive(Default)]
 pub struct Tally {
     pub bytes: AtomicU64,
+    pub records: AtomicU64,
     /// For a listing, how many millionths of the ring it has covered.
     pub listed: AtomicU64,
     pub bad_lines: AtomicU64,
@@ -70,8 +66,6 @@ pub struct Source {
     /// What `bytes` reads, if no checksum vouches for that yet.
     unchecked: Option<File>,
     pub tally: Arc<Tally>,
-    /// Given if it holds changes, whose base has been imported again and compared with the ring.
-    pub returned: Option<Returned>,
     /// Should it be an export, nothing says that it is whole.
     pub may_end_early: bool,
     /// Whether to take it for such an export if it is empty.
@@ -112,7 +106,6 @@ impl Source {
             size: None,
             is_pipe: false,
             tally: Arc::default(),
-            returned: None,
             may_end_early: false,
             wants_lines: false,
             lacks_base: false,
@@ -175,6 +168,24 @@ impl Read for Source {
     }
 }
 
+/// A record as the input has it.
+#[derive(Default, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Row {
+    #[cbor(n(0), with = "minicbor::bytes")] pub key: Vec<u8>,
+    /// `None` deletes the key.
+    #[cbor(n(1), with = "minicbor::bytes")] pub value: Option<Vec<u8>>,
+    #[n(2)] pub is_set: bool,
+    /// The line's own condition.
+    #[n(3)] pub seen: Option<Seen>,
+    #[n(4)] pub unwritten_since: Option<Since>,
+    /// Whether it changes or deletes a record, by its own word.
+    #[n(5)] pub is_replacement: bool,
+    #[n(6)] pub line: u64,
+    /// The place just before it.
+    #[n(7)] pub mark: Mark,
+}
+
 pub struct Feed {
     /// They take turns. Each has the number of lines before its first.
     readers: VecDeque<(u64, Reader)>,
@@ -193,7 +204,6 @@ pub struct Feed {
     is_replacement: bool,
     /// Whether the latest line's value is a set.
     is_set: bool,
-    returned: Option<Returned>,
     may_end_early: bool,
     /// The file or pipe, if it may be an export and has had no line yet.
     silent_input: Option<File>,
@@ -201,16 +211,14 @@ pub struct Feed {
     key_prefix_len: usize,
     /// Until the first record has shown that this is no file of changes.
     lacks_base: bool,
-    mark: Mark,
-    start: Done,
-    /// From before the lines were sent that `start` is in doubt of.
-    moment: Option<Moment>,
+    /// The place after the latest record.
+    pub mark: Mark,
     pub audit: Audit,
 }
 
 impl Feed {
-    pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
-        let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
+    pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
+        let tally = Arc::clone(&source.tally);
         let Source { is_pipe, may_end_early, lacks_base, .. } = source;
         let silent_input = source.unchecked.as_ref().filter(|_| source.wants_lines);
         let silent_input = silent_input.map(File::try_clone).transpose()?;
@@ -229,20 +237,17 @@ impl Feed {
             unwritten_since: None,
             is_replacement: false,
             is_set: false,
-            returned,
             may_end_early,
             silent_input,
             extent: may_end_early.then(Extent::default),
             key_prefix_len: job.input.key_prefix.as_ref().map_or(0, String::len),
             lacks_base,
             mark: Mark::default(),
-            start: Done::default(),
-            moment: None,
             audit,
         })
     }
 
-    pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
+    pub fn next(&mut self) -> anyhow::Result<Option<Row>> {
         loop {
             let Some((key, value)) = self.writes.pop_front() else {
                 let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
@@ -287,29 +292,11 @@ impl Feed {
             let hash =
                 xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
-            let was_stored = self.start.has(mark) && !self.is_named_by_base(&key)?;
-            // A condition fails for a key that was written, and then put back as it had been.
-            let is_guarded = self.seen.is_some();
-            let is_in_doubt = self.start.doubts(mark) && !is_guarded && !self.is_named_by_base(&key)?;
-            if is_in_doubt {
-                let moment = self.moment.as_ref().filter(|_| value.is_some() && self.mode != Mode::Collect);
-                self.seen = moment.and_then(|moment| moment.absence(&key));
-                self.unwritten_since = moment.map(|moment| moment.until_a_recovery(&key));
-            }
-            let was_stored =
-                was_stored || is_in_doubt && self.seen.is_none() || self.seen == Some(Seen::UNDATED);
-            let (key, value) = (key.into(), value.map(|it| Value { bytes: it.into(), is_set: self.is_set }));
-            return Ok(Some(Entry {
-                key,
-                value,
-                unwritten_since: self.unwritten_since.take().filter(|_| self.seen.is_some()),
-                seen: self.seen.take(),
-                line,
-                mark,
-                was_stored,
-                is_in_doubt,
-                trouble: Trouble::default(),
-            }));
+            self.tally.records.store(self.mark.records, Ordering::Relaxed);
+            let Feed { is_set, is_replacement, .. } = *self;
+            let (seen, place) = (self.seen.take(), self.unwritten_since.take());
+            let unwritten_since = place.filter(|_| seen.is_some()).map(|place| place.0);
+            return Ok(Some(Row { key, value, is_set, seen, unwritten_since, is_replacement, line, mark }));
         }
     }
 
@@ -334,13 +321,6 @@ impl Feed {
         self.progress.note(&format!(
             "{doubt} If that is meant, keep an export's manifest beside it, or pass --ignore-manifest."
         ));
-    }
-
-    /// Whether a base that has been imported again names the latest line's key. The line then undoes no edit,
-    /// and is written even if an interrupted run stored it.
-    fn is_named_by_base(&mut self, key: &[u8]) -> io::Result<bool> {
-        let Some(returned) = &mut self.returned else { return Ok(false) };
-        Ok(self.is_replacement || returned.has(key)?)
     }
 
     fn take_line(&mut self, line: u64, parsed: Parsed) {
@@ -408,33 +388,4 @@ impl Feed {
             self.progress.note(&format!("line {line} {verdict}: {why}"));
         }
     }
-
-    /// Passes on all the records, for as long as they are those of which an interrupted run has done `start`.
-    pub fn spawn(mut self, start: Done) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
-        let (sender, receiver) = mpsc::channel(QUEUED_RECORDS_MAX);
-        (self.moment, self.start) = (start.moment(), start);
-        let reading = std::thread::spawn(move || {
-            let mut feed = || loop {
-                let next = self.next()?;
-                ensure!(
-                    self.start.fits(self.mark, next.is_none()),
-                    "this input does not begin like the one whose import was interrupted; pass --restart"
-                );
-                let Some(entry) = next else { return Ok(()) };
-                if sender.blocking_send(Ok(Fed { entry, after: self.mark })).is_err() {
-                    return Ok(());
-                }
-            };
-            if let Err(error) = feed() {
-                let _ = sender.blocking_send(Err(error));
-            }
-            self.audit
-        });
-        (receiver, reading)
-    }
-}
-
-pub struct Fed {
-    pub entry: Entry,
-    pub after: Mark,
 }

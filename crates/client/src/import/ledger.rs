@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use ringkeep_core::Members;
 use ringkeep_json::{FeedPlace, Value};
 use serde::{Deserialize, Serialize};
@@ -18,14 +19,15 @@ use crate::retry::backoff;
 const HELD_BYTES_MAX: usize = 48 << 20;
 /// How far reading may run ahead of the oldest record that is not stored.
 const LEAD_MAX: u64 = 1_000_000;
+const FOLDED_BYTES_MAX: usize = 16 << 10;
 
 /// A place in the input: how many records come before it, and a hash of them all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[rustfmt::skip]
 pub struct Mark {
-    pub records: u64,
-    pub hash: u64,
+    #[n(0)] pub records: u64,
+    #[n(1)] pub hash: u64,
 }
-const FOLDED_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Debug)]
 pub struct Entry {
@@ -37,7 +39,7 @@ pub struct Entry {
     /// It counts only beside that.
     pub unwritten_since: Option<FeedPlace>,
     pub line: u64,
-    /// The place just before this record.
+    /// The place just before this record, in the order of sending.
     pub mark: Mark,
     /// An interrupted run has stored it, so it is only compared with the ring.
     pub was_stored: bool,

@@ -1,18 +1,22 @@
-//! `import`: a [`feed`] reads records, a [`ledger`] orders them, and a [`pump`] stores them.
+//! `import`: a [`feed`] reads records, a [`sorter`] groups them by range, a [`ledger`] keeps each key's in order,
+//! and a [`pump`] stores them.
 
 mod altered;
 mod audit;
 mod base;
 mod brake;
+mod earlier;
 mod extent;
 mod feed;
 mod flight;
 mod ledger;
+mod pile;
 mod pump;
 mod repeats;
 mod rerun;
 mod resume;
 mod returned;
+mod sorter;
 mod window;
 
 use std::io::{self, BufWriter, IsTerminal, Write};
@@ -23,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use indicatif::HumanCount;
-use ringkeep_json::Blob;
+use ringkeep_json::{Blob, FeedPlace, Value};
 use serde_json::json;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval};
@@ -36,12 +40,15 @@ use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
 use audit::Findings;
-use feed::{Fed, Feed};
+use earlier::Earlier;
+use feed::Feed;
 pub use feed::{Source, Tally};
 use ledger::{Entry, Mark};
+use pile::Plan;
 use pump::Pump;
 use rerun::Rerun;
 use resume::{Done, Resume};
+use sorter::Fed;
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -156,7 +163,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 /// With the manifest of `changes`, the ring must hold what they build on.
 pub async fn apply(
     client: Client,
-    mut source: Source,
+    source: Source,
     args: Job,
     changes: Option<&Manifest>,
     json: bool,
@@ -171,14 +178,17 @@ pub async fn apply(
     let rerun = Rerun::new(&args, base.as_deref(), &ring);
     let resume = Resume::open(&client, &args, &ring, size.is_some(), &progress).await?;
     // That may have waited for a killed run, so the ring is compared only now.
+    let mut returned = None;
     if let Some(manifest) = changes {
-        let returned = base::check(&client, &args, manifest).await.map_err(base::refusal)?;
-        source.returned = rerun.has_base_run_again().then_some(returned);
+        let found = base::check(&client, &args, manifest).await.map_err(base::refusal)?;
+        returned = rerun.has_base_run_again().then_some(found);
     }
     let feed = Feed::new(source, &args, progress.clone())?;
     let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
     resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;
     rerun.watch_base();
+    let (earlier, plan) =
+        (Earlier::new(start.clone(), returned, args.mode), Plan::for_ring_of(client.reach().nodes));
     let pump = Pump::new(client, args.patience.limit(), args.mode);
 
     let mut import = Import {
@@ -195,7 +205,7 @@ pub async fn apply(
         outdated: 0,
         has_unsure_lines: false,
     };
-    let (fed, reading) = feed.spawn(import.start.clone());
+    let (fed, reading) = sorter::spawn(feed, import.start.clone(), earlier, plan);
     let result = import.drive(fed).await;
     import.pump.stop().await;
     import.tally.reverted.get_or_init(|| std::mem::take(&mut import.pump.reverted));
@@ -239,17 +249,18 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
     let mut feed = Feed::new(source, args, progress)?;
     let (mut stdout, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
     let (mut records, is_shown) = (0, io::stdout().is_terminal());
-    while let Some(entry) = feed.next()? {
+    while let Some(row) = feed.next()? {
         records += 1;
         line.clear();
-        let change = match (&entry.value, &entry.seen) {
+        let change = match (&row.value, &row.seen) {
             (None, _) => Some(Change::Deleted),
             (_, Some(Seen::AbsentSince(_))) => Some(Change::Added),
             (_, Some(Seen::Version(_))) => Some(Change::Changed),
             (_, None) => None,
         };
-        Line::new(Blob(entry.key), entry.value, change, entry.seen)
-            .if_unwritten_since(entry.unwritten_since)
+        let value = row.value.map(|bytes| Value { bytes: bytes.into(), is_set: row.is_set });
+        Line::new(Blob(row.key.into()), value, change, row.seen)
+            .if_unwritten_since(row.unwritten_since.map(FeedPlace))
             .write(&mut line);
         words::print_json_lines(&mut stdout, is_shown, &line)?;
     }
@@ -311,7 +322,6 @@ impl Import {
         let mut ticks = interval(FLUSH_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let (mut saved, mut complained) = (Instant::now(), None::<Instant>);
-        let mut fed = Vec::new();
         // Set once reading has ended. What was read before an error is still stored.
         let mut ending = None;
         loop {
@@ -319,26 +329,14 @@ impl Import {
                 return ending;
             }
             tokio::select! {
-                count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
+                fed = feed.recv(), if ending.is_none() && self.pump.wants_records() => {
                     // What was read after an interrupt may be cut short.
                     if interrupts.next().now_or_never().is_some() {
                         return Ok(Exit::Interrupted);
                     }
-                    if count == 0 {
-                        ending = Some(Ok(Exit::Done));
-                    }
-                    for item in fed.drain(..) {
-                        match item {
-                            Ok(Fed { entry, after }) => {
-                                self.read = after;
-                                self.pump.ledger.admit(entry);
-                            }
-                            Err(error) => ending = Some(Err(error)),
-                        }
-                    }
-                    if self.read.records > self.reach {
-                        self.reach = self.read.records + UNSAVED_RECORDS_MAX;
-                        self.save_running()?;
+                    match fed {
+                        Some(Ok(fed)) => self.admit(fed)?,
+                        end => ending = Some(end.transpose().map(|_| Exit::Done)),
                     }
                 }
                 Some(flight) = self.pump.flights.join_next() => {
@@ -364,6 +362,18 @@ impl Import {
             }
             self.pump.send(ending.is_some());
         }
+    }
+
+    fn admit(&mut self, Fed { entries, after, sorted }: Fed) -> anyhow::Result<()> {
+        let oldest = self.pump.ledger.unstored().next().unwrap_or(self.read);
+        let is_new_pile = sorted.is_some_and(|pile| self.start.note_sorted(pile, oldest));
+        self.read = after;
+        entries.into_iter().for_each(|entry| self.pump.ledger.admit(entry));
+        if is_new_pile || self.read.records > self.reach {
+            self.reach = self.read.records + UNSAVED_RECORDS_MAX;
+            self.save_running()?;
+        }
+        Ok(())
     }
 
     fn save_running(&self) -> anyhow::Result<()> {
@@ -407,6 +417,9 @@ impl Import {
     fn show_progress(&mut self) {
         let records = self.read.records - self.pump.ledger.unstored().len() as u64;
         let share = self.size.map(|size| self.tally.bytes.load(Relaxed) as f64 / size.max(1) as f64);
+        // Reading runs ahead by up to two piles.
+        let share =
+            share.map(|it| it * self.read.records as f64 / self.tally.records.load(Relaxed).max(1) as f64);
         let share = share.or(Some(self.tally.listed.load(Relaxed) as f64 / 1e6).filter(|it| *it > 0.0));
         self.progress.update(share, format!("{}, {} a second", count(records, "record"), self.rate(records)));
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ledger::Mark;
+use super::pile::{Plan, Sorted};
 use super::{Job, Mode, SAVE_INTERVAL};
 use crate::backup::dependents::files_in;
 use crate::feed::Moment;
@@ -26,7 +27,7 @@ const SAVE_TIME_MAX: Duration = Duration::from_secs(120);
 /// An import that gets no cursor in this time goes on. If it is killed, the next run has more keys to leave.
 const CURSOR_WAIT: Duration = Duration::from_secs(5);
 
-/// Which records of the input are done.
+/// Which records are done, by their places in the order of sending.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Done {
     /// All before this.
@@ -42,6 +43,9 @@ pub struct Done {
     /// The feed's cursor from before any of those was sent.
     #[serde(default)]
     cursor: Option<String>,
+    /// Where that order is not the input's, from `mark` on.
+    #[serde(default)]
+    sorted: Vec<Sorted>,
 }
 
 impl Done {
@@ -72,7 +76,32 @@ impl Done {
     /// Whether an input that comes to this place, and perhaps ends there, can be the interrupted one.
     pub fn fits(&self, place: Mark, is_the_end: bool) -> bool {
         let agrees = |known: Mark| known.records != place.records || known == place;
-        agrees(self.mark) && agrees(self.read) && !(is_the_end && place.records < self.end())
+        let is_in_pile = self.sorted.iter().any(|it| (it.start..it.end.records).contains(&place.records));
+        self.sorted.iter().all(|it| agrees(it.end))
+            && (is_in_pile || agrees(self.mark) && agrees(self.read))
+            && !(is_the_end && (is_in_pile || place.records < self.end()))
+    }
+
+    /// How a pile that begins at this place must be made, unless the interrupted run never came to it.
+    pub fn plan_at(&self, place: Mark) -> Option<Plan> {
+        match self.sorted.iter().find(|it| place.records <= it.start) {
+            Some(next) if place.records == next.start => Some(Plan::Again(*next)),
+            Some(next) => Some(Plan::InOrder { end: next.start }),
+            None => {
+                let end = self.end().max(self.reach.unwrap_or_default());
+                (place.records < end).then_some(Plan::InOrder { end })
+            }
+        }
+    }
+
+    /// Returns whether it is news, and so must be saved before any of its records is sent.
+    pub fn note_sorted(&mut self, pile: Sorted, oldest_unstored: Mark) -> bool {
+        let is_news = !self.sorted.contains(&pile);
+        if is_news {
+            self.sorted.retain(|it| oldest_unstored.records < it.end.records);
+            self.sorted.push(pile);
+        }
+        is_news
     }
 
     /// With the work of a later run. Should its input turn out to differ, the next run's comparison names those lines.
@@ -82,8 +111,10 @@ impl Done {
             let unread = self.gaps.range(read.records..).copied();
             return Done { gaps: gaps.map(|gap| gap.records).chain(unread).collect(), ..self.clone() };
         }
+        let mark = *gaps.peek().unwrap_or(&read);
         Done {
-            mark: *gaps.peek().unwrap_or(&read),
+            mark,
+            sorted: self.sorted.iter().copied().filter(|it| mark.records < it.end.records).collect(),
             read,
             gaps: gaps.map(|gap| gap.records).collect(),
             reach: self.reach,

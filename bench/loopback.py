@@ -1,0 +1,114 @@
+#!/usr/bin/env python3
+"""Times bulk commands on a local ring, beside another client's gets, and checks what they give.
+
+Each step gets a line with its rate, that client's waits in ms as p50/p99/most, and the microseconds of CPU
+that a record took: of the command, and of each thread of the node that it talks to, and of all nodes.
+"""
+
+import argparse
+import json
+import os
+import re
+import resource
+import socket
+import subprocess
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from archivist import write_catalog
+
+GET_GAP = 0.002
+
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+parser.add_argument("steps", nargs="*", default=["import", "count", "export", "restore", "delete"])
+parser.add_argument("--binary", type=lambda text: Path(text).resolve(), default="target/release/ringkeep")
+parser.add_argument("--records", type=int, default=1_000_000)
+parser.add_argument("--value-bytes", type=int, default=500)
+parser.add_argument("--nodes", type=int, default=3)
+parser.add_argument("--port", type=int, default=7400)
+parser.add_argument("--perf", type=Path, help="a file for perf's record of the first node in the last step")
+args = parser.parse_args()
+
+COMMANDS = {
+    "import": "import catalog.txt",
+    "count": "count",
+    "export": "export --out all.jsonl",
+    "restore": "import all.jsonl",
+    "delete": "delete --yes --prefix /books/",
+}
+
+
+def thread_times(pid: int) -> Counter[str]:
+    """In microseconds, by name. Threads that have ended are left out."""
+    times: Counter[str] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
+        times[name] += int((task / "schedstat").read_text().split()[0]) // 1000
+    return times
+
+
+def waits_beside(command: subprocess.Popen[bytes]) -> str:
+    """Of gets that are due at even gaps, each counted from then."""
+    waits: list[float] = []
+    with socket.create_connection(("127.0.0.1", args.port + 1)) as link, link.makefile("rb") as replies:
+        due = time.monotonic()
+        while command.poll() is None:
+            time.sleep(max(0, due - time.monotonic()))
+            link.sendall(b"GET missing/%d\r\n" % len(waits))
+            assert replies.readline() == b"$-1\r\n"
+            waits.append(time.monotonic() - due)
+            due = max(due + GET_GAP, time.monotonic())
+    waits.sort()
+    return "/".join(f"{1000 * waits[(len(waits) - 1) * it // 100]:.1f}" for it in (50, 99, 100))
+
+
+def own_time() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return 1e6 * (usage.ru_utime + usage.ru_stime)
+
+
+def measure(step: str, nodes: list[int], profiles: bool) -> str:
+    before, own, began = [thread_times(it) for it in nodes], own_time(), time.monotonic()
+    record = f"perf record -F 499 --call-graph dwarf -o {args.perf} -p {nodes[0]}".split()
+    perf = subprocess.Popen(record, stderr=subprocess.DEVNULL) if profiles else None
+    line = [args.binary, *COMMANDS[step].split(), "--json", "--node", f"127.0.0.1:{args.port}"]
+    with subprocess.Popen(line, stdout=subprocess.PIPE) as command:
+        waits = waits_beside(command)
+        said = json.loads(command.communicate()[0])
+    took, own = time.monotonic() - began, own_time() - own
+    used = [thread_times(pid) - then for pid, then in zip(nodes, before, strict=True)]
+    if perf:
+        perf.terminate()
+        perf.wait()
+    assert said.get("records", said.get("deleted")) == args.records, said
+    threads = " ".join(f"{name} {us / args.records:.1f}" for name, us in used[0].most_common(5))
+    return (
+        f"{step}: {args.records / took:.0f}/s, gets {waits}, command {own / args.records:.1f}, "
+        f"first node ({threads}), all {sum(it.total() for it in used) / args.records:.1f}"
+    )
+
+
+def check_export() -> None:
+    with Path("catalog.txt").open() as given, Path("all.jsonl").open() as found:
+        wanted = sum(hash((cells[1], cells[4])) for cells in (it.rstrip("\n").split("\t") for it in given))
+        assert wanted == sum(hash((it["key"], it["value"])) for it in map(json.loads, found) if "key" in it)
+
+
+with tempfile.TemporaryDirectory() as folder:
+    os.chdir(folder)
+    os.environ["XDG_STATE_HOME"] = folder
+    write_catalog(Path("catalog.txt"), range(args.records), args.value_bytes)
+    flags = f"dev --dir ring --nodes {args.nodes} --replicas {min(args.nodes, 7)} --base-port {args.port}"
+    with subprocess.Popen([args.binary, *flags.split()], stdout=subprocess.PIPE) as dev:
+        try:
+            assert any(line.startswith(b"ready") for line in dev.stdout or [])
+            listings = Path(f"/proc/{dev.pid}/task").glob("*/children")
+            nodes = sorted(int(pid) for it in listings for pid in it.read_text().split())
+            for number, step in enumerate(args.steps, 1):
+                print(measure(step, nodes, bool(args.perf) and number == len(args.steps)), flush=True)
+                if step == "export":
+                    check_export()
+        finally:
+            dev.terminate()

@@ -1,0 +1,240 @@
+//! A stretch of the input, and the order in which its records are sent.
+//!
+//! The ring is cut into *arcs* of about a range each. A pile gives out one arc's records together and by ID, so that they
+//! share bundles, and takes the arcs in the order of their reversed bits, so that those under way are far apart.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use ringkeep_core::{Id, codec};
+use serde::{Deserialize, Serialize};
+
+use super::feed::Row;
+use super::ledger::Mark;
+use crate::export::{Piece, Shelf, Spool};
+
+/// What a pile keeps in memory. A hand, which is read back whole, is no longer.
+const MEMORY_MAX: u64 = 24 << 20;
+/// What a record costs there beside its own bytes.
+const RECORD_LEN: u64 = 200;
+const HAND_BITS: u32 = 6;
+/// The piles of small rings fit the memory.
+const ARC_BITS_MIN: u32 = 8;
+const ARC_BITS_MAX: u32 = ARC_BITS_MIN + HAND_BITS;
+/// Fewer records are all under way at once, whatever their order.
+const SORTED_RECORDS_MIN: u64 = 8192;
+
+/// A pile that was sorted. An import that resumes must sort the same records in the same way.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sorted {
+    pub start: u64,
+    pub end: Mark,
+    pub arc_bits: u32,
+}
+
+#[derive(Clone, Copy)]
+pub enum Plan {
+    /// It ends when it is full, or wanted.
+    Free { arc_bits: u32 },
+    /// As an interrupted run had it.
+    Again(Sorted),
+    /// An interrupted run may have sent the records before `end` in the input's order.
+    InOrder { end: u64 },
+}
+
+impl Plan {
+    pub fn for_ring_of(nodes: usize) -> Plan {
+        Plan::Free { arc_bits: nodes.max(1).ilog2().clamp(ARC_BITS_MIN, ARC_BITS_MAX) }
+    }
+}
+
+/// The records of some arcs, in the input's order.
+#[derive(Default)]
+struct Hand {
+    spooled: Vec<Piece>,
+    fresh: Vec<Row>,
+    len: u64,
+}
+
+pub struct Pile {
+    plan: Plan,
+    arc_bits: u32,
+    start: u64,
+    end: Mark,
+    hands: Vec<Hand>,
+    spool: Arc<Spool>,
+    shelf: Arc<Shelf>,
+    len: u64,
+    fresh_len: u64,
+    pub is_complete: bool,
+}
+
+/// Checkpoints rest on this order, so it can't change between releases.
+fn rank(key: &[u8], arc_bits: u32) -> (u128, Id) {
+    let id = Id::of_key(key);
+    (id.0.checked_shr(u128::BITS.saturating_sub(arc_bits)).unwrap_or(0).reverse_bits(), id)
+}
+
+impl Pile {
+    pub fn new(plan: Plan, start: Mark, spool: &Arc<Spool>) -> Pile {
+        let arc_bits = match plan {
+            Plan::Free { arc_bits } | Plan::Again(Sorted { arc_bits, .. }) => arc_bits,
+            Plan::InOrder { .. } => ARC_BITS_MIN,
+        };
+        Pile {
+            plan,
+            arc_bits,
+            start: start.records,
+            end: start,
+            hands: Vec::from_iter((0..1 << HAND_BITS).map(|_| Hand::default())),
+            spool: Arc::clone(spool),
+            shelf: spool.shelf(),
+            len: 0,
+            fresh_len: 0,
+            is_complete: false,
+        }
+    }
+
+    /// `after` is the place after the record.
+    pub fn add(&mut self, row: Row, after: Mark) -> anyhow::Result<()> {
+        if self.fresh_len >= MEMORY_MAX {
+            self.spill()?;
+        }
+        let len = RECORD_LEN + (row.key.len() + row.value.as_ref().map_or(0, Vec::len)) as u64;
+        let hand = &mut self.hands[(rank(&row.key, self.arc_bits).0 >> (u128::BITS - HAND_BITS)) as usize];
+        hand.fresh.push(row);
+        (hand.len, self.len, self.fresh_len) = (hand.len + len, self.len + len, self.fresh_len + len);
+        self.end = after;
+        self.is_complete = match self.plan {
+            Plan::Again(sorted) => after.records >= sorted.end.records,
+            Plan::InOrder { end } => after.records >= end || self.len >= MEMORY_MAX,
+            Plan::Free { arc_bits } => {
+                // The pile before it may still be in the spool.
+                let len_max = (MEMORY_MAX << (arc_bits - ARC_BITS_MIN)).min(self.spool.capacity / 2);
+                self.len >= len_max || hand.len >= MEMORY_MAX
+            }
+        };
+        Ok(())
+    }
+
+    fn spill(&mut self) -> anyhow::Result<()> {
+        for hand in &mut self.hands {
+            hand.spooled.push(self.shelf.put(codec::encode(&hand.fresh))?);
+            hand.fresh.clear();
+        }
+        self.fresh_len = 0;
+        Ok(())
+    }
+
+    pub fn may_be_sent(&self) -> bool {
+        self.is_complete || !matches!(self.plan, Plan::Again(_))
+    }
+
+    /// `None` if it keeps the input's order.
+    pub fn sorted(&self) -> Option<Sorted> {
+        let is_sorted = match self.plan {
+            Plan::Free { .. } => {
+                self.end.records - self.start >= SORTED_RECORDS_MIN || self.len > self.fresh_len
+            }
+            Plan::Again(_) => true,
+            Plan::InOrder { .. } => false,
+        };
+        is_sorted.then_some(Sorted { start: self.start, end: self.end, arc_bits: self.arc_bits })
+    }
+
+    /// Gives each record with its place in the order of sending, and the place after it. One key's keep their order.
+    pub fn give_out(self, mut take: impl FnMut(Row, Mark, Mark) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        if self.sorted().is_none() {
+            let mut rows = Vec::from_iter(self.hands.into_iter().flat_map(|hand| hand.fresh));
+            rows.sort_by_key(|row| row.mark);
+            let ends = Vec::from_iter(rows.iter().skip(1).map(|row| row.mark).chain([self.end]));
+            return rows.into_iter().zip(ends).try_for_each(|(row, after)| {
+                let mark = row.mark;
+                take(row, mark, after)
+            });
+        }
+        // Within the pile a place is no place in the input, and has no hash. An earlier release then refuses the checkpoint.
+        let place = |records| if records == self.end.records { self.end } else { Mark { records, hash: 0 } };
+        let mut turn = self.start;
+        for Hand { spooled, fresh, .. } in self.hands {
+            let mut rows = Vec::new();
+            for piece in spooled {
+                rows.extend(
+                    codec::decode::<Vec<Row>>(&piece.take()?).context("a temporary file is damaged")?,
+                );
+            }
+            rows.extend(fresh);
+            rows.sort_by_cached_key(|row| rank(&row.key, self.arc_bits));
+            for row in rows {
+                take(row, place(turn), place(turn + 1))?;
+                turn += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use super::*;
+
+    /// Fills a pile with lines whose keys repeat, and returns them as they are sent.
+    fn sent(plan: Plan, count: u64, key_of: fn(u64) -> u64) -> (Option<Sorted>, Vec<Row>) {
+        let (mut pile, mut rows) = (Pile::new(plan, Mark::default(), &Spool::temporary().into()), Vec::new());
+        for line in 0..count {
+            let (key, value) = (key_of(line).to_string().into(), Some(vec![line as u8; 1000]));
+            let [mark, after] = [line, line + 1].map(|records| Mark { records, hash: records });
+            pile.add(Row { key, value, line, mark, ..Row::default() }, after).unwrap();
+            if pile.is_complete {
+                break;
+            }
+        }
+        let sorted = pile.sorted();
+        let take = |row, mark: Mark, after: Mark| {
+            assert_eq!([mark.records, after.records - 1], [rows.len() as u64; 2]);
+            rows.push(row);
+            Ok(())
+        };
+        pile.give_out(take).unwrap();
+        (sorted, rows)
+    }
+
+    fn lines(rows: &[Row]) -> Vec<u64> {
+        rows.iter().map(|row| row.line).collect()
+    }
+
+    #[test]
+    fn a_pile_that_outgrows_the_memory_keeps_each_keys_order_and_can_be_made_again() {
+        let (sorted, rows) = sent(Plan::for_ring_of(1024), 70_000, |line| line % 9000);
+        assert_eq!(BTreeSet::from_iter(lines(&rows)), (0..70_000).collect());
+        let mut latest = BTreeMap::new();
+        for row in &rows {
+            assert!(latest.insert(&row.key, row.line) < Some(row.line));
+            assert_eq!(row.value, Some(vec![row.line as u8; 1000]));
+        }
+        let (_, again) = sent(Plan::Again(sorted.unwrap()), u64::MAX, |line| line % 9000);
+        assert_eq!(lines(&again), lines(&rows));
+    }
+
+    #[test]
+    fn an_arcs_records_are_together_and_the_first_arcs_are_all_round_the_ring() {
+        let (_, rows) = sent(Plan::for_ring_of(3), 20_000, |line| line);
+        let mut arcs = Vec::from_iter(rows.iter().map(|row| Id::of_key(&row.key).0 >> 120));
+        arcs.dedup();
+        assert_eq!((arcs.len(), &arcs[..5]), (256, &[0, 128, 64, 192, 32][..]));
+    }
+
+    #[test]
+    fn one_key_on_every_line_fills_no_more_than_the_memory() {
+        let (_, rows) = sent(Plan::for_ring_of(20_000), u64::MAX, |_| 0);
+        assert!(rows.len() as u64 * 1000 < MEMORY_MAX);
+    }
+
+    #[test]
+    fn a_few_records_keep_their_order() {
+        let (sorted, rows) = sent(Plan::for_ring_of(3), 2000, |line| line);
+        assert_eq!((sorted, lines(&rows)), (None, (0..2000).collect()));
+    }
+}

@@ -1,0 +1,15 @@
+# An import sorts piles of its input
+
+**The problem.** A file's keys are spread over the whole ring, so no two neighbouring lines of a large ring's import share a range. Nothing can then share a message, and each member's index is touched at random.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Which order? | The ring is cut into arcs of about a range. An arc's records go together and by ID, and arcs go in the order of their reversed bits. | By ID alone, a few orderers would have all that is under way. |
+| How long is a pile? | It grows while the one before it is sent, up to 96 KiB for each arc. So a slow pipe streams, and a fast file's piles grow until they are full. | A fixed length makes a pipe wait, or needs a second rule for when it is slow. |
+| How is it sorted on disk? | Records are dealt into 64 hands by their arcs, and each hand is read back whole and sorted in memory. The export's spool holds them, so they are checked and bounded by the free space. | Merging sorted runs for hundreds of places at once reads 2 KB at a time. |
+| What does a checkpoint count? | Places in the order of sending. It lists the piles that are unfinished, each with the input's hash at its end. | Places in the input would leave a pile of three million lines in doubt after a kill, where 10,000 are promised. |
+
+Piles depend on timing, so a run that resumes can't cut them again by itself. It makes the listed ones as they were, and keeps the input's order wherever else the interrupted run may have been.
+A pile is in the checkpoint before any of its records is sent. Places within one have no hash, so 0.4.1 refuses such a checkpoint and does not misread it.
+
+**What it gains by itself.** `bench/loopback.py --records 400000 import`, twice each on a busy machine: three nodes took 117 and 125 µs of CPU a record before, and 95 and 86 after. The command took 11 µs either way.
