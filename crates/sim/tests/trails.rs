@@ -321,8 +321,10 @@ fn notes_that_are_dated_years_ahead_keep_no_deleted_value() -> Checked {
         let live = stored(&ring, m, "k").unwrap();
         let row =
             ring.world.machines[m].disk.synced(Row { table: Table::Records, id: Id::of_key(b"k") }).unwrap();
+        // One write in four is a swap, whose note has the sum of what it replaced.
+        let sums_len = 19 * live.notes().filter(|note| note.previous.is_some()).count();
+        assert!(row.len() <= live.value.len() + 580 + sums_len, "{} bytes", row.len());
         assert!(live.trail.unwrap().last_tick().0 > 100_000_000 * SECOND);
-        assert!(row.len() <= live.value.len() + 600, "{} bytes", row.len());
         assert!(deleted.iter().all(|value| !row.windows(value.len()).any(|part| part == value)));
     }
     Ok(())
