@@ -14,7 +14,7 @@ use ringkeep_core::{Contact, NodeKey, REPLICAS_MIN, Release, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::address::{Scope, scope};
 use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
@@ -178,17 +178,20 @@ fn read_credential(mut bytes: &[u8]) -> io::Result<Credential> {
     Credential::read(&mut bytes).ok_or_else(|| invalid("a credential is cut short"))
 }
 
+/// An invitation has expired only if no member that answers in time says otherwise, as the first may have wrong clocks.
 async fn weigh(mut opinions: JoinSet<Option<Reply>>) -> Option<Refusal> {
-    let (mut welcomes, mut expiries) = (0, 0);
-    while welcomes + expiries < OPINIONS_AWAITED {
-        match opinions.join_next().await?.ok().flatten() {
+    let (mut welcomes, mut expiries, deadline) = (0, 0, Instant::now() + OPINION_WAIT);
+    while (welcomes == 0 || welcomes + expiries < OPINIONS_AWAITED)
+        && let Ok(Some(opinion)) = timeout_at(deadline, opinions.join_next()).await
+    {
+        match opinion.ok().flatten() {
             Some(Reply::Refused(Refusal::InvitationRevoked, _)) => return Some(Refusal::InvitationRevoked),
             Some(Reply::Refused(Refusal::InvitationExpired, _)) => expiries += 1,
             Some(Reply::Welcome { .. }) => welcomes += 1,
             _ => {}
         }
     }
-    (welcomes == 0).then_some(Refusal::InvitationExpired)
+    (welcomes == 0 && expiries >= OPINIONS_AWAITED).then_some(Refusal::InvitationExpired)
 }
 
 impl Shared {
@@ -383,7 +386,7 @@ impl Shared {
             async move { decode(&shared.exchange(member, &request).await.ok()?).ok() }
         };
         let opinions = self.members_to_ask().into_iter().map(ask).collect();
-        let objection = timeout(OPINION_WAIT, weigh(opinions)).await.ok().flatten();
+        let objection = weigh(opinions).await;
         self.state.lock().opinions.last_cleared = objection.is_none().then(|| (invitation, self.now()));
         objection
     }

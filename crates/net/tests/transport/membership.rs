@@ -440,6 +440,18 @@ async fn two_members_clocks_outvote_the_seeds_and_one_does_not() {
     }
 }
 
+/// The played members answer first, as they check no signature.
+#[tokio::test]
+async fn two_wrong_clocks_that_answer_first_refuse_no_valid_invitation() {
+    let ring = Ring::found();
+    for _ in 0..8 {
+        let fellows =
+            [member_with_a_later_clock().await, member_with_a_later_clock().await, ring.founder.contact()];
+        let seed = ring.join_with(|config| config.remembered_peers = fellows.into()).await;
+        assert_eq!(refusal(&ring.newcomer(&ring.invitation, |_| {}), &seed).await, None);
+    }
+}
+
 #[tokio::test]
 async fn a_seed_whose_fellows_are_all_silent_still_admits() {
     let (ring, silent) = (Ring::found(), TcpListener::bind("127.0.0.1:0").await.unwrap());
