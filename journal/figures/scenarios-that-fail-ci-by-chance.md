@@ -22,6 +22,8 @@ The cap stays. The mend is a line that sheds writes before it floods: the ordere
 
 Two Redis writes were refused when their orderer came back empty in 0.3 s, and its heir took 2.7 s. By reading, `Misgiving::rank` gives the emptied orderer a turn that it does not use, as 0.4.1 does. `internet-disk-wiped` risks the same.
 
+A blank member now takes no turn. In a simulated ring with round trips of 80 ms, a put beside an emptied orderer took 789 to 834 ms in eight seeds, and now takes 521 to 567.
+
 ## `disk-old-beside-blank`
 
 Once, on a crowded machine, the right disk was taken for old after the wrong one had run. That looks like the known issue of an old disk beside a laggard. It passed the next four runs.
@@ -30,3 +32,5 @@ Once, on a crowded machine, the right disk was taken for old after the wrong one
 
 Its last newcomer was refused once, as its invitation had "expired". Two of seven clocks were ten years ahead, and the seed's was behind.
 By reading, `weigh` in the transport's hello.rs goes by the first peers to answer, and refuses if all of those call the invitation expired. It should wait for most of those that it asked.
+
+It now refuses only if two find it expired and none that answers within 2 s says otherwise.

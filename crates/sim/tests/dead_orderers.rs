@@ -30,6 +30,26 @@ fn a_write_is_finished_whenever_between_two_beats_an_idle_orderer_dies() -> Chec
 }
 
 #[test]
+fn an_orderer_that_comes_back_empty_takes_no_turn_ahead_of_its_heir() -> Checked {
+    for seed in 0..8 {
+        let [dead, emptied] = [false, true].map(|is_back| {
+            let (mut ring, key) = ring(seed, Settings::default())?;
+            ring.world.crash(ORDERER);
+            if is_back {
+                ring.world.replace_disk(ORDERER, ringkeep_sim::Rows::new());
+                ring.world.start(ORDERER);
+                ring.world.offer_seed(ORDERER, ENTRY);
+            }
+            let began = ring.world.now;
+            assert!(ring.put(ENTRY, &key)?.is_ok());
+            Checked::Ok(ring.world.now - began)
+        });
+        assert!(emptied? < dead?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn puts_and_deletes_that_go_to_a_dead_orderer_are_finished_by_the_next() -> Checked {
     assert_eq!(write_to_a_dead_orderer(Settings::default())?, []);
     Ok(())

@@ -202,7 +202,10 @@ impl Misgiving {
             let may_yet_answer =
                 peer.id() != orderer && !env.cx.is_due(self.vacant_since + patience(env, peer));
             let is_suited = env.ring.dead_since(peer.id()).is_none() && peer.fitness() == Fitness::Good;
-            is_suited && (present.has(*seat) || may_yet_answer)
+            // A blank member waits for every other's turn.
+            let is_blank = self.opinions[usize::from(*seat)].is_some_and(|(vote, ..)| vote.blank)
+                && kept("a-blank-member-takes-no-turn");
+            is_suited && !is_blank && (present.has(*seat) || may_yet_answer)
         };
         let rivals = earlier.filter(is_rival).count() as u32;
         let is_ill_suited =
