@@ -264,10 +264,9 @@ fn stated_limit_a_reverted_node_whose_history_repeats_takes_an_old_reply() {
 }
 
 /// Two nodes restart behind a cut, and take their time from wall clocks that may be ahead. A third fellow is down.
-/// Machine 1 then hears just what it would if it had been put back.
+/// But for their timeline, machine 1 then hears just what it would if it had been put back.
 #[test]
-#[should_panic(expected = "a sound node has restarted")]
-fn known_issue_neighbours_that_start_on_a_later_time_restart_a_sound_node() {
+fn neighbours_that_start_on_a_later_time_restart_no_sound_node() {
     let boots_differ = |seed| {
         let mut ring =
             Ring::formed(seed, Settings { wall_clock_error: 600 * SECOND, ..Settings::default() }, 0..5)?;

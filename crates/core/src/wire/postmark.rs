@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Decoder, Encode};
 
-use super::{Message, RingTime, ToEntry, ToParcels};
+use super::{Message, RingTime, TimelineName, ToEntry, ToParcels};
 use crate::types::kept;
 
 /// A postmark's unit of time is 2^16 microseconds, so it wraps after nine years.
@@ -18,6 +18,8 @@ pub struct Postmark {
     #[n(1)] pub batches: Option<u64>,
     /// Rises with each packet in which a node of 0.4.1 votes for an orderer.
     #[n(2)] pub vote_number: Option<u64>,
+    /// How long before `time` its timeline was named, for as long as that fits: about 70 minutes.
+    #[n(3)] age: Option<u16>,
 }
 
 /// A member asks an orderer whose postmark was late whether it has lost time. One that has lost any never answers.
@@ -60,7 +62,20 @@ impl Postmark {
             time: time.map(in_units),
             batches: batches.filter(|_| kept("a-vote-tells-its-progress")),
             vote_number: None,
+            age: None,
         }
+    }
+
+    pub fn on(self, timeline: Option<TimelineName>) -> Postmark {
+        let age = |(time, name): (u32, TimelineName)| time.wrapping_sub(in_units(RingTime(name.0))) as i32;
+        Postmark { age: self.time.zip(timeline).and_then(|it| age(it).max(0).try_into().ok()), ..self }
+    }
+
+    /// Whether its time was set after that one. No node leaves an earlier time for it, so it shows nothing of their past.
+    pub fn is_of_later_timeline(self, own: TimelineName) -> bool {
+        let named_at = self.time.zip(self.age).map(|(time, age)| time.wrapping_sub(age.into()));
+        named_at.is_some_and(|at| at.wrapping_sub(in_units(RingTime(own.0))) as i32 > 0)
+            && kept("a-later-timeline-shows-no-lost-time")
     }
 
     pub fn lead(self, steady_micros: u64) -> Option<Lead> {
@@ -126,4 +141,16 @@ fn every_datagram_of_a_packet_has_its_postmark() {
         carried.extend(messages);
     }
     assert_eq!(carried, rest);
+}
+
+#[test]
+fn only_a_timeline_that_was_named_later_passes_for_one() {
+    let own = TimelineName(9_000_000_000);
+    let is_later = |name, time| {
+        Postmark::new(Some(RingTime(time)), None).on(Some(TimelineName(name))).is_of_later_timeline(own)
+    };
+    for time in [own.0 - 900_000, own.0, own.0 + 60_000_000, own.0 + (1 << 40)] {
+        assert!(!is_later(own.0, time) && !is_later(own.0 - 5_000_000, time));
+    }
+    assert!(is_later(own.0 + 100_000, own.0 + 60_000_000) && is_later(own.0 + 900_000, own.0 + 200_000));
 }
