@@ -23,6 +23,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A run is first compared by hash](decisions/a-run-is-first-compared-by-hash.md)
 - 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md)
+- 2027-01-10 [A ring declares that it has grown](decisions/a-ring-declares-that-it-has-grown.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
@@ -195,6 +196,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
+- 2027-01-10 [A later timeline passed for lost time](bugs/a-later-timeline-passed-for-lost-time.md)
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
 - 2027-01-10 [A broken retry spoke for the first try](bugs/a-broken-retry-spoke-for-the-first-try.md)
 - 2027-01-10 [A break voided fresh writes](bugs/a-break-voided-fresh-writes.md)

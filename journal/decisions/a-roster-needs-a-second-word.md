@@ -21,7 +21,7 @@ Refusing was not enough. The edited node's epoch is above every true one, so it 
 
 - A roster of one has no second seat to ask, so I first exempted it. Its node then seated itself afresh, retired the true members and grew onto them. Rule 18 refutes it instead, and `Retire` and `Fill` pass the check too when their roster is that small.
 - A second reader then found three ways round that. Two are closed: calling the roster of one a recovery's, and cutting a roster of seven to three in the same epoch.
-  The third is open. A node that holds nothing of the range can't refute a small roster, so one that is kept from the true members can grow its made-up range onto strangers.
+  The third is [closed by a signed word](a-ring-declares-that-it-has-grown.md). A node that holds nothing of the range can't refute a small roster, so one that is kept from the true members can grow its made-up range onto strangers.
   A fix to model: before a fresh member gives way to a roster that unseats most of its own, it asks its fellows, and refuses if a fresh majority has no seal.
 - Taking every small seal for damage refused the sound disks that a recovery of 0.3.0 had left half done. Such a seal does not serve, and may still be finished.
 - Two emptied members of three had only one word for their seats, and `check` no longer named them as blank. Letting them take that word made each of them a second word for a made-up roster. So they only answer probes as blank.

@@ -10,7 +10,7 @@ use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::require_version::survey;
+use crate::require_version::{is_past_switch, survey};
 use crate::ring::replicas_parser;
 use crate::signer::{Signer, SignerArgs, load_authority};
 use crate::{account, retire};
@@ -41,6 +41,28 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     say!("The ring keeps {} copies from now on. `ringkeep check` passes once they are made.", args.replicas);
     if current < REPLICAS_MIN && args.replicas >= REPLICAS_MIN {
         say!("It admits new members, and takes no writes until its records are on three hosts.");
+    }
+    declare_growth(&signer).await
+}
+
+/// Until this is signed, a node can't refute an edited disk that claims to have the only copy of a range.
+pub async fn declare_growth(signer: &Signer) -> anyhow::Result<()> {
+    let notices = signer.notices().await?;
+    if !is_past_switch(&notices) || notices.iter().any(|notice| notice.decree() == Some(Decree::Grown)) {
+        return Ok(());
+    }
+    let ring = survey(signer).await?;
+    if ring.replicas < REPLICAS_MIN {
+        return Ok(());
+    } else if ring.ok && ring.hosts >= REPLICAS_MIN.into() && ring.ranges_at_risk == 0 {
+        signer.decree(Decree::Grown).await?;
+        say!(
+            "Every range has three copies or more, so no disk can pass for a range's only copy from now on."
+        );
+    } else {
+        say!(
+            "Run this again once `ringkeep check` passes, so that no disk can pass for a range's only copy."
+        );
     }
     Ok(())
 }

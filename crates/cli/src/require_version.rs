@@ -8,6 +8,7 @@ use ringkeep_core::Release;
 use ringkeep_json::{Peer, Ring, Switch};
 use ringkeep_net::{Decree, Notice};
 
+use crate::authority::declare_growth;
 use crate::process::say;
 use crate::signer::{Signer, SignerArgs};
 
@@ -69,6 +70,7 @@ pub async fn run(Args { release, now, wait, signer }: Args) -> anyhow::Result<()
     if shuts_out {
         let barrier = Barrier { signer: &signer, began: Instant::now(), wait, gateways: Vec::new() };
         barrier.shut_out_older(is_past_switch(&notices)).await?;
+        declare_growth(&signer).await?;
     }
     Ok(())
 }

@@ -27,7 +27,16 @@ fn edit_slots(
     readers: &[usize],
     ending: fn(Ring, usize) -> Checked,
 ) -> Checked {
-    let cases = Vec::from_iter([one_network, internet].into_iter().flat_map(|it| [0, 1, 2].map(|m| (it, m))));
+    edit_slots_in(&[one_network, internet], edit, readers, ending)
+}
+
+fn edit_slots_in(
+    rings: &[fn() -> Settings],
+    edit: fn(Holding, Id) -> Slot,
+    readers: &[usize],
+    ending: fn(Ring, usize) -> Checked,
+) -> Checked {
+    let cases = Vec::from_iter(rings.iter().flat_map(|it| [0, 1, 2].map(|m| (it, m))));
     cases.into_par_iter().try_for_each(|(settings, m)| {
         let mut ring = filled(settings())?;
         let put_all = |ring: &mut Ring| {
@@ -80,9 +89,20 @@ fn a_made_up_roster_of_one_undoes_no_put_for_other_nodes() -> Checked {
 }
 
 #[test]
+fn a_disk_that_is_made_to_look_lone_is_not_believed_by_its_own_node() -> Checked {
+    edit_slots(alone, &[0], expect_mended)
+}
+
+#[test]
 #[should_panic(expected = "promise 1")]
-fn stated_limit_a_disk_that_is_made_to_look_lone_is_believed_by_its_own_node() {
-    edit_slots(alone, &[0], expect_mended).unwrap()
+fn stated_limit_such_a_disk_is_believed_until_the_ring_has_declared_its_growth() {
+    let settings = || Settings { declares_growth: false, ..one_network() };
+    edit_slots_in(&[settings], alone, &[0], expect_mended).unwrap()
+}
+
+#[test]
+fn members_refute_such_a_disk_before_the_ring_has_declared_its_growth() -> Checked {
+    edit_slots_in(&[|| Settings { declares_growth: false, ..internet() }], alone, &[1, 2], expect_mended)
 }
 
 #[test]
@@ -188,12 +208,18 @@ fn an_emptied_member_seconds_no_made_up_roster() -> Checked {
     ring.finish()
 }
 
-/// The judge stops it as the first stranger takes a seat. Left to run, it undoes the put on every node.
+/// An edited member is cut off together with nodes that hold nothing of its range. Its own copy of what the ring has
+/// signed is edited too, so only they can tell.
 #[test]
-#[should_panic(expected = "a range serves with under three copies")]
-fn known_issue_a_made_up_roster_of_one_grows_onto_strangers() {
-    let (mut ring, seats) = seated(10).unwrap();
-    edit_behind_a_cut(&mut ring, &[seats[1], seats[7], seats[8], seats[9]], seats[5], alone).unwrap();
-    ring.run_for(60 * SECOND).unwrap();
-    ring.finish().unwrap()
+fn a_made_up_roster_of_one_grows_onto_no_stranger() -> Checked {
+    (10..14).into_par_iter().try_for_each(|nodes| {
+        let (mut ring, seats) = seated(nodes)?;
+        let strangers = &seats[nodes - 3..];
+        ring.world.settings.declares_growth = false;
+        edit_behind_a_cut(&mut ring, &[&[seats[1]], strangers].concat(), seats[5], alone)?;
+        ring.run_for(60 * SECOND)?;
+        assert!(strangers.iter().all(|m| ring.range_at(*m, "k0").is_none()), "a stranger has taken a seat");
+        assert!(ring.get(strangers[0], "k0")?.is_err(), "the edited disk has answered");
+        ring.finish()
+    })
 }

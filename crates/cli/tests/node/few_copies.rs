@@ -30,7 +30,11 @@ fn a_lone_node_admits_members_once_it_is_raised_and_its_records_then_outlive_it(
     let founder = place.ring(1);
     assert_eq!(place.records(0), records);
 
-    place.ok(&format!("raise-replicas 3 --data node0 {}", place.at(0)));
+    let raise = format!("raise-replicas 3 --data node0 {}", place.at(0));
+    let has_grown = |node: u16| {
+        ringkeep_net::Identity::load(&place.path(&format!("node{node}/node.key"))).unwrap().has_grown()
+    };
+    assert!(place.ok(&raise).contains("Run this again") && !has_grown(0));
     drop(founder);
     let mut ring = vec![place.node(0)];
     place.until("it names the step", || {
@@ -41,6 +45,8 @@ fn a_lone_node_admits_members_once_it_is_raised_and_its_records_then_outlive_it(
     for log in ["node1.log", "node2.log"].map(|log| place.read(log)) {
         assert!(!log.contains("once `ringkeep check` passes"), "a newcomer asks for the raise again: {log}");
     }
+    assert!(place.ok(&raise).contains("Every range has three copies"));
+    place.until("every node has heard", || (0..3).all(has_grown));
     drop(ring.remove(0));
     assert_eq!(place.records(1), records);
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::types::{Lineage, Peer, PeerInfo, RelayTerms, Release, SharedRing, TrailTuning, Tuning};
+use crate::types::{
+    Lineage, Peer, PeerInfo, RelayTerms, Release, RosterInfo, SharedRing, TrailTuning, Tuning, kept,
+};
 
 pub const REPLICAS_DEFAULT: u8 = 7;
 /// For a ring of several members. Fewer copies have no minority to lose.
@@ -33,6 +35,8 @@ pub struct Config {
     /// Whether the ring has shut out the releases before 0.5.0, which is never undone. Until then the node begins no
     /// message or row that they would misread. It takes both forms at all times, as nodes hear of this one by one.
     pub requires_0_5: bool,
+    /// Whether the ring's authority has signed that no range has under three seats, or ever will.
+    pub has_grown: bool,
     /// Nodes of earlier releases get no seat, even before they have heard that they are to take none.
     pub release_min: Option<Release>,
     pub relay_terms: RelayTerms,
@@ -64,6 +68,16 @@ impl Config {
         self.requests_max * if self.gateway { GATEWAY_REQUESTS_TIMES } else { 1 }
     }
 
+    /// Of any roster that serves.
+    pub(crate) fn seats_min(&self) -> u8 {
+        if self.has_grown && kept("a-grown-ring-has-no-small-roster") { REPLICAS_MIN } else { 1 }
+    }
+
+    /// Whether the ring has signed that no such roster is in force. A founder's first has no records.
+    pub(crate) fn has_outgrown(&self, roster: &RosterInfo) -> bool {
+        roster.size() < self.seats_min() && !roster.is_founders_first()
+    }
+
     pub fn new(me: PeerInfo, replicas: u8, seed: u64) -> Config {
         Config {
             me,
@@ -76,6 +90,7 @@ impl Config {
             was_member: false,
             read_only: false,
             requires_0_5: false,
+            has_grown: false,
             release_min: None,
             relay_terms: RelayTerms::default(),
             first_relays: Vec::new(),

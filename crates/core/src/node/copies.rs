@@ -31,6 +31,11 @@ impl Node {
         self.replica.disk().reserved(Span::point(id)).digest
     }
 
+    /// Sets [`crate::Config::has_grown`].
+    pub fn note_grown(&mut self) {
+        self.cx.config.has_grown = true;
+    }
+
     /// The ring's authority has signed this count.
     pub fn set_replicas(&mut self, now: Time, replicas: u8) {
         self.set_time(now);

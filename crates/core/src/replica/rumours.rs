@@ -105,8 +105,11 @@ impl Rumours {
         } else if env.disk.slots.held(span).any(|(_, held)| held.rules_out(roster) && !is_sealed(held)) {
             deny(env, from, span, roster);
             return false;
-        } else if is_small(roster) || roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh)
-        {
+        } else if is_small(roster) {
+            // A node that holds nothing of the span could not refute it, and would be grown onto.
+            return !env.cx.config.has_outgrown(roster)
+                || known_parts(env, span, roster).gaps(&span.range()).next().is_none();
+        } else if roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh) {
             return true;
         }
         let is_own = |word: &Word| word.from == from.id() && word.span == span && word.roster == *roster;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use ringkeep_core::{Lineage, NodeKey, Release};
+use ringkeep_core::{Lineage, NodeKey, REPLICAS_MIN, Release};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
@@ -58,7 +58,9 @@ impl Identity {
         identity.ring_secret = Some(Secret::random());
         // No signature covers the count in an invitation or in this file, so the ring keeps a signed one.
         let count = Decree::RaiseReplicas(replicas);
-        for decree in [count, Decree::RequireRelease(Release::SWITCH), Decree::ShutOutBefore(Release::SWITCH)]
+        let switch = [Decree::RequireRelease(Release::SWITCH), Decree::ShutOutBefore(Release::SWITCH)];
+        for decree in
+            [count].into_iter().chain(switch).chain((replicas >= REPLICAS_MIN).then_some(Decree::Grown))
         {
             identity
                 .ledger
@@ -148,6 +150,11 @@ impl Identity {
     /// The earliest release that may hold ranges, if the ring has named one.
     pub fn release_min(&self) -> Option<Release> {
         self.ledger.release_min()
+    }
+
+    /// Whether the ring has signed [`Decree::Grown`].
+    pub fn has_grown(&self) -> bool {
+        self.ledger.has_grown()
     }
 
     /// The earliest release that this node talks to.

@@ -161,6 +161,10 @@ impl Ledger {
         self.replicas
     }
 
+    pub fn has_grown(&self) -> bool {
+        self.decrees.contains(&Decree::Grown)
+    }
+
     pub fn release_min(&self) -> Option<Release> {
         self.release_min
     }

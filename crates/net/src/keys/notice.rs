@@ -51,6 +51,9 @@ pub enum Decree {
     /// The node stays, though a roll leaves it out.
     #[n(9)]
     Enrol(#[n(0)] Id),
+    /// No range has under three seats, so a disk that says otherwise is old or edited.
+    #[n(10)]
+    Grown,
 }
 
 impl Decree {

@@ -126,7 +126,7 @@ pub enum Incoming {
     /// [`Transport::why_put_out`] has changed. A later retirement may keep an invitation that had lapsed.
     PutOut(bool),
     ReplicasRaised(u8),
-    /// [`Transport::release_min`] or [`Transport::oldest_fellow`] has changed.
+    /// [`Transport::release_min`], [`Transport::oldest_fellow`] or [`Transport::has_grown`] has changed.
     ReleaseRequired,
     /// A node of the ring was refused, as its release is before [`Transport::oldest_fellow`].
     Outdated(IpAddr),
@@ -536,6 +536,10 @@ impl Transport {
 
     pub fn release_min(&self) -> Option<ringkeep_core::Release> {
         self.shared.state.lock().sessions.membership.identity().release_min()
+    }
+
+    pub fn has_grown(&self) -> bool {
+        self.shared.state.lock().sessions.membership.identity().has_grown()
     }
 
     /// The earliest release that this node talks to.

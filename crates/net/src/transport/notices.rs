@@ -96,7 +96,8 @@ impl Shared {
         let membership = &mut state.sessions.membership;
         let (was_revoked, replicas) = (membership.identity().is_revoked(), membership.identity().replicas());
         let was_put_out = membership.is_put_out();
-        let required = |it: &Identity| it.is_admitted().then(|| (it.release_min(), it.oldest_fellow()));
+        let required =
+            |it: &Identity| it.is_admitted().then(|| (it.release_min(), it.oldest_fellow(), it.has_grown()));
         let was_required = required(membership.identity());
         let (mut news, mut result) = (Vec::new(), Ok(()));
         for notice in notices {

@@ -169,7 +169,7 @@ async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     let all: Vec<&Node> = nodes.iter().collect();
     let got = run_until(&all, || {
         nodes.windows(2).for_each(|pair| pair[0].tell(pair[1].contact(), &packet(1)));
-        nodes.iter().all(|node| node.notices().len() == 74)
+        nodes.iter().all(|node| node.notices().len() == 75)
     });
     for (got, node) in got.await.iter().zip(&nodes) {
         assert_eq!(got.iter().filter(|incoming| **incoming == Incoming::ReplicasRaised(9)).count(), 1);

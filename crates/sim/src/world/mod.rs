@@ -53,6 +53,8 @@ pub(crate) use trace;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub replicas: u8,
+    /// Whether a ring that begins with three copies has signed so.
+    pub declares_growth: bool,
     pub table_capacity: usize,
     pub copy_rate: Option<u64>,
     pub tuning: Tuning,
@@ -95,6 +97,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             replicas: 3,
+            declares_growth: true,
             table_capacity: 0,
             copy_rate: Some(1_000_000),
             tuning: Tuning { bucket_records_max: 4, ..Tuning::default() },
@@ -292,6 +295,7 @@ impl World {
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
             requires_0_5: settings.has_heard_of_switch(m, self.now),
+            has_grown: self.first_replicas >= 3 && settings.declares_growth,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
     }

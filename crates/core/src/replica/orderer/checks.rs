@@ -60,8 +60,12 @@ impl Claim {
         self.catch_up.is_chosen || self.is_in_step()
     }
 
+    pub fn serves(&self, env: &Env) -> bool {
+        self.roster.serving && !env.cx.config.has_outgrown(&self.roster)
+    }
+
     pub fn vouches_for_its_copy(&self, env: &Env) -> bool {
-        self.roster.serving
+        self.serves(env)
             && self.takes_requests()
             && !self.is_out_of_touch(env)
             && (self.has_chosen_copy() || !kept("a-shared-check-needs-a-quorum-in-step"))

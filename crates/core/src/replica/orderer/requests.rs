@@ -130,7 +130,7 @@ impl Requests {
             self.hold(env, job);
             return true;
         }
-        let Some(claim) = claim.filter(|claim| claim.roster.serving && may_wait && !claim.is_making_way(env))
+        let Some(claim) = claim.filter(|claim| claim.serves(env) && may_wait && !claim.is_making_way(env))
         else {
             self.refuse(env, job.client, job.id);
             return true;
