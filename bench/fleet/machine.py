@@ -1,0 +1,232 @@
+#!/usr/bin/env python3
+"""One machine's part in a run on many. Run each step on all machines, and wait for all before the next.
+
+docs/internals/load-tool.md has the order of the steps. It needs only Python's own library.
+"""
+
+import argparse
+import gzip
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from plan import GATEWAY, JUDGE, Plan
+
+BASE_PORT, BUNDLE_PORT, COLLECTOR_PORT = 15000, 14999, 7399
+GATEWAY_MBIT_S = 1000
+SLOW_LINES_KEPT = 150
+COSTS = ["sent_bytes_per_second", "addresses_met_in_30s", "cpu_percent", "rss_mib"]
+
+
+def log_of(name: str) -> Path:
+    return Path(args.out / f"{name}.log")
+
+
+def spawn(name: str, *command: object) -> subprocess.Popen[bytes]:
+    with log_of(name).open("ab") as log:
+        words = [str(word) for word in command]
+        return subprocess.Popen(
+            words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+        )
+
+
+def mark(name: str, began: float, ended: float) -> None:
+    with (args.out / "marks.jsonl").open("a") as marks:
+        print(json.dumps({"name": name, "began": began, "ended": ended}), file=marks)
+
+
+def generate(command: str, name: str, *options: object, count: int) -> subprocess.Popen[bytes]:
+    """Starts a generator that enters by this machine's nodes, and sends its history to the judges."""
+    judges = ",".join(f"{it.address}:{COLLECTOR_PORT}" for it in plan.machines if it.role == JUDGE)
+    run = ["--node-list", ring / "nodes", "--seed", plan.seed, "--keys", plan.keys]
+    share = ["--index", args.index, "--count", count, "--collectors", judges]
+    return spawn(name, load_tool, command, *run, *share, "--history", histories / name, *options)
+
+
+def finish(name: str, process: subprocess.Popen[bytes]) -> None:
+    if process.wait():
+        sys.exit(log_of(name).read_text()[-300:])
+
+
+def spin(until: float) -> int:
+    """Counts turns of a mix of system calls and scattered reads, as a node's work is."""
+    (reader, writer), table, turns = os.pipe(), list(range(1 << 20)), 0
+    while time.time() < until:
+        os.write(writer, b"x")
+        turns += len(os.read(reader, 1)) + 0 * table[turns * 40503 % len(table)]
+    return turns
+
+
+def gauge() -> None:
+    """Measures this machine with all its cores busy, so that `plan.py` can give it its share of nodes."""
+    cores = len(os.sched_getaffinity(0))
+    with ProcessPoolExecutor(cores) as pool:
+        speed = sum(pool.map(spin, [time.time() + 4] * cores))
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    facts = {"index": args.index, "speed": speed, "cores": cores, "model": model and model[1]}
+    (args.out / "gauge.json").write_text(json.dumps(facts))
+
+
+def form() -> None:
+    histories.mkdir(parents=True)
+    if me.role == JUDGE:
+        spawn(
+            "collect", load_tool, "collect", "--listen", f"{me.address}:{COLLECTOR_PORT}", "--dir", histories
+        )
+        return
+    began, network = time.time(), json.loads((args.plan / "wan.json").read_text())
+    if me.role == GATEWAY:
+        network["uplink_mbit_s"] = GATEWAY_MBIT_S
+    (args.dir / "network.json").write_text(json.dumps(network))
+    regions = [
+        f"{it.address}={network['regions'][0] if it.role == GATEWAY else it.role}"
+        for it in plan.machines
+        if it.role != JUDGE
+    ]
+    seeds = plan.members[:: max(1, len(plan.members) // 3)][:3]
+    options = {
+        "dir": ring,
+        "invite": shutil.copy(args.plan / "invitation", args.dir),
+        "join": ",".join(f"{it.address}:{BASE_PORT + 2}" for it in seeds),
+        "ip": me.address,
+        "base-port": BASE_PORT,
+        "bundle-port": BUNDLE_PORT,
+        "host": f"m{args.index}",
+        "nodes": me.nodes,
+        "start-over": args.words[0],
+        "network": args.dir / "network.json",
+        "machines": ",".join(regions),
+        "churn": "none" if me.role == GATEWAY else "none,steady",
+        "costs-every": 30,
+    }
+    if args.index == 0:
+        options["founder"] = shutil.copytree(args.plan / "founder", args.dir / "founder")
+        finish("found", spawn("found", args.tools / "ringkeep", "found", "--data", options["founder"]))
+    words = [f"--{name}={value}" for name, value in options.items()]
+    host = spawn("host", load_tool, "host", *words, *(["--", "--gateway"] if me.role == GATEWAY else []))
+    spawn("watch", sys.executable, Path(__file__).with_name("watch.py"), host.pid, ring, args.out)
+    while not re.search(r"^ready", log_of("host").read_text(), re.MULTILINE):
+        if host.poll() is not None:
+            sys.exit(log_of("host").read_text()[-300:])
+        time.sleep(0.2)
+    mark("forming", began, time.time())
+
+
+def preload() -> None:
+    if me in plan.members:
+        began = time.time()
+        finish("loading", generate("preload", "loading", count=len(plan.members)))
+        mark("loading", began, time.time())
+        subprocess.run(["kill", "-USR2", (ring / "pid").read_text().strip()], check=True)
+
+
+def send_load(share: float, *options: object) -> None:
+    """The steps follow each other without a pause. Each is NAME:RATE:SECONDS, and may end in :PROTOCOL."""
+    at, count, running = time.time() + 1, len(plan.machines), []
+    for step in args.words:
+        name, rate, seconds, *protocol = step.split(":")
+        time.sleep(max(0, at - 1 - time.time()))
+        span = ["--start", f"{at:.3f}", "--seconds", seconds, "--summary", args.out / f"{name}.summary"]
+        pace = ["--rate", float(rate) * share * count, "--protocol", *(protocol or ["http"])]
+        running.append((name, generate("run", name, *span, *pace, *options, count=count)))
+        mark(name, at, at := at + float(seconds))
+    for name, process in running:
+        finish(name, process)
+
+
+def load() -> None:
+    if me in plan.members:
+        send_load(me.nodes / sum(it.nodes for it in plan.members))
+
+
+def gateway() -> None:
+    if me.role == GATEWAY:
+        send_load(1, "--threads", 2, "--connections", 128)
+
+
+def profile() -> None:
+    """Samples the whole machine, and then counts four nodes' system calls. Needs perf and strace."""
+    seconds, record = args.words[0], args.dir / "perf.data"
+    name = f"profile-{int(time.time())}"
+    finish(name, spawn(name, "perf", "record", "-ag", "-F", 499, "-o", record, "sleep", seconds))
+    script = ["perf", "script", "-i", str(record), "-F", "comm,ip,sym"]
+    samples: Counter[str] = Counter()
+    for sample in subprocess.run(script, capture_output=True, text=True, check=True).stdout.split("\n\n"):
+        thread, *frames = [line.strip() for line in sample.strip().splitlines()] or [""]
+        symbols = [frame.partition(" ")[2] for frame in frames]
+        if frames:
+            outside = "kernel" if frames[0].startswith("ffff") else "user"
+            call = next((it[10:] for it in symbols if it.startswith("__x64_sys_")), outside)
+            samples[f"{thread}\t{call}\t{symbols[0][:120]}"] += 1
+    (args.out / f"{name}.json.gz").write_bytes(gzip.compress(json.dumps(samples).encode()))
+    if me in plan.members:
+        host = (ring / "pid").read_text().strip()
+        nodes = subprocess.run(["pgrep", "-P", host], capture_output=True, text=True, check=True).stdout
+        targets = [f"--attach={pid}" for pid in nodes.split()[-4:]]
+        spawn(f"calls-{int(time.time())}", "timeout", "-sINT", seconds, "strace", "-cfq", *targets).wait()
+
+
+def read_back() -> None:
+    if me.role != JUDGE:
+        began, written = time.time(), list(histories.iterdir())
+        window = 4096 if me.role == GATEWAY else me.nodes
+        finish("back", generate("read-back", "back", "--window", window, *written, count=len(plan.machines)))
+        mark("reading back", began, time.time())
+
+
+def gather() -> None:
+    """Leaves in --out what is worth keeping of the nodes' logs."""
+    if me.role == JUDGE:
+        return
+    kinds: Counter[str] = Counter()
+    slow = []
+    for log in ring.glob("node*.log"):
+        for line in log.read_text(errors="replace").splitlines():
+            is_slow = " took " in line
+            kinds[re.sub(r"\b[0-9a-f]*\d[\w.:]*", "#", line)[: 40 if is_slow else 130]] += 1
+            slow += [line[:900]] * is_slow
+    notes = {"kinds": kinds.most_common(60), "slow": sorted(slow)[:: len(slow) // SLOW_LINES_KEPT + 1]}
+    (args.out / "logs.json.gz").write_bytes(gzip.compress(json.dumps(notes).encode()))
+    spans = [json.loads(line) for line in (ring / "costs.jsonl").read_text().splitlines()]
+    for span in spans:
+        nodes = span.pop("nodes")
+        span |= {name: [float(f"{node[name]:.3g}") for node in nodes] for name in COSTS}
+    (args.out / "costs.json.gz").write_bytes(gzip.compress(json.dumps(spans).encode()))
+    shutil.copy(ring / "events", args.out)
+
+
+def check() -> None:
+    """Takes the clocks' skew in ms, and the Unix time at which reading back began."""
+    if me.role == JUDGE:
+        skew, since = args.words
+        options = ["--skew-ms", skew, "--read-since", since, "--summary", args.out / "fine.summary"]
+        finish("check", spawn("check", load_tool, "check", histories, *options))
+        print(log_of("check").read_text().splitlines()[-1])
+
+
+STEPS = [gauge, form, preload, load, gateway, profile, read_back, gather, check]
+
+if __name__ == "__main__":
+    steps = {step.__name__.replace("_", "-"): step for step in STEPS}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--index", type=int, required=True, help="this machine's place in the plan")
+    parser.add_argument("--plan", type=Path, required=True, help="the folder that plan.py wrote")
+    parser.add_argument("--tools", type=Path, required=True, help="the folder of ringkeep and ringkeep-load")
+    parser.add_argument("--dir", type=Path, required=True, help="for the nodes' data")
+    parser.add_argument("--out", type=Path, required=True, help="for what table.py reads")
+    parser.add_argument("step", choices=steps)
+    parser.add_argument("words", nargs="*")
+    args = parser.parse_args()
+    args.out.mkdir(parents=True, exist_ok=True)
+    ring, histories, load_tool = args.dir / "ring", args.dir / "histories", args.tools / "ringkeep-load"
+    if args.step != "gauge":
+        plan = Plan.load(args.plan)
+        me = plan.machines[args.index]
+    steps[args.step]()
