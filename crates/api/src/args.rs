@@ -41,6 +41,11 @@ pub struct Args {
           value_parser = ringkeep_node::parse_deadline)]
     pub resp_deadline: Duration,
 
+    /// The age that a Redis connection's reads allow once it has sent READONLY
+    #[arg(long, env = "RINGKEEP_RESP_MAX_AGE", value_name = "SECONDS", default_value_t = 10,
+          value_parser = clap::value_parser!(u64).range(..=ringkeep_core::MAX_AGE_MAX.as_secs()))]
+    pub resp_max_age: u64,
+
     /// The most connections that each client port keeps open [default: 4096; on a gateway, 16384]
     #[arg(long, env = "RINGKEEP_MAX_CLIENTS", value_name = "N",
           value_parser = clap::value_parser!(u32).range(1..))]

@@ -3,6 +3,8 @@
 //! All were sent before it began, and none is answered before it ends. So they may take effect in order at its one
 //! moment, and nobody else could see the states between.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Edit, Edited, Failure, Record, Response, Write, Written};
 use ringkeep_node::Deadline;
@@ -48,8 +50,12 @@ impl Merged {
             (Action::Write(own), Action::Write(next)) => Some(own.merged + 1 + next.merged),
             _ => None,
         };
+        if let Some((own, next)) = self.action.max_age_mut().zip(later.action.max_age_mut()) {
+            *own = Duration::min(*own, *next);
+            *next = *own;
+        }
         match (plain(&self.action), plain(&later.action)) {
-            _ if self.action.is_get() && matches!(later.action, Action::Measure(_)) => {}
+            _ if self.action.is_get() && matches!(later.action, Action::Measure(..)) => {}
             _ if self.action.is_get() && later.action.is_get() => self.action = later.action,
             (Some(Change::Put(_)), Some(Change::Put(_))) => self.action = later.action,
             (Some(Change::Put(value)), _) if later.action.is_get() => {
@@ -104,7 +110,7 @@ impl Merged {
                     give(*tag, Operation::Get, Err(Failure::Unavailable));
                 }
                 (Part::ReadBack(read), _) => {
-                    let get = Merged::new(*tag, Action::Get(key.clone()), read.1);
+                    let get = Merged::new(*tag, Action::Get(key.clone(), Duration::ZERO), read.1);
                     let unmerged =
                         if let Some(last) = again.last_mut() { last.absorb(get) } else { Some(get) };
                     again.extend(unmerged);

@@ -41,7 +41,7 @@ pub(crate) enum Operation {
 impl Operation {
     pub fn of(request: &Request) -> Operation {
         match request {
-            Request::Get { .. } | Request::Measure { .. } => Operation::Get,
+            Request::Get { .. } | Request::Measure { .. } | Request::Aged { .. } => Operation::Get,
             Request::Write(write) => Operation::of_write(write),
             Request::Scan { .. } => Operation::Scan,
             Request::Locate { .. } => Operation::Locate,

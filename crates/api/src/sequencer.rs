@@ -48,22 +48,23 @@ pub(crate) type Tag = (u64, u32);
 type Alarm = (Moment, Pin<Box<Sleep>>);
 
 pub(crate) enum Action {
-    Get(Bytes),
+    /// With the age that it allows.
+    Get(Bytes, Duration),
     /// A get that can do without the value.
-    Measure(Bytes),
+    Measure(Bytes, Duration),
     Write(Write),
 }
 
 impl Action {
     pub fn key(&self) -> &Bytes {
         match self {
-            Action::Get(key) | Action::Measure(key) | Action::Write(Write { key, .. }) => key,
+            Action::Get(key, _) | Action::Measure(key, _) | Action::Write(Write { key, .. }) => key,
         }
     }
 
     pub fn operation(&self) -> Operation {
         match self {
-            Action::Get(_) | Action::Measure(_) => Operation::Get,
+            Action::Get(..) | Action::Measure(..) => Operation::Get,
             Action::Write(write) => Operation::of_write(write),
         }
     }
@@ -75,8 +76,16 @@ impl Action {
         }
     }
 
+    /// The age that it allows, if it reads.
+    pub fn max_age_mut(&mut self) -> Option<&mut Duration> {
+        match self {
+            Action::Get(_, max_age) | Action::Measure(_, max_age) => Some(max_age),
+            Action::Write(_) => None,
+        }
+    }
+
     pub fn is_get(&self) -> bool {
-        matches!(self, Action::Get(_) | Action::Measure(_))
+        matches!(self, Action::Get(..) | Action::Measure(..))
     }
 }
 
@@ -102,8 +111,8 @@ impl Step {
 
     fn request(&self) -> Request {
         match (&self.merged.action, &self.swap) {
-            (Action::Get(key), _) => Request::Get { key: key.clone() },
-            (Action::Measure(key), _) => Request::Measure { key: key.clone() },
+            (Action::Get(key, max_age), _) => Request::read(key.clone(), *max_age, true),
+            (Action::Measure(key, max_age), _) => Request::read(key.clone(), *max_age, false),
             (Action::Write(write), Some(swap)) => swap.request(write),
             (Action::Write(write), None) => Request::Write(write.clone()),
         }

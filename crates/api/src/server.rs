@@ -142,7 +142,7 @@ impl Server {
     /// Serves clients until `stop` resolves, then gives replies under way a moment to go out.
     pub async fn serve(self, node: Handle, stop: impl Future<Output = ()>) {
         let [http_max, resp_max] = self.clients_max();
-        let service = Arc::new(Service::new(node, self.credentials.clone(), self.args.resp_deadline));
+        let service = Arc::new(Service::new(node, self.credentials.clone(), &self.args));
         let stop = stop.shared();
         let listener = |protocol, limit, clients_max, local_users| Listener {
             local_users,

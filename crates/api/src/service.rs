@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringkeep_core::{
     Answer, Change, Condition, Failure, KEY_LEN_MAX, PAGE_LEN_MAX, Request, Response, VALUE_LEN_MAX, Write,
-    Written,
 };
 use ringkeep_node::{Deadline, Handle, Moment};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::args::Args;
 use crate::check::Checker;
 use crate::credentials::Current;
 use crate::expected::{Expected, expect};
@@ -73,6 +73,8 @@ pub(crate) struct Service {
     pub credentials: Current,
     pub http_limit: TimeLimit,
     pub resp_limit: TimeLimit,
+    /// What reads allow after `READONLY`.
+    pub resp_max_age: Duration,
     pub pool: Pool,
     pub metrics: Metrics,
     pub checker: Checker,
@@ -90,14 +92,15 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(node: Handle, credentials: Current, resp_deadline: Duration) -> Service {
-        let resp_deadline = resp_deadline.min(node.deadline());
+    pub fn new(node: Handle, credentials: Current, args: &Args) -> Service {
+        let resp_deadline = args.resp_deadline.min(node.deadline());
         let margin = MARGIN_MAX.min(resp_deadline / 4);
         let (batch_rooms, page_rooms) =
             if node.report().gateway { (GATEWAY_BATCH_ROOMS, GATEWAY_PAGE_ROOMS) } else { (1, 1) };
         Service {
             http_limit: TimeLimit { whole: node.deadline(), margin },
             resp_limit: TimeLimit { whole: resp_deadline, margin },
+            resp_max_age: Duration::from_secs(args.resp_max_age),
             lookout: Lookout::start(node.clone()),
             metrics: Metrics::new(node.clone()),
             node,
@@ -175,10 +178,5 @@ pub(crate) fn write(key: Bytes, change: Change, conditions: Vec<Condition>) -> W
 
 /// The bytes of stored values that an answer carries.
 pub(crate) fn value_bytes(answer: &Answer) -> usize {
-    match answer {
-        Ok(Response::Value(Some(record)) | Response::Written(Written { previous: Some(record), .. })) => {
-            record.value.len()
-        }
-        _ => 0,
-    }
+    answer.as_ref().map_or(0, Response::value_len)
 }

@@ -128,3 +128,7 @@ pub struct Announced {
 pub const LINEAGE_HEADER: &str = "ringkeep-lineage";
 /// A request's header with the ID of the key in its path, which a proxy may have rewritten.
 pub const KEY_ID_HEADER: &str = "ringkeep-key-id";
+/// Lets a get be answered with a state that its key has had within so many seconds.
+pub const MAX_AGE_HEADER: &str = "ringkeep-max-age";
+/// Shortens a read's deadline to so many milliseconds.
+pub const TIMEOUT_HEADER: &str = "ringkeep-timeout";

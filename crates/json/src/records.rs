@@ -186,6 +186,9 @@ pub struct Outcome {
     /// The ETag, without its quotes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    /// If a get allowed an age: that of its answer, in seconds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub age: Option<u64>,
     /// What a patch replies.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub patched: Option<Patched>,

@@ -19,10 +19,7 @@ pub struct Courier {
 }
 
 fn value_len(parcel: &Parcel) -> usize {
-    let len = |(_, answer): &(_, Answer)| match answer {
-        Ok(Response::Value(Some(record))) => record.value.len(),
-        _ => 0,
-    };
+    let len = |(_, answer): &(_, Answer)| answer.as_ref().map_or(0, Response::value_len);
     parcel.iter().map(len).sum()
 }
 

@@ -168,6 +168,9 @@ impl Story {
         if !plan.faults.contains(&FaultKind::Clock) {
             ring.give_writes_keys(plan.keyed_percent);
         }
+        if self.seed.is_multiple_of(3) {
+            ring.allow_ages();
+        }
         if plan.twist.is_some() {
             ring.send_rare_requests();
         }

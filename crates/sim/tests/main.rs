@@ -1,5 +1,6 @@
 //! Every story, in one program, as each program takes long to link. A new file needs a line here.
 
+mod ages;
 mod altered;
 mod altered_rosters;
 mod bare_quorums;

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Members, Record, VALUE_LEN_MAX, Written};
@@ -15,14 +15,16 @@ use ringkeep_json::{
 use ringkeep_node::Deadline;
 use tokio::time::timeout;
 
+use super::ages::{AgeHeader, age_header, max_age_in, seconds_of};
 use super::conditions::parse_version;
+use super::described::ReadParams;
 use super::keys::{put_status, valid_key};
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::sets::{change_of, patched};
 use super::tries::Tries;
 use super::{Due, Permitted, Shared};
-use crate::expected::expect;
+use crate::expected::{Dated, expect};
 use crate::metrics::Operation;
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
@@ -42,14 +44,16 @@ type Reply = ([(&'static str, String); 1], Json<BatchReply>);
 /// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, or less if they are
 /// full of control characters, the remaining items get 503 and can be asked for again.
 #[utoipa::path(post, path = "/v1/batch/get", operation_id = "batch_get", tag = "records", request_body = BatchGet,
+    params(ReadParams),
     responses((status = 200, description = "An outcome for each key.", body = BatchReply)))]
 pub(super) async fn get(
     State(service): Shared,
     Extension(deadline): Due,
     Extension(permit): Permitted,
+    headers: HeaderMap,
     body: Bytes,
-) -> Result<Reply, Refusal> {
-    let BatchGet { keys } = parse_json(&service, &body).await?;
+) -> Result<(AgeHeader, Reply), Refusal> {
+    let (BatchGet { keys }, max_age) = (parse_json(&service, &body).await?, max_age_in(&headers)?);
     let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let full = || {
         Refusal::new(
@@ -58,9 +62,12 @@ pub(super) async fn get(
             "the reply is full; ask for this key again",
         )
     };
-    let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
-    run(&service, &permit, deadline, actions, &[], |answer| {
-        let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
+    let actions =
+        keys.into_iter().map(|Blob(key)| Ok(Action::Get(valid_key(key)?, max_age.unwrap_or_default())));
+    let reply = run(&service, &permit, deadline, actions, &[], |answer| {
+        let Dated(record, age): Dated<Option<Record>> = expect(answer)?;
+        let age = max_age.map(|_| seconds_of(age));
+        let Some(record) = record else { return Ok(Outcome { age, ..failed(Refusal::no_such_key()) }) };
         // Weighing goes through every byte, so it comes last, and only one value is weighed in vain.
         if weighed + record.value.len() > REPLY_VALUE_BYTES_MAX {
             return Err(full());
@@ -74,9 +81,14 @@ pub(super) async fn get(
             return Err(full());
         }
         let (value, version) = (Some(Value::of(&record)), Some(record.version.to_string()));
-        Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, ..Outcome::default() })
+        Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, age, ..Outcome::default() })
     })
-    .await
+    .await?;
+    Ok((age_header(reply.1.results.iter().filter_map(|it| it.age).max()), reply))
+}
+
+fn failed(Refusal(problem): Refusal) -> Outcome {
+    Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() }
 }
 
 /// A value's length, or more if its JSON is longer than base64 would be.
@@ -220,11 +232,11 @@ async fn run(
     if !lease.resize_if_next(actions.len() * BOOKKEEPING_BYTES) {
         return Err(refuse_all(service, actions));
     }
-    let failed =
-        |Refusal(problem)| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
     let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
-    let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
+    let Ok(Ok(mut room)) =
+        timeout((service.node.deadline() / WAIT_PARTS).min(deadline.answer_by.left()), room).await
+    else {
         return Err(refuse_all(service, actions));
     };
     let mut sequencer = Sequencer::for_batch(service);

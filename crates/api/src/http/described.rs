@@ -32,6 +32,19 @@ pub(super) struct ConditionParams {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header, rename_all = "kebab-case")]
 #[expect(dead_code, reason = "only described")]
+pub(super) struct ReadParams {
+    /// Allows a state that the key has had within so many seconds, from the nearest copy. The reply's `Age` says how
+    /// old it may be. With a condition, a copy only ever answers 304.
+    #[param(nullable = false, maximum = 86_400)]
+    ringkeep_max_age: Option<u32>,
+    /// Shortens the deadline to so many milliseconds.
+    #[param(nullable = false, minimum = 1, maximum = 86_400_000)]
+    ringkeep_timeout: Option<u32>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, rename_all = "kebab-case")]
+#[expect(dead_code, reason = "only described")]
 pub(super) struct TryParams {
     /// A new name for each write. For 30 s or more, the same write to the same key, through any node, gets the first
     /// one's status and ETag and changes nothing. A node that honours it replies with `Ringkeep-Idempotency`.

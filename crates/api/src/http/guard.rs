@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::inbound::Inbound;
 use super::refusal::Refusal;
 use super::tries::{self, Past, Tries};
-use super::{Port, keys, receipts, site, token};
+use super::{Port, ages, keys, receipts, site, token};
 use crate::access::Tokens;
 use crate::arrival::Dated;
 use crate::listener::Activity;
@@ -212,6 +212,8 @@ async fn check(
         timed_from: deadline.arrived.min(fence.read_after),
         ..limit.cut_short(deadline, fence.until)
     });
+    let deadline =
+        if needs == Right::Read { ages::shorten(limit, deadline, &head.headers)? } else { deadline };
     let tries = Tries::of(&head.headers, deadline, until)?;
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;

@@ -7,22 +7,21 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, he
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Failure, Id, Misfit, Record, Request, Version, Written};
+use ringkeep_core::{Change, Id, Misfit, Request, Version, Written};
 use ringkeep_json::{KEY_ID_HEADER, RingId};
-use ringkeep_node::Deadline;
 
+use super::ages;
 use super::conditions::{Preconditions, failure};
-use super::described::{ConditionParams, KeyParam, TryParams, ValueBytes};
+use super::described::{ConditionParams, KeyParam, ReadParams, TryParams, ValueBytes};
 use super::guard::Call;
 use super::refusal::Refusal;
 use super::tries::name_in;
-use crate::expected::Measure;
 use crate::permit::has_stray_percent;
 use crate::service::{Service, check_key, write};
 
 pub(super) const PATH: &str = "/v1/keys/";
 /// Room for a get's own headers and the guard's.
-const HEADER_COUNT: usize = 7;
+const HEADER_COUNT: usize = 8;
 
 pub(super) async fn serve(
     service: &Service,
@@ -86,7 +85,7 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
 
 /// Read a record
 #[utoipa::path(get, path = "/v1/keys/{key}", operation_id = "get", tag = "records",
-    params(KeyParam, ConditionParams),
+    params(KeyParam, ConditionParams, ReadParams),
     responses(
         (status = 200, description = "The value.", content_type = "application/octet-stream",
             body = inline(ValueBytes),
@@ -99,12 +98,15 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
 async fn get(service: &Service, call: &Call, head: &Parts) -> Result<Response, Refusal> {
     let (key, conditions) = (key_of(&head.uri)?, Preconditions::parse(&head.headers)?);
     call.permit.check(&key)?;
-    let (record, len) = read(service, head, key, call.deadline).await?.ok_or_else(Refusal::no_such_key)?;
+    let wants_value = head.method != Method::HEAD;
+    let (found, age) =
+        ages::read(service, (&head.headers, &conditions), &key, wants_value, call.deadline).await?;
+    let Some((record, len)) = found else { return Ok((age, Refusal::no_such_key()).into_response()) };
     if record.version.is_of_a_set() {
-        return Ok((etag(Some(record.version)), Refusal::from(Misfit::IsSet)).into_response());
+        return Ok((etag(Some(record.version)), age, Refusal::from(Misfit::IsSet)).into_response());
     }
     let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
-    headers.extend(etag(Some(record.version)).0);
+    headers.extend(etag(Some(record.version)).0.into_iter().chain(age.0));
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache, no-transform"));
     Ok(if let Some(barred) = conditions.bar_read(&head.headers, Some(&record)) {
         (headers, barred).into_response()
@@ -115,22 +117,6 @@ async fn get(service: &Service, call: &Call, head: &Parts) -> Result<Response, R
         *response.headers_mut() = headers;
         response
     })
-}
-
-/// The record and its value's length. For `HEAD`, the value is left empty.
-async fn read(
-    service: &Service,
-    head: &Parts,
-    key: Bytes,
-    deadline: Deadline,
-) -> Result<Option<(Record, usize)>, Failure> {
-    if head.method == Method::HEAD {
-        let found: Option<Measure> = service.call(Request::Measure { key: key.clone() }, deadline).await?;
-        return Ok(found.map(|Measure { version, len }| (Record::new(key, Bytes::new(), version), len)));
-    }
-    let found: Option<Record> = service.call(Request::Get { key }, deadline).await?;
-    let len = found.as_ref().map_or(0, |record| record.value.len());
-    Ok(found.zip(Some(len)))
 }
 
 /// Write a record

@@ -1,6 +1,7 @@
 //! The HTTP port. Every request passes `guard`, and then reaches one handler.
 
 mod admin;
+mod ages;
 mod batch;
 mod changes;
 mod conditions;

@@ -8,15 +8,15 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Edited, Members, Misfit, Record, Request, VALUE_LEN_MAX, Written};
+use ringkeep_core::{Change, Edited, Members, Misfit, VALUE_LEN_MAX, Written};
 use ringkeep_json::{Blob, LIST_LIMIT_MAX, Patch, Patched, SetPage};
 
 use super::conditions::{Preconditions, failure};
-use super::described::{ConditionParams, KeyParam, TryParams};
+use super::described::{ConditionParams, KeyParam, ReadParams, TryParams};
 use super::guard::Call;
 use super::keys::{apply, etag, key_of};
 use super::refusal::{Refusal, parse_json};
-use super::{Due, Permitted, Shared};
+use super::{Due, Permitted, Shared, ages};
 use crate::permit::has_stray_percent;
 use crate::service::Service;
 
@@ -82,6 +82,7 @@ pub(super) async fn patch(
     params(
         KeyParam,
         ConditionParams,
+        ReadParams,
         ("after" = Option<String>, Query, description = "The last page's `next`: any bytes, percent-encoded. Leave it out at first."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "Defaults to 1,000."),
     ),
@@ -101,18 +102,20 @@ pub(super) async fn members(
     let (key, (after, limit)) = (key_of(&uri)?, parse_query(uri.query().unwrap_or_default())?);
     let conditions = Preconditions::parse(&headers)?;
     permit.check(&key)?;
-    let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
+    let (found, age) = ages::read(&service, (&headers, &conditions), &key, true, deadline).await?;
+    let record = found.map(|(record, _)| record);
     if record.as_ref().is_some_and(|record| !record.is_set()) {
-        return Err(Misfit::IsPlain.into());
+        return Ok((age, Refusal::from(Misfit::IsPlain)).into_response());
     }
     if let Some(barred) = conditions.bar_read(&headers, record.as_ref()) {
-        return Ok((etag(record.map(|it| it.version)), barred).into_response());
+        return Ok((etag(record.map(|it| it.version)), age, barred).into_response());
     }
     let (version, value) = record.map_or_else(Default::default, |it| (Some(it.version), it.value));
     let mut rest = Members::each_in(&value).skip_while(|member| Some(*member) <= after.as_deref());
     let members = Vec::from_iter(rest.by_ref().take(limit).map(|member| Blob(value.slice_ref(member))));
     let next = rest.next().and(members.last().cloned());
-    Ok((etag(version), Json(SetPage { members, count: Members::count_in(&value), next })).into_response())
+    Ok((etag(version), age, Json(SetPage { members, count: Members::count_in(&value), next }))
+        .into_response())
 }
 
 /// `Query` would replace the bytes of `after` that are not UTF-8.

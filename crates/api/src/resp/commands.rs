@@ -70,6 +70,8 @@ static COMMANDS: &[Command] = {
         command("auth", -2, None, Other(Session::auth)),
         command("hello", -1, None, Other(Session::hello)),
         command("select", 2, Read, Other(Session::select)),
+        command("readonly", 1, Read, Other(|session, _| session.allow_age(true))),
+        command("readwrite", 1, Read, Other(|session, _| session.allow_age(false))),
         command("client", -2, Read, Other(Session::client)),
         command("command", -1, Read, Other(describe_commands)),
         command("config", -2, Read, Other(Session::config)),
@@ -156,6 +158,9 @@ fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
     }
     session.in_refused_transaction = is("multi");
     let mut plan = command.ok_or_else(|| refuse(name))?.plan(session, args)?;
+    if let Some(max_age) = session.max_age {
+        plan.allow_age(max_age)?;
+    }
     let admitted = match &mut plan {
         Plan::Keys(_, actions) => actions.iter_mut().try_for_each(|action| session.permit.admit(action)),
         Plan::Set(_, get) => session.permit.admit(get),

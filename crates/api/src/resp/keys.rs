@@ -1,5 +1,7 @@
 //! What the commands that touch keys ask of the ring.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ringkeep_core::{Change, Condition, Failure, Write};
 use smallvec::smallvec;
@@ -24,8 +26,8 @@ fn each_key(shape: Shape, keys: &[Bytes], action: impl Fn(Bytes) -> Action) -> P
 }
 
 pub(super) fn gets(shape: Shape, keys: &[Bytes]) -> Planned {
-    let wants_values = matches!(shape, Shape::Value | Shape::Values);
-    each_key(shape, keys, if wants_values { Action::Get } else { Action::Measure })
+    let read = if matches!(shape, Shape::Value | Shape::Values) { Action::Get } else { Action::Measure };
+    each_key(shape, keys, |key| read(key, Duration::ZERO))
 }
 
 pub(super) fn deletes(keys: &[Bytes]) -> Planned {

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Condition, Failure, Request, VALUE_LEN_MAX};
@@ -65,8 +64,8 @@ pub(super) struct Pipeline {
     held_bytes: usize,
     pool: Pool,
     lease: Lease,
-    /// The key and arrival of a `GET` that has the pipeline to itself, and so may be read again.
-    lone_get: Option<(Bytes, Moment)>,
+    /// A `GET` that has the pipeline to itself, and so may be read again, with its arrival.
+    lone_get: Option<(Request, Moment)>,
     /// In this turn.
     set_bytes: usize,
 }
@@ -115,7 +114,12 @@ impl Pipeline {
     pub fn push(&mut self, plan: Plan, dialect: Dialect, permit: &Arc<Permit>, arrived: Moment) {
         let deadline = self.service.resp_limit.counted_from(arrived);
         self.lone_get = match &plan {
-            Plan::Keys(Shape::Value, actions) if self.is_empty() => Some((actions[0].key().clone(), arrived)),
+            Plan::Keys(Shape::Value, actions)
+                if self.is_empty()
+                    && let Action::Get(key, max_age) = &actions[0] =>
+            {
+                Some((Request::read(key.clone(), *max_age, true), arrived))
+            }
             _ => None,
         };
         let (writes, leads) = (plan.writes(), self.is_empty());
@@ -186,8 +190,8 @@ impl Pipeline {
                 if lease(&mut self.lease, self.held_bytes + len) {
                     self.held_bytes += len;
                     slot.bytes += len;
-                } else if let Some((key, arrived)) = self.lone_get.take() {
-                    let get = get_in_turn(self.service.clone(), self.pool.lease(), key, arrived);
+                } else if let Some((get, arrived)) = self.lone_get.take() {
+                    let get = get_in_turn(self.service.clone(), self.pool.lease(), get, arrived);
                     slot.progress = Progress::Alone(get.boxed());
                     continue;
                 } else {
@@ -238,10 +242,10 @@ impl Pipeline {
     }
 }
 
-async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrived: Moment) -> Reply {
+async fn get_in_turn(service: Arc<Service>, mut lease: Lease, get: Request, arrived: Moment) -> Reply {
     let deadline = service.resp_limit.counted_from(arrived);
     if lease.resize_in_turn(VALUE_LEN_MAX, deadline.begin_by).await {
-        let answer = service.node.call_by(Request::Get { key }, deadline).await;
+        let answer = service.node.call_by(get, deadline).await;
         return Shape::Value.part(answer).unwrap_or_else(Reply::from);
     }
     Failure::Overloaded.into()
@@ -250,7 +254,7 @@ async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrive
 fn cost(action: &Action) -> usize {
     BOOKKEEPING_BYTES
         + match action {
-            Action::Get(key) | Action::Measure(key) => key.len(),
+            Action::Get(key, _) | Action::Measure(key, _) => key.len(),
             Action::Write(write) => {
                 let value = write.change.payload_len();
                 let compared =

@@ -1,5 +1,7 @@
 //! What a command comes to, and the refusals that commands share.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
 use super::reply::{Reply, Shape, quote};
@@ -20,6 +22,21 @@ pub(super) enum Plan {
 impl Plan {
     pub fn writes(&self) -> bool {
         matches!(self, Plan::Keys(shape, _) if shape.writes())
+    }
+
+    /// A write is refused, as it would likely be made from an old read, or be missed by the next.
+    pub fn allow_age(&mut self, max_age: Duration) -> Result<(), Reply> {
+        let actions = match self {
+            Plan::Keys(_, actions) => &mut actions[..],
+            Plan::Set(_, get) => std::slice::from_mut(get),
+            _ => &mut [],
+        };
+        let refusal = || {
+            Reply::error("READONLY this connection has sent READONLY; send READWRITE, or write on another")
+        };
+        actions
+            .iter_mut()
+            .try_for_each(|action| action.max_age_mut().map(|it| *it = max_age).ok_or_else(refusal))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -42,6 +43,8 @@ pub(super) struct Session {
     /// Whether it may be go-redis, which names itself only in some releases and settings.
     pub may_resend_pipelines: bool,
     pub is_go_redis: bool,
+    /// What its reads allow, from `READONLY` to `READWRITE`.
+    pub max_age: Option<Duration>,
 }
 
 impl Session {
@@ -60,6 +63,7 @@ impl Session {
             wants_other_database: false,
             may_resend_pipelines: true,
             is_go_redis: false,
+            max_age: None,
             service,
         }
     }
@@ -151,6 +155,11 @@ impl Session {
             Some(_) => Err(Reply::error("ERR DB index is out of range")),
             None => Err(Reply::error("ERR value is not an integer or out of range")),
         }
+    }
+
+    pub fn allow_age(&mut self, allows: bool) -> Planned {
+        self.max_age = allows.then_some(self.service.resp_max_age);
+        Ok(Plan::Reply(OK))
     }
 
     pub fn client(&mut self, args: &[Bytes]) -> Planned {

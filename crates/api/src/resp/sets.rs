@@ -1,5 +1,7 @@
 //! The commands of sets and counters.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Edit, Failure, Members, Misfit, Record, parse_integer};
 
@@ -55,7 +57,7 @@ pub(super) enum Question {
 impl Question {
     pub fn about(self, key: &[u8]) -> Planned {
         check_key(key)?;
-        Ok(Plan::Set(self, Action::Get(Bytes::copy_from_slice(key))))
+        Ok(Plan::Set(self, Action::Get(Bytes::copy_from_slice(key), Duration::ZERO)))
     }
 
     pub fn held_len(&self) -> usize {

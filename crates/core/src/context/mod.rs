@@ -81,6 +81,8 @@ pub(crate) struct Context {
     pub noise: u64,
     /// No write of the node's other lanes has a lower serial, or will have.
     pub open_elsewhere_from: u64,
+    /// Rises whenever the answers that this node has cached may no longer be given.
+    pub cache_era: u32,
 }
 
 impl Context {
@@ -118,6 +120,7 @@ impl Context {
             birth_skew: 0,
             noise: 0,
             open_elsewhere_from: u64::MAX,
+            cache_era: 0,
             wall_clock: Default::default(),
         }
     }

@@ -3,6 +3,8 @@
 //! No machine's own clock counts all the time that passes: a hypervisor stops it, and a time daemon slews it. Whatever
 //! peers show this one to have *missed* counts against every write that had arrived by then.
 
+mod ages;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

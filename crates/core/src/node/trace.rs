@@ -38,6 +38,7 @@ pub(super) struct Trace {
 fn step_for(message: &Message, id: Id) -> Option<&'static str> {
     match message {
         Message::Member(ToMember::Read(read)) if read.id == id => Some("asked the member"),
+        Message::Member(ToMember::Peek(peek)) if peek.id == id => Some("asked for the copy at"),
         Message::Entry(ToEntry::Ask { id: asked, .. }) if *asked == id => Some("asked the hub"),
         Message::Orderer(ToOrderer::GetMany { ids, .. }) if ids.contains(&id) => Some("asked the owner"),
         Message::Orderer(ToOrderer::Submit(submit)) if submit.command.id() == id => {
@@ -55,7 +56,7 @@ impl Trace {
             return;
         }
         let (verb, key) = match request {
-            Request::Get { key } | Request::Measure { key } => ("get", key),
+            Request::Get { key } | Request::Measure { key } | Request::Aged { key, .. } => ("get", key),
             Request::Write(write) => ("write", &write.key),
             _ => return,
         };

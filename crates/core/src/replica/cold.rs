@@ -103,6 +103,8 @@ impl Replica {
 fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> {
     match message {
         Message::Member(ToMember::Read(read)) => disk.warm_cell(read.id),
+        Message::Member(ToMember::Peek(peek)) => disk.warm_cell(peek.id),
+        Message::Member(ToMember::Vouch(vouch)) => disk.summary(vouch.span).map(drop),
         Message::Member(ToMember::Accept(accept)) => disk.warm_cell(accept.id),
         Message::Member(ToMember::CheckNotes(stretch)) => disk.warm_cell(stretch.id),
         Message::Member(ToMember::Fetch { order, .. }) => disk.warm_cell(order.span.first),

@@ -140,8 +140,12 @@ impl Queued {
         if let Request::Get { key } = &self.request { Some(key) } else { None }
     }
 
+    /// A get that allows an age needs no quorum, so it is not held to its range's state, and says nothing of it.
     fn key(&self) -> Option<Id> {
-        self.request.key().map(|key| Id::of_key(key))
+        self.request
+            .key()
+            .filter(|_| !matches!(self.request, Request::Aged { .. }))
+            .map(|key| Id::of_key(key))
     }
 
     fn begin_by(&self) -> RealTime {

@@ -7,7 +7,7 @@ use crate::placement;
 use crate::serve::Env;
 use crate::serve::paths::Path;
 use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Span, Time, fingerprint, majority, secs};
-use crate::wire::{Read, Route};
+use crate::wire::{Message, Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
@@ -24,7 +24,7 @@ pub(super) struct Candidate {
     pub has_answered: bool,
     pub first_asked_at: Option<Time>,
     /// Whether the latest likely roster has it.
-    is_seated: bool,
+    pub is_seated: bool,
 }
 
 impl Candidate {
@@ -50,8 +50,8 @@ impl Candidate {
         self.late_at().is_some_and(|at| at <= now)
     }
 
-    pub fn ask(&mut self, env: &mut Env, read: Read) {
-        env.cx.send(&self.contact, read);
+    pub fn ask(&mut self, env: &mut Env, question: impl Into<Message>) {
+        env.cx.send(&self.contact, question);
         self.is_awaited = true;
         self.first_asked_at.get_or_insert(env.cx.now);
     }

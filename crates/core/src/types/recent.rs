@@ -55,6 +55,15 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         })
     }
 
+    /// As [`Recent::touch`], but it makes nothing.
+    pub fn keep(&mut self, key: K, budget: usize, cost: impl FnOnce(&V) -> usize) -> Option<&V> {
+        if self.newer.contains_key(&key) {
+            return self.newer.get(&key);
+        }
+        let value = self.older.remove(&key)?;
+        Some(self.touch(key, budget, || value, cost))
+    }
+
     /// Drops what has not been used since the last call.
     pub fn age(&mut self) {
         self.older = std::mem::take(&mut self.newer);

@@ -178,6 +178,9 @@ pub enum Request {
     Get { key: Bytes },
     /// A get that can do without the value. Answered by [`Response::Value`], or by [`Response::Long`].
     Measure { key: Bytes },
+    /// Either of those, which allows a state that the key has had within `max_age`. Answered by [`Response::Aged`], or
+    /// as the plain one is.
+    Aged { key: Bytes, max_age: Duration, wants_value: bool },
     /// Answered by [`Response::Written`].
     Write(Write),
     /// The next records of a span in ID order, from its first ID. Answered by [`Response::Page`].
@@ -194,9 +197,21 @@ pub enum Request {
 }
 
 impl Request {
+    /// A get or a measure, which is plain if it allows no age.
+    pub fn read(key: Bytes, max_age: Duration, wants_value: bool) -> Request {
+        match (max_age, wants_value) {
+            (Duration::ZERO, true) => Request::Get { key },
+            (Duration::ZERO, false) => Request::Measure { key },
+            _ => Request::Aged { key, max_age, wants_value },
+        }
+    }
+
     pub fn key(&self) -> Option<&Bytes> {
         match self {
-            Request::Get { key } | Request::Measure { key } | Request::Write(Write { key, .. }) => Some(key),
+            Request::Get { key }
+            | Request::Measure { key }
+            | Request::Aged { key, .. }
+            | Request::Write(Write { key, .. }) => Some(key),
             _ => None,
         }
     }
@@ -215,6 +230,8 @@ pub enum Response {
         version: Version,
         len: usize,
     },
+    /// What a plain get would have answered at some moment, no longer ago than that.
+    Aged(Duration, Box<Response>),
     Written(Written),
     Page(Page),
     Changes(Result<Changes, FeedRefusal>),
@@ -226,6 +243,27 @@ pub enum Response {
     },
     /// An order like this one was given up, as it did not say what to do with these keys.
     Doubts(Doubts),
+}
+
+impl Response {
+    /// The bytes of stored values that it carries, if it is about one key.
+    pub fn value_len(&self) -> usize {
+        match self {
+            Response::Value(Some(record)) | Response::Written(Written { previous: Some(record), .. }) => {
+                record.value.len()
+            }
+            Response::Aged(_, response) => response.value_len(),
+            _ => 0,
+        }
+    }
+
+    /// Takes its age off, if it has one.
+    pub fn split_age(self) -> (Response, Option<Duration>) {
+        match self {
+            Response::Aged(age, response) => (*response, Some(age)),
+            response => (response, None),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -173,6 +173,8 @@ pub enum Mode {
     Lanes,
     AcceptAbridged,
     AcceptUnrestored,
+    VouchedAnswer,
+    CachedAnswer,
 }
 
 impl Mode {
@@ -203,6 +205,8 @@ impl Mode {
         Mode::Lanes,
         Mode::AcceptAbridged,
         Mode::AcceptUnrestored,
+        Mode::VouchedAnswer,
+        Mode::CachedAnswer,
     ];
 }
 

@@ -2,7 +2,9 @@
 
 use crate::types::Kind;
 use crate::wire::ring::OverlayMessage as Overlay;
-use crate::wire::{Done, Errand, Message, Report, ToEntry, ToMember, ToOrderer, ToRecovery, ToTransfer};
+use crate::wire::{
+    Done, Errand, Glimpse, Message, Peeked, Report, ToEntry, ToMember, ToOrderer, ToRecovery, ToTransfer,
+};
 
 /// The most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +53,10 @@ impl Message {
             Message::Overlay(
                 Overlay::Lookup(..) | Overlay::Taken(..) | Overlay::Found { .. } | Overlay::Confirmed { .. },
             )
-            | Message::Entry(ToEntry::Report(Report { route: Some(_), .. })) => Kind::Route,
+            | Message::Entry(
+                ToEntry::Report(Report { route: Some(_), .. })
+                | ToEntry::Peeked(Peeked { glimpse: Glimpse::Elsewhere(Some(_)), .. }),
+            ) => Kind::Route,
             Message::Overlay(_) | Message::Tidings(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
             Message::Member(ToMember::Accept(_) | ToMember::RecallTag(_))
@@ -64,9 +69,14 @@ impl Message {
             )
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
-            Message::Member(ToMember::Read(_))
-            | Message::Orderer(ToOrderer::Submit(_) | ToOrderer::GetMany { .. } | ToOrderer::Poll(_))
-            | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
+            Message::Member(ToMember::Read(_) | ToMember::Peek(_) | ToMember::Vouch(_))
+            | Message::Orderer(
+                ToOrderer::Submit(_)
+                | ToOrderer::GetMany { .. }
+                | ToOrderer::Poll(_)
+                | ToOrderer::WantsVouches { .. },
+            )
+            | Message::Entry(ToEntry::Ask { .. } | ToEntry::Peek(_)) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
             Message::Recovery(
                 ToRecovery::Errand { errand: Errand::Draft(..), .. }

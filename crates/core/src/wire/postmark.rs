@@ -86,6 +86,11 @@ impl Postmark {
         Some(Lag((in_units(now).wrapping_sub(self.time?) as i32).max(0)))
     }
 
+    /// How far it is in the future of a clock that shows `now`.
+    pub fn micros_after(self, now: RingTime) -> u64 {
+        self.time.map_or(0, |time| ((time.wrapping_sub(in_units(now)) as i32).max(0) as u64) << UNIT_BITS)
+    }
+
     pub fn is_in_time(self, now: RingTime) -> bool {
         self.lag(now).is_some_and(|lag| lag.0 < LEAD_MAX)
     }
@@ -108,6 +113,7 @@ impl Message {
                 | Message::Time(_)
                 | Message::Pulse(_)
                 | Message::Challenge(_)
+                | Message::Entry(ToEntry::Peek(_) | ToEntry::Peeked(_))
                 | Message::Relayed { .. }
                 | Message::Parcel(ToParcels::Cover { .. })
         ) || self.is_vote_for_entry()

@@ -25,6 +25,9 @@ impl Message {
     pub(crate) fn asks_about(&self) -> Vec<Span> {
         match self {
             Message::Member(ToMember::Read(read)) => vec![Span::point(read.id)],
+            Message::Member(ToMember::Peek(peek)) | Message::Entry(ToEntry::Peek(peek)) => {
+                vec![Span::point(peek.id)]
+            }
             Message::Member(ToMember::Accept(accept)) => vec![Span::point(accept.id)],
             Message::Election(ToElection::Beat { order, .. }) => vec![order.span],
             Message::Orderer(ToOrderer::Submit(submit)) => match &submit.command {

@@ -1,5 +1,6 @@
 //! Clients: the record of what they asked and were told, and the checks of it.
 
+mod ages;
 mod answers;
 mod editors;
 mod follower;
@@ -32,6 +33,8 @@ struct Key {
     name: Bytes,
     id: Id,
     history: Vec<Entry>,
+    /// The answers that had an age, each as a get that began so much earlier.
+    aged: Vec<Entry>,
     /// Failed conditions, by their place in the history, and the version that each reported.
     reported: Vec<(usize, Version)>,
     /// The newest value and version that any client has seen.
@@ -81,6 +84,7 @@ pub(crate) struct Clients {
     /// The values whose fingerprints each scan has sent.
     known_to_scans: FxHashMap<u64, Vec<Value>>,
     rare: rare::Rare,
+    pub ages: ages::Ages,
     tries: tries::Tries,
     editors: editors::Editors,
     followers: Vec<Follower>,
@@ -103,6 +107,7 @@ impl Clients {
                 id: Id::of_key(&name),
                 name,
                 history: Vec::new(),
+                aged: Vec::new(),
                 reported: Vec::new(),
                 latest: None,
                 open: 0,
@@ -289,7 +294,9 @@ impl Clients {
                 key.history[place].step.saw.push(seen);
             }
         }
-        let Some(key) = self.keys.iter().find(|key| !is_linearizable(&key.history)) else { return Ok(()) };
+        let Some(key) = self.keys.iter().find(|key| !is_linearizable(&key.history)) else {
+            return self.check_ages();
+        };
         let failure = shortest_failure(&key.history);
         let mut detail = format!("key {:?} ({:?}), whose history ends with", key.name, key.id);
         for entry in &failure[failure.len().saturating_sub(16)..] {

@@ -43,6 +43,8 @@ impl Clients {
             let may_write = self.keys[key].doubtful.len() < DOUBTFUL_PER_KEY_MAX;
             if may_write && world.rng.u8(..100) < workload.write_percent {
                 self.random_write(world, entry, key);
+            } else if let Some(max_age) = self.ages.draw(&mut world.rng) {
+                self.aged_get(world, entry, key, max_age);
             } else {
                 self.get(world, entry, key);
             }

@@ -59,6 +59,12 @@ pub struct Options {
     /// Requests a second, in all [default: 3.4 for each node]
     #[arg(long)]
     pub rate: Option<u32>,
+    /// Let gets allow this age
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
+    pub max_age: Option<u64>,
+    /// The share of gets that allow it. The others are plain, and read the same keys
+    #[arg(long, value_name = "SHARE", requires = "max_age", default_value_t = 1.0, value_parser = ringkeep_wan::parse_share)]
+    pub aged_share: f64,
     /// Send all requests through this many gateways in the first region, with 1 Gbit/s each
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000))]
     pub gateways: u32,
@@ -224,6 +230,8 @@ pub fn measure(options: &Options) -> Checked<Report> {
     let mut cut_regions = options.cut_regions(&wan)?;
     cut_regions.retain(|_| !is_ordeal);
     let mut fleet = start::converged(options, &Arc::new(wan));
+    let ages = options.max_age.map(|it| (std::time::Duration::from_secs(it), options.aged_share));
+    fleet.shards.iter_mut().for_each(|shard| shard.ages = ages);
     fleet.run_for(3 * SECOND)?;
     fleet.start_followers(options.followers)?;
     fleet.open_gateways(options.gateways)?;

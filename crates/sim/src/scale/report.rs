@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ringkeep_history::{History, Record};
+use ringkeep_history::{Action, History, Record};
 use serde::Serialize;
 
 use super::Options;
@@ -27,6 +27,11 @@ pub struct Report {
     options: Option<Options>,
     pub gets: Waits,
     pub cold_gets: Waits,
+    /// With `--max-age`: the gets that a quorum answered, or that failed, and the ages of the others' answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub plain_gets: Option<Waits>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub age_ms: Option<Spread>,
     pub writes: Waits,
     pub failed_or_over_1_s_percent: f64,
     /// Of the requests that entered outside a cut, from 10 s into it until a deadline before it heals.
@@ -34,6 +39,8 @@ pub struct Report {
     pub served_percent: Option<f64>,
     /// The gets among those.
     pub gets_during_cut: Option<Waits>,
+    /// Those that entered inside the cut in that time.
+    pub cut_off_gets: Option<Waits>,
     pub after_cut: Option<AfterCut>,
     /// Those of an ordeal.
     pub stages: Vec<Stage>,
@@ -253,10 +260,17 @@ impl Report {
             let failed = gets.failed + writes.failed;
             format!("{second} {} {} {} {} {failed}", gets.ms.p50, gets.ms.p99, writes.ms.p50, writes.ms.p99)
         };
+        let age = |get: &&Record| {
+            if let Action::AgedGet { millis } = get.action { Some(millis.into()) } else { None }
+        };
+        let is_cut_off = |it: &Record| it.generator == CUT_OFF && it.is_get() && cut.contains(&it.sent);
         Report {
             options: Some(options.clone()),
             gets: Waits::of(&gets, |_| true),
             cold_gets: Waits::of(&gets, |record| record.key >= HOT_KEYS),
+            plain_gets: options.max_age.map(|_| Waits::of(&gets, |get| !get.is_aged())),
+            age_ms: options.max_age.map(|_| Spread::of(gets.iter().filter_map(age))),
+            cut_off_gets: is_cut.then(|| Waits::of(&Vec::from_iter(&history.records), is_cut_off)),
             writes: Waits::of(&writes, |_| true),
             failed_or_over_1_s_percent: all.failed_or_over_1_s_percent(),
             served_percent: (during_cut.count > 0)

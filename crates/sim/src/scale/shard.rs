@@ -1,5 +1,7 @@
 //! Some of a large ring's nodes, and the clients that enter through them.
 
+use std::time::Duration;
+
 use ringkeep_core::{Answer, Change, Failure, Request, Response, Write};
 use ringkeep_history::{Action, Dataset, Generator, Intent, Key, Outcome, Record};
 use slab::Slab;
@@ -29,6 +31,8 @@ enum Open {
 pub(super) struct Shard {
     pub world: World,
     pub dataset: Dataset,
+    /// What its gets allow, and the share of them that do.
+    pub ages: Option<(Duration, f64)>,
     /// If there are any, this shard's requests enter by these machines alone.
     pub gateways: Vec<usize>,
     pub followers: Vec<Follower>,
@@ -52,6 +56,7 @@ impl Shard {
         Shard {
             world,
             dataset,
+            ages: None,
             gateways: Vec::new(),
             followers: Vec::new(),
             records,
@@ -123,7 +128,10 @@ impl Shard {
         let name = self.dataset.name(key);
         let write = |key, change| Request::Write(Write::new(key, change, Vec::new()));
         let request = match action {
-            Action::Get => Request::Get { key: name.into() },
+            Action::Get => {
+                let ages = self.ages.filter(|(_, share)| self.world.rng.f64() < *share);
+                Request::read(name.into(), ages.map_or(Duration::ZERO, |(max_age, _)| max_age), true)
+            }
             Action::Put(id) => write(name.into(), Change::Put(self.dataset.value(key, id).into())),
             _ => write(name.into(), Change::Delete),
         };
@@ -160,6 +168,11 @@ impl Shard {
         };
         record.took = (self.world.now - record.sent) as u32;
         record.entry_killed = answer.is_err() && !self.world.machines[machine].is_running();
+        let answer = answer.map(|response| {
+            let (response, age) = response.split_age();
+            record.action = age.map_or(record.action, Action::aged_get);
+            response
+        });
         record.outcome = match answer {
             Ok(Response::Value(None)) => Outcome::Absent,
             Ok(Response::Value(Some(found))) => {

@@ -68,6 +68,11 @@ impl World {
         self.lateness.thawed_at.get(&m) == Some(&Micros::MAX)
     }
 
+    /// Whether a machine's clocks may have missed some of the time since then, for all that it can tell.
+    pub(crate) fn may_have_lost_time(&self, m: usize, since: Micros) -> bool {
+        self.lateness.has_wild_clock || self.lateness.thawed_at.get(&m).is_some_and(|at| *at >= since)
+    }
+
     /// Peers can show a freeze only if they have set the machine's clock, and most hosts have not been frozen too.
     pub(crate) fn may_freeze(&self, m: usize) -> bool {
         let machine = &self.machines[m];

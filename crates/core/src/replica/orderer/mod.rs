@@ -17,6 +17,7 @@ mod sessions;
 mod strides;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ use self::claim::withdrawal::Withdrawals;
 use self::polls::Polls;
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
+use self::vouching::Vouching;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;
@@ -47,6 +49,7 @@ pub(crate) struct Orderer {
     requests: Requests,
     checks: Checks,
     polls: Polls,
+    vouching: Vouching,
     candidates: Candidates,
     withdrawals: Withdrawals,
     /// Claims to advance before the node next sleeps, each by some ID in it.
@@ -160,6 +163,7 @@ impl Orderer {
                 let Some(id) = self.requests.handle_accepted(env, from, (seq, salt), vote) else { return };
                 self.checks.stir();
                 self.polls.stir();
+                self.vouching.stir();
                 if self.requests.pages.has_any()
                     || claim_at(&mut self.claims, id).is_some_and(|claim| !claim.takes_requests())
                 {
@@ -187,6 +191,9 @@ impl Orderer {
                 self.checks.receive(env, claim.as_deref(), from.contact, batch, ids);
             }
             ToOrderer::Lagging { millis } => env.lags.hear(from.id(), ms(millis.into()), env.cx.now),
+            ToOrderer::WantsVouches { id, gap_s } => claim_at(&mut self.claims, id)
+                .into_iter()
+                .for_each(|it| self.vouching.receive(env, it, gap_s)),
             ToOrderer::Poll(poll) => self.polls.receive(from.contact, poll, env.cx.now),
             ToOrderer::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
             ToOrderer::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),
@@ -234,6 +241,7 @@ impl Orderer {
                 self.stirred.extend(self.requests.pages.handle_alive(claim, answer).then_some(at));
                 self.stirred.extend(claim.handle_confirmation(tag, *vote).then_some(at));
                 self.polls.handle_alive(claim, answer);
+                self.vouching.handle_alive(claim, answer);
                 return self.checks.handle_alive(claim, answer);
             }
         }
@@ -378,6 +386,11 @@ impl Orderer {
 
     /// Advances the claims that something has happened to. Returns whether there were any.
     pub fn advance_stirred(&mut self, env: &mut Env) -> bool {
+        if !self.stirred.is_empty() {
+            self.vouching.stir();
+        }
+        // First, while this node's copy has every write that its members have been sent.
+        let has_vouched = self.vouching.advance(env, &mut self.claims, &self.requests.proposals);
         let stirred = std::mem::take(&mut self.stirred);
         let mut firsts: Vec<Id> =
             stirred.iter().filter_map(|id| Some(claim_at(&mut self.claims, *id)?.span.first)).collect();
@@ -416,6 +429,7 @@ impl Orderer {
         let has_polled = self.polls.advance(env, &mut self.claims, &self.requests.proposals);
         self.checks.advance(env, &mut self.claims, || self.requests.unchosen())
             || has_polled
+            || has_vouched
             || !stirred.is_empty()
     }
 

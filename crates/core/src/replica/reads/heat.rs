@@ -9,8 +9,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::crowd::Crowd;
 use super::rate::{MEMORY, Rate};
 use crate::context::Context;
-use crate::types::{Id, Time, codec, ms};
-use crate::wire::{Class, Content, Grant, KeyState, Read, Report, SHORT_MESSAGE_LEN};
+use crate::types::{Id, Record, Time, codec, ms};
+use crate::wire::{Class, Content, Grant, Read, Report, SHORT_MESSAGE_LEN};
 
 const KEYS_MAX: usize = 1024;
 /// How far a key may run ahead of its share before each further step of shedding.
@@ -138,14 +138,27 @@ impl Heat {
     }
 
     pub fn charge(&mut self, cx: &Context, read: &Read, reply: &Report) {
+        let route_len = reply.route.as_ref().map_or(0, codec::encoded_len);
+        self.charge_for(cx, read, reply.state.map(|it| it.content), reply.record.as_ref(), route_len);
+    }
+
+    /// For a reply that names `content`, and carries `record` and so many other bytes.
+    pub fn charge_for(
+        &mut self,
+        cx: &Context,
+        read: &Read,
+        content: Option<Content>,
+        record: Option<&Record>,
+        more: usize,
+    ) {
         let (now, share) = (cx.now, self.share(cx, read.id));
         let Some(key) = self.keys.get_mut(&read.id) else { return };
         // A long record goes behind all short messages, so it takes little from other keys.
-        let record = reply.record.as_ref().map_or(0, |it| it.len().min(cx.config.tuning.piece_len as usize));
-        let len = SHORT_MESSAGE_LEN + record + reply.route.as_ref().map_or(0, codec::encoded_len);
+        let record = record.map_or(0, |it| it.len().min(cx.config.tuning.piece_len as usize));
+        let len = SHORT_MESSAGE_LEN + record + more;
         let cost = Duration::from_secs_f32(len as f32 / share.max(1.0));
         key.paid_at = (key.paid_at.max(now) + cost).min(now + 4 * DEBT_STEP);
-        if let Some(KeyState { content: Content::Present { len, .. }, .. }) = reply.state {
+        if let Some(Content::Present { len, .. }) = content {
             key.record_len = len as usize;
         }
         key.len.add(now, len);
@@ -188,7 +201,7 @@ impl Key {
 mod tests {
     use super::*;
     use crate::replica::env::Bench;
-    use crate::types::{Boot, Record, Version};
+    use crate::types::{Boot, Version};
 
     const RECORD_LEN: usize = 500;
 

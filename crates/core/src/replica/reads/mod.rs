@@ -3,9 +3,11 @@
 mod backlog;
 mod crowd;
 mod heat;
+mod peeks;
 mod rate;
 mod rereads;
 mod versions;
+pub(super) mod vouches;
 
 use self::backlog::{Backlog, Waiting};
 use self::heat::{Admitted, Heat, Treatment};
@@ -34,6 +36,7 @@ pub(super) struct Reads {
     backlog: Backlog,
     rereads: Rereads,
     versions: Versions,
+    wishes: vouches::Wishes,
     /// Far readers' reads that a write has just overtaken.
     overtaken: Vec<(Contact, Read)>,
 }

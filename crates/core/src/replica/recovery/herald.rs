@@ -155,6 +155,7 @@ pub(crate) fn handle_tidings(env: &mut Env, from: &Sender, tidings: Tidings) {
 fn take_in(env: &mut Env, words: &[(Span, u64)]) {
     if env.herald.note(words) {
         env.herald.has_unspread_news = true;
+        env.cx.cache_era += 1;
         end_recovered(env, Span::ALL);
     }
 }

@@ -33,7 +33,7 @@ fn hash(id: Id, seed: u64) -> u128 {
     xxh3_128_with_seed(&id.0.to_le_bytes(), seed)
 }
 
-pub(super) fn has_hubs(env: &Env, key: Id) -> bool {
+pub(in crate::serve) fn has_hubs(env: &Env, key: Id) -> bool {
     env.cx.links.policy().shares_gets
         && env.ring.clockwise(key).next().is_some()
         && env.ring.listed_peer_count() >= env.cx.config.tuning.hub_ring_min

@@ -16,12 +16,13 @@ use std::time::Duration;
 use self::answers::Answers;
 pub(super) use self::answers::Asker;
 use self::choice::Choice;
+pub(super) use self::choice::has_hubs;
 use self::question::{Question, Step};
 pub(super) use self::standing::Standing;
 use super::Env;
 use super::agenda::Agenda;
 use super::read::{Progress, Reads};
-use crate::types::{Id, Mode, Neighbourhood, Recent, Record, Sender, Time, secs};
+use crate::types::{Id, Mode, Neighbourhood, Peer, Recent, Record, Sender, Time, secs};
 use crate::wire::{Read, Report, ToEntry};
 
 const HOT_KEYS_MAX: usize = 512;
@@ -76,7 +77,7 @@ impl Gets {
         wants_value: bool,
     ) {
         let begin = if wants_value { Reads::begin } else { Reads::measure };
-        if peers > 0 || !choice::has_hubs(env, id) {
+        if peers > 0 || !has_hubs(env, id) {
             let is_far = peers > 0 && Standing::of(env, id).is_remote();
             return begin(&mut self.reads, env, Read { is_far, ..paced(tag, id, peers) }, cached);
         }
@@ -136,6 +137,26 @@ impl Gets {
             }
         }
         known.is_none()
+    }
+
+    /// While a key is hot, its `direct`.
+    pub fn heat(&self, id: Id) -> Option<u8> {
+        self.hot.peek(&id).map(|heat| heat.direct)
+    }
+
+    /// Takes in what the answer to a peek has said of its key.
+    pub fn hear_heat(&mut self, env: &mut Env, id: Id, direct: Option<u8>, may_spread: bool) {
+        if let Some(direct) = direct
+            && self.note_hot(env, id, direct)
+            && may_spread
+        {
+            word::maybe_start(env, id, direct);
+        }
+    }
+
+    /// For a hot key's peek, which goes no further than the hub.
+    pub fn nearest_hub<'a>(&self, env: &'a Env, id: Id) -> Option<&'a Peer> {
+        self.hot.peek(&id).and_then(|_| self.choice.nearest(env, id, &Standing::default(), &[]))
     }
 
     pub fn awaits_reports(&self, tag: u64) -> bool {
@@ -202,7 +223,7 @@ impl Gets {
 
     /// Answers a question that was put to this node as a hub.
     pub fn tell(&mut self, env: &mut Env, asker: Asker, id: Id, record: Option<&Record>) {
-        self.answers.tell(env, asker, record, self.hot.peek(&id).map(|heat| heat.direct));
+        self.answers.tell(env, asker, record, self.heat(id));
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {

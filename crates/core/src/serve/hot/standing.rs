@@ -10,6 +10,7 @@ use crate::serve::search::likely_members;
 use crate::types::{Id, Peer, majority};
 use crate::wire::Grant;
 
+#[derive(Default)]
 pub(in crate::serve) struct Standing {
     members: Vec<Peer>,
     /// How many of each 255 nodes are remoter, if positions say.

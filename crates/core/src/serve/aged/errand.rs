@@ -1,0 +1,211 @@
+//! One search for a young state of a key: at its hub if it is hot, and then at one member after another, the nearest first.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Client;
+use crate::context::links::backoff;
+use crate::context::uplink::DATAGRAMS_LEN_MAX;
+use crate::rules::ages::Now;
+use crate::serve::Env;
+use crate::serve::agenda::Timed;
+use crate::serve::paths::Path;
+use crate::serve::search::{Candidate, Search};
+use crate::types::{Contact, Failure, Id, Record, Sender, Time, majority, ms};
+use crate::wire::{Class, Peek, Route, ToEntry, ToMember};
+
+/// After so many members have failed it, its clients need a plain get as well.
+const MISSES_MAX: i8 = 2;
+/// A reader that must wait for longer than this to learn of a loss may ask two members at once.
+const FAR: Duration = ms(100);
+/// What a state may age on its way here, by two clocks.
+const WAY_AGE: Duration = ms(500);
+
+pub(super) struct Waiter {
+    pub client: Client,
+    /// Whether it has a place in the admission window.
+    pub is_counted: bool,
+    /// How its plain get has ended. That stands once every member has been asked.
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stage {
+    Seeking,
+    /// Plain gets have begun too, and the first answer counts.
+    Racing,
+    /// They are slow or have failed, so every node that may have a copy has been asked so many times.
+    Canvassing(u32),
+}
+
+pub(super) struct Errand {
+    pub peek: Peek,
+    pub max_age: Duration,
+    /// None if a hub is only keeping its own copy young.
+    pub waiters: SmallVec<[Waiter; 1]>,
+    pub began: Now,
+    pub era: u32,
+    /// The record that `peek.have` names.
+    pub cached: Option<Record>,
+    pub stage: Stage,
+    /// The bytes of a long record that it has asked for.
+    pub awaited_len: usize,
+    search: Search,
+    /// While it is awaited, with when it was asked.
+    hub: Option<(Id, Time)>,
+    misses: i8,
+    has_route: bool,
+    pub wake_at: Time,
+}
+
+impl Timed for Errand {
+    fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+}
+
+fn patience(path: &Path) -> Duration {
+    path.patience().unwrap_or(path.timeout)
+}
+
+impl Errand {
+    pub fn new(
+        env: &mut Env,
+        id: Id,
+        max_age: Duration,
+        began: Now,
+        cached: Option<Record>,
+        readers: Option<u16>,
+    ) -> Errand {
+        let peek = Peek {
+            tag: env.cx.next_serial(),
+            id,
+            max_age_ms: max_age.saturating_sub(WAY_AGE).as_millis() as u32,
+            assumed: 0,
+            len_max: DATAGRAMS_LEN_MAX as u32,
+            readers,
+            have: cached.as_ref().map(|it| it.version),
+        };
+        let (waiters, search, hub, misses, has_route, awaited_len) = Default::default();
+        let (era, stage, wake_at) = (env.cx.cache_era, Stage::Seeking, env.cx.now);
+        Errand {
+            peek,
+            max_age,
+            waiters,
+            began,
+            era,
+            cached,
+            stage,
+            awaited_len,
+            search,
+            hub,
+            misses,
+            has_route,
+            wake_at,
+        }
+    }
+
+    pub fn ask_hub(&mut self, env: &mut Env, hub: &Contact, path: Path) {
+        env.cx.send(hub, ToEntry::Peek(self.peek));
+        (self.hub, self.wake_at) = (Some((hub.id(), env.cx.now)), env.cx.now + patience(&path));
+    }
+
+    /// Returns false if there is none to ask, or enough have failed.
+    pub fn ask_next_member(&mut self, env: &mut Env) -> bool {
+        if self.search.nodes.is_empty() && self.search.recall(env, self.peek.id) {
+            self.sort();
+        }
+        let Some(path) = self.ask_one(env) else { return false };
+        let (nodes, wait) = (&self.search.nodes, patience(&path));
+        let to_next = nodes.iter().find(|it| it.is_unasked()).and_then(|it| it.path.round_trip);
+        let to_quorum = nodes.get(majority(nodes.len()) - 1).and_then(|it| it.path.round_trip);
+        self.wake_at = env.cx.now + wait;
+        // A second try would end later than a plain get.
+        if wait > FAR
+            && self.misses == 0
+            && to_next.zip(to_quorum).is_some_and(|(next, quorum)| wait + next > quorum)
+        {
+            self.misses += 1;
+            self.wake_at = env.cx.now + self.ask_one(env).map_or(wait, |it| patience(&it));
+        }
+        self.misses < MISSES_MAX
+    }
+
+    fn sort(&mut self) {
+        let id = self.peek.id;
+        self.search.nodes.sort_unstable_by_key(|it| (!it.is_seated, it.path.rank(it.id(), id)));
+        self.peek.assumed = self.search.assumed;
+    }
+
+    fn ask_one(&mut self, env: &mut Env) -> Option<Path> {
+        let node = self.search.nodes.iter_mut().find(|it| it.is_unasked())?;
+        node.ask(env, ToMember::Peek(self.peek));
+        Some(node.path)
+    }
+
+    /// The hub or member that was last asked has nothing, or is late. Returns as [`Errand::ask_next_member`].
+    pub fn go_on(&mut self, env: &mut Env) -> bool {
+        self.misses += i8::from(self.hub.take().is_none());
+        self.ask_next_member(env)
+    }
+
+    /// Returns whether the sender was the last that the errand waited for.
+    pub fn note_answer(&mut self, env: &mut Env, from: &Sender) -> bool {
+        if let Some((_, asked_at)) = self.hub.filter(|(hub, _)| *hub == from.id()) {
+            env.cx.note_reply(from, asked_at);
+            return true;
+        }
+        let was_awaited = self.search.nodes.iter().any(|it| it.is_awaited && it.id() == from.id());
+        self.search.note_answer(env, from);
+        was_awaited && self.search.nodes.iter().all(|it| !it.is_awaited || it.is_late(env.cx.now))
+    }
+
+    pub fn is_member(&self, id: Id) -> bool {
+        self.search.nodes.iter().any(|it| it.id() == id)
+    }
+
+    pub fn add_route(&mut self, env: &mut Env, route: &Route) {
+        env.hints.learn(route, env.cx.now);
+        self.search.add_route(env, route);
+        self.sort();
+        match self.stage {
+            // A wrong guess at the members says nothing of their copies.
+            Stage::Seeking => self.misses -= i8::from(!std::mem::replace(&mut self.has_route, true)),
+            Stage::Racing => _ = self.ask_one(env),
+            Stage::Canvassing(_) => while self.ask_one(env).is_some() {},
+        }
+    }
+
+    pub fn ask_for_long(&mut self, env: &mut Env, from: &Contact, len: usize) {
+        let peek = Peek { len_max: len as u32, ..self.peek };
+        match self.is_member(from.id()) {
+            true => env.cx.send(from, ToMember::Peek(peek)),
+            false => env.cx.send(from, ToEntry::Peek(peek)),
+        }
+        let wait = env.cx.links.timeout(from.id()) + env.cx.budget.transfer_time(2 * len);
+        (self.awaited_len, self.wake_at) = (len, env.cx.now + wait);
+    }
+
+    pub fn race(&mut self, env: &Env) {
+        (self.stage, self.wake_at) = (Stage::Racing, env.cx.now + env.cx.links.stranger_timeout());
+    }
+
+    /// In an outage the table names new nodes, and the copies are with whichever members are left.
+    pub fn canvass(&mut self, env: &mut Env) {
+        let round = if let Stage::Canvassing(round) = self.stage { round + 1 } else { 0 };
+        if round > 0 || env.ring.weather().is_cut_off() {
+            self.search.widen(env, self.peek.id);
+        }
+        if env.cx.budget.has_room(Class::Request) {
+            let may_have = |it: &&mut Candidate| !it.has_answered || round > 0 && it.is_seated;
+            self.search
+                .nodes
+                .iter_mut()
+                .filter(may_have)
+                .for_each(|it| it.ask(env, ToMember::Peek(self.peek)));
+        }
+        self.stage = Stage::Canvassing(round);
+        self.wake_at = env.cx.now + backoff(env.cx.links.stranger_timeout(), round);
+    }
+}
