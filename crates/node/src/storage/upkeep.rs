@@ -1,8 +1,8 @@
-//! Background care of the store: flushing, merging, cleaning, measuring and scrubbing it.
+//! Background care of the store: flushing, merging, measuring and scrubbing it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,15 +10,16 @@ use ringkeep_core::{Row, Table};
 use ringkeep_store::{Keeper, Reader, Scrub, Usage};
 use tokio::sync::mpsc;
 
-use super::forgetting::{Forgetting, Terms};
 use super::meter::Meter;
 use super::space::Space;
 use super::{DiskEvent, Result, to_core};
 use crate::trim;
 
 const INTERVAL: Duration = Duration::from_secs(2);
-/// A folder that nothing was written to is walked this often, for files that others have added or removed.
+/// A folder that little was written to is walked this often, for files that others have added or removed.
 const IDLE_WALK_INTERVAL: Duration = Duration::from_secs(30);
+/// A walk is a hundred system calls, and a journal's file grows by no less than this.
+const UNWALKED_MAX: u64 = 256 << 10;
 const SCRUB_BYTES_A_STEP: u64 = 4 << 20;
 /// After a pass the scrub rests long enough to average this many bytes a second: a gigabyte in three hours.
 const SCRUB_RATE: u64 = 100_000;
@@ -38,7 +39,6 @@ pub struct Gauges {
     pub record_bytes: AtomicU64,
     /// A batch lacks room. The upkeep lets it go once there is none left to free.
     pub is_batch_waiting: AtomicBool,
-    pub terms: Mutex<Terms>,
 }
 
 impl Gauges {
@@ -62,6 +62,8 @@ pub struct Upkeep {
     space: Space,
     /// The store as it was at the last walk of the folder.
     walked: Usage,
+    /// And when its files were last found to be there.
+    listed: Usage,
     walk_at: Instant,
     gauges: Arc<Gauges>,
     record_bytes: u64,
@@ -69,19 +71,18 @@ pub struct Upkeep {
     is_quiet: bool,
     scrub: Scrub,
     scrub_at: Instant,
-    forgetting: Forgetting,
 }
 
 impl Upkeep {
     pub fn new(keeper: Keeper, reader: Reader, meter: Arc<Meter>, gauges: Arc<Gauges>) -> Upkeep {
         let (scrub, scrub_at) = (Scrub::default(), Instant::now());
         Upkeep {
-            forgetting: Forgetting::new(keeper.clean_as_of(), Instant::now()),
             keeper,
             reader,
             meter,
             space: Space::default(),
             walked: Usage::default(),
+            listed: Usage::default(),
             walk_at: Instant::now(),
             gauges,
             record_bytes: 0,
@@ -120,12 +121,9 @@ impl Upkeep {
         let _ = report.blocking_send(DiskEvent::Fault(to_core(fault)));
     }
 
-    /// Takes one step of flushing, cleaning or merging, if any is due.
+    /// Takes one step of flushing or merging, if any is due.
     pub fn work(&mut self) -> Result<bool> {
-        let terms = *self.gauges.terms.lock().unwrap_or_else(PoisonError::into_inner);
-        let has_worked = self.keeper.flush_if_due()?
-            || self.forgetting.work(&mut self.keeper, self.walked.table_bytes, terms, Instant::now())?
-            || self.keeper.merge_if_due(self.is_quiet)?;
+        let has_worked = self.keeper.flush_if_due()? || self.keeper.merge_if_due(self.is_quiet)?;
         if has_worked {
             // What the next step needs has changed.
             self.space = self.meter.measure()?;
@@ -137,17 +135,20 @@ impl Upkeep {
         self.keeper.close_retired()?;
         self.follow_bursts()?;
         let usage = self.reader.usage();
-        if usage != self.walked
+        let must_walk = usage.table_bytes != self.walked.table_bytes
+            || usage.journal_bytes.abs_diff(self.walked.journal_bytes) >= UNWALKED_MAX
             || Instant::now() >= self.walk_at
-            || self.meter.has_changed_since(self.space)?
-        {
+            || self.meter.has_changed_since(self.space)?;
+        if std::mem::replace(&mut self.listed, usage) != usage || must_walk {
             self.keeper.check_files_exist()?;
+        }
+        if must_walk {
             self.space = self.meter.measure()?;
             self.walked = usage;
             self.walk_at = Instant::now() + IDLE_WALK_INTERVAL;
         }
         if Instant::now() >= self.scrub_at && self.scrub.step(&self.keeper, SCRUB_BYTES_A_STEP)? {
-            let rest = Duration::from_secs(self.reader.usage().table_bytes / SCRUB_RATE);
+            let rest = Duration::from_secs((usage.table_bytes + usage.journal_bytes) / SCRUB_RATE);
             (self.scrub, self.scrub_at) =
                 (Scrub::default(), Instant::now() + rest.clamp(SCRUB_REST_MIN, SCRUB_REST_MAX));
         }
