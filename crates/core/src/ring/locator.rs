@@ -119,7 +119,9 @@ impl Locator {
         let is_early =
             !is_placed && view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
         let gap_per_node = if is_placed { GAP_PER_NODE } else { FIRST_GAP_PER_NODE };
-        let least_gap = GAP_MIN.max(gap_per_node * if is_early { 0 } else { view.table.len() as u32 });
+        // One whose survey failed has had its turn to publish, and until it does, its hot gets go to any hub.
+        let is_prompt = is_early || (!is_placed && self.surveys > 0);
+        let least_gap = GAP_MIN.max(gap_per_node * if is_prompt { 0 } else { view.table.len() as u32 });
         let awaits_turn = is_early && self.surveys + self.unanswered == 0;
         if !awaits_turn && !self.take_review(cx, least_gap) {
             return;

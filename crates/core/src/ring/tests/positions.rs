@@ -1,11 +1,12 @@
 //! Positions, as whole rings learn and spread them.
 
 use super::grow;
-use super::net::Net;
+use super::net::{Net, Process};
+use crate::context::config::Config;
 use crate::ring::env::Env;
 use crate::ring::locator::Locator;
 use crate::ring::signal::Signal;
-use crate::types::{Peer, Position, ms, secs};
+use crate::types::{Peer, Position, SharedRing, Time, ms, secs};
 
 /// Round trips between three regions. A process is in the one of its index, modulo three.
 const TRIPS: [[u64; 3]; 3] = [[20, 100, 240], [100, 30, 180], [240, 180, 40]];
@@ -57,6 +58,28 @@ fn a_newcomer_has_its_position_before_any_table_lists_it() {
     let id = net.peer(newcomer).id();
     net.run_until(secs(3), |net| net.nodes[..60].iter().any(|node| node.overlay.table.get(id).is_some()));
     assert!(errors(&net, [newcomer].into_iter())[30] < 15);
+}
+
+#[test]
+fn a_node_of_a_large_ring_soon_repeats_a_first_survey_that_failed() {
+    let mut net = Net::new(7, 100_000);
+    let mut configs = Vec::from_iter((0..5000).map(|index| net.config(index)));
+    configs[1..].iter_mut().for_each(|config| config.me.set_position(Position::default()));
+    let shared_ring = Some(SharedRing::new(configs.iter().map(|it| Peer::new(it.me.clone())).collect()));
+    net.start(Config { shared_ring, ..configs.swap_remove(0) }, Vec::new(), false);
+    let Process { cx, overlay, .. } = &mut net.nodes[0];
+    let (mut locator, mut surveys) = (Locator::new(cx), Vec::new());
+    // No ping is answered.
+    while surveys.len() < 2 {
+        cx.now = cx.now + ms(250);
+        let was_idle = locator.next_timer() == Time::NEVER;
+        let env = &mut Env { cx, view: &mut overlay.view, detector: &mut overlay.detector };
+        locator.tick(env);
+        surveys.extend((was_idle && locator.next_timer() != Time::NEVER).then_some(env.cx.now));
+        locator.handle_timer(env);
+        assert!(cx.now < Time(0) + secs(100), "{surveys:?}");
+    }
+    assert!(surveys[1] - surveys[0] < secs(7), "{surveys:?}");
 }
 
 #[test]
