@@ -8,7 +8,6 @@
 
 mod cursor;
 mod doubts;
-mod erasure;
 mod fetched;
 mod files;
 mod filter;
@@ -29,11 +28,9 @@ mod table;
 mod tests;
 mod view;
 mod voids;
-mod wipe;
 mod witness;
 mod writer;
 
-pub use erasure::{Erasure, Progress};
 pub use files::{DiskFolder, File, Folder, Patience};
 pub use keeper::Keeper;
 pub use key::Key;

@@ -79,6 +79,9 @@ impl Fleet {
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
             world.processors =
                 options.cores.map(|cores| Processors::new(cores, number < options.weak_hosts, &mut rng));
+            if let Some(processors) = &mut world.processors {
+                processors.stall_at = (count - number <= options.stalling_hosts).then_some(0);
+            }
             if let Some(prefix) = options.trace {
                 (world.trace_from, world.trace_only) = (0, Some(prefix));
             }

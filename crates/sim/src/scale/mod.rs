@@ -127,6 +127,9 @@ pub struct Options {
     /// So many of the hosts have cores of half the speed
     #[arg(long, requires = "cores", default_value_t = 0)]
     pub weak_hosts: u32,
+    /// So many of the hosts stand still for a third of the time, 60 ms at once on average. Their own clients are left out
+    #[arg(long, requires = "cores", default_value_t = 0)]
+    pub stalling_hosts: u32,
     /// Cut this many hosts off from the rest as the measured time begins. Their own clients are left out
     #[arg(long, requires = "hosts", default_value_t = 0)]
     pub cut: u32,

@@ -122,7 +122,7 @@ impl Shard {
             late: 0,
             took: 0,
             entry: serial_of(addr) as u16,
-            generator: if self.world.is_cut_off(addr) { CUT_OFF } else { generator },
+            generator: if self.world.is_cut_off(addr) || self.world.stalls() { CUT_OFF } else { generator },
             entry_killed: false,
         };
         let name = self.dataset.name(key);

@@ -10,13 +10,16 @@ use super::World;
 use super::drive::Happening;
 use crate::machine::Input;
 use crate::uplink::PAYLOAD_MAX;
-use crate::{Machine, Micros};
+use crate::{MS, Machine, Micros};
 
 /// Fitted to the total load of virtual machines that ran over a hundred nodes each.
 const WAKEUP: Micros = 120;
 const DATAGRAM: Micros = 170;
 /// What a socket holds for a process that is not running.
 const BACKLOG_MAX: usize = 512;
+/// Fitted to the worst sixth of those machines, whose own hosts took a third of their time.
+const STALL_MEAN: Micros = 60 * MS;
+const STALL_GAP_MEAN: Micros = 2 * STALL_MEAN;
 
 /// The cores of a world that is one host. Nodes take turns, and a turn handles all that has waited.
 pub(crate) struct Processors {
@@ -28,6 +31,8 @@ pub(crate) struct Processors {
     /// In the order of their turns, with when each began to wait.
     waiting: VecDeque<(usize, Micros)>,
     is_busy: bool,
+    /// When the host next stands still, if it ever does.
+    pub stall_at: Option<Micros>,
     /// How long all of the cores have been in use, since this was last cleared.
     pub busy: Micros,
     /// How long the last turn was waited for.
@@ -43,6 +48,7 @@ impl Processors {
             speed: cores * (rng.u64(75..=125) >> u8::from(is_weak)),
             waiting: VecDeque::new(),
             is_busy: false,
+            stall_at: None,
             busy: 0,
             wait: 0,
         }
@@ -58,6 +64,10 @@ fn datagrams_in(input: &Input) -> u64 {
 }
 
 impl World {
+    pub(crate) fn stalls(&self) -> bool {
+        self.processors.as_ref().is_some_and(|processors| processors.stall_at.is_some())
+    }
+
     /// Keeps an input for its node's next turn, or gives it back if nothing takes time here.
     pub(super) fn await_turn(&mut self, m: usize, input: Input) -> Option<Input> {
         let (Some(processors), Some(process)) = (&mut self.processors, &mut self.machines[m].process) else {
@@ -77,6 +87,12 @@ impl World {
 
     pub(super) fn take_turn(&mut self) {
         let Some(processors) = &mut self.processors else { return };
+        if let Some(at) = processors.stall_at.as_mut().filter(|at| **at <= self.now) {
+            let mut draw = |mean: Micros| (mean as f64 * -(1.0 - self.rng.f64()).ln()) as Micros;
+            let ends = self.now + draw(STALL_MEAN);
+            *at = ends + draw(STALL_GAP_MEAN);
+            return self.queue.push(ends, Happening::Turn);
+        }
         let next = processors.waiting.pop_front();
         processors.is_busy = next.is_some();
         let Some((m, since)) = next else { return };

@@ -1,7 +1,6 @@
 mod crashes;
 mod damage;
 mod disk;
-mod erasures;
 mod room;
 mod slow_disks;
 
