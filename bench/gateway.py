@@ -35,6 +35,7 @@ parser.add_argument("--connections", type=int, default=128, help="of each load t
 parser.add_argument("--members", type=int, default=20_000)
 parser.add_argument("--keys", type=int, default=5_000_000)
 parser.add_argument("--workload", default="catalog")
+parser.add_argument("--max-age", type=int, help="that all gets allow; by Redis it must be 10")
 parser.add_argument("--seconds", type=int, default=8, help="of each step, after a warm-up")
 parser.add_argument("--perf", type=Path, help="a file for perf's record of the last step")
 args = parser.parse_args()
@@ -95,6 +96,7 @@ def begin_load(protocol: str, rate: int, at: int, seconds: int) -> subprocess.Po
         "summary": folder / f"summary-{at}",
         "history": folder / "histories" / str(at),
     }
+    options |= {"max-age": args.max_age} if args.max_age else {}
     words = [f"--{name}={value}" for name, value in options.items()]
     return start(args.rig_cpus, args.tools / "ringkeep-load", "run", *words, log="load.log")
 

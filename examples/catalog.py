@@ -6,6 +6,7 @@
 
 GET /books/ID and GET /isbn/ISBN give a record. PATCH /books/ID sets the fields of its JSON body.
 POST /merge/ID with {"into": "/books/OTHER"} merges two records. POST /loans/ID counts a loan.
+GET /browse/ISBN is for visitors: it is four times as quick, and may be 10 s old.
 """
 
 import json
@@ -33,6 +34,7 @@ from ringkeep import (
 
 Fields = dict[str, Any]
 PATIENCE_SECONDS = 20
+PAGE_AGE_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -66,12 +68,12 @@ def attempts() -> Iterator[None]:
     raise UnavailableError("other editors kept getting there first")
 
 
-def look_up(ring: Client, key: str) -> Book:
-    """Follows the redirects that merges have left."""
+def look_up(ring: Client, key: str, max_age: int = 0) -> Book:
+    """Follows the redirects that merges have left. An edit must allow no age."""
     seen = set[str]()
     while key not in seen:
         seen.add(key)
-        book = as_book(key, ring.get(key))
+        book = as_book(key, ring.get(key, max_age=max_age))
         if "redirect" not in book.fields:
             return book
         key = book.fields["redirect"]
@@ -84,10 +86,16 @@ def parse_entry(entry: bytes) -> tuple[int, str]:
     return (int(revision), key) if revision.isdecimal() else (0, entry.decode())
 
 
-def look_up_isbn(ring: Client, isbn: str) -> Book | None:
+def look_up_isbn(ring: Client, isbn: str, max_age: int = 0) -> Book | None:
     """An entry may be stale, so the records have the last word."""
-    keys = sorted({parse_entry(entry)[1] for entry in ring.members(f"isbn/{isbn}")})
-    return next((book for key in keys if isbn in (book := look_up(ring, key)).isbns), None)
+    keys = sorted({parse_entry(entry)[1] for entry in ring.members(f"isbn/{isbn}", max_age=max_age)})
+    return next((book for key in keys if isbn in (book := look_up(ring, key, max_age)).isbns), None)
+
+
+def browse(ring: Client, isbn: str) -> Fields:
+    """For a page that may be a little old. Old copies can miss a new book, so only a plain read says no."""
+    book = look_up_isbn(ring, isbn, PAGE_AGE_SECONDS) or look_up_isbn(ring, isbn)
+    return book.fields if book else {}
 
 
 def save(ring: Client, old: Book, fields: Fields) -> Book:
@@ -176,6 +184,8 @@ class Handler(BaseHTTPRequestHandler):
             case "GET", "", "isbn", isbn:
                 book = look_up_isbn(self.ring, isbn)
                 return book.fields if book else {}
+            case "GET", "", "browse", isbn:
+                return browse(self.ring, isbn)
             case "PATCH", "", "books", _:
                 return edit(self.ring, path, self.read_fields()).fields
             case "POST", "", "merge", name:

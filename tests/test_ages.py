@@ -5,10 +5,12 @@ import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
+from types import ModuleType
 
 import pytest
 import redis
-from harness import Node, Reply, Ring, dev_ring, run, wait_for
+from harness import RINGKEEP, Node, Reply, Ring, dev_ring, run, wait_for
+from ringkeep import Client
 
 AGED = {"ringkeep-max-age": "600"}
 
@@ -99,6 +101,26 @@ def test_a_readonly_connection_reads_copies_and_writes_nothing(node: Node, key: 
     # Gets of one key merge, and the plain one must not take the other's age.
     both = client.pipeline(transaction=False).readonly().get(key).readwrite().get(key).execute()
     assert both[3] == b"newer"
+
+
+def test_the_command_and_the_python_client_allow_an_age(node: Node, key: str) -> None:
+    cached(node, key, b"old")
+    with Client(node.url) as client:
+        client.put(key, "new")
+        one, [many] = client.get(key, max_age=600), client.get_many([key], max_age=600)
+        assert [(it.value, it.age > 0) for it in (one, many) if it] == [(b"old", True)] * 2
+        assert [(it.value, it.age) for it in [client.get(key)] if it] == [(b"new", 0)]
+        with pytest.raises(ValueError, match="max_age"):
+            client.get(key, max_age=-1)
+    assert run(RINGKEEP, "get", "--node", node.url, "--max-age", 600, key) == b"old"
+    assert run(RINGKEEP, "get", "--node", node.url, key) == b"new"
+
+
+def test_the_example_finds_a_new_book_at_once(catalog: ModuleType, node: Node, key: str) -> None:
+    with Client(node.url) as client:
+        assert from_a_copy(lambda: node.http("GET", f"/v1/sets/isbn/{key}", headers=AGED)).json["count"] == 0
+        catalog.edit(client, key, {"isbn_13": [key]})
+        assert catalog.browse(client, key)["revision"] == 1
 
 
 def test_the_last_member_answers_and_a_timeout_ends_a_batch(tmp_path: Path) -> None:

@@ -53,24 +53,24 @@ def _results(reply: Reply, count: int) -> list[dict[str, Any]]:
     return [{"problem": reply.json()}] * count if reply.status >= 400 else list(reply.json()["results"])
 
 
-def read(nodes: Nodes, keys: Iterable[Data]) -> list[Record | None]:
+def read(nodes: Nodes, keys: Iterable[Data], max_age: int) -> list[Record | None]:
     packed = pack_each(keys)
     items = [Item(encode(key)) for key in packed]
     for pending in _parts(items):
         # A reply holds only so much, so patience begins anew with each that brings something.
         while pending:
-            pending = _read_some(Call(nodes), pending)
+            pending = _read_some(Call(nodes), pending, max_age)
     return [
-        Record(unpack(key), item.outcome["version"], content_in(item.outcome))
+        Record(unpack(key), item.outcome["version"], content_in(item.outcome), age=item.outcome.get("age", 0))
         if isinstance(item.outcome, dict)
         else None
         for key, item in zip(packed, items, strict=True)
     ]
 
 
-def _read_some(call: Call, items: list[Item]) -> list[Item]:
+def _read_some(call: Call, items: list[Item], max_age: int) -> list[Item]:
     """Returns those that are left."""
-    request = Request("POST", "/v1/batch/get", _body(b"keys", items))
+    request = Request("POST", "/v1/batch/get", _body(b"keys", items), max_age=max_age)
     for reply in call.answers(lambda: request):
         pending = []
         for item, result in zip(items, _results(reply, len(items)), strict=True):

@@ -21,6 +21,7 @@ from ._writes import Delete, EditSet, Increment, Put, SetEdited
 
 KEY_LEN_MAX = 1024
 VALUE_LEN_MAX = 1 << 20
+MAX_AGE_MAX = 86_400
 VERSION = re.compile(r"[0-9a-f]+")
 TOKEN = re.compile(r"[!-~]+")
 
@@ -62,17 +63,20 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def get(self, key: Data) -> Record | None:
-        """A plain value or a whole set. None only if the ring says that there is no such record."""
+    def get(self, key: Data, *, max_age: int = 0) -> Record | None:
+        """A plain value or a whole set. None only if the ring says that there is no such record.
+
+        With `max_age`, it may be any state that the key has had within so many seconds, which is far quicker.
+        """
         try:
-            reply = Call(self._nodes).answer(_for_key("GET", key))
+            reply = Call(self._nodes).answer(replace(_for_key("GET", key), max_age=_checked(max_age)))
         except WrongKindError:
-            return self.get_many([key])[0]
+            return self.get_many([key], max_age=max_age)[0]
         except RefusedError as error:
             if error.code == "no_such_key":
                 return None
             raise
-        return Record(as_bytes(key), reply.version, reply.body)
+        return Record(as_bytes(key), reply.version, reply.body, age=reply.age)
 
     def put(self, key: Data, value: Data, *, if_version: str | None = None, if_absent: bool = False) -> str:
         """Returns the new version."""
@@ -116,20 +120,22 @@ class Client:
         patch = encode({"add": pack_each(add), "remove": pack_each(remove)})
         return _set_edited(self._write("PATCH", key, patch, if_version).json())
 
-    def members(self, key: Data) -> frozenset[bytes]:
+    def members(self, key: Data, *, max_age: int = 0) -> frozenset[bytes]:
         """The whole set, as of one moment. A missing key is an empty set."""
-        [record] = self.get_many([key])
+        [record] = self.get_many([key], max_age=max_age)
         return record.members if record else frozenset()
 
-    def members_page(self, key: Data, *, after: Data | None = None, limit: int = 1000) -> list[bytes]:
+    def members_page(
+        self, key: Data, *, after: Data | None = None, limit: int = 1000, max_age: int = 0
+    ) -> list[bytes]:
         """In byte order. A page that is shorter than `limit` is the last."""
         query = [f"limit={limit:d}", *([] if after is None else [f"after={_quoted(after)}"])]
-        request = replace(_for_key("GET", key, "sets"), query=tuple(query))
+        request = replace(_for_key("GET", key, "sets"), query=tuple(query), max_age=_checked(max_age))
         return list(map(unpack, Call(self._nodes).answer(request).json()["members"]))
 
-    def get_many(self, keys: Iterable[Data]) -> list[Record | None]:
+    def get_many(self, keys: Iterable[Data], *, max_age: int = 0) -> list[Record | None]:
         """In the order of `keys`. Each is read on its own, so this is no snapshot."""
-        return _batches.read(self._nodes, keys)
+        return _batches.read(self._nodes, keys, _checked(max_age))
 
     def put_many(self, puts: Iterable[Put]) -> list[str | None]:
         """Returns the new versions. A put that the batch's next overwrote at once has none."""
@@ -181,6 +187,12 @@ class Client:
         if if_absent:
             guards["if-none-match"] = "*"
         return Call(self._nodes).answer(replace(request, body=body, guards=guards, is_write=True))
+
+
+def _checked(max_age: int) -> int:
+    if not 0 <= max_age <= MAX_AGE_MAX:
+        raise ValueError(f"max_age is 0 to {MAX_AGE_MAX} seconds")
+    return max_age
 
 
 def _quoted(data: Data) -> str:

@@ -27,6 +27,8 @@ class Request:
     is_write: bool = False
     hold: float = 0
     """How long the node is asked to keep the request waiting."""
+    max_age: int = 0
+    """The checksum leaves it out: a get that has lost it is only slower, as one to a node of 0.4.1 is."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,7 @@ class Reply:
     body: bytes
     run: str
     """The run of the node that gave it, if the request had a fence."""
+    age: int
 
     def json(self) -> Any:
         return json.loads(self.body)
@@ -95,12 +98,13 @@ class Node:
         head = "\n".join([request.method, *sorted(request.query), *guards, ""])
         checksum = zlib.crc32(request.body or b"", zlib.crc32(head.encode()))
         proofs = {"Ringkeep-Request-Id": request_id, "Ringkeep-Checksum": f"{checksum:08x}"}
+        allowed = {"Ringkeep-Max-Age": f"{request.max_age:d}"} if request.max_age else {}
         try:
             response = self._pool.urlopen(
                 request.method,
                 self._base + request.path + ("?" + "&".join(request.query) if request.query else ""),
                 body=request.body,
-                headers=self._credentials | request.guards | proofs,
+                headers=self._credentials | request.guards | proofs | allowed,
                 timeout=urllib3.Timeout(connect=timeout, read=timeout + request.hold),
                 retries=False,
                 redirect=False,
@@ -120,5 +124,6 @@ class Node:
                 run, _, millis = response.headers.get("Ringkeep-Clock", "").partition(".")
                 if millis.isdecimal():
                     self._readings = self._recent() | {run: (int(millis), time.monotonic())}
-                return Reply(int(status), rest[0] if rest else "", response.data, run)
+                age = int(told) if (told := response.headers.get("Age", "")).isdecimal() else 0
+                return Reply(int(status), rest[0] if rest else "", response.data, run, age)
         raise NoReplyError(f"a reply with status {response.status} lacks the node's receipt")

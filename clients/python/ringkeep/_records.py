@@ -3,7 +3,7 @@
 import base64
 import hashlib
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from ._errors import WrongKindError
@@ -20,6 +20,8 @@ class Record:
     key: bytes
     version: str
     content: Content | None
+    age: int = field(default=0, compare=False, repr=False, kw_only=True)
+    """How many seconds old it may be, if its get allowed an age."""
 
     @property
     def value(self) -> bytes:

@@ -40,7 +40,7 @@ pub enum Command {
   ringkeep get /books/OL1M
   ringkeep get cover/17 > cover.jpg
   ringkeep get --json /books/OL1M      # with its version")]
-    Get(Call<record::Key>),
+    Get(Call<record::Get>),
     /// Store a value under a key
     #[command(after_help = "Examples:
   ringkeep put /books/OL1M '{\"title\": \"Kokoro\"}'

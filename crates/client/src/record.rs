@@ -8,8 +8,8 @@ use bytes::Bytes;
 use hyper::Method;
 use hyper::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use ringkeep_core::{Id, KEY_LEN_MAX, Members, VALUE_LEN_MAX, Version};
-use ringkeep_json::{BatchGet, BatchReply, Blob, Location, Record, Value};
+use ringkeep_core::{Id, KEY_LEN_MAX, MAX_AGE_MAX, Members, VALUE_LEN_MAX, Version};
+use ringkeep_json::{BatchGet, BatchReply, Blob, Location, MAX_AGE_HEADER, Record, Value};
 use serde_json::json;
 
 use crate::Exit;
@@ -22,6 +22,15 @@ const NO_ETAG: &str = "the reply has lost its ETag; have the proxy pass that on"
 pub struct Key {
     /// 1 to 1,024 bytes. Put `--` before one that starts with a dash
     pub key: OsString,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Get {
+    #[command(flatten)]
+    key: Key,
+    /// Allow a value that the key has had within this time, from the nearest copy
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=MAX_AGE_MAX.as_secs()))]
+    max_age: Option<u64>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -65,14 +74,21 @@ impl Key {
     }
 }
 
+impl Get {
+    fn allowing_age(&self, mut request: Request) -> Request {
+        request.headers.extend(self.max_age.map(|it| (HeaderName::from_static(MAX_AGE_HEADER), it.into())));
+        request
+    }
+}
+
 fn if_match(version: Option<Version>) -> Option<(HeaderName, HeaderValue)> {
     version.map(|version| (IF_MATCH, format!("\"{version}\"").try_into().expect("hex digits suit a header")))
 }
 
 /// A batch gives a whole set as of one moment, which pages would not.
-async fn get_of_any_kind(client: &Client, key: &Key) -> anyhow::Result<(Option<Value>, Option<String>)> {
-    let request =
-        Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys: vec![key.blob()] }) };
+async fn get_of_any_kind(client: &Client, args: &Get) -> anyhow::Result<(Option<Value>, Option<String>)> {
+    let request = Request::post("/v1/batch/get", &BatchGet { keys: vec![args.key.blob()] });
+    let request = args.allowing_age(Request { is_write: false, ..request });
     let found =
         client.send(&request).await?.json::<BatchReply>()?.results.pop().context("the reply is empty")?;
     match found.problem {
@@ -81,10 +97,11 @@ async fn get_of_any_kind(client: &Client, key: &Key) -> anyhow::Result<(Option<V
     }
 }
 
-pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
-    let (value, version) = match client.send(&key.request(Method::GET, "keys")?).await {
+pub async fn get(client: Client, args: Get, json: bool) -> anyhow::Result<Exit> {
+    let key = &args.key;
+    let (value, version) = match client.send(&args.allowing_age(key.request(Method::GET, "keys")?)).await {
         Err(error) if error.has_code("no_such_key") => (None, None),
-        Err(error) if error.has_code("wrong_kind") => get_of_any_kind(&client, &key).await?,
+        Err(error) if error.has_code("wrong_kind") => get_of_any_kind(&client, &args).await?,
         reply => reply.map(|reply| (Some(Value::plain(reply.body)), reply.version))?,
     };
     let Some(value) = value else {

@@ -25,6 +25,10 @@ pub enum Action {
 }
 
 impl Action {
+    pub fn is_get(self) -> bool {
+        matches!(self, Action::Get | Action::AgedGet { .. })
+    }
+
     pub fn aged_get(age: Duration) -> Action {
         Action::AgedGet { millis: age.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX) }
     }
@@ -97,7 +101,7 @@ impl Record {
     }
 
     pub fn is_get(&self) -> bool {
-        self.action == Action::Get || self.is_aged()
+        self.action.is_get()
     }
 
     pub fn is_aged(&self) -> bool {

@@ -29,7 +29,7 @@ pub mod ring;
 pub mod summary;
 pub mod targets;
 
-pub use load::{Load, LoadOptions, Protocol, keys_within, preload, read_back, run_script};
+pub use load::{Ages, Load, LoadOptions, Protocol, keys_within, preload, read_back, run_script};
 pub use ring::{NodeSpec, Ring, RingOptions};
 pub use ringkeep_history::*;
 pub use summary::Summary;

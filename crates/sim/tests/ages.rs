@@ -16,7 +16,8 @@ fn vouched_ring() -> Checked<(Ring, String)> {
 }
 
 fn vouched_ring_of(value_len: usize) -> Checked<(Ring, String)> {
-    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..7)?;
+    let mut ring =
+        Ring::formed(1, Settings { replicas: 5, table_capacity: usize::MAX, ..Settings::default() }, 0..7)?;
     ring.set_value_len(value_len);
     let [key, other] = <[String; 2]>::try_from(Vec::from_iter(ring.keys_of(ORDERER).take(2))).unwrap();
     assert!(ring.put(ORDERER, &key)?.is_ok());
@@ -104,19 +105,35 @@ fn no_write_is_vouched_for_until_it_is_chosen() -> Checked {
     ring.finish()
 }
 
+/// For all that the orderer can tell, it may have been deposed just before it read its copy.
 #[test]
-fn a_deposed_orderer_vouches_for_nothing() -> Checked {
-    let (mut ring, key) = vouched_ring()?;
-    // Its next vouch is nearly due, so it has no time to miss its members.
-    ring.world.snare([2], is!(Member(ToMember::Vouch(wire::Vouch { as_of: None, .. }))));
+fn nothing_is_vouched_for_until_a_quorum_has_answered() -> Checked {
+    let (mut ring, _) = vouched_ring()?;
+    ring.world.snare([2], is!(Member(ToMember::Vouch(_))));
+    let notice = ring.await_snared(2)?;
+    assert!(
+        matches!(notice[..], [ref only] if is!(Member(ToMember::Vouch(it)) if it.as_of.is_none())(only.message()))
+    );
     ring.world.snare([ORDERER], is!(Orderer(Reply { .. })));
+    ring.world.screen([2], is!(Member(ToMember::Vouch(wire::Vouch { as_of: Some(_), .. }))));
+    ring.run_for(500 * MS)?;
+    let held = ring.world.lift_snares();
+    assert!(held.iter().all(|it| it.to == ORDERER));
+    ring.world.snare([2], is!(Member(ToMember::Vouch(wire::Vouch { as_of: Some(_), .. }))));
+    ring.world.deliver(held);
+    ring.run_for(100 * MS)?;
+    ring.world.lift_snares();
+    ring.finish()
+}
+
+#[test]
+fn the_side_of_a_deposed_orderer_answers_only_while_its_last_vouch_is_young() -> Checked {
+    let (mut ring, key) = vouched_ring()?;
     ring.world.cuts = vec![Cut::Apart(vec![ORDERER, 2])];
     ring.run_for(6 * SECOND)?;
-    ring.world.lift_snares();
     assert!(ring.put(3, &key)?.is_ok() || ring.put(3, &key)?.is_ok());
     for _ in 0..3 {
-        ring.run_for(4 * SECOND)?;
-        assert!(ring.aged_get(2, &key, 5)?.is_err());
+        assert!(ring.aged_get(2, &key, 5)?.is_err() && ring.aged_get(2, &key, 600)?.is_ok());
     }
     ring.finish()
 }
@@ -173,21 +190,26 @@ fn a_frozen_member_passes_no_old_state_for_young() -> Checked {
 }
 
 #[test]
-fn a_frozen_reader_drops_its_cache_as_soon_as_it_hears_a_later_time() -> Checked {
+fn a_frozen_gateway_gives_nothing_old_once_it_has_heard_a_later_time() -> Checked {
     let (mut ring, key) = vouched_ring()?;
-    assert!(age_of(&mut ring, READER, &key, 10)?.is_some());
-    ring.world.freeze(READER);
+    let gateway = ring.world.add(Id(7), 7);
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.introduce(gateway);
+    ring.run_for(10 * SECOND)?;
+    assert!(age_of(&mut ring, gateway, &key, 10)?.is_some());
+    ring.world.freeze(gateway);
     assert!(ring.put(ORDERER, &key)?.is_ok());
     ring.run_for(20 * SECOND)?;
-    let latest = ring.version(6, &key)?;
-    ring.world.resume(READER);
-    // What waited for it was sent early in its freeze. No poll sets its clock, so only the reports show the time.
-    ring.world.screen([READER], is!(Time(_)));
-    _ = ring.get(READER, "another")?;
-    let answer = ring.aged_get(READER, &key, 10)?.map(|it| it.split_age().0);
+    let latest = ring.version(READER, &key)?;
+    // No poll sets its clock, so only postmarks show the time.
+    ring.world.screen([gateway], is!(Time(_)));
+    ring.world.resume(gateway);
+    ring.begin_get(gateway, "another");
+    ring.run_for(100 * MS)?;
+    let answer = ring.aged_get(gateway, &key, 10)?.map(|it| it.split_age().0);
     assert!(!matches!(answer, Ok(Response::Value(record)) if record.as_ref().map(|it| it.version) != latest));
-    ring.world.lift_snares();
-    ring.finish()
+    Ok(())
 }
 
 #[test]

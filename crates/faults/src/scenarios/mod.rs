@@ -1,5 +1,6 @@
 //! The scenarios. Each is a script of faults; [`Trial::conclude`] then holds its record to every promise.
 
+mod ages;
 mod altered;
 mod bad_lines;
 mod bare_majorities;
@@ -133,6 +134,9 @@ pub const ALL: &[Scenario] = &[
     internet("internet-orderers-replaced", orderers::replaced).known_issue(),
     internet("internet-owner-paused", time::owner_paused).short(),
     internet("internet-clocks", time::clocks).needs(Need::Faketime),
+    Scenario { story: "gets allow an age while an owner is paused, and while the ring is cut in two", ..internet("internet-ages", ages::through_outages).short() },
+    Scenario { story: "marathon-rough, with gets that allow an age", ..internet("internet-ages-rough", |it| ages::during(it, marathon::rough)) },
+    Scenario { story: "the same for clocks", ..internet("internet-ages-clocks", |it| ages::during(it, time::clocks)).needs(Need::Faketime) },
     internet("internet-cut-one-node", cuts::one_node),
     internet("internet-cut-half", cuts::half).known_issue(),
     Scenario { story: "three of a range's members are cut off, and a fourth has a slow line", in_short: false, ..internet("internet-bare-quorum", bad_lines::bare_quorum).known_issue().cores(3) },

@@ -63,6 +63,8 @@ pub struct Trial {
     /// A lower bound, since a node's count goes with its process.
     pub range_moves: u64,
     slowest_healing: Duration,
+    /// Whether its traffic has gets that allow an age too.
+    pub allows_ages: bool,
 }
 
 impl Trial {
@@ -84,6 +86,7 @@ impl Trial {
             is_on_internet: site.is_on_internet,
             has_website: site.has_website,
             website: None,
+            allows_ages: false,
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
             reasons: Reasons::default(),
             loads: Vec::new(),

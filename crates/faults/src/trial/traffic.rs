@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ringkeep_load::{
-    Action, Intent, Key, Load, LoadOptions, Protocol, Record, Request, Targets, Workload, http, run_script,
+    Action, Ages, Intent, Key, Load, LoadOptions, Protocol, Record, Request, Targets, Workload, http,
+    run_script,
 };
 
 use super::{HEALING, Trial};
@@ -53,6 +54,10 @@ impl Trial {
         self.note("start traffic");
         self.add_traffic(Protocol::Resp, (0..self.history.dataset.keys).collect(), 200.0);
         self.add_traffic(Protocol::Http, (0..HOT_KEYS).collect(), 100.0);
+        if self.allows_ages {
+            self.add_aged_gets(Protocol::Resp, self.history.dataset.keys, 10);
+            self.add_aged_gets(Protocol::Http, HOT_KEYS, 3);
+        }
         self.start_website_traffic();
     }
 
@@ -61,6 +66,15 @@ impl Trial {
         let generator = self.loads.len() as u16 + if protocol == Protocol::Resp { REDIS } else { 0 };
         let options = LoadOptions { protocol, generator, ..self.load_options(workload, rate) };
         self.add_load(options);
+    }
+
+    /// Of the first so many keys.
+    pub fn add_aged_gets(&mut self, protocol: Protocol, keys: u64, max_age_s: u32) {
+        let workload =
+            Workload { ranking: Some((0..keys).collect()), write_share: 0.0, ..Workload::uniform() };
+        let generator = self.loads.len() as u16 + if protocol == Protocol::Resp { REDIS } else { 0 };
+        let ages = Ages { max_age: Some(max_age_s), aged_share: None };
+        self.add_load(LoadOptions { protocol, generator, ages, ..self.load_options(workload, 100.0) });
     }
 
     pub fn add_load(&mut self, options: LoadOptions) {

@@ -78,6 +78,8 @@ pub struct Setup {
     seconds: Option<Duration>,
     #[arg(long, value_enum)]
     protocol: Option<Protocol>,
+    #[command(flatten)]
+    ages: crate::Ages,
     /// Names the keys and values [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -193,6 +195,7 @@ impl Setup {
                 _ => ((rate / RATE_PER_THREAD) as usize).max(2),
             }),
             connections: self.connections,
+            ages: self.ages,
             window: match shape.network {
                 Network::Loopback => 2048,
                 Network::Emulated(_) => 8 * nodes,

@@ -149,6 +149,8 @@ pub struct Run {
     rate: f64,
     #[arg(long, value_enum, default_value = "http")]
     protocol: Protocol,
+    #[command(flatten)]
+    ages: crate::Ages,
     /// Give each write over HTTP an idempotency key, and send it through other nodes until it has an answer
     #[arg(long)]
     retry: bool,
@@ -185,7 +187,15 @@ impl Run {
         let stops = super::count_stop_signals()?;
         let load = Load::start(
             &targets,
-            LoadOptions { protocol, connections, start, duration, retries: self.retry, ..options },
+            LoadOptions {
+                protocol,
+                connections,
+                start,
+                duration,
+                retries: self.retry,
+                ages: self.ages,
+                ..options
+            },
         );
         recorder.write(&Frame::Plan(load.plan().clone()))?;
 

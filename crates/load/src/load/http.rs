@@ -38,20 +38,37 @@ impl Pool {
     }
 }
 
-pub fn send(worker: &Rc<Worker>, entry: Endpoint, pending: Pending) {
+pub fn send(worker: &Rc<Worker>, entry: Endpoint, mut pending: Pending) {
     let worker = worker.clone();
-    if worker.options.retries && pending.action != Action::Get {
+    if worker.options.retries && !pending.action.is_get() {
         return drop(tokio::task::spawn_local(super::tries::send(worker, entry, pending)));
     }
     tokio::task::spawn_local(async move {
         let reply =
             tokio::time::timeout(worker.options.timeout, exchange(&worker, entry.http, &pending, None)).await;
         let (outcome, etag) = match reply.unwrap_or(Err(Failure::TimedOut)) {
-            Ok(reply) => (outcome(&worker, &pending, &reply), reply.headers().get(header::ETAG).cloned()),
+            Ok(reply) => {
+                let outcome = outcome(&worker, &pending, &reply);
+                if matches!(outcome, Outcome::Found(_) | Outcome::Absent) {
+                    pending.action = as_told(pending.action, &reply);
+                }
+                (outcome, reply.headers().get(header::ETAG).cloned())
+            }
             Err(failure) => (Outcome::Failed(failure), None),
         };
         worker.finish(entry, pending, outcome, etag);
     });
+}
+
+/// An answer is held to the age that it tells, if that is less than was allowed.
+fn as_told(action: Action, reply: &Response<Bytes>) -> Action {
+    let told = reply.headers().get(header::AGE).and_then(|age| age.to_str().ok()?.parse::<u32>().ok());
+    match (action, told) {
+        (Action::AgedGet { millis }, Some(seconds @ 1..)) => {
+            Action::AgedGet { millis: millis.min(seconds.saturating_mul(1000)) }
+        }
+        _ => Action::Get,
+    }
 }
 
 pub(super) async fn exchange(
@@ -87,9 +104,9 @@ pub(super) async fn exchange(
 
 pub(super) fn outcome(worker: &Worker, pending: &Pending, reply: &Response<Bytes>) -> Outcome {
     match (reply.status().as_u16(), pending.action) {
-        (200, Action::Get) => worker.found(pending.key, reply.body()),
-        (404, Action::Get) => Outcome::Absent,
-        (200 | 201 | 204, action) if action != Action::Get => Outcome::Applied,
+        (200, action) if action.is_get() => worker.found(pending.key, reply.body()),
+        (404, action) if action.is_get() => Outcome::Absent,
+        (200 | 201 | 204, action) if !action.is_get() => Outcome::Applied,
         (412, Action::PutIfAbsent(_) | Action::PutIfValue { .. }) => Outcome::ConditionFailed,
         (503, _) => worker.failed(pending, Failure::Refused, reply.body()),
         (504, _) => worker.failed(pending, Failure::Unknown, reply.body()),

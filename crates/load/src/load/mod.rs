@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::clock::{self, Micros, SECOND};
 use crate::dataset::Dataset;
-use crate::history::{History, Record};
+use crate::history::{Action, History, Record};
 use crate::targets::Targets;
 use crate::workload::{Request, Workload};
 pub use plan::Plan;
@@ -51,10 +51,29 @@ pub enum Protocol {
     ValkeyCluster,
 }
 
+/// Which of a load's gets allow an age. Those of swaps and read-backs never do.
+#[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize)]
+pub struct Ages {
+    /// Let gets allow this age. Over the Redis protocol it must be the nodes' --resp-max-age
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub max_age: Option<u32>,
+    /// The share of gets that allow it [default: all]. The others are plain, and read the same keys
+    #[arg(long, value_name = "SHARE", requires = "max_age", value_parser = ringkeep_wan::parse_share)]
+    pub aged_share: Option<f64>,
+}
+
+impl Ages {
+    fn next_get(self) -> Action {
+        let max_age = self.max_age.filter(|_| self.aged_share.is_none_or(rand::random_bool));
+        max_age.map_or(Action::Get, |seconds| Action::AgedGet { millis: 1000 * seconds })
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
     pub dataset: Dataset,
     pub workload: Workload,
+    pub ages: Ages,
     /// Requests a second from this generator.
     pub rate: f64,
     pub protocol: Protocol,
@@ -88,6 +107,7 @@ impl LoadOptions {
         LoadOptions {
             dataset,
             workload,
+            ages: Ages::default(),
             rate,
             protocol: Protocol::Http,
             threads: 1,

@@ -33,14 +33,23 @@ pub fn shard(key: &str, shards: usize) -> usize {
     (2 * slot + 1) * shards / (2 * CLUSTER_SLOTS)
 }
 
-/// Connections by node, and by whether they carry gets.
+/// What a connection carries.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Cargo {
+    #[default]
+    Writes,
+    Gets,
+    AgedGets,
+}
+
 #[derive(Default)]
-pub struct Pool(RefCell<HashMap<(Endpoint, bool), Pipes>>);
+pub struct Pool(RefCell<HashMap<(Endpoint, Cargo), Pipes>>);
 
 type Pipes = Vec<Rc<Pipe>>;
 
 #[derive(Default)]
 struct Pipe {
+    cargo: Cargo,
     unsent: RefCell<Vec<u8>>,
     waiting: RefCell<VecDeque<Pending>>,
     last_sent: Cell<clock::Micros>,
@@ -55,7 +64,12 @@ struct Pipe {
 }
 
 pub fn send(worker: &Rc<Worker>, entry: Endpoint, pending: Pending) {
-    let pipe = choose_pipe(worker, entry, pending.action == Action::Get);
+    let cargo = match pending.action {
+        Action::Get => Cargo::Gets,
+        Action::AgedGet { .. } => Cargo::AgedGets,
+        _ => Cargo::Writes,
+    };
+    let pipe = choose_pipe(worker, entry, cargo);
     let dataset = &worker.options.dataset;
     let name = dataset.name(pending.key);
     let (key, value) = (name.as_bytes(), |write| dataset.value(pending.key, write));
@@ -75,9 +89,9 @@ pub fn send(worker: &Rc<Worker>, entry: Endpoint, pending: Pending) {
 }
 
 /// One that is about to be written to, or else an idle one, or else a new one, or else the least busy.
-fn choose_pipe(worker: &Rc<Worker>, entry: Endpoint, for_gets: bool) -> Rc<Pipe> {
+fn choose_pipe(worker: &Rc<Worker>, entry: Endpoint, cargo: Cargo) -> Rc<Pipe> {
     let mut pool = worker.resp.0.borrow_mut();
-    let pipes = pool.entry((entry, for_gets)).or_default();
+    let pipes = pool.entry((entry, cargo)).or_default();
     pipes.retain(|pipe| !pipe.closed.get());
     let cost = |pipe: &Pipe| {
         if pipe.unsent.borrow().is_empty() || pipe.is_syncing.get() {
@@ -89,8 +103,8 @@ fn choose_pipe(worker: &Rc<Worker>, entry: Endpoint, for_gets: bool) -> Rc<Pipe>
     match pipes.iter().min_by_key(|pipe| cost(pipe)) {
         Some(pipe) if cost(pipe) <= 1 || pipes.len() >= worker.options.connections => pipe.clone(),
         _ => {
-            let awaits_syncs = !for_gets && worker.options.protocol == Protocol::ValkeyCluster;
-            let pipe = Rc::new(Pipe { awaits_syncs, ..Pipe::default() });
+            let awaits_syncs = cargo == Cargo::Writes && worker.options.protocol == Protocol::ValkeyCluster;
+            let pipe = Rc::new(Pipe { cargo, awaits_syncs, ..Pipe::default() });
             tokio::task::spawn_local(serve(worker.clone(), entry, pipe.clone()));
             pipes.push(pipe.clone());
             pipe
@@ -136,9 +150,10 @@ async fn converse(worker: &Rc<Worker>, entry: Endpoint, pipe: &Pipe) -> Result<(
     let stream = crate::http::connect(entry.resp).await.map_err(|_| Failure::Unreachable)?;
     let (reader, mut writer) = stream.into_split();
     let mut replies = Replies { reader: BufReader::with_capacity(1 << 15, reader), buffer: Vec::new() };
-    if let Some(token) = &worker.options.token {
+    let log_in = worker.options.token.as_ref().map(|token| vec![b"AUTH", token.as_bytes()]);
+    for words in log_in.into_iter().chain((pipe.cargo == Cargo::AgedGets).then(|| vec![&b"READONLY"[..]])) {
         let mut command = Vec::new();
-        encode(&mut command, &[b"AUTH", token.as_bytes()]);
+        encode(&mut command, &words);
         writer.write_all(&command).await.map_err(|_| Failure::Unreachable)?;
         if !matches!(replies.next().await?, Reply::Line(b"+OK")) {
             return Err(Failure::Unexpected);
@@ -187,8 +202,8 @@ async fn read_replies(
         let pending = pipe.waiting.borrow_mut().pop_front().ok_or(Failure::Unexpected)?;
         let conditional = matches!(pending.action, Action::PutIfAbsent(_) | Action::PutIfValue { .. });
         let outcome = match (reply, pending.action) {
-            (Reply::Bulk(value), Action::Get) => worker.found(pending.key, value),
-            (Reply::Line(b"$-1"), Action::Get) => Outcome::Absent,
+            (Reply::Bulk(value), action) if action.is_get() => worker.found(pending.key, value),
+            (Reply::Line(b"$-1"), action) if action.is_get() => Outcome::Absent,
             (Reply::Line(b"$-1"), _) if conditional => Outcome::ConditionFailed,
             (Reply::Line(b"+OK"), _) if conditional => Outcome::Applied,
             (Reply::Line(b"+OK"), Action::Put(_)) => Outcome::Applied,

@@ -76,7 +76,7 @@ pub fn until_answered(
     } else {
         options.protocol
     };
-    let options = LoadOptions { protocol, connections: 2, ..options.clone() };
+    let options = LoadOptions { protocol, connections: 2, ages: Default::default(), ..options.clone() };
     let mut requests: Vec<Request> = keys.into_iter().map(|key| Request { key, intent }).collect();
     let mut history = History::new(options.dataset);
     let mut progressed = Instant::now();

@@ -80,7 +80,7 @@ impl Worker {
 
     pub fn submit(self: &Rc<Self>, Request { key, intent }: Request, due: Micros) {
         let (action, then) = match intent {
-            Intent::Get => (Action::Get, None),
+            Intent::Get => (self.options.ages.next_get(), None),
             Intent::Put(write) => (Action::Put(write), None),
             Intent::Delete => (Action::Delete, None),
             Intent::Create(write) => (Action::PutIfAbsent(write), None),

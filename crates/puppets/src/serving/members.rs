@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::wire::{
-    Command, Content, Expiry, KeyState, Outcome, Postmark, Read, Report, RingTime, Submit, TimeCheck,
-    Timeline, TimelineName, ToEntry, ToMember, ToOrderer,
+    AsOf, Command, Content, Expiry, Glimpse, KeyState, Outcome, Peek, Peeked, Postmark, Read, Report,
+    RingTime, Submit, TimeCheck, Timeline, TimelineName, ToEntry, ToMember, ToOrderer,
 };
 use ringkeep_core::{Message, Packet, Record, Sender, Stamp, Version, Vote, Written, majority};
 
@@ -20,6 +20,10 @@ const SYNC_TIME: Duration = Duration::from_millis(2);
 /// A real stamp counts all of its range's writes, and so takes more bytes than a small number.
 const FIRST_SEQ: u64 = 1000;
 const OVERHEARING_THREADS: usize = 4;
+const TIMELINE: TimelineName = TimelineName(1);
+/// A real state is so old when it is vouched for, by the clocks' errors and the confirmation.
+const VOUCH_DELAY_MICROS: u64 = 800_000;
+const VOUCH_GAP_MICROS: u64 = 4_000_000;
 
 fn ring_time(after: Duration) -> RingTime {
     RingTime((UNIX_EPOCH.elapsed().unwrap_or_default() + after).as_micros() as u64)
@@ -31,6 +35,10 @@ fn vote(seat: usize) -> Vote {
 
 fn len_of(record: &Record) -> u32 {
     (record.key.len() + record.value.len()) as u32
+}
+
+fn content_of(record: Option<&Record>) -> Content {
+    record.map_or(Content::Absent, |it| Content::Present { version: it.version, len: len_of(it) })
 }
 
 /// Real homes would check the gateway's signatures side by side, where the threads that serve would take seconds.
@@ -89,10 +97,13 @@ impl Visit<'_> {
                 Message::Member(ToMember::Read(read)) => {
                     replies.push(ToEntry::Report(self.report(read)).into())
                 }
+                Message::Member(ToMember::Peek(peek)) => {
+                    replies.push(ToEntry::Peeked(self.peek(peek)).into())
+                }
                 Message::Orderer(ToOrderer::Submit(submit)) => self.order(submit),
                 Message::Time(TimeCheck::Ask { nonce, standing, .. }) => {
                     let time = ring_time(self.spent);
-                    let timeline = Some(Timeline { name: TimelineName(1), ..Timeline::default() });
+                    let timeline = Some(Timeline { name: TIMELINE, ..Timeline::default() });
                     let (seconded, is_unproven) = (standing.map(|_| time), None);
                     replies.push(
                         TimeCheck::Tell {
@@ -127,9 +138,7 @@ impl Visit<'_> {
         let range = self.stage.range(read.id);
         let (seat, ballot) = (range.seats.iter().position(|seat| *seat == self.me), range.route.ballot);
         let (mut record, writes) = seat.map(|_| self.stage.archive.read(read.id)).unwrap_or_default();
-        let content = record
-            .as_ref()
-            .map_or(Content::Absent, |it| Content::Present { version: it.version, len: len_of(it) });
+        let content = content_of(record.as_ref());
         let stamp = Stamp { ballot, seq: FIRST_SEQ + writes };
         let state = seat.map(|seat| KeyState { size: REPLICAS, vote: vote(seat), stamp, content });
         let knows_route = read.assumed == range.fingerprint
@@ -140,6 +149,27 @@ impl Visit<'_> {
         self.wheel.tally.records += u64::from(record.is_some());
         let (route, sum) = ((!knows_route).then(|| range.route.clone()), withheld.and_then(|it| it.sum));
         Report { state, record, route, sum, ..Report::empty(read.tag, None) }
+    }
+
+    /// The record is the latest, which is as true an answer as any. It has the age of its range's last vouch.
+    fn peek(&mut self, peek: Peek) -> Peeked {
+        let range = self.stage.range(peek.id);
+        let now = ring_time(self.spent).0;
+        let elapsed = VOUCH_DELAY_MICROS + (now + u64::from(range.fingerprint)) % VOUCH_GAP_MICROS;
+        self.wheel.tally.reads += 1;
+        let glimpse = if !range.seats.contains(&self.me) {
+            Glimpse::Elsewhere(Some(range.route.clone().into()))
+        } else if elapsed / 1000 > peek.max_age_ms.into() {
+            Glimpse::Unvouched
+        } else {
+            let (record, _) = self.stage.archive.read(peek.id);
+            let content = content_of(record.as_ref());
+            let record = record.filter(|it| Some(it.version) != peek.have && len_of(it) <= peek.len_max);
+            self.wheel.tally.records += u64::from(record.is_some());
+            let as_of = AsOf { time: RingTime(now - elapsed), timeline: TIMELINE };
+            Glimpse::Vouched { as_of, elapsed_ms: elapsed.div_ceil(1000) as u32, content, record }
+        };
+        Peeked { tag: peek.tag, glimpse, direct: None }
     }
 
     fn order(&mut self, Submit { serial, command, expiry, resend, .. }: Submit) {
