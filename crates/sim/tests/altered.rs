@@ -396,6 +396,22 @@ fn a_recovery_names_made_up_writes_whose_stamps_give_them_away_and_takes_none() 
     Ok(())
 }
 
+/// Machine 1 has the only copy of a put that is left, and is named for its memory.
+#[test]
+fn a_recovery_takes_a_put_that_only_a_member_with_bad_memory_has() -> Checked {
+    let mut ring = filled(one_network())?;
+    use_every_key(&mut ring)?;
+    assert!(ring.world.alter_memory(1, Alteration::Writer) > 0);
+    use_every_key(&mut ring)?;
+    assert!(ring.world.machines[1].status().unwrap().altered > 0);
+    ring.world.crash(2);
+    assert!(ring.put(0, "k0")?.is_ok());
+    [0, 1].into_iter().for_each(|m| ring.world.crash(m));
+    ring.world.replace_disk(0, Rows::new());
+    ring.refuse_until_recovered_intact()?;
+    ring.finish()
+}
+
 #[test]
 fn a_member_whose_stamps_alone_were_raised_is_named() -> Checked {
     let mut ring = filled(one_network())?;

@@ -130,7 +130,7 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
         epoch_as_of: as_of.map_or(0, |stamp| stamp.ballot.epoch),
         as_of,
         purged_at: env.disk.history.last_purge(span),
-        is_altered: env.disk.has_sums.then(|| env.disk.altered() > 0),
+        is_altered: env.disk.has_sums.then(|| env.disk.was_edited()),
     }
 }
 
