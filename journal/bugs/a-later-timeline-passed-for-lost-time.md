@@ -16,3 +16,9 @@ A postmark now tells the age of its timeline. One from the future of a later tim
 | The whole name in each postmark | Nine bytes for ever. The age takes up to five, and none after 70 minutes. A cut that is older than that gets the inquiry, as before. |
 
 **Tests.** `neighbours_that_start_on_a_later_time_restart_no_sound_node`, which was an expected failure.
+
+## A slow answer left a newcomer ahead
+
+Another seed had the same ending on one timeline. A newcomer's question was 1.4 s late, and its wall clock was ahead by about as much. The answer fitted its clock, so it kept it, and sent postmarks from everybody's future.
+To set such a clock back as far as the answer allows would leave it behind instead, and the newcomer would then doubt itself. So the clock stays, and postmarks show the least that the ring's time can be, until a prompter answer has come.
+The test is `a_newcomer_that_takes_the_time_from_slow_answers_sends_no_postmark_from_the_future`.

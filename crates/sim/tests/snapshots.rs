@@ -1,8 +1,9 @@
 //! A node goes back to a snapshot of its disk and memory. It is still the run that its seats name, so its votes
 //! would count in full.
 
-use ringkeep_core::Response;
-use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings, Snapshot, is};
+use ringkeep_core::wire::{RingTime, TimeCheck};
+use ringkeep_core::{Message, Response};
+use ringkeep_sim::{Checked, Clocks, Cut, MS, Plight, Ring, SECOND, Settings, Snapshot, Snared, is};
 
 const REVERTED: usize = 2;
 
@@ -261,6 +262,33 @@ fn a_get_through_a_reverted_node_takes_no_reports_that_were_meant_for_one_that_i
 #[should_panic(expected = "a get took an old reply")]
 fn stated_limit_a_reverted_node_whose_history_repeats_takes_an_old_reply() {
     get_beside_forgotten_reports(false).unwrap();
+}
+
+/// Its wall clock may be ahead by less than its questions are late, so the answers show it no lead.
+#[test]
+fn a_newcomer_that_takes_the_time_from_slow_answers_sends_no_postmark_from_the_future() -> Checked {
+    let is_question = |it: &Message| matches!(it, Message::Time(TimeCheck::Ask { .. }));
+    for seed in 0..24 {
+        let mut ring = Ring::formed(seed, Settings { wall_clock_error: 0, ..Settings::default() }, 0..3)?;
+        ring.run_for(10 * SECOND)?;
+        ring.world.snare(0..3, is_question);
+        ring.world.settings.wall_clock_error = 900 * MS;
+        ring.join();
+        ring.run_for(950 * MS)?;
+        let late = ring.world.lift_snares();
+        ring.world.screen(0..3, is_question);
+        ring.world.deliver(late);
+        for _ in 0..10 {
+            ring.world.screen(0..3, is!(Postmark(_)));
+            ring.run_for(100 * MS)?;
+            let now = RingTime(ring.world.now);
+            let is_early = |it: &Snared| matches!(it.message(), Message::Postmark(it) if it.is_after(now));
+            assert!(!ring.world.lift_snares().iter().any(is_early), "seed {seed}");
+            ring.world.screen(0..3, is_question);
+        }
+        ring.finish()?;
+    }
+    Ok(())
 }
 
 /// Two nodes restart behind a cut, and take their time from wall clocks that may be ahead. A third fellow is down.

@@ -152,6 +152,8 @@ pub(crate) struct RingClock {
     given_up: Option<RingTime>,
     agreements: Agreements,
     pub missed: Duration,
+    /// How far ahead of its peers it may be, as it took their time from a slow answer.
+    pub overshoot: Duration,
     /// How often this node has set it anew, put it back or broken it.
     pub setbacks: u32,
     /// When peers last bore it out, and to within how much.
@@ -182,6 +184,11 @@ impl RingClock {
 
     pub fn at(&self, time: RealTime) -> RingTime {
         RingTime(time.as_micros().wrapping_add(self.offset.unwrap_or_default()))
+    }
+
+    /// For a postmark, which must not come from a sound peer's future.
+    pub fn least_at(&self, time: RealTime) -> RingTime {
+        RingTime(self.at(time).0.wrapping_sub(self.overshoot.as_micros() as u64))
     }
 
     pub fn is_proven(&self) -> bool {
