@@ -14,6 +14,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
 - 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
+- 2027-01-10 [One member's answer proves nothing](decisions/one-members-answer-proves-nothing.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Gets that allow an age](decisions/gets-that-allow-an-age.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
@@ -193,6 +194,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
+- 2027-01-10 [Bad memory discredited a sound disk](bugs/bad-memory-discredited-a-sound-disk.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
 - 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)

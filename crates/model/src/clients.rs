@@ -83,7 +83,7 @@ impl Clients {
     }
 
     fn answer_from(&mut self, reports: &[KeyState], shown_before: Value) {
-        for content in rules::proof::proven(reports) {
+        for content in rules::proof::proven_if_all_are_honest(reports) {
             let value = self.value_of(content);
             self.answer(value, shown_before);
         }

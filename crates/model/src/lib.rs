@@ -17,6 +17,7 @@ mod exploration;
 pub mod healing;
 pub mod horizon;
 pub mod lateness;
+pub mod liars;
 pub mod logbook;
 mod member;
 mod orderer;

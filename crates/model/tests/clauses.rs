@@ -284,6 +284,12 @@ fn an_altered_disk_is_believed_without_any_of_these_clauses() {
 }
 
 #[test]
+fn a_liar_forges_a_record_if_one_holder_is_enough() {
+    let fault = ringkeep_model::liars::explore(3, || remove_clause(Some("a-get-needs-two-holders"))).fault;
+    assert!(fault.as_ref().is_some_and(|it| it.contains("forges")), "{fault:?}");
+}
+
+#[test]
 fn a_vouch_goes_wrong_without_any_one_clause() {
     use ringkeep_model::vouching::{Fault, explore};
     for (fault, clause, broken) in [

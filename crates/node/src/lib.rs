@@ -16,6 +16,8 @@ mod folder;
 mod handle;
 mod hiding;
 mod join;
+#[cfg(feature = "lies")]
+mod lies;
 mod life;
 mod lost_time;
 mod machine;

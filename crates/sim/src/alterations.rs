@@ -3,12 +3,16 @@
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Boot, Id, Note, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec};
+use ringkeep_core::wire::{Outcome, ToEntry};
+use ringkeep_core::{
+    Boot, Id, Message, Note, Packet, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec,
+};
 
+use crate::audit::covers;
 use crate::disk::holding_in;
 use crate::violation::demand;
 use crate::world::trace;
-use crate::{Checked, Fate, Machine, Rows, World};
+use crate::{Checked, Fate, Machine, Plight, Rows, World};
 
 /// What is changed in each record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -219,6 +223,30 @@ impl World {
         count
     }
 
+    /// Changes a packet that leaves a machine whose program lies.
+    pub(crate) fn tell_lies(&mut self, m: usize, packet: &mut Packet) {
+        let machine = &mut self.machines[m];
+        let Some(lie) = machine.lie else { return };
+        // An orderer is believed, so the pages of one are left alone.
+        let (is_page, is_fetched) = (crate::is!(Entry(Outcome { .. })), crate::is!(Orderer(Reply { .. })));
+        let status = packet.messages.iter().any(is_page).then(|| machine.status()).flatten();
+        let is_passed = |message: &Message| {
+            let Message::Entry(ToEntry::Outcome { outcome: Outcome::Page(page), .. }) = message else {
+                return false;
+            };
+            let first = page.records.first().map(|record| Id::of_key(&record.key));
+            let mut held =
+                status.iter().flat_map(|it| &it.ranges).filter(|it| first.is_some_and(|id| covers(it, id)));
+            held.next().is_some_and(|range| !range.ordering)
+        };
+        let told =
+            lie.tell(packet, |it| is_page(it) && !is_passed(it) || machine.fetches_truly && is_fetched(it));
+        machine.lies_told += told;
+        if told > 0 {
+            self.totals.plights.note(Plight::Lied);
+        }
+    }
+
     /// The records on a machine's disk that are not as they were written, and could yet count.
     pub fn forgeries(&self, m: usize) -> Vec<Id> {
         if self.forged.is_empty() {
@@ -246,7 +274,9 @@ impl World {
         for (m, machine) in self.machines.iter().enumerate().filter(|(_, it)| is_sound(it)) {
             let (id, held, replaced) = (machine.id(), self.forgeries(m), machine.disk.ids(Table::Altered));
             demand!(held.is_empty(), "an altered record has spread", "{id:?} has {held:?}");
-            demand!(replaced.is_empty(), "a sound node is named for altered records", "{id:?}");
+            // A node can't tell a forged copy from one that its own disk has changed.
+            let has_liar = self.machines.iter().any(|it| it.lie.is_some());
+            demand!(replaced.is_empty() || has_liar, "a sound node is named for altered records", "{id:?}");
         }
         Ok(())
     }

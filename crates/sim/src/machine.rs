@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ringkeep_core::relays::Switchboard;
+use ringkeep_core::wire::Lie;
 use ringkeep_core::{
     Boot, Contact, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
 };
@@ -38,6 +39,12 @@ pub struct Machine {
     /// Added to every sync.
     pub sync_extra: Micros,
     pub line: Line,
+    /// What its program is changed to say.
+    pub lie: Option<Lie>,
+    /// How many messages that has changed.
+    pub lies_told: usize,
+    /// Whether it spares new orderers. One that can't do without its copy has to believe it.
+    pub fetches_truly: bool,
     pub(crate) line_free_at: [Micros; 2],
     pub(crate) uplink: Option<Uplink>,
     pub(crate) nat: Option<Nat>,
@@ -75,6 +82,9 @@ impl Machine {
             reads_stalled_until: 0,
             sync_extra: 0,
             line: Line::Good,
+            lie: None,
+            lies_told: 0,
+            fetches_truly: false,
             line_free_at: [0; 2],
             uplink: None,
             nat: None,

@@ -38,6 +38,8 @@ pub enum Plight {
     SetMisread,
     /// A recovery asked about keys in doubt, and was told to set them aside.
     DoubtsSetAside,
+    /// A member sent something else than its answer.
+    Lied,
 }
 
 impl Plight {

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::Add;
 use std::panic::{self, AssertUnwindSafe};
 
+use ringkeep_core::wire::Lie;
 use ringkeep_core::{Modes, Node};
 
 use crate::faults::{Faults, draw_place};
@@ -199,6 +200,11 @@ impl Story {
         }
         if plan.twist == Some(Twist::FewCopies) {
             ring.begin_to_grow()?;
+        }
+        if plan.twist == Some(Twist::Liar) {
+            let liar = ring.world.rng.usize(..plan.nodes);
+            ring.world.machines[liar].lie = Some(pick(&mut ring.world.rng, &Lie::ALL));
+            ring.world.machines[liar].fetches_truly = true;
         }
         let replay = |fault| {
             let mut ring = self.new_ring();

@@ -12,6 +12,8 @@ pub enum Twist {
     FewCopies,
     /// A disaster's survivor has lost rows, and the operator sets the keys in doubt aside
     Doubts,
+    /// One member's program lies in its answers, while the rest suffer faults that harm no disk
+    Liar,
 }
 
 impl Plan {
@@ -35,6 +37,26 @@ impl Plan {
             Twist::Doubts => {
                 self.faults.extend([FaultKind::Disaster, FaultKind::Crash]);
                 self.lingers = true;
+            }
+            Twist::Liar => {
+                use FaultKind::*;
+                let kinds = [
+                    Loss,
+                    Duplication,
+                    Reordering,
+                    LongDelay,
+                    Cut,
+                    PairCut,
+                    Pause,
+                    Crash,
+                    Restart,
+                    Join,
+                    Storm,
+                    Leave,
+                ];
+                self.faults.retain(|kind| kinds.contains(kind));
+                self.faults.push(Crash);
+                (self.settings.switch_from, self.switch_after) = (Some(0), None);
             }
         }
     }

@@ -14,6 +14,7 @@ mod few_copies;
 mod hosts;
 mod hot_keys;
 mod known_issues;
+mod liars;
 #[path = "long_runs/main.rs"]
 mod long_runs;
 #[path = "long_shots/main.rs"]

@@ -50,6 +50,11 @@ fn recoveries_that_set_doubts_aside_keep_every_promise() {
     keep_every_promise(Twist::Doubts, Measured { misses: 0, seeds: 270 }, &[Plight::DoubtsSetAside]);
 }
 
+#[test]
+fn a_member_that_lies_breaks_no_promise() {
+    keep_every_promise(Twist::Liar, Measured { misses: 0, seeds: 300 }, &[Plight::Lied]);
+}
+
 /// With no fresh seat the seal needs every member, and the one that restarts can't say what the orderer has sent it.
 #[test]
 fn a_restart_during_the_seal_that_ends_an_upgrade_stops_no_range() -> Checked {

@@ -10,6 +10,8 @@ mod frozen;
 mod harness;
 mod invitations;
 mod leaving;
+#[cfg(feature = "lies")]
+mod liars;
 mod limits;
 mod orders;
 mod recovery;

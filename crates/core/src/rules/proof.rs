@@ -1,10 +1,10 @@
 //! When a get's answer is proven: by members' reports alone, or by an orderer's copy and a round of heartbeats.
 
 pub mod logbook;
+pub mod receipts;
 pub mod sealed;
 
 use crate::rules::Votes;
-use crate::rules::agreement::{Word, is_seconded};
 use crate::types::kept;
 use crate::wire::{Content, KeyState};
 
@@ -13,8 +13,19 @@ use crate::wire::{Content, KeyState};
 /// A quorum at or above a stamp, under its ballot, shows that it was chosen. A quorum at or below it shows
 /// that nothing later had been. Stamps of one ballot that show one version stand together, since a version
 /// never comes back; an absence can, so each of its stamps stands alone.
+///
+/// Rule 26: a state counts only from the stamp by which two seats have it. The caller gives each reporter one seat.
 pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
-    let is_proven = |candidate: &&KeyState| {
+    prove(reports, kept("a-get-needs-two-holders"))
+}
+
+/// All that [`proven`] gives, and more. Among three seats two holders are a quorum, which would hide rule 14 from a model.
+pub fn proven_if_all_are_honest(reports: &[KeyState]) -> impl Iterator<Item = Content> {
+    prove(reports, false)
+}
+
+fn prove(reports: &[KeyState], needs_two: bool) -> impl Iterator<Item = Content> {
+    let is_proven = move |candidate: &&KeyState| {
         let ballot = candidate.stamp.ballot;
         // Rule 22: two histories of a ballot may have given one stamp to two states.
         let is_twin = |other: &KeyState| {
@@ -43,8 +54,19 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
                 || other.stamp <= high && !kept("a-get-spans-no-other-version")
         };
         let not_past: Votes = peers().filter(is_not_past).map(|other| other.vote).collect();
+        let is_holder =
+            |it: &&KeyState| is_alike(it) || (it.stamp, it.content) == (candidate.stamp, candidate.content);
+        let is_second = |it: &&KeyState| {
+            peers().filter(is_holder).any(|first| first.vote.seat != it.vote.seat && first.stamp <= it.stamp)
+        };
+        let seconded = match needs_two && candidate.size > 1 {
+            true => peers().filter(is_holder).filter(is_second).map(|it| it.stamp).min(),
+            false => Some(low),
+        };
+        let Some(seconded) = seconded else { return false };
         let has_reached = |other: &&KeyState| {
-            other.stamp >= low && (other.stamp.ballot == ballot || !kept("a-get-is-chosen-in-one-ballot"))
+            (other.stamp >= seconded || is_alike(other))
+                && (other.stamp.ballot == ballot || !kept("a-get-is-chosen-in-one-ballot"))
         };
         let reached: Votes = peers().filter(has_reached).map(|other| other.vote).collect();
         (not_past.is_quorum(candidate.size) || !kept("a-get-is-not-stale"))
@@ -54,21 +76,12 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         .iter()
         .filter(|report| report.content != Content::Unknown)
         .filter(is_proven)
-        .filter(|report| has_second(reports, report))
         .map(|report| report.content)
 }
 
-/// Rule 25: no reporter sets the quorum for the others.
+/// Rule 26: no reporter sets the quorum for the others.
 fn has_same_roster(one: &KeyState, other: &KeyState) -> bool {
     (one.size, one.vote.has_excused) == (other.size, other.vote.has_excused)
-}
-
-/// Rule 25. Hollow members vote for whatever the first state is, so one report could otherwise prove itself.
-fn has_second(reports: &[KeyState], report: &KeyState) -> bool {
-    let is_other = |other: &&KeyState| other.vote.seat != report.vote.seat;
-    let word = |it: &KeyState| Word { says: it.content, is_fresh: it.vote.fresh };
-    let words = || Vec::from_iter(reports.iter().filter(is_other).chain([report]).map(word));
-    report.vote.fresh || report.size == 1 || is_seconded(&words(), &report.content)
 }
 
 /// Rule 12: whether what an orderer read from its own copy may be shown. The orderer has had a quorum in step with it,
@@ -101,9 +114,10 @@ mod tests {
     }
 
     #[test]
-    fn a_write_in_flight_needs_the_median() {
+    fn a_write_in_flight_needs_two_holders() {
         assert_eq!(answer(&[(1, 1, value(1)), (1, 3, value(3))]), None);
-        assert_eq!(answer(&[(1, 1, value(1)), (1, 3, value(3)), (1, 2, value(2))]), Some(value(2)));
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 3, value(3)), (1, 2, value(2))]), None);
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 3, value(3)), (1, 3, value(3))]), Some(value(3)));
     }
 
     #[test]
@@ -131,6 +145,10 @@ mod tests {
     #[test]
     fn hollow_members_vote_but_give_no_answer() {
         assert_eq!(answer(&[(0, 0, Content::Unknown), (0, 0, Content::Unknown)]), None);
-        assert_eq!(answer(&[(0, 0, Content::Unknown), (0, 0, value(1))]), Some(value(1)));
+        assert_eq!(answer(&[(0, 0, Content::Unknown), (0, 0, value(1))]), None);
+        let state =
+            |(seat, content)| KeyState { size: 5, vote: Vote::fresh(seat), stamp: Stamp::first(1), content };
+        let reports = [(0, Content::Unknown), (1, value(1)), (2, value(1))].map(state);
+        assert_eq!(proven(&reports).next(), Some(value(1)));
     }
 }

@@ -4,7 +4,7 @@ use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use sha2::{Digest, Sha256};
 
-use crate::types::{Boot, Id, Record, Version, codec, kept};
+use crate::types::{Boot, Id, Page, Record, Version, codec, kept};
 
 /// The first half of the SHA-256 of what a reader sees: a record's version, kind, key and value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -20,6 +20,10 @@ impl Sum {
     pub(crate) fn of_all<T: AsRef<[u8]>>(items: impl IntoIterator<Item = T>) -> Sum {
         let hasher = items.into_iter().fold(Sha256::new(), Sha256::chain_update);
         Sum(half_of(hasher).to_be_bytes().into())
+    }
+
+    pub(crate) fn of_page(page: &Page) -> Sum {
+        Sum::of_all([codec::encode(page)])
     }
 
     pub(crate) fn bits(self) -> u128 {

@@ -2,6 +2,7 @@
 
 mod feed;
 mod kind;
+mod lies;
 mod omission;
 mod parcel;
 mod postmark;
@@ -23,6 +24,7 @@ use smallvec::SmallVec;
 
 pub use self::feed::*;
 pub use self::kind::*;
+pub use self::lies::Lie;
 pub use self::omission::Omission;
 pub use self::parcel::*;
 pub use self::postmark::*;

@@ -13,7 +13,7 @@ use crate::replica::env::Env;
 use crate::replica::transfer::pages::{self, Asker, PAGE_TIME, QUEUE_TIME, Query};
 use crate::rules::proof::orderers_copy_stands;
 use crate::types::{
-    Ballot, Contact, Filter, Id, PAGE_LEN_MAX, Page, Record, Span, Time, Written, codec, secs,
+    Ballot, Contact, Filter, Id, PAGE_LEN_MAX, Page, Record, Span, Sum, Time, Written, codec, secs,
 };
 use crate::wire::{Outcome, PassedPage, ToTransfer};
 
@@ -199,6 +199,9 @@ impl Pages {
                     pages::send(env, asker, page, keys_only);
                     continue;
                 };
+                if env.cx.config.requires_0_5 {
+                    client.answer(env, Outcome::PagePassed(Sum::of_page(&page)));
+                }
                 let (next, len, digest) = (page.next, len as u32, pages::digest(&page));
                 let passed = PassedPage { asker, covered, next, keys_only, filter, len, digest };
                 env.cx.send(&helper, ToTransfer::SendPage(passed.into()));

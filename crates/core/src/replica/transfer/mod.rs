@@ -12,7 +12,7 @@ mod cache;
 mod loose;
 mod orphans;
 pub(super) mod pacer;
-mod packing;
+pub(crate) mod packing;
 pub(super) mod pages;
 mod puller;
 mod purge;

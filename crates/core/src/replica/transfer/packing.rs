@@ -22,7 +22,7 @@ fn deflate(plain: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Returns the bytes, and whether they are deflated.
-pub(super) fn pack(records: &[Record], may_deflate: bool) -> (Bytes, bool) {
+pub(crate) fn pack(records: &[Record], may_deflate: bool) -> (Bytes, bool) {
     let plain = codec::encode(&records);
     let sample = plain.get(..SAMPLE_LEN).filter(|_| may_deflate);
     match sample.and_then(deflate).and_then(|_| deflate(&plain)) {
@@ -31,7 +31,7 @@ pub(super) fn pack(records: &[Record], may_deflate: bool) -> (Bytes, bool) {
     }
 }
 
-pub(super) fn unpack(bytes: &[u8], is_deflated: bool) -> Option<Vec<Record>> {
+pub(crate) fn unpack(bytes: &[u8], is_deflated: bool) -> Option<Vec<Record>> {
     if !is_deflated {
         return minicbor::decode(bytes).ok();
     }

@@ -1,5 +1,7 @@
 //! What a get has heard from the members, and what follows from it.
 
+use smallvec::SmallVec;
+
 use crate::rules::Votes;
 use crate::rules::agreement::{Word, prevailing};
 use crate::rules::proof::proven;
@@ -32,6 +34,10 @@ pub(super) struct Evidence {
     /// What sealed members hold, and what that proves together with the rest.
     sealed: Vec<SealedState>,
     proven_under_seal: Vec<Content>,
+    /// The seat that each reporter has claimed in each epoch.
+    seats: SmallVec<[(Id, u64, u8); 7]>,
+    /// Whether every member gives sums, as from the switch on.
+    expects_sums: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -43,19 +49,39 @@ pub(super) enum Finding {
 }
 
 impl Evidence {
+    pub fn new(expects_sums: bool) -> Evidence {
+        Evidence { expects_sums, ..Evidence::default() }
+    }
+
     pub fn add_record(&mut self, record: &Record) {
         let is_same =
             |it: &Record| (it.version, it.kind, &it.value) == (record.version, record.kind, &record.value);
         if !self.records.iter().any(is_same) && record.is_sound() {
+            self.records.drain(..self.records.len().saturating_sub(REPORTS_MAX));
             self.records.push(record.clone());
         }
     }
 
     pub fn add(&mut self, reporter: Contact, report: &Report) {
+        let mut states = report.state.iter().chain(report.sealed_state.as_ref().map(|it| &it.state));
+        if !states.all(|state| self.take_seat(reporter.id(), state)) {
+            return;
+        }
         report.record.iter().for_each(|record| self.add_record(record));
         self.add_sum(reporter.id(), report);
         self.add_sealed(report.sealed_state.as_deref());
         self.add_state(reporter, report.state);
+    }
+
+    /// Rule 26: whether its reporter has claimed no other seat in that epoch.
+    fn take_seat(&mut self, reporter: Id, state: &KeyState) -> bool {
+        let (epoch, own) = (state.stamp.ballot.epoch, self.seats.iter().filter(|it| it.0 == reporter));
+        if let Some((.., seat)) = own.clone().find(|it| it.1 == epoch) {
+            return *seat == state.vote.seat || !kept("a-reporter-has-one-seat");
+        }
+        let has_room = own.count() < REPORTS_MAX;
+        self.seats.extend(has_room.then_some((reporter, epoch, state.vote.seat)));
+        has_room
     }
 
     fn add_sum(&mut self, reporter: Id, report: &Report) {
@@ -65,7 +91,13 @@ impl Evidence {
         let word = sent.map(Record::sum).or(report.sum).map(|says| Word { says, is_fresh: vote.fresh });
         match self.sums.iter_mut().find(|it| (it.0, it.1) == (reporter, version)) {
             Some((.., earlier)) => *earlier = word.or(*earlier),
-            None => self.sums.push((reporter, version, word)),
+            None => {
+                let own = || (0..self.sums.len()).filter(|at| self.sums[*at].0 == reporter);
+                if let Some(oldest) = own().next().filter(|_| own().count() == REPORTS_MAX) {
+                    self.sums.remove(oldest);
+                }
+                self.sums.push((reporter, version, word))
+            }
         }
     }
 
@@ -77,6 +109,14 @@ impl Evidence {
         } else {
             prevailing(&words).copied().map(Some)
         }
+    }
+
+    /// Rule 26: whether two members have given one sum for a version, where that can be asked of them.
+    fn has_two_sums(&self, version: Version) -> bool {
+        let sums = || self.sums.iter().filter(|it| it.1 == version).filter_map(|it| Some(it.2?.says));
+        let sizes = self.states.iter().chain(self.sealed.iter().map(|it| &it.state)).map(|it| it.size);
+        !(self.expects_sums && sizes.max() > Some(1) && kept("a-get-needs-two-sums"))
+            || sums().enumerate().any(|(nth, sum)| sums().take(nth).any(|other| other == sum))
     }
 
     fn is_true(&self, record: &Record) -> bool {
@@ -97,8 +137,11 @@ impl Evidence {
             return;
         }
         if self.states.len() == REPORTS_MAX {
-            self.states.remove(0);
-            self.reporters.remove(0);
+            // No reporter crowds the others out.
+            let count = |at: &usize| self.reporters.iter().filter(|it| **it == self.reporters[*at]).count();
+            let oldest = (0..REPORTS_MAX).rev().max_by_key(count).unwrap_or(0);
+            self.states.remove(oldest);
+            self.reporters.remove(oldest);
         }
         self.front = self.front.max(state.stamp.ballot);
         self.states.push(state);
@@ -147,6 +190,7 @@ impl Evidence {
         for &content in self.proven.iter().chain(&self.proven_under_seal) {
             let Content::Present { version, .. } = content else { return Finding::Proven(None) };
             match self.record(version) {
+                _ if !self.has_two_sums(version) => {}
                 Some(record) => return Finding::Proven(Some(record.clone())),
                 // Sealed members are not asked for a record, as they will report again.
                 None if !self.proven.contains(&content) || self.sum(version).is_none() => {}
@@ -228,9 +272,19 @@ impl Evidence {
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.
     pub fn is_contested(&self) -> bool {
-        let is_split =
-            |it: &Content| matches!(it, Content::Present { version, .. } if self.sum(*version).is_none());
+        let is_split = |it: &Content| matches!(it, Content::Present { version, .. } if self.sum(*version).is_none() || !self.has_two_sums(*version));
         self.proven.iter().all(is_split)
             && self.states.first().is_some_and(|state| self.heard >= majority(state.size.into()))
     }
+}
+
+#[test]
+fn bytes_need_two_equal_sums() {
+    use crate::serve::bench::{node, record, report};
+    let mut evidence = Evidence::new(true);
+    evidence.add(node(0).contact, &Report { record: Some(record(1)), ..report(0, 1) });
+    (1..4).for_each(|seat| evidence.add(node(seat).contact, &report(seat, 1)));
+    assert_eq!(evidence.finding(), Finding::Unproven);
+    evidence.add(node(4).contact, &Report { sum: Some(record(1).sum()), ..report(4, 1) });
+    assert_eq!(evidence.finding(), Finding::Proven(Some(record(1))));
 }

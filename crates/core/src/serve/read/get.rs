@@ -101,7 +101,7 @@ impl Get {
             timeout_at: env.cx.now + RETRY_MAX,
             hedge_at: Time::NEVER,
             search: Search::default(),
-            evidence: Evidence::default(),
+            evidence: Evidence::new(env.cx.config.requires_0_5),
             sources: Vec::new(),
             prompted: Vec::new(),
             asked_at: env.cx.now,

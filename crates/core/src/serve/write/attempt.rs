@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use super::scans::PassedPage;
 use super::target::Target;
-use crate::rules::Votes;
+use crate::rules::proof::receipts::Receipts;
 use crate::serve::{Env, paths};
 use crate::types::{Boot, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report, Resend};
@@ -17,9 +18,10 @@ pub(super) struct Attempt {
     /// Without this, a write goes nowhere else until the orderer has refused it.
     pub resend: Option<Resend>,
     /// The members that have told this node directly that they have synced the write.
-    pub receipts: Votes,
+    pub receipts: Option<Box<Receipts>>,
     /// Whether one of them has shown that its orderer turned the write down.
     pub is_rejected: bool,
+    pub passed_page: Option<Box<PassedPage>>,
     /// Only a write has one.
     pub expiry: Option<Expiry>,
     /// How long before its write's deadline that is.
@@ -40,7 +42,7 @@ impl Attempt {
         expiry: Option<Expiry>,
         resend: Option<Resend>,
     ) -> Attempt {
-        let (sent_at, resent_at, receipts) = (env.cx.now, env.cx.now, Votes::default());
+        let (sent_at, resent_at, receipts) = (env.cx.now, env.cx.now, None);
         Attempt {
             serial,
             orderer,
@@ -53,6 +55,7 @@ impl Attempt {
             is_overtaken: false,
             is_outvoted: false,
             is_rejected: false,
+            passed_page: None,
         }
     }
 

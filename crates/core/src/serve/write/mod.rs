@@ -16,7 +16,7 @@ use super::Env;
 use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
-use crate::types::{Answer, Neighbourhood, Sender, Time, Vote, Written};
+use crate::types::{Answer, Id, Neighbourhood, Sender, Time, Vote, Written};
 use crate::wire::{Command, Outcome, Report};
 
 /// The forwards under way, by their tags. Every one is done by its deadline.
@@ -96,8 +96,8 @@ impl<Caller> Forwards<Caller> {
         }
     }
 
-    pub fn handle_receipt(&mut self, env: &mut Env, serial: u64, size: u8, vote: Vote, written: Written) {
-        self.step(env, serial, |forward, env| forward.handle_receipt(env, serial, size, vote, written));
+    pub fn handle_receipt(&mut self, env: &mut Env, serial: u64, seat: (Id, u8, Vote), written: Written) {
+        self.step(env, serial, |forward, env| forward.handle_receipt(env, serial, seat, written));
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, from: &Sender, serial: u64, outcome: Outcome) {

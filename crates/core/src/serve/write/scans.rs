@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::serve::Env;
-use crate::types::secs;
+use crate::types::{Page, Sum, kept, secs};
 use crate::wire::{Command, Outcome};
 
 pub(super) fn let_any_member_answer(command: &mut Command) {
@@ -21,4 +21,30 @@ pub(super) fn speaks_for_orderer(command: &Command, outcome: &Outcome) -> bool {
 /// How long a page that has been announced may take.
 pub(super) fn patience(env: &Env, len: usize) -> Duration {
     secs(1) + 2 * env.cx.budget.transfer_time(len)
+}
+
+/// Rule 26: a page that another member sends counts only with the sum that the orderer gives. Either may come first.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PassedPage {
+    sum: Option<Sum>,
+    page: Option<Page>,
+}
+
+/// The outcome to act on, if any.
+pub(super) fn screen(
+    env: &Env,
+    held: &mut Option<Box<PassedPage>>,
+    is_orderers: bool,
+    outcome: Outcome,
+) -> Option<Outcome> {
+    let is_checked = env.cx.config.requires_0_5 && kept("a-passed-page-needs-its-sum");
+    match outcome {
+        Outcome::PagePassed(sum) if is_orderers => held.get_or_insert_default().sum = Some(sum),
+        Outcome::Page(page) if !is_orderers && is_checked => held.get_or_insert_default().page = Some(page),
+        outcome => return Some(outcome),
+    }
+    let held = held.as_mut()?;
+    let (sum, page) = (held.sum?, held.page.take()?);
+    // The orderer takes its members in turn.
+    Some(if Sum::of_page(&page) == sum { Outcome::Page(page) } else { Outcome::Later { wait_ms: 1 } })
 }

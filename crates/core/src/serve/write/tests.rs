@@ -196,7 +196,12 @@ fn a_quorum_of_receipts_ends_the_write() {
     for seat in [0, 1, 1, 2, 3] {
         assert_eq!(case.forwards.poll(), None);
         let vote = Vote::fresh(seat);
-        case.forwards.handle_receipt(&mut case.bench.env(), submit.serial, 7, vote, WRITTEN);
+        case.forwards.handle_receipt(
+            &mut case.bench.env(),
+            submit.serial,
+            (node(vote.seat).id(), 7, vote),
+            WRITTEN,
+        );
     }
     assert_eq!(case.forwards.poll(), Some(((), Ok(Response::Written(WRITTEN)))));
 }
@@ -335,7 +340,12 @@ fn the_heir_gets_the_same_write_and_the_receipts_of_two_attempts_make_no_quorum(
         [(&first, 0), (&first, 5), (&first, 6), (&standby, 1), (&standby, 2), (&standby, 3), (&standby, 4)]
     {
         assert_eq!(case.forwards.poll(), None);
-        case.forwards.handle_receipt(&mut case.bench.env(), attempt.serial, 7, Vote::fresh(seat), WRITTEN);
+        case.forwards.handle_receipt(
+            &mut case.bench.env(),
+            attempt.serial,
+            (node(seat).id(), 7, Vote::fresh(seat)),
+            WRITTEN,
+        );
     }
     assert_eq!(case.forwards.poll(), Some(((), Ok(Response::Written(WRITTEN)))));
     assert!(case.forwards.tags.is_empty());

@@ -7,7 +7,7 @@ use crate::serve::Env;
 use crate::serve::write::attempt::Attempt;
 use crate::serve::write::scans;
 use crate::serve::write::target::Target;
-use crate::types::{Failure, Response, Sender, Vote, Written, kept, ms};
+use crate::types::{Failure, Id, Response, Sender, Vote, Written, kept, ms};
 use crate::wire::{Command, Outcome};
 
 impl Forward {
@@ -16,14 +16,14 @@ impl Forward {
         &mut self,
         env: &mut Env,
         serial: u64,
-        size: u8,
-        vote: Vote,
+        (from, size, vote): (Id, u8, Vote),
         written: Written,
     ) -> Step {
         let Some(attempt) = self.open_attempt(serial) else { return Step::Waiting };
-        attempt.receipts.add(vote);
         attempt.is_rejected = written.is_rejection();
-        if attempt.receipts.is_quorum(size) || !kept("receipts-need-a-quorum") {
+        if attempt.receipts.get_or_insert_default().add(from, (size, vote), &written)
+            || !kept("receipts-need-a-quorum")
+        {
             self.conclude(env, serial, written)
         } else {
             Step::Waiting
@@ -55,6 +55,10 @@ impl Forward {
         else {
             return Step::Waiting;
         };
+        let is_orderers = attempt.orderer.id() == from.id();
+        let Some(outcome) = scans::screen(env, &mut attempt.passed_page, is_orderers, outcome) else {
+            return Step::Waiting;
+        };
         // Another run of that node can't know what the one that was asked has done with a write.
         let outcome = if is_write && !attempt.orderer.is(from) { Outcome::Lost } else { outcome };
         match &outcome {
@@ -83,7 +87,7 @@ impl Forward {
             Outcome::Page(page) if matches!(self.command, Command::Scan { .. }) => {
                 Step::Done(Ok(Response::Page(page)))
             }
-            Outcome::Page(_) | Outcome::Written(_) => Step::Waiting,
+            Outcome::Page(_) | Outcome::PagePassed(_) | Outcome::Written(_) => Step::Waiting,
             Outcome::Later { wait_ms } => {
                 // A timeout that has not been measured since the orderer's line mended says less than this refusal.
                 let as_seen = 2 * (env.cx.now - attempt.sent_at) + env.cx.links.stranger_timeout();
