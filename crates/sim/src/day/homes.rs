@@ -7,17 +7,46 @@ use ringkeep_core::{Id, Tuning, majority};
 use super::{Miss, Tally};
 use crate::{Checked, Latency, MS, Machine, Micros, Ring, SECOND, Settings, pick};
 
-const HOMES: usize = 24;
 const REPLICAS: u8 = 7;
-/// Those of `homes.json`, one for each twentieth.
-const UPLINKS_MBIT_S: [(f64, usize); 4] = [(1.0, 1), (3.0, 3), (10.0, 8), (50.0, 8)];
-/// Records that nobody asks for. They, the copy rate and the buckets are all a tenth of the real ring's.
-const BALLAST: usize = 2_400;
+/// The ballast, the copy rate and the buckets are all a tenth of the real ring's.
 const BALLAST_LEN: usize = 2_750;
 const COPY_RATE: u64 = 100_000;
 const KEYS: usize = 560;
 const HOT_KEYS: usize = 3;
-const GAP: Micros = SECOND / 170;
+
+/// A ring and its load.
+pub(super) struct Shape {
+    homes: usize,
+    /// From this one on, every second home is hidden.
+    open_homes: usize,
+    /// Each with its weight.
+    uplinks_mbit_s: &'static [(f64, usize)],
+    /// Records that nobody asks for.
+    ballast: usize,
+    gap: Micros,
+    puts_in_ten: u8,
+}
+
+impl Shape {
+    /// The uplinks are those of `homes.json`.
+    pub const USUAL: Shape = Shape {
+        homes: 24,
+        open_homes: 10,
+        uplinks_mbit_s: &[(1.0, 1), (3.0, 3), (10.0, 8), (50.0, 8)],
+        ballast: 2_400,
+        gap: SECOND / 170,
+        puts_in_ten: 3,
+    };
+    /// As in the fault suite's `internet-bare-quorum`, where each member has three times the work.
+    pub const BUSY: Shape = Shape {
+        homes: 14,
+        open_homes: 14,
+        uplinks_mbit_s: &[(10.0, 1)],
+        ballast: 0,
+        gap: SECOND / 300,
+        puts_in_ten: 5,
+    };
+}
 
 struct Asked {
     tag: u64,
@@ -31,6 +60,7 @@ struct Asked {
 
 pub(super) struct Homes {
     pub ring: Ring,
+    shape: Shape,
     /// Apart from the world's, so that a seed has the same homes and requests whatever the protocol draws.
     pub rng: fastrand::Rng,
     asked: Vec<Asked>,
@@ -51,7 +81,8 @@ fn id_of(key: usize) -> Id {
 }
 
 impl Homes {
-    pub fn settled(seed: u64) -> Checked<Homes> {
+    pub fn settled(seed: u64, shape: Shape) -> Checked<Homes> {
+        let Shape { homes: count, open_homes, ballast, .. } = shape;
         let settings = Settings {
             replicas: REPLICAS,
             table_capacity: 100,
@@ -66,8 +97,8 @@ impl Homes {
             ..Settings::default()
         };
         let (mut ring, mut rng) = (Ring::new(seed, settings), fastrand::Rng::with_seed(seed));
-        for home in 0..HOMES {
-            ring.world.settings.hidden_share = f64::from(home >= 10 && home % 2 == 1);
+        for home in 0..count {
+            ring.world.settings.hidden_share = f64::from(home >= open_homes && home % 2 == 1);
             ring.world.rng = rng.fork();
             ring.join();
             ring.run_for(500 * MS)?;
@@ -76,23 +107,24 @@ impl Homes {
         ring.run_for(40 * SECOND)?;
         ring.settle()?;
         ring.pad_values_to(BALLAST_LEN);
-        for key in 0..BALLAST {
-            ring.begin_write(key % HOMES, &format!("ballast{key}"), true);
+        for key in 0..ballast {
+            ring.begin_write(key % count, &format!("ballast{key}"), true);
             ring.run_for(2 * MS)?;
         }
         ring.run_for(5 * SECOND)?;
         let mut homes = Homes {
             ring,
+            shape,
             rng,
             asked: Vec::new(),
             first_members: Vec::new(),
             away: Vec::new(),
             hurt: Vec::new(),
         };
-        (0..HOMES).for_each(|m| homes.furnish(m));
+        (0..count).for_each(|m| homes.furnish(m));
         // The nodes forget the rates that they learned while they were filled.
-        (0..HOMES).for_each(|m| homes.ring.world.crash(m));
-        (0..HOMES).for_each(|m| homes.ring.world.start(m));
+        (0..count).for_each(|m| homes.ring.world.crash(m));
+        (0..count).for_each(|m| homes.ring.world.start(m));
         homes.ring.settle()?;
         homes.ring.run_for(5 * SECOND)?;
         homes.ring.world.noise.loss = 0.005;
@@ -106,7 +138,7 @@ impl Homes {
     /// Draws a home's line and disk.
     pub fn furnish(&mut self, m: usize) {
         let world = &mut self.ring.world;
-        let uplinks = Vec::from_iter(UPLINKS_MBIT_S.iter().flat_map(|&(rate, count)| vec![rate; count]));
+        let uplinks = Vec::from_iter(self.shape.uplinks_mbit_s.iter().flat_map(|&(rate, count)| vec![rate; count]));
         let uplink = pick(&mut self.rng, &uplinks);
         world.set_uplink(m, uplink);
         world.machines[m].sync_extra = if self.rng.u8(..4) == 0 { 20 * MS } else { 0 };
@@ -126,11 +158,11 @@ impl Homes {
         members
     }
 
-    /// Three requests in ten are puts, and as many are for the hot keys.
+    /// Three requests in ten are for the hot keys.
     pub fn serve_for(&mut self, time: Micros) -> Checked {
-        for _ in 0..time / GAP {
+        for _ in 0..time / self.shape.gap {
             let (entries, rng) = (self.ring.world.select(Machine::is_ready), &mut self.rng);
-            let (entry, is_write) = (pick(rng, &entries), rng.u8(..10) < 3);
+            let (entry, is_write) = (pick(rng, &entries), rng.u8(..10) < self.shape.puts_in_ten);
             // The rest are each asked for in proportion to 1 / (key + 10).
             let cold = (10.0 * (KEYS as f64 / 10.0 + 1.0).powf(rng.f64())) as usize - 10;
             let key = if rng.u8(..10) < 3 { rng.usize(..HOT_KEYS) } else { cold.min(KEYS - 1) };
@@ -142,7 +174,7 @@ impl Homes {
             if let Some(first) = self.first_members.get(key) {
                 self.asked.push(Asked { tag, at, key, entry, is_write, members: [members, first.clone()] });
             }
-            self.ring.run_for(GAP)?;
+            self.ring.run_for(self.shape.gap)?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use clap::ValueEnum;
 
-use super::homes::Homes;
+use super::homes::{Homes, Shape};
 use crate::network::region_of;
 use crate::{Checked, Cut, Line, MS, Machine, Micros, SECOND, pick};
 
@@ -38,6 +38,14 @@ pub enum Mishap {
     Bare,
     /// The same, with such syncs in place of the upload
     BareCard,
+    /// In a busy ring of 14, three of a hot key's members are cut off just as a fourth has such an upload
+    BareBusy,
+}
+
+impl Mishap {
+    pub(super) fn shape(self) -> Shape {
+        if self == Mishap::BareBusy { Shape::BUSY } else { Shape::USUAL }
+    }
 }
 
 impl Homes {
@@ -73,13 +81,17 @@ impl Homes {
                 (0..6).try_for_each(|_| self.welcome(1_500 * MS))?;
                 self.serve_for(10 * SECOND)
             }
-            Mishap::Region => self.cut_off(US_EAST, |_| Ok(())),
+            Mishap::Region => self.cut_off(self.homes_in(US_EAST), |_| Ok(())),
+            Mishap::BareBusy => {
+                let members = self.members(0);
+                self.cut_off(members[..3].to_vec(), |homes| homes.upload_beside(members[3]))
+            }
             Mishap::Bare | Mishap::BareCard => {
                 let regions = || members.iter().map(|m| region(self, *m));
                 let chief = regions().min_by_key(|it| Reverse(regions().filter(|other| other == it).count()));
                 let slow = *members.iter().find(|m| Some(region(self, **m)) != chief).expect("zones differ");
                 let spoil = if mishap == Mishap::Bare { Homes::upload_beside } else { Homes::wear_card };
-                self.cut_off(chief.expect("it has members"), |homes| {
+                self.cut_off(self.homes_in(chief.expect("it has members")), |homes| {
                     homes.serve_for(SPELL)?;
                     spoil(homes, slow)
                 })
@@ -145,10 +157,13 @@ impl Homes {
         Ok(())
     }
 
-    fn cut_off(&mut self, region: usize, meanwhile: impl FnOnce(&mut Homes) -> Checked) -> Checked {
+    fn homes_in(&self, region: usize) -> Vec<usize> {
+        self.ring.world.select(|it| region_of(it.contact.addr) == region)
+    }
+
+    fn cut_off(&mut self, inside: Vec<usize>, meanwhile: impl FnOnce(&mut Homes) -> Checked) -> Checked {
         let world = &mut self.ring.world;
-        let (inside, time) =
-            (world.select(|it| region_of(it.contact.addr) == region), world.now..world.now + CUT_TIME);
+        let time = world.now..world.now + CUT_TIME;
         self.away.extend(inside.iter().map(|m| (*m, time.clone())));
         world.cuts.push(Cut::Apart(inside));
         meanwhile(self)?;

@@ -84,7 +84,7 @@ impl fmt::Display for Miss {
 
 /// One ring meets one fault. Every history is checked, and the ring must heal.
 pub fn meet(mishap: Mishap, seed: u64, trace_after: Option<Micros>) -> Checked<Tally> {
-    let mut homes = Homes::settled(seed)?;
+    let mut homes = Homes::settled(seed, mishap.shape())?;
     let (began, before) = (homes.ring.world.now, homes.ring.world.totals().roster_changes);
     homes.ring.world.trace_from = trace_after.map_or(Micros::MAX, |after| began + after);
     homes.suffer(mishap)?;
