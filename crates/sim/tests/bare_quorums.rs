@@ -1,7 +1,7 @@
 //! Ranges that have a quorum and none to spare, or only with a member that is still being copied to.
 
 use ringkeep_core::{Id, RangePhase, Request, Response, Span, Tuning};
-use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, MS, Micros, Ring, SECOND, Settings, is};
 
 /// A ring with records, and a key that machine 0 owns.
 fn filled(hosts: usize, keys: usize, settings: Settings) -> Checked<(Ring, String)> {
@@ -52,6 +52,37 @@ fn a_roster_does_not_shrink_to_members_that_died_before_its_seal() -> Checked {
             assert!(ring.get(0, &key)?.is_ok(), "{deaths_at} ms, {cut_lasts} us");
         }
     }
+    Ok(())
+}
+
+/// Machine 0's range has them all. Gives how many rosters have followed by each time.
+fn rosters_after_deaths(deaths: &[(usize, Micros)], times: [Micros; 2]) -> Checked<[u64; 2]> {
+    let (mut ring, key) = filled(12, 50, Settings::default())?;
+    let (began, first) = (ring.world.now, ring.range_at(0, &key).unwrap().epoch);
+    for &(m, at) in deaths {
+        ring.run_for(began + at - ring.world.now)?;
+        ring.world.destroy(m);
+    }
+    let mut counts = [0; 2];
+    for (count, at) in counts.iter_mut().zip(times) {
+        ring.run_for(began + at - ring.world.now)?;
+        *count = ring.range_at(0, &key).unwrap().epoch - first;
+    }
+    let members = ring.range_at(0, &key).unwrap().members;
+    let is_seated = |m: usize| members.iter().any(|it| it.id() == ring.world.machines[m].id());
+    assert!(members.len() == 7 && !deaths.iter().any(|(m, _)| is_seated(*m)));
+    ring.finish().map(|()| counts)
+}
+
+#[test]
+fn deaths_that_leave_no_member_to_spare_are_made_good_at_once_and_by_one_seal() -> Checked {
+    assert_eq!(rosters_after_deaths(&[(1, 0), (3, 0), (5, 0)], [5 * SECOND, 20 * SECOND])?, [1, 1]);
+    Ok(())
+}
+
+#[test]
+fn two_members_that_die_a_moment_apart_have_their_grace_and_go_by_one_seal() -> Checked {
+    assert_eq!(rosters_after_deaths(&[(1, 0), (3, 2 * SECOND)], [6 * SECOND, 20 * SECOND])?, [0, 1]);
     Ok(())
 }
 

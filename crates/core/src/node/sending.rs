@@ -74,7 +74,7 @@ impl Node {
                 has_detour
                     || peer.fitness() != Fitness::Good
                     || self.cx.budget.is_ignored_by(peer.id(), timeout),
-                timeout,
+                links.least_round_trip(peer).unwrap_or(timeout),
             )
         };
         neighbours.sort_by_cached_key(rank);

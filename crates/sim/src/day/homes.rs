@@ -138,7 +138,8 @@ impl Homes {
     /// Draws a home's line and disk.
     pub fn furnish(&mut self, m: usize) {
         let world = &mut self.ring.world;
-        let uplinks = Vec::from_iter(self.shape.uplinks_mbit_s.iter().flat_map(|&(rate, count)| vec![rate; count]));
+        let uplinks =
+            Vec::from_iter(self.shape.uplinks_mbit_s.iter().flat_map(|&(rate, count)| vec![rate; count]));
         let uplink = pick(&mut self.rng, &uplinks);
         world.set_uplink(m, uplink);
         world.machines[m].sync_extra = if self.rng.u8(..4) == 0 { 20 * MS } else { 0 };

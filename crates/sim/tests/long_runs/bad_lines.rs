@@ -384,8 +384,7 @@ fn is_no_flooded_line_called_slow(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-#[should_panic(expected = "misses its figures")]
-fn known_issue_a_flooded_orderer_takes_its_line_for_slow() {
+fn a_flooded_orderer_does_not_take_its_line_for_slow() {
     assert_every_seed(60, is_no_flooded_line_called_slow);
 }
 

@@ -33,9 +33,14 @@ const ROUNDS_A_PING: u32 = 8;
 const STALL_MAX: Duration = secs(1);
 /// A line that reorders may hold several pings running for this long.
 const JITTER_MAX: Duration = ms(120);
+/// A stall delays each later ping less. A queue that grows by this much in so many spans running is none.
+const RISE_MIN: Duration = ms(10);
+const RISES_MIN: u32 = 3;
 /// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
 const LOSS_MAX: f64 = 0.4;
 const LOSSES_IN_A_ROW_MAX: usize = 3;
+/// At this share of what got through, a queue of this node's own plainly drains.
+const DEEP_CUT: f64 = 0.7;
 const PING_GAP: Duration = ms(25);
 const BYTES_PER_PING: u64 = 16_000;
 /// While messages wait, pings take this part of the rate at most.
@@ -48,6 +53,7 @@ const PINGS_MAX: usize = 128;
 /// Within less, jitter would spoil a rate, and pings may pass each other.
 const SPAN_MIN: Duration = ms(100);
 const BASE_PERIOD: Duration = secs(5);
+const BASES_MAX: usize = 16;
 /// One neighbour's own queue must not pass for this node's.
 pub(crate) const NEIGHBOURS: usize = 3;
 
@@ -108,6 +114,8 @@ pub(super) struct Gauge {
     /// When the latest ping was sent that met no queue.
     clear_at: Time,
     span_start: Option<Sample>,
+    /// In how many spans running the queue has grown.
+    rises: u32,
     loss: f64,
 }
 
@@ -129,6 +137,7 @@ impl Default for Gauge {
             queues,
             clear_at: Time(0),
             span_start,
+            rises: 0,
             loss,
         }
     }
@@ -212,13 +221,16 @@ impl Gauge {
 
     fn base(&mut self, now: Time, to: Id, took: Duration) -> Duration {
         let known = self.bases.iter().position(|base| base.to == to).map(|at| self.bases.remove(at));
-        let mut base = known.unwrap_or(Base { to, least: [took; 2], since: now });
+        // A queue makes the usual neighbours seem far, and others are tried. Their first answers have waited in it too.
+        let standing =
+            if let [a, b, c] = self.queues[..] { c.clamp(a.min(b), a.max(b)) } else { Duration::ZERO };
+        let mut base = known.unwrap_or(Base { to, least: [took.saturating_sub(standing); 2], since: now });
         if now - base.since > BASE_PERIOD {
             (base.least, base.since) = ([took, base.least[0]], now);
         }
         base.least[0] = base.least[0].min(took);
         let least = base.least[0].min(base.least[1]);
-        self.bases.truncate(2 * NEIGHBOURS);
+        self.bases.truncate(BASES_MAX);
         self.bases.insert(0, base);
         least
     }
@@ -245,9 +257,13 @@ impl Gauge {
         let bytes = (ping.total - start.ping.total) as f64;
         let delivered = bytes / span.as_secs_f64();
         let sent = bytes / (ping.sent_at - start.ping.sent_at).as_secs_f64();
+        self.rises = if queue > start.queue.max(queue_max) + RISE_MIN { self.rises + 1 } else { 0 };
         let is_draining = delivered > 1.1 * sent;
         if shared_queue <= queue_max && self.loss <= LOSS_MAX {
             self.grow(now, delivered, span);
+        } else if !is_draining && self.is_foreign(shared_queue) {
+            self.bases.iter_mut().flat_map(|base| &mut base.least).for_each(|least| *least += shared_queue);
+            (self.queues, self.span_start) = Default::default();
         } else if sent > RATE_MIN
             && (!is_draining || self.limit.is_none())
             && !self.is_unmoved(shared_queue)
@@ -265,7 +281,7 @@ impl Gauge {
     fn may_be_chance(&self, ping: Ping, queue: Duration, delivered: f64) -> bool {
         let is_unlikely = self.limit.as_ref().is_none_or(|limit| delivered < limit.rate / 2.0)
             && self.loss <= LOSS_MAX
-            && (queue < JITTER_MAX || !self.strain.is_zero());
+            && (queue < JITTER_MAX || !self.strain.is_zero() && self.rises < RISES_MIN);
         (is_unlikely || self.is_prone_to_stalls(ping.sent_at) && queue < STALLED_QUEUE_MAX)
             && ping.sent_at - self.clear_at < STALL_MAX
     }
@@ -276,8 +292,17 @@ impl Gauge {
 
     /// Whether a queue has neither grown nor overflowed since the last cut. It is then draining, or is not this node's.
     fn is_unmoved(&self, queue: Duration) -> bool {
-        let last_cut = self.limit.as_ref().filter(|limit| limit.cuts > 0 && self.loss == 0.0);
+        let last_cut = self.limit.as_ref().filter(|limit| limit.cuts > 0 && self.loss < LOSS_MAX / 2.0);
         last_cut.is_some_and(|limit| queue.as_secs_f64() < limit.queue + QUEUE_MAX.as_secs_f64())
+    }
+
+    /// Whether a queue stays level though the rate is well under what got through, as behind a household's upload.
+    fn is_foreign(&self, queue: Duration) -> bool {
+        let is_level =
+            self.queues.len() == NEIGHBOURS && self.queues.iter().all(|it| *it < queue + QUEUE_MAX / 2);
+        is_level
+            && self.is_unmoved(queue)
+            && self.limit.as_ref().is_some_and(|it| self.rate < DEEP_CUT * it.rate)
     }
 
     fn grow(&mut self, now: Time, delivered: f64, span: Duration) {

@@ -103,6 +103,11 @@ impl Budget {
         self.gauge.rate as u64
     }
 
+    /// The bytes a second that it has lately sent in datagrams.
+    pub fn usual(&self) -> u64 {
+        self.usual as u64
+    }
+
     /// What all else leaves of the rate to work that now sends so many bytes a second, and at least a part.
     pub fn left_for(&self, own: f32) -> f32 {
         (self.gauge.rate - (self.usual - f64::from(own)).max(0.0)).max(self.gauge.rate / LEFT_PARTS_MAX)

@@ -169,6 +169,41 @@ fn a_delay_that_is_not_its_own_costs_a_busy_node_one_cut_at_most() {
 }
 
 #[test]
+fn a_node_uses_its_line_again_soon_after_a_household_has_begun_to_upload() {
+    let mut line = Line::new(1.0, ms(500));
+    line.offer(100_000.0, secs(10));
+    line.delays = [ms(400); NEIGHBOURS];
+    line.offer(100_000.0, secs(3));
+    let tally = line.offer(100_000.0, secs(1));
+    assert!(tally.used > 0.4, "{tally:?}");
+}
+
+#[test]
+fn a_queue_that_keeps_growing_is_no_stall_of_busy_processors() {
+    let mut line = Line::new(10.0, secs(2));
+    line.budget.set_strain(ms(1));
+    line.offer(900_000.0, secs(10));
+    let tally = line.offer(1.5 * line.rate, secs(3));
+    assert!(tally.longest_queue < ms(450), "{tally:?}");
+}
+
+#[test]
+fn a_neighbour_that_is_first_asked_behind_a_queue_does_not_hide_it() {
+    let mut budget = Budget::default();
+    let mut ping = |neighbour: u128, at: u64, took: u64| {
+        budget.set_time(Time(0) + ms(at));
+        budget.charge(100_000);
+        budget.note_ping(Id(neighbour), at as u32);
+        budget.set_time(Time(0) + ms(at + took));
+        budget.handle_pong(Id(neighbour), at as u32);
+        budget.rate()
+    };
+    let before = (0..6).map(|nth| ping(1, nth * 400, 40)).last();
+    (0..2).for_each(|nth| _ = ping(1, 2400 + nth * 400, 340));
+    assert!(Some(ping(2, 3200, 380)) < before.map(|rate| rate / 2));
+}
+
+#[test]
 fn a_stall_of_busy_processors_is_no_limit_but_a_line_that_shrinks_is() {
     let mut line = Line::new(10.0, ms(500));
     line.budget.set_strain(ms(3));

@@ -85,6 +85,11 @@ fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
     placement::distinct_hosts(&ring.successors(), FELLOWS, |peer| !peer.shares_host(&cx.me))
 }
 
+/// A line that carries so much is not slow. What is late there waits behind this node's own work, as it would anywhere.
+fn is_busy(cx: &Context) -> bool {
+    cx.budget.usual() >= CHOKED_RATE
+}
+
 impl LineJudge {
     /// Only the writes that this node would order again say anything of the load that it is spared.
     pub fn note_write(&mut self, cx: &Context, ring: &Overlay, roster: &Roster, is_own: bool) {
@@ -118,7 +123,7 @@ impl LineJudge {
 
     /// The uplink has no room for a write. Ballast goes ahead of writes, and would show nothing of that.
     pub fn note_refusal(&mut self, cx: &mut Context) {
-        if cx.budget.rate() < CHOKED_RATE {
+        if cx.budget.rate() < CHOKED_RATE && !is_busy(cx) {
             self.choked_at = Some(cx.now);
             if self.score.streak > 0 {
                 self.rest_until = cx.now;
@@ -256,6 +261,10 @@ impl LineJudge {
     }
 
     fn judge(&mut self, cx: &mut Context, ring: &mut Overlay, demerits: i32) {
+        if demerits > 0 && cx.me.fitness() == Fitness::Good && is_busy(cx) {
+            (self.stage, self.score.streak, self.rest_until) = (Stage::Idle, 0, cx.now + SHORT_REST);
+            return;
+        }
         let (now, before, is_first) = (cx.now, cx.me.fitness(), self.score.streak >= 0);
         let verdict = self.score.add(cx, demerits, self.was_choked_within(now, REST));
         self.stage = match (verdict, self.score.streak) {

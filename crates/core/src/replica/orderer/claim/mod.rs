@@ -10,6 +10,7 @@ mod fills;
 mod full_nodes;
 mod graves;
 mod line_up;
+mod losses;
 mod merge;
 mod parts;
 pub mod phase;

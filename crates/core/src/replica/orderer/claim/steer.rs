@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::losses::GRACE;
 use super::plan::{Goals, Member, Situation, Volunteer};
 use super::sweeps::state::Pulling;
 use super::{Claim, Follower};
@@ -14,8 +15,6 @@ use crate::types::{
 };
 use crate::wire::Priority;
 
-/// How long a dead member keeps its seat. A restart within this costs no copy.
-const GRACE: Duration = secs(6);
 /// How long a dead member keeps its vote, where it keeps its seat. Until then it could still make a quorum with any
 /// one other, if it was only cut off. Afterwards the others can restart without it.
 const VOTE_GRACE: Duration = secs(20);
@@ -37,21 +36,15 @@ impl Follower {
         self.in_step && !self.sweeps.is_far_behind() && !self.is_silent(env) && self.fenced.is_none()
     }
 
-    fn is_dead_for(&self, env: &Env, time: Duration) -> bool {
-        let dead_since = env.ring.dead_since(self.peer.id());
-        let missing_since = dead_since.map(|dead| dead.min(self.unanswered_since.unwrap_or(dead)));
-        self.is_silent(env) && missing_since.is_some_and(|since| env.cx.now - since > time)
-    }
-
     fn is_missing(&self, env: &Env) -> bool {
         !self.in_step && self.unanswered_since.is_some() || self.is_silent(env)
     }
 
-    fn assess(&self, env: &Env) -> Member {
+    fn assess(&self, env: &Env, grace: Duration) -> Member {
         let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
         // The ring holds it alive, but its votes are refused.
         let is_refused = self.is_silent(env) && env.latest(&self.peer).is_outdated();
-        let is_lost = is_refused || self.is_dead_for(env, GRACE);
+        let is_lost = is_refused || self.is_dead_for(env, grace);
         // A node that is leaving is closed too, but goes on syncing.
         let is_stalled = intake.is_closed() && (self.sweeps.is_overdue() || self.is_silent(env));
         let is_broken = is_lost || is_stalled || intake == Intake::Spent;
@@ -104,12 +97,12 @@ impl Claim {
 
     /// How urgent it is to fill a member that lacks records.
     pub fn repair_priority(&self, env: &Env, ahead: usize) -> Priority {
-        let members = self.members(env);
+        let members = self.members(env, GRACE);
         self.situation(env, &members).priority(ahead, true, env.ring.weather().had_outage_lately())
     }
 
-    fn members(&self, env: &Env) -> Vec<Member> {
-        self.followers.iter().map(|follower| follower.assess(env)).collect()
+    fn members(&self, env: &Env, grace: Duration) -> Vec<Member> {
+        self.followers.iter().map(|follower| follower.assess(env, grace)).collect()
     }
 
     fn situation<'a>(&self, env: &Env, members: &'a [Member]) -> Situation<'a> {
@@ -166,7 +159,8 @@ impl Claim {
         }
         self.follow_news(around);
         candidates.retry_shunned(env, &around.successors);
-        let members = self.members(env);
+        let grace = self.grace(env, &around.successors);
+        let members = self.members(env, grace);
         let situation = self.situation(env, &members);
         let staying = members.iter().filter(|member| !member.is_broken).count();
         let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying);
@@ -263,10 +257,15 @@ impl Claim {
             true => situation.next_seats(wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
             false => Some(same_seats()),
         };
+        if self.awaits_the_rest(env, next_seats.as_deref(), grace) {
+            return;
+        }
         let is_newcomer = |seat: &Peer| self.roster.seat_of(seat.id()).is_none();
         let is_intact = members.iter().all(|member| !member.is_broken);
         let is_new_run = |seat: &Peer| self.roster.vote_of(seat).is_some_and(|vote| !vote.fresh);
-        let needs_word = |seat: &Peer| is_intact && is_newcomer(seat) || is_new_run(seat);
+        // Without their grace, the dead may be only the first of a cut that has taken the quorum too.
+        let needs_word =
+            |seat: &Peer| (is_intact || grace.is_zero()) && is_newcomer(seat) || is_new_run(seat);
         // After a pause of this process, the member that seems long dead may be back, and another have lost its disk.
         let is_risky =
             |seats: &[Peer]| seats.iter().any(needs_word) || self.seat_to_excuse(env, seats).is_some();

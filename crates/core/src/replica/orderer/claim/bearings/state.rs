@@ -35,6 +35,8 @@ pub struct Bearings {
     pub steer_at: Time,
     /// When the node that entry nodes expect to order the writes is next told the route.
     pub show_at: Time,
+    /// Until when a change of members waits, so as to replace all the dead at once.
+    pub gather_until: Option<Time>,
     pub is_ring_short_of_hosts: bool,
     /// Since when a node that the range belongs on has been full, or a closed one has had no heir.
     pub short_of_room_since: Option<Time>,
@@ -58,6 +60,7 @@ impl Bearings {
             merge_at: now,
             show_at: now,
             steer_at: now + ms(5),
+            gather_until: None,
             is_ring_short_of_hosts: false,
             short_of_room_since: None,
             best: (0, now),
