@@ -1,6 +1,7 @@
 """Gets that allow an age, through each interface."""
 
 import os
+import re
 import signal
 import time
 from collections.abc import Callable
@@ -44,6 +45,7 @@ def test_only_a_get_that_asks_for_it_is_old_and_by_no_more(node: Node, key: str)
     assert (old.body, 1 <= int(old.headers["age"]) <= 600) == (b"old", True)
     assert node.http("HEAD", path, headers=AGED).headers["content-length"] == "3"
     assert run("curl", "-s", "-H", "Ringkeep-Max-Age: 600", node.url + path) == b"old"
+    assert re.search(rb"^ringkeep_aged_answers_total [1-9]", node.http("GET", "/metrics").body, re.MULTILINE)
     plain = node.http("GET", path, headers={"cache-control": "max-age=600"})
     assert (plain.body, plain.headers["age"]) == (b"newer", None)
     assert node.http("GET", path, headers={"ringkeep-max-age": "0"}).body == b"newer"

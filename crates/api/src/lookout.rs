@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use ringkeep_core::{Answer, Failure, Filter, Id, Peer, Request, Span, Status};
+use ringkeep_core::{Answer, Failure, Filter, Id, Peer, Request, Response, Span, Status};
 use ringkeep_json::{Check, Outage};
 use ringkeep_node::{Deadline, Handle};
 use tokio::sync::{Notify, watch};
@@ -62,6 +62,8 @@ impl Lookout {
 
     pub fn note(&self, key: &Bytes, answer: &Answer) {
         match answer {
+            // A copy answers without a quorum.
+            Ok(Response::Aged(..)) => {}
             Ok(_) if !self.has_served.load(Ordering::Relaxed) => {
                 self.has_served.store(true, Ordering::Relaxed)
             }

@@ -8,7 +8,8 @@ use prometheus::{
     Opts, Registry, TextEncoder,
 };
 use ringkeep_core::{
-    Answer, Change, Failure, Kind, RangePhase, Reach, Request, RequestCounts, Spending, Status, Write,
+    Answer, Change, Failure, Kind, RangePhase, Reach, Request, RequestCounts, Response, Spending, Status,
+    Write,
 };
 use ringkeep_node::{Handle, Report};
 
@@ -67,6 +68,7 @@ pub(crate) struct Metrics {
     open: IntGaugeVec,
     shed: IntCounterVec,
     pub denied: IntCounter,
+    aged: IntCounter,
 }
 
 fn opts(name: &str, help: &str) -> Opts {
@@ -89,6 +91,7 @@ impl Metrics {
         let open = opts("client_connections", "Open client connections.");
         let shed = opts("client_connections_shed_total", "Connections closed for want of sockets or memory.");
         let denied = opts("client_denials_total", "Requests turned away for their token or origin.");
+        let aged = opts("aged_answers_total", "Gets that allowed an age, and that a copy answered.");
         Metrics {
             node,
             requests: OPERATIONS.map(|op| {
@@ -99,6 +102,7 @@ impl Metrics {
             }),
             open: add(&registry, IntGaugeVec::new(open, &["protocol"])),
             shed: add(&registry, IntCounterVec::new(shed, &["protocol"])),
+            aged: add(&registry, IntCounter::with_opts(aged)),
             denied: add(&registry, IntCounter::with_opts(denied)),
             registry,
         }
@@ -117,6 +121,9 @@ impl Metrics {
             Ok(_) => ok.inc(),
             Err(Failure::OutcomeUnknown) => unknown.inc(),
             Err(_) => refused.inc(),
+        }
+        if let Ok(Response::Aged(..)) = answer {
+            self.aged.inc();
         }
         self.count_for_ring(operation, 1, answer.is_err());
         waits.observe(wait.as_secs_f64());

@@ -80,6 +80,21 @@ fn nothing_is_vouched_once_nobody_asks() -> Checked {
 }
 
 #[test]
+fn where_no_range_is_vouched_for_an_age_costs_no_time() -> Checked {
+    let (mut ring, _) = vouched_ring()?;
+    let keys = Vec::from_iter(ring.keys_of(ORDERER).skip(2).take(12));
+    let mut waits = Vec::new();
+    for key in keys {
+        ring.run_for(75 * SECOND)?;
+        let asked_at = ring.world.now;
+        assert_eq!(age_of(&mut ring, READER, &key, 10)?, None);
+        waits.push(ring.world.now - asked_at);
+    }
+    assert!(3 * waits[11] < 2 * waits[0], "{waits:?}");
+    Ok(())
+}
+
+#[test]
 fn nothing_new_is_sent_before_the_switch() -> Checked {
     let mut ring = Ring::formed(1, Settings { switch_from: None, ..Settings::default() }, 0..4)?;
     ring.world.screen(0..4, is!(Member(ToMember::Peek(_) | ToMember::Vouch(_))));

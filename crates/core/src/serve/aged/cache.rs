@@ -44,12 +44,12 @@ impl Cache {
     }
 
     /// For a state that was asked for in that era.
-    pub fn put(&mut self, cx: &Context, era: u32, id: Id, since: Since, record: Option<&Record>) {
+    pub fn put(&mut self, cx: &mut Context, era: u32, id: Id, since: Since, record: Option<&Record>) {
         self.follow_era(cx);
-        let is_later = |(known, _): &(Since, Held)| {
-            known.as_of.timeline == since.as_of.timeline && known.as_of.time.lead_over(since.as_of.time) > 0
-        };
-        if era != self.era || self.states.peek(&id).is_some_and(is_later) {
+        let Some(now) = cx.both_clocks().filter(|_| era == self.era) else { return };
+        let is_younger =
+            |(known, _): &(Since, Held)| known.elapsed(now).is_some_and(|it| Some(it) < since.elapsed(now));
+        if self.states.peek(&id).is_some_and(is_younger) {
             return;
         }
         self.states.remove(&id, cost);

@@ -63,6 +63,8 @@ pub(super) struct AgedGets {
     /// As a hub: when it last asked for each key, and how many have asked since.
     readers: Recent<Id, (Time, u16)>,
     awaited_len: usize,
+    /// A bit for each of the last answers, which is set if its range was not vouched for.
+    unvouched: u16,
     progress: VecDeque<Progress>,
 }
 
@@ -161,7 +163,12 @@ impl AgedGets {
         errand.waiters.push(waiter);
         let hub = may_use_hub.then(|| gets.nearest_hub(env, id)).flatten();
         let hub = hub.map(|hub| (hub.contact, Path::to(env, hub)));
+        let tag = errand.peek.tag;
         self.send_off(env, errand, hub);
+        // Where few read this way, most ranges are quiet, and to wait for that word would only delay the plain get.
+        if self.unvouched.count_ones() > u16::BITS / 2 {
+            self.fall_back(env, tag);
+        }
     }
 
     fn send_off(&mut self, env: &mut Env, mut errand: Errand, hub: Option<(Contact, Path)>) {
@@ -207,6 +214,9 @@ impl AgedGets {
         let Some(errand) = self.errands.get(tag) else { return };
         let id = errand.peek.id;
         gets.hear_heat(env, id, direct, errand.peek.readers.is_none() && errand.is_member(from.id()));
+        if !matches!(glimpse, Glimpse::Elsewhere(_)) {
+            self.unvouched = self.unvouched << 1 | u16::from(glimpse == Glimpse::Unvouched);
+        }
         match glimpse {
             Glimpse::Vouched { as_of, elapsed_ms, content, record } => {
                 let since = Since::of_answer(as_of, ms(elapsed_ms.into()), errand.began);
