@@ -198,6 +198,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
 - 2027-01-10 [Bad memory discredited a sound disk](bugs/bad-memory-discredited-a-sound-disk.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
+- 2027-01-10 [A seal outran a doubt](bugs/a-seal-outran-a-doubt.md)
 - 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)

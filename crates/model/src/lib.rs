@@ -23,6 +23,7 @@ mod member;
 mod orderer;
 pub mod postmarks;
 pub mod recovery;
+pub mod reseating;
 pub mod serials;
 pub mod strangers;
 pub mod tidings;

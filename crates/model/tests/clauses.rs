@@ -290,6 +290,14 @@ fn a_liar_forges_a_record_if_one_holder_is_enough() {
 }
 
 #[test]
+fn a_write_begins_late_if_a_seal_outruns_a_doubt_or_a_break() {
+    for clause in ["a-doubt-holds-a-seal", "a-break-is-known-before-a-seal"] {
+        let finding = ringkeep_model::reseating::explore(7, 2, move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "safe without {clause}");
+    }
+}
+
+#[test]
 fn a_vouch_goes_wrong_without_any_one_clause() {
     use ringkeep_model::vouching::{Fault, explore};
     for (fault, clause, broken) in [

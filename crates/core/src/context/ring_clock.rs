@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use super::config::Config;
 use super::pace::RealTime;
-use crate::rules::lateness::{LEAD_UNHEEDED_MICROS, lead_over_paused, may_lead_a_break, may_pass_a_break};
+use crate::rules::lateness::{
+    self, LEAD_UNHEEDED_MICROS, lead_over_paused, may_lead_a_break, may_pass_a_break,
+};
 use crate::types::{Boot, Id, Mark, Span, kept, least_elsewhere, ms, secs};
 use crate::wire::{
     Break, Date, Outset, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName,
@@ -132,6 +134,8 @@ pub(crate) struct RingClock {
     timeline: Timeline,
     /// Of each of its breaks.
     news: BTreeMap<Rank, News>,
+    /// The timelines that peers have shown, while some break is news.
+    shown: BTreeMap<Id, Timeline>,
     /// By then a lead over a broken time is gone, or a cut has cost a write its whole deadline.
     lead_life: Duration,
     /// Whether peers understand [`Timeline::led`].
@@ -242,7 +246,7 @@ impl RingClock {
     /// Sets it, to a time that has yet to be proven.
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));
-        (self.news, self.given_up, self.agreements) = Default::default();
+        (self.news, self.shown, self.given_up, self.agreements) = Default::default();
         self.setbacks += 1;
         self.void_own_writes(now);
         self.doubt = Some(Doubt {
@@ -323,6 +327,30 @@ impl RingClock {
         !self.is_foreign(Some(theirs.name))
             && self.timeline().is_some_and(|own| !own.covers_all(span, &theirs.outset(|_| true)))
             && kept("an-heir-tells-its-breaks-first")
+    }
+
+    pub fn has_fresh_break(&self, now: RealTime) -> bool {
+        self.has_news_within(BREAK_LIFE, now)
+    }
+
+    pub fn note_shown(&mut self, peer: Id, theirs: &Timeline, now: RealTime) {
+        match self.has_fresh_break(now) {
+            true => _ = self.shown.insert(peer, theirs.clone()),
+            false => self.shown.clear(),
+        }
+    }
+
+    /// Whether an orderer may end a roster that has these `others`. If it lacks only their word, it asks for that.
+    pub fn may_seal(&mut self, span: Span, others: impl Iterator<Item = Id>, now: RealTime) -> bool {
+        let (has_news, unheard) = (self.has_fresh_break(now), Timeline::named(self.timeline.name));
+        let knows = |id| {
+            !has_news
+                || self.timeline.covers_all(span, &self.shown.get(&id).unwrap_or(&unheard).outset(|_| true))
+        };
+        let knowing = Vec::from_iter(others.map(knows).chain([true]));
+        let may_seal = lateness::may_seal(self.holds_writes(), knowing.into_iter());
+        self.wants_fellows |= !may_seal;
+        may_seal
     }
 
     /// Takes in a peer's timeline, and its time if it has told that.

@@ -187,3 +187,10 @@ pub fn is_vouched_for(members: impl ExactSizeIterator<Item = bool>) -> bool {
     let needed = majority(members.len());
     members.filter(|vouches| *vouches).count() >= needed || !kept("most-members-vouch-for-a-time")
 }
+
+/// The next roster's majority may have saved none of this one's writes, and would vouch for any time. So an orderer seals
+/// only once its own doubt has ended, and most members know the breaks that it does.
+pub fn may_seal(is_in_doubt: bool, know_its_breaks: impl ExactSizeIterator<Item = bool>) -> bool {
+    (!is_in_doubt || !kept("a-doubt-holds-a-seal"))
+        && (is_vouched_for(know_its_breaks) || !kept("a-break-is-known-before-a-seal"))
+}

@@ -231,8 +231,7 @@ fn a_node_that_is_paused_ahead_of_a_broken_time_begins_no_write_late() -> Checke
 
 /// Four members of seven save a newer put. One is then wiped and three restart, onto the time of the three that were paused.
 /// The deadline is short, so that those keep their seats.
-#[test]
-fn a_wiped_member_vouches_for_no_time() -> Checked {
+fn wipe_one_and_restart_three(while_they_start: fn(&mut Ring) -> Checked) -> Checked {
     for seed in 0..7 {
         let deadline = Duration::from_secs(3);
         let settings = Settings { replicas: 7, deadline, latency: Latency::Flat(MS), ..settings() };
@@ -259,7 +258,7 @@ fn a_wiped_member_vouches_for_no_time() -> Checked {
         ring.world.offer_seed(wiped, paused[0]);
         ring.run_for(400 * MS)?;
         kept.iter().for_each(|&m| ring.world.start(m));
-        ring.run_for(900 * MS)?;
+        while_they_start(&mut ring)?;
         ring.world.screen([gateway], is!(Time(_) | Postmark(_)));
         ring.world.resume(gateway);
         ring.run_for(MS)?;
@@ -269,6 +268,23 @@ fn a_wiped_member_vouches_for_no_time() -> Checked {
         assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
     }
     Ok(())
+}
+
+#[test]
+fn a_wiped_member_vouches_for_no_time() -> Checked {
+    wipe_one_and_restart_three(|ring| ring.run_for(900 * MS))
+}
+
+/// Only word of the time is lost, so the range could seat the wiped member again before any clock is proven.
+#[test]
+fn a_wiped_member_is_not_seated_again_before_the_time_is_broken() -> Checked {
+    wipe_one_and_restart_three(|ring| {
+        ring.world.lift_snares();
+        ring.world.screen(0..7, is!(Time(_)));
+        ring.run_for(1500 * MS)?;
+        ring.world.lift_snares();
+        ring.run_for(100 * MS)
+    })
 }
 
 /// The orderer restarts, and its clock is set to a time that has passed, as what it is sent is held up: all of it, or only

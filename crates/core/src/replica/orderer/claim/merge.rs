@@ -24,7 +24,7 @@ impl Orderer {
         let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
         let is_alike =
             is_alike && left.era() == right.era() && left.ticker.ticks.may_join(right.ticker.ticks);
-        if is_spoken_for && !is_alike {
+        if !is_alike && (is_spoken_for || !left.is_time_settled(env) || !right.is_time_settled(env)) {
             return;
         }
         self.stirred.extend([left.span.first, gone.first]);

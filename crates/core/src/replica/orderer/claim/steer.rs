@@ -11,7 +11,7 @@ use crate::replica::orderer::candidates::Candidates;
 use crate::rules::lateness::lead_over;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, ms, secs,
 };
 use crate::wire::Priority;
 
@@ -24,6 +24,8 @@ const RETURN_TIME: Duration = secs(4);
 
 /// How long a round of heartbeats shows that a quorum is in reach, beyond the time that it takes.
 const QUORUM_WORD_LIFE: Duration = Duration::from_millis(200);
+/// How soon a seal that waits for the ring's clock is tried again.
+const TIME_POLL: Duration = ms(20);
 
 /// Those that this node would rather see order the writes, the best first. One that is fit to go on waits for the first.
 fn heirs<'a>(me: &Peer, line: &'a [Peer]) -> &'a [Peer] {
@@ -271,6 +273,7 @@ impl Claim {
             |seats: &[Peer]| seats.iter().any(needs_word) || self.seat_to_excuse(env, seats).is_some();
         match next_seats {
             Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}
+            Some(_) if !self.is_time_settled(env) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest =
@@ -290,6 +293,17 @@ impl Claim {
             self.beat.hurry();
         }
         is_recent && self.beat.is_confirmed() || !kept("a-quorum-is-heard-before-a-swap")
+    }
+
+    /// Whether the ring's clock lets this roster end.
+    pub fn is_time_settled(&self, env: &mut Env) -> bool {
+        let (me, now) = (env.cx.me.id(), env.cx.pace.real_now());
+        let others = self.roster.seats.iter().map(|seat| seat.id()).filter(|id| *id != me);
+        let is_settled = !self.roster.serving || env.cx.ring_clock.may_seal(self.span, others, now);
+        if !is_settled {
+            env.cx.wake_after(TIME_POLL);
+        }
+        is_settled
     }
 
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds or its permit.
