@@ -7,7 +7,7 @@ use crate::harness::{Place, Process};
 #[test]
 fn a_member_that_lies_changes_no_answer_and_no_newcomers_copy() {
     let place = Place::founded(3);
-    let mut ring = place.ring(2);
+    let mut ring = vec![place.node(0), place.node(1)];
     let mut liar = place.command(&place.node_line(2, 2));
     liar.env("RINGKEEP_LIE", place.path("lie"))
         .stderr(std::fs::File::create(place.path("liar.log")).unwrap());
