@@ -248,8 +248,7 @@ impl Table {
         let old = self.search(id).map_or_else(|index| index..index, |index| index..index + 1);
         self.len = self.len - old.len() + usize::from(new.is_some());
         self.changed[usize::from(shard_of(id))] = now;
-        let shard = &mut self.shards[usize::from(shard_of(id))];
-        *shard = shard.splice(old, new, self.shared.as_ref());
+        self.shards[usize::from(shard_of(id))].splice(old, new, self.shared.as_ref());
     }
 
     /// The peers in a span, a shard at a time.
@@ -258,8 +257,11 @@ impl Table {
             let peers = self.shard(shard);
             let start = if shard == shard_of(span.first) { self.split(span.first).0.len() } else { 0 };
             let is_last = shard == shard_of(span.last);
-            let end =
-                if is_last { peers.partition_point(|peer| peer.id() <= span.last) } else { peers.len() };
+            let end = if is_last {
+                self.search(span.last).map_or_else(|index| index, |index| index + 1)
+            } else {
+                peers.len()
+            };
             &peers[start..end]
         })
     }

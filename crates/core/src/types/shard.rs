@@ -1,4 +1,4 @@
-//! The peer table's shards: the records whose IDs share a first byte. They are immutable, so tables can share them.
+//! The peer table's shards: the records whose IDs share a first byte. Tables and their snapshots share them until they change.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
@@ -41,19 +41,21 @@ impl Shard {
         start + self.peers[start..start + alike].partition_point(|peer| peer.id() < id)
     }
 
-    /// This shard with `new` in place of the records at `old`.
-    pub fn splice(&self, old: Range<usize>, new: Option<&Peer>, shared: Option<&SharedRing>) -> Arc<Shard> {
+    /// Puts `new` in place of the records at `old`. A copy touches every record, so it is made only for another's sake.
+    pub fn splice(self: &mut Arc<Shard>, old: Range<usize>, new: Option<&Peer>, shared: Option<&SharedRing>) {
         let sum =
             self.peers[old.clone()].iter().chain(new).fold(self.sum, |sum, peer| sum ^ record_hash(peer));
-        let make = || {
-            let peers = self.peers[..old.start].iter().chain(new).chain(&self.peers[old.end..]);
-            let marks = peers.clone().map(|peer| mark_of(peer.id())).collect();
-            Shard { peers: peers.cloned().collect(), marks, sum }
+        let edit = |shard: &mut Shard| {
+            shard.marks.splice(old.clone(), new.map(|peer| mark_of(peer.id())));
+            shard.peers.splice(old, new.cloned());
+            shard.sum = sum;
         };
-        match shared {
-            Some(shared) => shared.intern(sum, make),
-            None => Arc::new(make()),
-        }
+        let Some(shared) = shared else { return edit(Arc::make_mut(self)) };
+        *self = shared.intern(sum, || {
+            let mut copy = Shard::clone(self);
+            edit(&mut copy);
+            copy
+        });
     }
 
     pub fn all_of(mut peers: Vec<Peer>) -> Vec<Arc<Shard>> {
@@ -115,6 +117,22 @@ impl SharedRing {
 mod tests {
     use super::*;
     use crate::types::{Boot, PeerInfo, test_peer};
+
+    #[test]
+    fn a_shard_that_changes_leaves_its_snapshots_as_they_were() {
+        let peer = |second: u8| {
+            let mut peer = (*test_peer(7, "host")).clone();
+            peer.contact.key.0[1] = second;
+            Peer::new(peer)
+        };
+        let parts = |shard: &Shard| (shard.peers.clone(), shard.marks.clone(), shard.sum);
+        let made_of = |seconds: &[u8]| parts(&Shard::all_of(seconds.iter().map(|it| peer(*it)).collect())[7]);
+        let mut shard = Shard::all_of(vec![peer(1), peer(3)]).swap_remove(7);
+        shard.splice(1..1, Some(&peer(2)), None);
+        let snapshot = Arc::clone(&shard);
+        shard.splice(0..1, None, None);
+        assert_eq!([parts(&snapshot), parts(&shard)], [made_of(&[1, 2, 3]), made_of(&[2, 3])]);
+    }
 
     /// Nodes compare these sums, and would pull each other's tables for ever.
     #[test]
