@@ -116,6 +116,7 @@ impl Entrance {
         }
     }
 
+    /// The kernel knows a connection's age, so a port that is seldom marked dates it no worse, but for a suspend.
     pub fn poll_accept(
         &mut self,
         cx: &mut Context,
@@ -124,7 +125,9 @@ impl Entrance {
             self.mark();
             return Poll::Pending;
         };
-        Poll::Ready(Ok((stream, from, self.marks.take(1))))
+        let (asked_at, info) = (std::time::Instant::now(), tcp_info(&stream));
+        let opened = self.anchor.date(info.unanswered_for, asked_at).filter(|_| info.segments > 0);
+        Poll::Ready(Ok((stream, from, self.marks.take(1).max(opened.unwrap_or_default()))))
     }
 
     pub fn date(&self, stream: TcpStream, connected: Moment) -> Dated {
@@ -183,6 +186,8 @@ struct TcpInfo {
     /// How many have brought data.
     segments: u32,
     last_segment_age: Duration,
+    /// Since it last sent data, or else since it was opened.
+    unanswered_for: Duration,
     /// Whether some of what was written has yet to be sent or acknowledged, and still can be.
     is_sending: bool,
 }
@@ -200,6 +205,7 @@ fn tcp_info(stream: &TcpStream) -> TcpInfo {
         offered_window: info[58].into(),
         segments: info[38],
         last_segment_age: Duration::from_millis(info[13].into()),
+        unanswered_for: Duration::from_millis(info[11].into()),
     }
 }
 
@@ -433,6 +439,20 @@ mod tests {
         let (is_behind, room) = overdue(10_000).await;
         assert_eq!(is_behind, room == 0);
         assert!(overdue(2 << 20).await.0);
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_dated_by_its_opening_however_old_the_last_mark_is() {
+        let (socket, wait) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Duration::from_millis(200));
+        let mut entrance = Entrance::new(socket, Moment::now(), wait);
+        std::thread::sleep(wait);
+        let before = Moment::now();
+        let mut client = std::net::TcpStream::connect(entrance.socket.local_addr().unwrap()).unwrap();
+        let after = Moment::now();
+        std::thread::sleep(wait);
+        io::Write::write_all(&mut client, b"later").unwrap();
+        let (_, _, date) = std::future::poll_fn(|cx| entrance.poll_accept(cx)).await.unwrap();
+        assert!((before - wait / 2..=after).contains(&date), "{before:?} {date:?} {after:?}");
     }
 
     #[tokio::test]

@@ -44,6 +44,8 @@ const OLD_VALUES_WAIT: Duration = Duration::from_secs(8);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// How often the kernel's queues are marked within a deadline's margin. A date may be early by one interval.
 const MARKS_A_MARGIN: u32 = 4;
+/// A port with no connection needs marks only to get past a suspend. Most nodes' ports are so all day.
+const UNUSED_MARKS_APART: u32 = 8;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -161,6 +163,9 @@ impl Listener {
                 _ = marking.tick() => {
                     entrance.mark();
                     open.values().for_each(|connection| connection.socket.mark());
+                    if open.is_empty() {
+                        marking.reset_after(marking.period() * UNUSED_MARKS_APART);
+                    }
                     continue;
                 }
                 () = &mut voided => {
@@ -205,6 +210,9 @@ impl Listener {
                     serve(Client { stream, arrival, is_owner, activity, pool, stopping }).await;
                 }
             });
+            if open.is_empty() {
+                marking.reset();
+            }
             open.insert(task.id(), Connection { socket, activity, pool, task });
         }
         drop(entrance);
