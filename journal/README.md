@@ -16,6 +16,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
 - 2027-01-10 [One member's answer proves nothing](decisions/one-members-answer-proves-nothing.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
+- 2027-01-10 [Old values are wiped in place, unless a merge writes less](decisions/wiping-in-place.md)
 - 2027-01-10 [Gets that allow an age](decisions/gets-that-allow-an-age.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)

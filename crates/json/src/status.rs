@@ -517,7 +517,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
             "This node's disk or memory has altered records. They are set aside, and the other members' copies take their place. Test the memory and the disk, and tell the ring's operator.",
         ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
-        (status.has_set_aside, "Some of this node's records were set aside, after a recovery or because other members ran on old disks. Tell the ring's operator."),
+        (status.has_set_aside, "Some of this node's records were set aside, after a recovery or because other members ran on old disks. They stay even if their keys are deleted. Tell the ring's operator."),
         (status.awaits_room(), AWAITS_ROOM),
     ]
     .into_iter()

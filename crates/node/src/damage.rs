@@ -119,7 +119,7 @@ pub async fn watch(data: Pinned, boot: Boot, node: Handle) {
                 Topic::Damage,
                 format!(
                     "this node is repaired, but keeps {place}, or an earlier one beside it, which may have records \
-                     that were not rescued; delete it once the ring's operator says that no records are missing"
+                     that were not rescued, and values that have since been deleted; delete it once the ring's operator says that no records are missing"
                 ),
             ),
             _ => {}

@@ -1,15 +1,15 @@
 //! Reads rows in the order of their keys, from journals and runs at once.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use crate::Result;
 use crate::files::{NamedFile, Patience};
 use crate::journal::{Journal, Place};
 use crate::key::Key;
 use crate::row::{HEADER_LEN, Header, Row};
 use crate::table::Table;
 use crate::view::Run;
+use crate::{Result, wipe};
 
 /// Reads start short, since most scans are, and double up to the longest.
 const READ_MIN: usize = 4 << 10;
@@ -142,6 +142,13 @@ impl<'a> RunCursor<'a> {
         self.need(header.row_len(), patience)?;
         header.row(self.window.from(self.offset)).ok_or_else(|| self.tables[0].file.damaged(self.offset))
     }
+
+    fn is_wiped(&mut self, patience: Patience) -> Result<bool> {
+        let header = self.header.expect("the cursor is at a row");
+        self.need(header.row_len(), patience)?;
+        let bytes = self.window.from(self.offset);
+        Ok(wipe::is_wiped(&bytes[HEADER_LEN..header.row_len()]) && header.row(bytes).is_none())
+    }
 }
 
 enum Source<'a> {
@@ -162,6 +169,10 @@ impl Source<'_> {
             Source::Journal(cursor) => cursor.row(patience),
             Source::Run(cursor) => cursor.row(patience),
         }
+    }
+
+    fn is_wiped(&mut self, patience: Patience) -> Result<bool> {
+        if let Source::Run(cursor) = self { cursor.is_wiped(patience) } else { Ok(false) }
     }
 
     fn advance(&mut self, patience: Patience) -> Result<()> {
@@ -221,11 +232,39 @@ impl<'a> Cursor<'a> {
         self.sources[self.at.expect("the cursor is at a row").1].row(self.patience)
     }
 
+    /// Whether that row is wiped, as it may be if the store has newer runs than the cursor's.
+    pub fn is_wiped(&mut self) -> Result<bool> {
+        self.sources[self.at.expect("the cursor is at a row").1].is_wiped(self.patience)
+    }
+
+    /// The sources whose rows of the key are hidden by that one.
+    fn hidden(&mut self) -> impl Iterator<Item = &mut Source<'a>> {
+        let (key, newest) = self.at.expect("the cursor is at a row");
+        self.sources[newest + 1..].iter_mut().filter(move |it| it.key_and_len().is_some_and(|at| at.0 == key))
+    }
+
     /// Checks every row of the key.
     pub fn check(&mut self) -> Result<()> {
-        let (key, patience) = (self.key(), self.patience);
-        let mut holders = self.sources.iter_mut().filter(|source| source.key_and_len().map(|at| at.0) == key);
-        holders.try_for_each(|source| source.row(patience).map(drop))
+        let patience = self.patience;
+        self.row()?;
+        self.hidden()
+            .try_for_each(|it| if it.is_wiped(patience)? { Ok(()) } else { it.row(patience).map(drop) })
+    }
+
+    /// Where the tables' hidden values of the key lie, but for those that are wiped.
+    pub fn stale_values(&mut self) -> Result<Vec<(&'a NamedFile, Range<u64>)>> {
+        let (mut values, patience) = (Vec::new(), self.patience);
+        for source in self.hidden() {
+            if let Source::Run(cursor) = source {
+                let len = cursor.header.map_or(0, Header::row_len);
+                if len >= HEADER_LEN + wipe::VALUE_LEN_MIN && !cursor.is_wiped(patience)? {
+                    let value = cursor.offset + HEADER_LEN as u64..cursor.offset + len as u64;
+                    values.push((&*cursor.tables[0].file, value));
+                }
+            }
+        }
+        // If the newest is damaged, salvage has a use for them.
+        if values.is_empty() { Ok(values) } else { self.row().map(|_| values) }
     }
 
     pub fn advance(&mut self) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::fs;
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind, IoSliceMut, Read, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -42,6 +42,8 @@ pub trait File: Send + Sync {
     fn trim(&self) -> io::Result<()>;
     /// Frees whole pages, which then read as zeros, if the file system can.
     fn discard(&self, pages: Range<u64>) -> io::Result<()>;
+    /// Makes all of it zeros, keeps its blocks, and syncs it.
+    fn blank(&self) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     /// Drops its clean pages from memory, so that the next read of each reaches the device.
     fn uncache(&self) -> io::Result<()>;
@@ -59,6 +61,10 @@ pub trait Folder: Send {
     fn recycle(&self, name: &str) -> io::Result<()>;
     /// As `create`, but the file may begin with up to `len_max` bytes of a recycled one.
     fn reuse(&self, name: &str, len_max: u64) -> io::Result<Box<dyn File>>;
+    /// [Blanks](File::blank) the recycled files, as release 0.4.1 did not.
+    fn blank_spares(&self) -> io::Result<()> {
+        Ok(())
+    }
     fn sync(&self) -> io::Result<()>;
     /// Lets go of what was fetched before the last call.
     fn age_fetched(&self) {}
@@ -96,6 +102,16 @@ pub(crate) fn open_locked(folder: &Path) -> io::Result<fs::File> {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let folder = fs::File::from(with_descriptor(|| rustix::fs::open(folder, flags, Mode::empty()))?);
     folder.lock().map(|()| folder)
+}
+
+/// Where the file system can mark blocks as unwritten, this wears no disk.
+pub(crate) fn blank(mut file: &fs::File) -> io::Result<()> {
+    let len = file.metadata()?.len();
+    if rustix::fs::fallocate(file, FallocateFlags::ZERO_RANGE, 0, len).is_err() {
+        file.rewind()?;
+        io::copy(&mut io::repeat(0).take(len), &mut file)?;
+    }
+    file.sync_data()
 }
 
 /// A lack of descriptors is no fault of the disk's, and reads and commits need none. So the caller waits for one.
@@ -159,6 +175,10 @@ impl Folder for DiskFolder {
 
     fn reuse(&self, name: &str, len_max: u64) -> io::Result<Box<dyn File>> {
         if self.reserve.give(&self.folder, name, len_max)? { self.open(name) } else { self.create(name) }
+    }
+
+    fn blank_spares(&self) -> io::Result<()> {
+        self.reserve.blank_spares()
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -225,6 +245,10 @@ impl File for DiskFile {
             Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::NOSPC | Errno::DQUOT) => Ok(()),
             done => Ok(done?),
         }
+    }
+
+    fn blank(&self) -> io::Result<()> {
+        blank(&self.file)
     }
 
     fn sync(&self) -> io::Result<()> {

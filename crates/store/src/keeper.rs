@@ -19,6 +19,7 @@ use crate::policy::{Limits, RUNS_MAX};
 use crate::row::HEADER_LEN;
 use crate::table::{Builder, Table};
 use crate::view::{Reader, Run, View};
+use crate::witness::Witness;
 use crate::writer::Tail;
 use crate::{Error, Result, squeeze, voids, witness};
 
@@ -32,6 +33,8 @@ pub(crate) struct Merge {
     age: u64,
     /// The garbage that was thought to be in the inputs and has not been met yet.
     expected_garbage: u64,
+    /// If it is of all runs: the keeper's time at the last flush before it.
+    cleans_as_of: Option<u64>,
 }
 
 pub struct Keeper {
@@ -46,6 +49,10 @@ pub struct Keeper {
     pub(crate) retired: Vec<(Arc<NamedFile>, bool)>,
     /// Those that readers may still have.
     pub(crate) earlier_views: Vec<Weak<View>>,
+    pub(crate) owes_full_merge: bool,
+    /// What the owner last gave to [`Keeper::set_time`], and what that was as this run's last flush began.
+    pub(crate) time: u64,
+    flushed_as_of: Option<u64>,
 }
 
 impl Keeper {
@@ -58,8 +65,47 @@ impl Keeper {
     ) -> Keeper {
         let reader =
             Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits, is_cramped: Arc::default() };
-        let (merges, retired, earlier_views) = Default::default();
-        Keeper { folder, reader, tail: Arc::new(Mutex::new(tail)), facts, merges, retired, earlier_views }
+        Keeper {
+            folder,
+            reader,
+            tail: Arc::new(Mutex::new(tail)),
+            time: facts.clean_as_of.unwrap_or(0),
+            facts,
+            merges: Vec::new(),
+            retired: Vec::new(),
+            earlier_views: Vec::new(),
+            owes_full_merge: false,
+            flushed_as_of: None,
+        }
+    }
+
+    /// Dates what has been committed so far, on any scale.
+    pub fn set_time(&mut self, time: u64) {
+        self.time = time;
+    }
+
+    /// No file has a value that was replaced or removed by then. A merge of all runs moves it on, and so does a
+    /// [cleaning](crate::Erasure::cleaning).
+    pub fn clean_as_of(&self) -> u64 {
+        self.facts.clean_as_of.unwrap_or(0)
+    }
+
+    pub(crate) fn note_clean(&mut self, time: u64) -> Result<()> {
+        (self.facts.clean_as_of, self.flushed_as_of) = (Some(time), Some(time));
+        Manifest::write(&*self.folder, &self.facts, &self.reader.view())
+    }
+
+    /// Whether no merge is under way, and readers have only the present files.
+    pub(crate) fn is_at_rest(&mut self) -> Result<bool> {
+        let is_at_rest = self.merges.is_empty() && self.earlier_views.iter().all(|it| it.strong_count() == 0);
+        if is_at_rest && !self.retired.is_empty() {
+            self.close_retired()?;
+        }
+        Ok(is_at_rest)
+    }
+
+    pub(crate) fn drop_witness_copies(&self) -> Result<()> {
+        Witness::drop_copies(&*self.folder, &self.tail)
     }
 
     /// Flushes if a journal is full, and says whether it did.
@@ -76,6 +122,7 @@ impl Keeper {
 
     /// Moves all that has been committed to tables.
     pub fn flush(&mut self) -> Result<()> {
+        let time = self.time;
         let mut view = View::clone(&self.reader.view());
         if view.newest_journal().index.read().len > PAGE as u64 {
             let age = view.newest_journal().file.name.age + 1;
@@ -84,7 +131,9 @@ impl Keeper {
             self.publish(view)?;
             self.tail.lock().switch_to(journal)?;
         }
-        self.flush_sealed()
+        self.flush_sealed()?;
+        self.flushed_as_of = Some(time);
+        Ok(())
     }
 
     fn flush_sealed(&mut self) -> Result<()> {
@@ -111,7 +160,9 @@ impl Keeper {
             hidden.is_some() || !is_removal || is_last_guard
         };
         let len = sealed.iter().map(|journal| journal.index.read().rows_len).sum();
-        while let Some(table) = self.write_table(&mut cursor, age, (len, self.table_len()), &mut is_needed)? {
+        while let Some(table) =
+            self.write_table(&mut cursor, age, (len, self.table_len()), &[], &mut is_needed)?
+        {
             run.tables.push(table);
         }
         drop(cursor);
@@ -140,18 +191,21 @@ impl Keeper {
         {
             let tables = view.runs[inputs.clone()].iter().flat_map(|run| &run.tables);
             let age = tables.map(|table| table.file.name.age).max().unwrap_or_default();
-            let expected_garbage = if inputs.len() == view.runs.len() { self.facts.garbage } else { 0 };
+            let is_full = inputs.len() == view.runs.len();
+            let expected_garbage = if is_full { self.facts.garbage } else { 0 };
+            let cleans_as_of = self.flushed_as_of.filter(|_| is_full);
+            self.owes_full_merge &= !is_full;
             view.runs.insert(inputs.end, Run::default());
-            self.merges.push(Merge { inputs, next: Key::MIN, age, expected_garbage });
+            self.merges.push(Merge { inputs, next: Key::MIN, age, expected_garbage, cleans_as_of });
         }
         let Some(mut merge) = self.merges.pop_if(|it| pays(&view, &it.inputs)) else { return Ok(false) };
         let mut cursor = Cursor::new(&[], &view.runs[merge.inputs.clone()], merge.next, Patience::Full)?;
         let len = view.runs[merge.inputs.clone()].iter().map(Run::bytes).sum();
         let len_max = squeezed_len.unwrap_or_else(|| self.table_len());
         // A removal is needed only while an older run may have the row.
-        let table = self.write_table(&mut cursor, merge.age, (len, len_max), |_, is_removal| {
-            !is_removal || merge.inputs.start > 0
-        })?;
+        let is_needed = |_, is_removal: bool| !is_removal || merge.inputs.start > 0;
+        let newer = &view.runs[merge.inputs.end + 1..];
+        let table = self.write_table(&mut cursor, merge.age, (len, len_max), newer, is_needed)?;
         let freed = cursor.passed - table.as_ref().map_or(0, |table| table.listing.rows_len.into());
         let next = cursor.key();
         view.runs[merge.inputs.end].tables.extend(table);
@@ -166,6 +220,10 @@ impl Keeper {
             self.facts.garbage = self.facts.garbage.saturating_sub(merge.expected_garbage);
             let is_output_empty = view.runs[merge.inputs.end].tables.is_empty();
             view.runs.drain(merge.inputs.start..merge.inputs.end + usize::from(is_output_empty));
+            if let Some(time) = merge.cleans_as_of {
+                self.drop_witness_copies()?;
+                self.facts.clean_as_of = Some(time);
+            }
         }
         self.publish(view).map(|()| true)
     }
@@ -178,7 +236,8 @@ impl Keeper {
     ) -> impl Iterator<Item = Range<usize>> + use<> {
         let (limits, lens) = (self.reader.limits, view.runs.iter().map(Run::bytes).collect::<Vec<_>>());
         let first_free = self.merges.last().map_or(0, |merge| merge.inputs.end + 1);
-        let is_wasteful = garbage_max.is_some_and(|max| self.facts.garbage > max)
+        let is_wasteful = self.owes_full_merge
+            || garbage_max.is_some_and(|max| self.facts.garbage > max)
             || limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet, self.reader.is_cramped());
         let all = (first_free == 0 && is_wasteful).then_some(0..lens.len());
         let alike =
@@ -196,12 +255,20 @@ impl Keeper {
         cursor: &mut Cursor,
         age: u64,
         (left, len_max): (u64, u64),
+        newer: &[Run],
         mut is_needed: impl FnMut(Key, bool) -> bool,
     ) -> Result<Option<Arc<Table>>> {
         let mut table: Option<Builder> = None;
-        while cursor.key().is_some() && table.as_ref().is_none_or(|table| table.len() < len_max) {
-            let row = cursor.row()?;
-            if is_needed(row.header.key, row.header.is_removal()) {
+        while let Some(key) = cursor.key()
+            && table.as_ref().is_none_or(|table| table.len() < len_max)
+        {
+            let is_hidden = || newer.iter().any(|run| run.find(key, Probe::of(key)).is_some());
+            let row = if !newer.is_empty() && cursor.is_wiped()? && is_hidden() {
+                None
+            } else {
+                Some(cursor.row()?)
+            };
+            if let Some(row) = row.filter(|row| is_needed(row.header.key, row.header.is_removal())) {
                 let table = match &mut table {
                     Some(table) => table,
                     none => none.insert(Builder::new(NamedFile::create(
@@ -240,9 +307,13 @@ impl Keeper {
     pub fn close_retired(&mut self) -> Result<()> {
         self.folder.age_fetched();
         let closed = self.retired.extract_if(.., |(file, _)| Arc::strong_count(file) == 1);
-        let recycled: Vec<_> =
-            closed.filter_map(|(file, is_recycled)| is_recycled.then_some(file.name)).collect();
-        Ok(recycled.iter().try_for_each(|name| self.folder.recycle(&name.to_string()))?)
+        for file in closed.filter_map(|(file, is_recycled)| is_recycled.then_some(file)) {
+            // Its values would outlast every merge, in the reserve and past the ends of later files.
+            let (name, is_blank) = (file.name.to_string(), file.file.blank().is_ok());
+            drop(file);
+            if is_blank { self.folder.recycle(&name) } else { self.folder.remove(&name) }?;
+        }
+        Ok(())
     }
 
     /// Writes to a file that was removed succeed, and would be acknowledged.

@@ -8,6 +8,7 @@
 
 mod cursor;
 mod doubts;
+mod erasure;
 mod fetched;
 mod files;
 mod filter;
@@ -28,9 +29,11 @@ mod table;
 mod tests;
 mod view;
 mod voids;
+mod wipe;
 mod witness;
 mod writer;
 
+pub use erasure::{Erasure, Progress};
 pub use files::{DiskFolder, File, Folder, Patience};
 pub use keeper::Keeper;
 pub use key::Key;

@@ -25,6 +25,8 @@ pub struct Facts {
     pub flushed: u64,
     /// About how many of the tables' bytes a merge of all runs would free.
     pub garbage: u64,
+    /// See [`crate::Keeper::clean_as_of`]. `None` if release 0.4.1 has had the store since.
+    pub clean_as_of: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

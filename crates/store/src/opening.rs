@@ -18,7 +18,7 @@ use crate::table::Table;
 use crate::view::{Reader, Run, View};
 use crate::witness::Witness;
 use crate::writer::{Tail, Writer};
-use crate::{Error, Result, voids};
+use crate::{Error, Result, voids, wipe};
 
 /// With less than this, the store would fail again at once.
 const FREE_BYTES_MIN: u64 = 1 << 20;
@@ -32,10 +32,15 @@ pub struct Store {
 /// Makes an empty store in an empty folder.
 pub fn create(folder: &dyn Folder) -> Result<()> {
     Witness::create(folder, 0)?;
-    Manifest::write(folder, &Facts::default(), &View { runs: Vec::new(), journals: Vec::new() })
+    Manifest::write(
+        folder,
+        &Facts { clean_as_of: Some(0), ..Facts::default() },
+        &View { runs: Vec::new(), journals: Vec::new() },
+    )
 }
 
-/// Nothing is written before the store is known to be whole, and to be `owner`'s or nobody's. It is `owner`'s after.
+/// Nothing is written before the store is known to be `owner`'s or nobody's, and nothing new before it is known to be
+/// whole. It is `owner`'s after.
 pub fn open(folder: Box<dyn Folder>, owner: Option<String>, limits: Limits) -> Result<Store> {
     open_with(folder, owner, limits, false)
 }
@@ -59,6 +64,7 @@ fn open_with(
         )));
     }
     facts.owner = owner;
+    wipe::resume(&*folder)?;
     let mut view = View { runs: Vec::new(), journals: Vec::new() };
     for (floor, listings) in runs {
         let tables = listings.into_iter().map(|listing| Table::open(&*folder, listing).map(Arc::new));
@@ -86,6 +92,9 @@ fn open_with(
     };
 
     remove_unlisted(&*folder, &view)?;
+    if facts.clean_as_of.is_none() {
+        folder.blank_spares()?;
+    }
     let need = FREE_BYTES_MIN + held_back.as_ref().map_or(0, |(_, batch)| batch.bytes.len() as u64);
     if let Some(newest) = view.journals.last().cloned()
         && folder.free_bytes()? < need

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::files::{open_locked, with_descriptor};
+use crate::files::{blank, open_locked, with_descriptor};
 use crate::journal::PAGE;
 
 const BALLAST: &str = "ballast";
@@ -86,6 +86,15 @@ impl Reserve {
         let blanks: Vec<_> = self.spares().into_iter().filter(|(len, _)| *len == 0).collect();
         blanks.iter().skip(BLANKS).try_for_each(|(_, blank)| fs::remove_file(blank))?;
         (blanks.len()..BLANKS).try_for_each(|_| fs::File::create(self.0.join(spare_name())).map(drop))
+    }
+
+    /// One that can't be blanked is removed.
+    pub(crate) fn blank_spares(&self) -> io::Result<()> {
+        let Ok(_turn) = open_locked(&self.0) else { return Ok(()) };
+        self.spares().into_iter().filter(|(len, _)| *len > 0).try_for_each(|(_, spare)| {
+            let blanked = fs::File::options().write(true).open(&spare).and_then(|file| blank(&file));
+            blanked.or_else(|_| fs::remove_file(&spare))
+        })
     }
 
     fn release(&self, mut len: u64) -> io::Result<()> {

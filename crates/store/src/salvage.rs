@@ -12,7 +12,7 @@ use crate::manifest::{self, Manifest};
 use crate::row::{HEADER_LEN, Header, Row};
 use crate::voids::Void;
 use crate::witness::Witness;
-use crate::{Error, Result};
+use crate::{Error, Result, wipe};
 
 const READ_LEN: usize = 256 * PAGE;
 
@@ -46,6 +46,8 @@ pub fn salvage(
     folder: &dyn Folder,
     mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<()>,
 ) -> Result<Salvaged> {
+    // If that fails, the pages that it would have mended are lost like any others.
+    let _ = wipe::resume(folder);
     let mut salvage = Salvage { folder, failed_reads: 0, doubts: Doubts(None), losses: Doubts(None) };
     let names = salvage.unless_lost(folder.list().map_err(reading("the damaged store")))?.unwrap_or_default();
     let voids: Vec<_> = names.iter().filter_map(|name| Void::parse(name)).collect();

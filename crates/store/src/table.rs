@@ -1,4 +1,4 @@
-//! A file of sorted rows, which never changes.
+//! A file of sorted rows. Nothing in it changes, but for values that a newer table hides, which may be [wiped](crate::wipe).
 //!
 //! Its last row is its index, which stays in memory: a filter, and the start of each block of a few rows. So a
 //! key costs one short read in the table that has it, and seldom any in the others.

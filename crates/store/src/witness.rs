@@ -7,10 +7,13 @@
 //! A slow disk can't afford two syncs in a row. There the witness is synced beside the journal, names only the batch
 //! before, and has a *copy* of the new one. Damage to either file then leaves the batch whole in the other.
 
+use parking_lot::Mutex;
+
 use crate::files::{File, Folder, Patience, reading};
 use crate::journal::{Batch, PAGE, as_head};
 use crate::key::Key;
 use crate::row::{HEADER_LEN, Header};
+use crate::writer::Tail;
 use crate::{Error, Result};
 
 pub const NAME: &str = "witness";
@@ -104,6 +107,20 @@ impl Witness {
         copy.encode(batch, rows);
         self.0.write(copy.offset, &copy.bytes)?;
         self.write_page(batch, batch - 1)
+    }
+
+    /// Writes over the copies, which may have values that the store has since dropped. Commits wait meanwhile.
+    pub(crate) fn drop_copies(folder: &dyn Folder, tail: &Mutex<Tail>) -> Result<()> {
+        let (witness, start) = (Witness(folder.open(NAME).map_err(reading(NAME))?), offset_of_copy(0));
+        if witness.0.size()? <= start {
+            return Ok(());
+        }
+        let tail = tail.lock();
+        // The last batch's copy stood in for its number.
+        witness.write_number(tail.last_synced()?)?;
+        witness.sync()?;
+        witness.0.write(start, &vec![0; (witness.0.size()? - start) as usize])?;
+        witness.sync()
     }
 
     /// For a batch that the journal has synced.

@@ -31,6 +31,10 @@ impl Tail {
         Tail { journal, zeroed_to: 0, last_batch, failure: None }
     }
 
+    pub fn last_synced(&self) -> Result<u64> {
+        self.failure.clone().map_or(Ok(self.last_batch), Err)
+    }
+
     /// Goes on in a new journal.
     pub fn switch_to(&mut self, journal: Arc<Journal>) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;

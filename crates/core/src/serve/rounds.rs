@@ -180,6 +180,10 @@ impl Rounds {
         Some((tag, round, self.memory(env, round.id)))
     }
 
+    pub fn drop_cache(&mut self) {
+        self.cache = Recent::default();
+    }
+
     pub fn cached_records(&mut self) -> impl Iterator<Item = &mut Record> {
         self.cache.values_mut().map(|cached| &mut cached.record)
     }

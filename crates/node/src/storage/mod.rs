@@ -5,6 +5,7 @@ mod engine;
 mod fetcher;
 mod filling;
 mod folders;
+mod forgetting;
 mod format1;
 mod meter;
 mod opening;
@@ -15,7 +16,7 @@ mod upkeep;
 
 use std::io;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, mpsc as std_mpsc};
+use std::sync::{Arc, PoisonError, mpsc as std_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -86,6 +87,13 @@ impl Disk {
 
     pub fn note_record_bytes(&self, bytes: u64) {
         self.gauges.record_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// `in_step_at` is since 1970. Without it, the last one stands.
+    pub fn set_terms(&self, in_step_at: Option<Duration>, is_past_switch: bool) {
+        let mut terms = self.gauges.terms.lock().unwrap_or_else(PoisonError::into_inner);
+        terms.in_step_at = in_step_at.map(|at| at.as_secs()).or(terms.in_step_at);
+        terms.may_wipe = is_past_switch;
     }
 
     /// One batch at a time: the next may follow its [`DiskEvent::Synced`].

@@ -1,8 +1,8 @@
-//! Background care of the store: flushing, merging, measuring and scrubbing it.
+//! Background care of the store: flushing, merging, cleaning, measuring and scrubbing it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use ringkeep_core::{Row, Table};
 use ringkeep_store::{Keeper, Reader, Scrub, Usage};
 use tokio::sync::mpsc;
 
+use super::forgetting::{Forgetting, Terms};
 use super::meter::Meter;
 use super::space::Space;
 use super::{DiskEvent, Result, to_core};
@@ -39,6 +40,7 @@ pub struct Gauges {
     pub record_bytes: AtomicU64,
     /// A batch lacks room. The upkeep lets it go once there is none left to free.
     pub is_batch_waiting: AtomicBool,
+    pub terms: Mutex<Terms>,
 }
 
 impl Gauges {
@@ -71,12 +73,14 @@ pub struct Upkeep {
     is_quiet: bool,
     scrub: Scrub,
     scrub_at: Instant,
+    forgetting: Forgetting,
 }
 
 impl Upkeep {
     pub fn new(keeper: Keeper, reader: Reader, meter: Arc<Meter>, gauges: Arc<Gauges>) -> Upkeep {
         let (scrub, scrub_at) = (Scrub::default(), Instant::now());
         Upkeep {
+            forgetting: Forgetting::new(keeper.clean_as_of(), Instant::now()),
             keeper,
             reader,
             meter,
@@ -121,9 +125,12 @@ impl Upkeep {
         let _ = report.blocking_send(DiskEvent::Fault(to_core(fault)));
     }
 
-    /// Takes one step of flushing or merging, if any is due.
+    /// Takes one step of flushing, cleaning or merging, if any is due.
     pub fn work(&mut self) -> Result<bool> {
-        let has_worked = self.keeper.flush_if_due()? || self.keeper.merge_if_due(self.is_quiet)?;
+        let terms = *self.gauges.terms.lock().unwrap_or_else(PoisonError::into_inner);
+        let has_worked = self.keeper.flush_if_due()?
+            || self.forgetting.work(&mut self.keeper, self.walked.table_bytes, terms, Instant::now())?
+            || self.keeper.merge_if_due(self.is_quiet)?;
         if has_worked {
             // What the next step needs has changed.
             self.space = self.meter.measure()?;

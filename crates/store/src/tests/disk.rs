@@ -263,6 +263,11 @@ impl File for Open {
         Ok(())
     }
 
+    fn blank(&self) -> io::Result<()> {
+        self.write(0, &vec![0; self.size()? as usize])?;
+        self.sync()
+    }
+
     fn trim(&self) -> io::Result<()> {
         Ok(())
     }

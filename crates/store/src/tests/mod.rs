@@ -1,6 +1,7 @@
 mod crashes;
 mod damage;
 mod disk;
+mod erasures;
 mod room;
 mod slow_disks;
 

@@ -70,6 +70,10 @@ impl Reads {
         has_answered
     }
 
+    pub fn drop_versions(&mut self) {
+        self.versions = Versions::default();
+    }
+
     pub fn note_write(&mut self, id: Id, now: Time) {
         self.rereads.note_write(id);
         self.overtaken.extend(self.versions.note_write(id, now));

@@ -1,4 +1,7 @@
-//! What a former member keeps of a range, in case that comes back to it: for under a day, and only with room to spare.
+//! What a former member keeps of a range, in case that comes back to it: until under a day after the node was
+//! last in step, and only with room to spare.
+
+use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
@@ -38,7 +41,10 @@ pub(super) fn len_of(offer: &Offer<(Id, Record)>) -> usize {
 
 impl Expiry {
     fn from_now(env: &Env) -> Expiry {
-        let life = env.cx.config.tuning.cache_life;
+        Expiry::after(env, env.cx.config.tuning.cache_life)
+    }
+
+    fn after(env: &Env, life: Duration) -> Expiry {
         Expiry(Mark(env.cx.mark().0.saturating_add(life.as_micros() as u64)), env.cx.pace.real_now() + life)
     }
 
@@ -63,10 +69,11 @@ impl Cache {
 
     /// For records of a span that are being deleted. Older rows there may be of deleted keys, so their time stands.
     pub fn keep<'a>(&mut self, env: &mut Env, span: Span, records: impl Iterator<Item = (Id, &'a Record)>) {
-        if may_keep(env) {
+        let life = env.cx.config.tuning.cache_life.saturating_sub(env.disk.in_step.age(env.cx.mark()));
+        if may_keep(env) && !life.is_zero() {
             records.for_each(|(id, record)| env.disk.put_cached(id, record));
             for gap in Vec::from_iter(self.expiries.gaps(&span.range())) {
-                self.expiries.insert(gap, Expiry::from_now(env));
+                self.expiries.insert(gap, Expiry::after(env, life));
             }
             self.save(env);
         }
@@ -85,7 +92,9 @@ impl Cache {
 
     /// Deletes a little of what must go, and returns whether there was any. `None` while it is fetched.
     pub fn evict(&mut self, env: &mut Env) -> Option<bool> {
-        let Some(part) = self.spent_part(env) else { return Some(false) };
+        let part = self.spent_part(env);
+        env.disk.in_step.has_spent_cache = part.is_some();
+        let Some(part) = part else { return Some(false) };
         let (covered, records) = env.disk.first_cached(part, STEP_RECORDS, STEP_LEN)?;
         self.forget(env, covered, records.iter().map(|(id, _)| *id));
         Some(true)
