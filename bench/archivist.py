@@ -35,6 +35,16 @@ def write_catalog(path: Path, numbers: range, value_bytes: int) -> None:
             out.write(f'/type/edition\t{key}\t1\t2026-01-01T00:00:00\t{head}{notes}"}}\n')
 
 
+def digest_of_catalog(path: Path) -> int:
+    with path.open(encoding="utf-8") as lines:
+        return sum(hash((cells[1], cells[4])) for cells in (it.rstrip("\n").split("\t") for it in lines))
+
+
+def digest_of_export(path: Path) -> int:
+    with path.open(encoding="utf-8") as lines:
+        return sum(hash((it["key"], it["value"])) for it in map(json.loads, lines))
+
+
 def scan(port: int) -> int:
     """Counts the keys that Redis SCAN returns."""
     with socket.create_connection(("127.0.0.1", port)) as link, link.makefile("rb") as replies:

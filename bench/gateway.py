@@ -6,10 +6,14 @@
 
 One process plays all the members. Each step is PROTOCOL:RATE, and gets a line with the rate served,
 the waits in ms as p50/p99, and the gateway's CPU a request, in all and by thread.
+
+A step of import:RECORDS runs that command instead, and export:RECORDS then checks them all.
 """
 
 import argparse
 import json
+import os
+import resource
 import subprocess
 import sys
 import tempfile
@@ -19,9 +23,11 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from archivist import digest_of_catalog, digest_of_export, write_catalog
 from puppets import HTTP, IP, PORT, RELEASE, enter_network, mebibytes, metrics
 
 SEED, WARM_UP_SECONDS, JOIN_SECONDS_MAX, SETTLING_SECONDS = 1, 3, 90, 5
+COMMANDS = ("import", "export")
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("steps", nargs="*", default=["resp:100000", "http:68000"])
@@ -101,7 +107,43 @@ def begin_load(protocol: str, rate: int, at: int, seconds: int) -> subprocess.Po
     return start(args.rig_cpus, args.tools / "ringkeep-load", "run", *words, log="load.log")
 
 
+def thread_micros(first: Reading, last: Reading) -> Counter[str]:
+    micros: Counter[str] = Counter()
+    for task, (name, ran) in last.threads.items():
+        micros[name] += (ran - first.threads.get(task, (name, 0))[1]) // 1000
+    return micros
+
+
+def measure_command(name: str, records: int, profiles: bool) -> str:
+    catalog, export = folder / "catalog.txt", folder / "export.jsonl"
+    if name == "import":
+        write_catalog(catalog, range(records), 500)
+    words = [catalog] if name == "import" else ["--out", export, "--prefix", "/books/"]
+    first, usage = read_at(0), resource.getrusage(resource.RUSAGE_CHILDREN)
+    command = start(args.rig_cpus, args.node, name, *words, "--json", "--node", HTTP, log="command.log")
+    record = ["perf", "record", "-F", 499, "--call-graph", "dwarf", "-o", args.perf, "-p", node.pid]
+    perf = start(args.rig_cpus, *record, log="perf.log") if profiles else None
+    said, last = command.communicate()[0], read_at(0)
+    own = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(usage[:2])
+    if perf:
+        perf.terminate()
+        perf.wait()
+    if command.returncode or (name == "export" and digest_of_export(export) != digest_of_catalog(catalog)):
+        sys.exit(f"WRONG ANSWERS\n{(folder / 'command.log').read_text()}")
+    submits = max(1, last.tally["submits"] - first.tally["submits"])
+    micros, sent = thread_micros(first, last), last.tally["bytes_out"] - first.tally["bytes_out"]
+    threads = " ".join(f"{name} {us / records:.1f}" for name, us in micros.most_common() if us > records / 5)
+    return (
+        f"{name} {records / json.loads(said)['seconds']:.0f} a second, {micros.total() / records:.1f} us "
+        f"({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; command {1e6 * own / records:.1f} us; "
+        f"out {sent / records:.0f} B, {records / submits:.1f} records a submit, "
+        f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms"
+    )
+
+
 def measure(protocol: str, rate: int, profiles: bool) -> str:
+    if protocol in COMMANDS:
+        return measure_command(protocol, rate, profiles)
     at = int(time.time() + 1.5)
     began, ends = at + WARM_UP_SECONDS, at + WARM_UP_SECONDS + args.seconds
     load = begin_load(protocol, rate, at, ends - at)
@@ -117,9 +159,7 @@ def measure(protocol: str, rate: int, profiles: bool) -> str:
     waits = json.loads(merge.communicate()[0])
     served = (waits["all"]["count"] - waits["all"]["failed"]) / args.seconds
     requests = max(served, 1) * (last.at - first.at)
-    micros: Counter[str] = Counter()
-    for task, (name, ran) in last.threads.items():
-        micros[name] += (ran - first.threads.get(task, (name, 0))[1]) // 1000
+    micros = thread_micros(first, last)
     each = {name: (count - first.tally[name]) / requests for name, count in last.tally.items()}
 
     def wait(kind: str) -> str:
@@ -144,6 +184,7 @@ steps = [(protocol, int(rate)) for protocol, rate in (step.split(":") for step i
 with ExitStack() as stack:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.tools)))
     (folder / "histories").mkdir()
+    os.environ["XDG_STATE_HOME"] = str(folder)
     is_older = (
         " 0.4." in subprocess.run([args.node, "--version"], capture_output=True, text=True, check=True).stdout
     )
@@ -174,7 +215,8 @@ with ExitStack() as stack:
         time.sleep(0.25)
     time.sleep(SETTLING_SECONDS)
     # It meets its members, and opens its lanes.
-    begin_load(steps[0][0], steps[0][1] // 3, int(time.time() + 1.5), WARM_UP_SECONDS).communicate()
+    protocol, rate = ("resp", 3000) if steps[0][0] in COMMANDS else steps[0]
+    begin_load(protocol, rate // 3, int(time.time() + 1.5), WARM_UP_SECONDS).communicate()
     for number, (protocol, rate) in enumerate(steps, 1):
         print(measure(protocol, rate, bool(args.perf) and number == len(steps)), flush=True)
     check = start(args.rig_cpus, args.tools / "ringkeep-load", "check", folder / "histories", log="check.log")

@@ -17,13 +17,16 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from archivist import write_catalog
+from archivist import digest_of_catalog, digest_of_export, write_catalog
 
 GET_GAP = 0.002
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("steps", nargs="*", default=["import", "count", "export", "restore", "delete"])
 parser.add_argument("--binary", type=lambda text: Path(text).resolve(), default="target/release/ringkeep")
+parser.add_argument(
+    "--command", type=lambda text: Path(text).resolve(), help="another build, for the commands"
+)
 parser.add_argument("--records", type=int, default=1_000_000)
 parser.add_argument("--value-bytes", type=int, default=500)
 parser.add_argument("--nodes", type=int, default=3)
@@ -71,9 +74,15 @@ def own_time() -> float:
 
 def measure(step: str, nodes: list[int], profiles: bool) -> str:
     before, own, began = [thread_times(it) for it in nodes], own_time(), time.monotonic()
-    record = f"perf record -F 499 --call-graph dwarf -o {args.perf} -p {nodes[0]}".split()
+    record = f"perf record -F 499 --call-graph dwarf,32000 -o {args.perf} -p {nodes[0]}".split()
     perf = subprocess.Popen(record, stderr=subprocess.DEVNULL) if profiles else None
-    line = [args.binary, *COMMANDS[step].split(), "--json", "--node", f"127.0.0.1:{args.port}"]
+    line = [
+        args.command or args.binary,
+        *COMMANDS[step].split(),
+        "--json",
+        "--node",
+        f"127.0.0.1:{args.port}",
+    ]
     with subprocess.Popen(line, stdout=subprocess.PIPE) as command:
         waits = waits_beside(command)
         said = json.loads(command.communicate()[0])
@@ -90,12 +99,6 @@ def measure(step: str, nodes: list[int], profiles: bool) -> str:
     )
 
 
-def check_export() -> None:
-    with Path("catalog.txt").open() as given, Path("all.jsonl").open() as found:
-        wanted = sum(hash((cells[1], cells[4])) for cells in (it.rstrip("\n").split("\t") for it in given))
-        assert wanted == sum(hash((it["key"], it["value"])) for it in map(json.loads, found) if "key" in it)
-
-
 with tempfile.TemporaryDirectory() as folder:
     os.chdir(folder)
     os.environ["XDG_STATE_HOME"] = folder
@@ -109,6 +112,6 @@ with tempfile.TemporaryDirectory() as folder:
             for number, step in enumerate(args.steps, 1):
                 print(measure(step, nodes, bool(args.perf) and number == len(args.steps)), flush=True)
                 if step == "export":
-                    check_export()
+                    assert digest_of_export(Path("all.jsonl")) == digest_of_catalog(Path("catalog.txt"))
         finally:
             dev.terminate()

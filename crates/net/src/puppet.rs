@@ -7,7 +7,7 @@ use std::time::Duration;
 use ringkeep_core::{Contact, Lineage, Packet, PeerInfo, Release, Sender};
 
 use crate::crypto::Secret;
-use crate::flow::{Header, Shape};
+use crate::flow::{Header, Receiver, Shape};
 use crate::keys::{Authority, Candidate, Decree, Identity, Invitation, Ledger, Membership, Terms};
 use crate::session::{DATAGRAM_LEN_MAX, Output, Sessions, tick_at};
 use crate::wire::frame;
@@ -45,11 +45,16 @@ impl Cast {
 pub struct Puppet {
     sessions: Sessions,
     flows: u32,
+    receiver: Receiver,
 }
 
 impl Puppet {
     pub fn new(identity: Identity, me: &PeerInfo) -> Puppet {
-        Puppet { sessions: Sessions::new(Membership::new(identity), me.boot, me.contact.addr), flows: 0 }
+        Puppet {
+            sessions: Sessions::new(Membership::new(identity), me.boot, me.contact.addr),
+            flows: 0,
+            receiver: Receiver::default(),
+        }
     }
 
     /// Does the work of a first contact ahead of it, if a datagram for another puppet has a credential.
@@ -57,21 +62,33 @@ impl Puppet {
         self.sessions.overhear(datagram, tick_at(now)).is_some()
     }
 
-    /// Gives the packets in a datagram. `reply` takes what the session itself answers. Flows are ignored.
+    /// Gives the packets in a datagram. `reply` takes what the session or a flow itself answers.
     pub fn open(
         &mut self,
         (source, datagram): (SocketAddr, &[u8]),
         now: Duration,
         mut reply: impl FnMut(&[u8]),
     ) -> Vec<(Sender, Packet)> {
-        let mut packets = Vec::new();
+        let (mut packets, mut acks) = (Vec::new(), Vec::new());
         self.sessions.open(source, datagram, tick_at(now), &mut |output| match output {
             Output::Datagram { bytes, .. } => reply(bytes),
             Output::Frame { from, kind: frame::PACKET, payload, .. } => {
                 packets.extend(Packet::decode(payload).map(|packet| (from, packet)))
             }
+            Output::Frame { from, kind: frame::PIECE, payload, .. } => {
+                let receipt =
+                    self.receiver.take(from.contact.key, payload, now.as_secs_f64()).unwrap_or_default();
+                acks.extend(receipt.ack.map(|ack| (from.contact, ack.to_bytes())));
+                let whole = receipt.message.filter(|(kind, _)| *kind == frame::PACKET);
+                packets.extend(whole.and_then(|(_, bytes)| Some((from, Packet::decode(&bytes).ok()?))));
+            }
             Output::Frame { .. } => {}
         });
+        for (to, ack) in acks {
+            if let Some(room) = self.sessions.prepare(&to, DATAGRAM_LEN_MAX, tick_at(now)) {
+                self.sessions.seal(&to, (frame::ACK, &ack), room, tick_at(now), &mut reply);
+            }
+        }
         packets
     }
 

@@ -155,8 +155,8 @@ impl Inbox {
         }
         while let Some(command) = ready!(self.commands.poll_recv(cx)) {
             match &command {
-                Command::Call(Request::Write(_), deadline, _)
-                    if Some(deadline.arrived) <= self.board.put_back_at() =>
+                Command::Call(request, deadline, _)
+                    if request.is_write() && Some(deadline.arrived) <= self.board.put_back_at() =>
                 {
                     command.refuse(Failure::OutcomeUnknown)
                 }
@@ -241,7 +241,7 @@ impl Handle {
 
     /// Takes reserved keys too.
     pub(crate) fn submit(&self, request: Request, deadline: Deadline) -> Call {
-        let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
+        let changes_something = request.is_write() || matches!(request, Request::Recover(_));
         let (reply, answer) = oneshot::channel();
         let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
             _ if changes_something && self.may_have_forgotten(deadline.arrived) => Failure::OutcomeUnknown,
@@ -280,6 +280,11 @@ impl Handle {
     pub fn is_too_busy_for(&self, deadline: &Deadline) -> bool {
         let line = self.line();
         line.gap_nanos > 0 && line.is_too_long(deadline.answer_by.left())
+    }
+
+    /// About how many ranges the ring has, or zero while it takes no bundles.
+    pub fn ranges_for_bundles(&self) -> usize {
+        self.board.ranges_for_bundles.load(Ordering::Relaxed)
     }
 
     pub fn deadline(&self) -> Duration {

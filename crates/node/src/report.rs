@@ -1,7 +1,7 @@
 //! What the process knows about itself, apart from the protocol's state.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -148,6 +148,7 @@ pub(crate) struct Board {
     /// When the driver means to wake next, in milliseconds from `started`.
     due: AtomicU64,
     line: AtomicU64,
+    pub ranges_for_bundles: AtomicUsize,
     pub new_requests: RequestTally,
     posted: Mutex<(Report, BTreeMap<Topic, String>)>,
 }
@@ -166,6 +167,7 @@ impl Board {
             started: Instant::now(),
             due: u64::MAX.into(),
             line: 0.into(),
+            ranges_for_bundles: 0.into(),
             new_requests: RequestTally::default(),
             posted: Mutex::new((report, BTreeMap::new())),
         }

@@ -172,6 +172,7 @@ impl Story {
         if self.seed.is_multiple_of(3) {
             ring.allow_ages();
         }
+        ring.send_bundles(plan.bundled_percent);
         if plan.twist.is_some() {
             ring.send_rare_requests();
         }

@@ -4,6 +4,7 @@ mod ages;
 mod altered;
 mod altered_rosters;
 mod bare_quorums;
+mod bundles;
 mod clauses;
 mod copying;
 mod dead_members;

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
@@ -16,6 +17,7 @@ use ringkeep_node::Deadline;
 use tokio::time::timeout;
 
 use super::ages::{AgeHeader, age_header, max_age_in, seconds_of};
+use super::bundles::Bundles;
 use super::conditions::parse_version;
 use super::described::ReadParams;
 use super::keys::{put_status, valid_key};
@@ -215,6 +217,21 @@ fn refuse_all(service: &Service, actions: impl Iterator<Item = Result<Action, Re
     Failure::Overloaded.into()
 }
 
+fn poll_answer(
+    cx: &mut Context<'_>,
+    sequencer: &mut Sequencer,
+    bundles: &mut Bundles,
+) -> Poll<Option<(u32, Answer)>> {
+    let bundled = bundles.poll_answer(cx);
+    if let Poll::Ready(Some(_)) = bundled {
+        return bundled;
+    }
+    match sequencer.poll_answer(cx) {
+        Poll::Ready(None) => bundled,
+        other => other.map(|it| it.map(|((_, place), answer)| (place, answer))),
+    }
+}
+
 /// `unseen` says of each write whether it may be a later try, unknown to its client.
 async fn run(
     service: &Arc<Service>,
@@ -239,23 +256,25 @@ async fn run(
     else {
         return Err(refuse_all(service, actions));
     };
-    let mut sequencer = Sequencer::for_batch(service);
+    let (mut sequencer, mut items) = (Sequencer::for_batch(service), Vec::with_capacity(actions.len()));
     for (place, action) in actions.enumerate() {
         match action.and_then(|mut action| Ok(permit.admit(&mut action).map(|()| action)?)) {
-            Ok(action) => sequencer.submit((0, place as u32), action, deadline, permit),
+            Ok(action) => items.push((place as u32, action)),
             Err(problem) => results[place] = failed(problem),
         }
     }
+    let (mut bundles, others) = Bundles::begin(service, items, deadline);
+    others.into_iter().for_each(|(place, action)| sequencer.submit((0, place), action, deadline, permit));
     // Neither one slow item, nor many that wait behind their own key, may keep the whole batch's room.
     let mut keep_room_for = |keys| drop(room.split(room.num_permits().saturating_sub(keys)));
-    keep_room_for(sequencer.keys_in_hand());
+    keep_room_for(sequencer.keys_in_hand() + bundles.keys_in_hand);
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
     let mut turn_bytes = 0;
-    while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
+    while let Some((place, answer)) = poll_fn(|cx| poll_answer(cx, &mut sequencer, &mut bundles)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] =
             outcome(answer).unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries() } else { it }));
-        keep_room_for(sequencer.keys_in_hand());
+        keep_room_for(sequencer.keys_in_hand() + bundles.keys_in_hand);
         left -= 1;
         lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());
         if left >= results.len() / 5 {

@@ -3,6 +3,7 @@
 mod admin;
 mod ages;
 mod batch;
+mod bundles;
 mod changes;
 mod conditions;
 mod described;

@@ -2,6 +2,7 @@
 
 mod activity;
 pub(crate) mod budget;
+mod bundler;
 pub(crate) mod clocks;
 pub(crate) mod config;
 mod demand;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 
 use self::activity::Activity;
 use self::budget::Budget;
+use self::bundler::Bundler;
 use self::clocks::Clocks;
 use self::demand::Demand;
 use self::pace::RealTime;
@@ -32,7 +34,7 @@ use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
 use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Serials, Time, codec};
-use crate::wire::{Class, Message};
+use crate::wire::{Class, Message, ToMember};
 
 const DIRECT_PATH_LIFE: Duration = Duration::from_secs(3);
 const RESEND_WAIT_MAX: Duration = Duration::from_millis(150);
@@ -63,6 +65,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub budget: Budget,
     pub parcels: Parcels,
+    bundler: Bundler,
     /// Only a lane keeps them.
     pub placements: Option<placements::Placements>,
     /// The bytes of values in answers that the driver has yet to pass on.
@@ -112,6 +115,7 @@ impl Context {
             outbox: FxHashMap::default(),
             budget: Budget::default(),
             parcels: Parcels::default(),
+            bundler: Bundler::default(),
             placements: None,
             undelivered_len: 0,
             uplink: uplink::Uplink::default(),
@@ -128,6 +132,11 @@ impl Context {
     /// A number above all that this run has used, to match replies to requests.
     pub fn next_serial(&mut self) -> u64 {
         self.serials.draw()
+    }
+
+    /// The first of so many in a row.
+    pub fn next_serials(&mut self, count: u32) -> u64 {
+        self.serials.draw_many(count)
     }
 
     /// Keeps the serials that follow a request apart from those of any history that this run has forgotten.
@@ -216,7 +225,10 @@ impl Context {
 
     /// Sends directly, and also by the detour to that node if there is one.
     pub fn send(&mut self, to: &Contact, message: impl Into<Message>) {
-        self.route(to, message.into(), false);
+        match message.into() {
+            Message::Member(ToMember::Accept(accept)) if accept.is_bundled => self.bundle_accept(to, accept),
+            message => self.route(to, message, false),
+        }
     }
 
     /// For a message that carries so many bytes of a value.

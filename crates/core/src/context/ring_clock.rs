@@ -46,7 +46,7 @@ pub(crate) struct Due {
     /// From when it reached this machine until `by`, though that was before this run began.
     time_allowed: Duration,
     /// `None` for what only reads.
-    key: Option<Id>,
+    keys: Option<Span>,
     /// When it got its ID.
     named_at: RealTime,
     /// How long it may take to leave this machine.
@@ -56,8 +56,8 @@ pub(crate) struct Due {
 }
 
 impl Due {
-    pub fn for_write(self, key: Id, named_at: RealTime, sending_time: Duration) -> Due {
-        Due { key: Some(key), named_at, sending_time, ..self }
+    pub fn for_write(self, keys: Span, named_at: RealTime, sending_time: Duration) -> Due {
+        Due { keys: Some(keys), named_at, sending_time, ..self }
     }
 
     /// With the same outset.
@@ -626,7 +626,7 @@ impl RingClock {
 
     pub fn is_void(&self, due: Due) -> bool {
         let is_older = self.voided_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
-        due.key.is_some() && (is_older || !due.defers_to_orderer && self.is_broken(due))
+        due.keys.is_some() && (is_older || !due.defers_to_orderer && self.is_broken(due))
     }
 
     pub fn is_broken(&self, due: Due) -> bool {
@@ -642,7 +642,7 @@ impl RingClock {
             self.news.get(rank).is_some_and(|it| !it.may_lead && it.at.lead_over(self.began(due)) <= 0)
         };
         let outset = self.timeline.outset(was_known);
-        let is_broken = due.key.is_some_and(|key| !self.timeline.covers(key, &outset));
+        let is_broken = due.keys.is_some_and(|keys| !self.timeline.covers_all(keys, &outset));
         Outset { is_broken: is_broken.then_some(true), ..outset }
     }
 

@@ -37,6 +37,11 @@ impl Node {
         self.lanes.line(self.entry.line(self.cx.pace.real_now()))
     }
 
+    /// About how many ranges the ring has, or zero while it takes no [bundles](crate::Request::Bundle).
+    pub fn ranges_for_bundles(&self) -> usize {
+        if self.cx.config.requires_0_5 { self.ring.listed_peer_count().max(1) } else { 0 }
+    }
+
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
         self.trace.note_outbox(&self.cx);
         self.cx.uplink.note_taken();

@@ -117,8 +117,10 @@ fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> 
             disk.summary(order.span)?;
             if *list { disk.records(order.span).map(drop) } else { Some(()) }
         }
-        // A page is read when its turn has come.
-        Message::Orderer(ToOrderer::Submit(submit)) if !matches!(submit.command, Command::Scan { .. }) => {
+        // A page is read when its turn has come, and a bundle's writes wait one by one at their orderer.
+        Message::Orderer(ToOrderer::Submit(submit))
+            if matches!(submit.command, Command::Write(_) | Command::Get(_)) =>
+        {
             disk.warm_cell(submit.command.id())
         }
         // They may never fit in memory together. So each is fetched once, and any that has gone again is declined.

@@ -20,12 +20,13 @@ const LEN_MAX: usize = 4096;
 pub(super) struct Strays(Recent<Id, (Sender, Accept, Time)>);
 
 impl Strays {
-    /// A long value goes down a chain of the members, who ask each other for what they miss.
+    /// A long value goes down a chain of the members, who ask each other for what they miss. A bundle would push all else out.
     pub fn keep(&mut self, env: &Env, orderer: &Sender, accept: &Accept) {
         let len = accept.record.as_ref().map_or(0, Record::len);
         let is_latest = |(_, kept, _): &(_, Accept, _)| kept.order.stamp() < accept.order.stamp();
         if env.cx.links.policy().passes_writes_on
             && len <= LEN_MAX
+            && !accept.is_bundled
             && self.0.peek(&accept.id).is_none_or(is_latest)
         {
             self.0.remove(&accept.id, |_| 1);

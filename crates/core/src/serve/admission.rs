@@ -154,10 +154,7 @@ impl Queued {
 }
 
 pub(crate) fn value_len(request: &Request) -> usize {
-    match request {
-        Request::Write(write) => write.change.payload_len(),
-        _ => 0,
-    }
+    request.writes().iter().map(|write| write.change.payload_len()).sum()
 }
 
 impl Admission {

@@ -12,6 +12,7 @@ use crate::types::{
 
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
+const BUNDLED_LEN_MAX: usize = 8 << 10;
 /// The greatest age that a get may allow.
 pub const MAX_AGE_MAX: Duration = Duration::from_secs(86_400);
 
@@ -141,6 +142,11 @@ impl Write {
         }
     }
 
+    /// A long value has a way of its own, and so has an old value on its way back.
+    pub fn may_be_bundled(&self) -> bool {
+        self.change.payload_len() <= BUNDLED_LEN_MAX && !self.wants_previous
+    }
+
     pub fn is_conditional(&self) -> bool {
         !self.conditions.is_empty() || self.unwritten_since.is_some()
     }
@@ -183,6 +189,9 @@ pub enum Request {
     Aged { key: Bytes, max_age: Duration, wants_value: bool },
     /// Answered by [`Response::Written`].
     Write(Write),
+    /// Writes that take effect one by one, and in any order. Neighbours in the list that share a range share their
+    /// messages. Answered by [`Response::Bundle`], or by a failure that is every write's.
+    Bundle(Vec<Write>),
     /// The next records of a span in ID order, from its first ID. Answered by [`Response::Page`].
     Scan { span: Span, limit: u32, keys_only: bool, filter: Filter },
     /// Answered by [`Response::Changes`].
@@ -206,14 +215,28 @@ impl Request {
         }
     }
 
+    /// A bundle goes by its first.
     pub fn key(&self) -> Option<&Bytes> {
         match self {
             Request::Get { key }
             | Request::Measure { key }
             | Request::Aged { key, .. }
             | Request::Write(Write { key, .. }) => Some(key),
+            Request::Bundle(writes) => writes.first().map(|first| &first.key),
             _ => None,
         }
+    }
+
+    pub fn writes(&self) -> &[Write] {
+        match self {
+            Request::Write(write) => std::slice::from_ref(write),
+            Request::Bundle(writes) => writes,
+            _ => &[],
+        }
+    }
+
+    pub fn is_write(&self) -> bool {
+        !self.writes().is_empty()
     }
 
     /// As opposed to an operator's.
@@ -233,6 +256,8 @@ pub enum Response {
     /// What a plain get would have answered at some moment, no longer ago than that.
     Aged(Duration, Box<Response>),
     Written(Written),
+    /// For each of its writes, in their order.
+    Bundle(Vec<Answer>),
     Page(Page),
     Changes(Result<Changes, FeedRefusal>),
     Located(Located),

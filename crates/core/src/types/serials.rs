@@ -60,6 +60,22 @@ impl Serials {
         self.last
     }
 
+    /// The first of so many in a row.
+    pub(crate) fn draw_many(&mut self, count: u32) -> u64 {
+        let first = self.draw();
+        self.last = Serials::after(first, count.saturating_sub(1));
+        first
+    }
+
+    /// The number that is drawn so many draws after another.
+    pub(crate) fn after(serial: u64, draws: u32) -> u64 {
+        serial.wrapping_add(STEP * u64::from(draws))
+    }
+
+    pub(crate) fn draws_between(earlier: u64, later: u64) -> usize {
+        ((later - earlier) / STEP).try_into().unwrap_or(usize::MAX)
+    }
+
     /// Call before drawing any number whose replies may answer this request.
     pub fn note_request(&mut self, request: impl Hash, now: Time) {
         let earned = now.0.saturating_sub(self.began.0).saturating_mul(ROOM_RATE);

@@ -175,6 +175,8 @@ pub enum Mode {
     AcceptUnrestored,
     VouchedAnswer,
     CachedAnswer,
+    Bundle,
+    BundleRefused,
 }
 
 impl Mode {
@@ -207,6 +209,8 @@ impl Mode {
         Mode::AcceptUnrestored,
         Mode::VouchedAnswer,
         Mode::CachedAnswer,
+        Mode::Bundle,
+        Mode::BundleRefused,
     ];
 }
 

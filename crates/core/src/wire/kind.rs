@@ -59,7 +59,7 @@ impl Message {
             ) => Kind::Route,
             Message::Overlay(_) | Message::Tidings(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
-            Message::Member(ToMember::Accept(_) | ToMember::RecallTag(_))
+            Message::Member(ToMember::Accept(_) | ToMember::Accepts(_) | ToMember::RecallTag(_))
             | Message::Orderer(
                 ToOrderer::Accepted { .. }
                 | ToOrderer::Unrestored { .. }
@@ -67,7 +67,7 @@ impl Message {
                 | ToOrderer::NotesChecked(_)
                 | ToOrderer::Untried { .. },
             )
-            | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
+            | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Outcomes { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
             Message::Member(ToMember::Read(_) | ToMember::Peek(_) | ToMember::Vouch(_))
             | Message::Orderer(

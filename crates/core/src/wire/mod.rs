@@ -1,5 +1,6 @@
 //! What travels between nodes.
 
+mod bundle;
 mod feed;
 mod kind;
 mod lies;
@@ -22,6 +23,7 @@ mod vouch;
 use minicbor::{Decode, Decoder, Encode};
 use smallvec::SmallVec;
 
+pub use self::bundle::*;
 pub use self::feed::*;
 pub use self::kind::*;
 pub use self::lies::Lie;

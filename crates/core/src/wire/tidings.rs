@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 
 use super::{Command, Message, ToElection, ToEntry, ToMember, ToOrderer, ToParcels};
-use crate::types::Span;
+use crate::types::{Id, Span};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -29,10 +29,14 @@ impl Message {
                 vec![Span::point(peek.id)]
             }
             Message::Member(ToMember::Accept(accept)) => vec![Span::point(accept.id)],
+            Message::Member(ToMember::Accepts(accepts)) => {
+                accepts.iter().map(|it| Span::point(it.id)).collect()
+            }
             Message::Election(ToElection::Beat { order, .. }) => vec![order.span],
             Message::Orderer(ToOrderer::Submit(submit)) => match &submit.command {
                 Command::Scan { span, .. } => vec![*span],
-                command => vec![Span::point(command.id())],
+                Command::Get(id) => vec![Span::point(*id)],
+                command => command.writes().map(|write| Span::point(Id::of_key(&write.key))).collect(),
             },
             Message::Orderer(ToOrderer::GetMany { ids, .. }) => {
                 ids.iter().copied().map(Span::point).collect()

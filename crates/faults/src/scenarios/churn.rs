@@ -13,7 +13,7 @@ use serde::Deserialize;
 use crate::audit::Service;
 use crate::trial::Trial;
 
-const PREFIX: &str = "imported/";
+pub const PREFIX: &str = "imported/";
 /// A node of seven full ranges is copied in about a minute.
 const SECONDS_BETWEEN_EVENTS: u64 = 40;
 /// For the last absences' copies, and the gentle moves that wait behind them.
@@ -26,7 +26,7 @@ struct Line {
 }
 
 /// The round trips stay, so that no node changes its position.
-fn lift_limits(trial: &mut Trial) -> Result<()> {
+pub fn lift_limits(trial: &mut Trial) -> Result<()> {
     let mut wan = Wan { loss_percent: 0.0, ..Wan::assumed() };
     wan.set_uplink(0.0);
     trial.ring.emulate(|emulation| emulation.wan = Some(wan))
@@ -43,7 +43,7 @@ fn begin_import(trial: &mut Trial, records: &BTreeMap<String, String>) -> Result
     Process::spawn(command)
 }
 
-fn export(trial: &mut Trial) -> Result<BTreeMap<String, String>> {
+pub fn export(trial: &mut Trial) -> Result<BTreeMap<String, String>> {
     let lines = trial.ring.run(&["export", "--prefix", PREFIX, "--node", &trial.ring.url(0)])?;
     lines
         .lines()

@@ -11,6 +11,7 @@ mod feed;
 mod gateway;
 mod handoff;
 mod identity;
+mod import;
 mod input;
 mod marathon;
 mod membership;
@@ -167,6 +168,8 @@ pub const ALL: &[Scenario] = &[
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short().cores(2),
     full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short().cores(2),
+    full("import", 3, import::through_faults, "an import meets kills, joins and rival edits, and must equal its input"),
+    internet("internet-import", import::through_faults).short(),
     internet("internet-retries", retries::on_wide_lines),
     Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).known_issue() },
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ringkeep_core::wire::{Command, Letter, Submit, ToOrderer, ToParcels};
+use ringkeep_core::wire::{Letter, Submit, ToOrderer, ToParcels};
 use ringkeep_core::{Message, Packet, Sender};
 
 use super::{Incoming, Shared, State};
@@ -15,7 +15,7 @@ const HELD_MAX: usize = 512;
 const HELD_BYTES_MAX: usize = 2 * PACKET_LEN_MAX;
 
 fn is_write(message: &Message) -> bool {
-    let writes = |submit: &Submit| matches!(submit.command, Command::Write(_));
+    let writes = |submit: &Submit| submit.command.is_write();
     match message {
         Message::Orderer(ToOrderer::Submit(submit)) => writes(submit),
         Message::Parcel(ToParcels::Cover { letter, .. }) => {

@@ -1,11 +1,13 @@
 //! The one copy of the records. It is linearizable, so a wrong answer is the gateway's.
 
+use std::collections::BTreeMap;
+
 use parking_lot::Mutex;
-use ringkeep_core::{Boot, Id, Record, Version, Write, Written};
+use ringkeep_core::{Boot, Id, Record, Span, Version, Write, Written};
 use ringkeep_history::{Dataset, Key};
 use rustc_hash::FxHashMap;
 
-const SHARDS: usize = 1024;
+const SHARD_BITS: u32 = 10;
 const PRELOADS_RUN: Boot = Boot(u64::MAX / 3);
 
 /// A key's record, and how many writes led to it.
@@ -13,7 +15,7 @@ pub type State = (Option<Record>, u64);
 
 #[derive(Default)]
 struct Shard {
-    written: FxHashMap<Id, State>,
+    written: BTreeMap<Id, State>,
     /// By their IDs, so that none is applied twice.
     results: FxHashMap<Version, Written>,
 }
@@ -26,11 +28,20 @@ pub struct Archive {
     shards: Vec<Mutex<Shard>>,
 }
 
+fn shard_of(id: Id) -> usize {
+    (id.0 >> (u128::BITS - SHARD_BITS)) as usize
+}
+
 impl Archive {
     pub fn new(dataset: Dataset, has_sums: bool) -> Archive {
         let id = |key| Id::of_key(dataset.name(key).as_bytes()).0 as u64;
         let preloaded = (0..dataset.keys).map(|key| (id(key), key)).collect();
-        Archive { dataset, has_sums, preloaded, shards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+        Archive {
+            dataset,
+            has_sums,
+            preloaded,
+            shards: (0..1 << SHARD_BITS).map(|_| Mutex::default()).collect(),
+        }
     }
 
     fn summed(&self, record: Record) -> Record {
@@ -50,13 +61,28 @@ impl Archive {
     }
 
     pub fn read(&self, id: Id) -> State {
-        let written = self.shards[id.0 as usize % SHARDS].lock().written.get(&id).cloned();
+        let written = self.shards[shard_of(id)].lock().written.get(&id).cloned();
         written.unwrap_or_else(|| self.first_state(id))
+    }
+
+    /// The first records of a span, of those that have been written. Also gives the next one's ID, if there is one.
+    pub fn list(&self, span: Span, limit: usize, len_max: usize) -> (Vec<Record>, Option<Id>) {
+        let (mut records, mut len) = (Vec::new(), 0);
+        for shard in &self.shards[shard_of(span.first)..=shard_of(span.last)] {
+            for (id, (record, _)) in shard.lock().written.range(span.range()) {
+                if records.len() >= limit || len >= len_max {
+                    return (records, Some(*id));
+                }
+                len += record.as_ref().map_or(0, |it| it.key.len() + it.value.len());
+                records.extend(record.clone());
+            }
+        }
+        (records, None)
     }
 
     /// The write's result, and whether this is its first copy.
     pub fn write(&self, id: Id, version: Version, write: &Write) -> (Written, bool) {
-        let shard = &mut *self.shards[id.0 as usize % SHARDS].lock();
+        let shard = &mut *self.shards[shard_of(id)].lock();
         if let Some(result) = shard.results.get(&version) {
             return (result.clone(), false);
         }

@@ -6,9 +6,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::wire::{
     AsOf, Command, Content, Expiry, Glimpse, KeyState, Outcome, Peek, Peeked, Postmark, Read, Report,
-    RingTime, Submit, TimeCheck, Timeline, TimelineName, ToEntry, ToMember, ToOrderer,
+    RingTime, SharedOutcome, Submit, TimeCheck, Timeline, TimelineName, ToEntry, ToMember, ToOrderer,
 };
-use ringkeep_core::{Message, Packet, Record, Sender, Stamp, Version, Vote, Written, majority};
+use ringkeep_core::{
+    Id, Message, Packet, Page, Record, Sender, Span, Stamp, Version, Vote, Written, majority,
+};
 
 use super::ForOverlay;
 use super::stage::Stage;
@@ -19,6 +21,8 @@ use crate::ring::{LINEAGE, REPLICAS};
 const SYNC_TIME: Duration = Duration::from_millis(2);
 /// A real stamp counts all of its range's writes, and so takes more bytes than a small number.
 const FIRST_SEQ: u64 = 1000;
+/// What the default upload cap allows.
+const PAGE_LEN: usize = 250_000;
 const OVERHEARING_THREADS: usize = 4;
 const TIMELINE: TimelineName = TimelineName(1);
 /// A real state is so old when it is vouched for, by the clocks' errors and the confirmation.
@@ -100,6 +104,11 @@ impl Visit<'_> {
                 Message::Member(ToMember::Peek(peek)) => {
                     replies.push(ToEntry::Peeked(self.peek(peek)).into())
                 }
+                Message::Orderer(ToOrderer::Submit(submit))
+                    if matches!(submit.command, Command::Bundle(_)) =>
+                {
+                    self.order_bundle(submit)
+                }
                 Message::Orderer(ToOrderer::Submit(submit)) => self.order(submit),
                 Message::Time(TimeCheck::Ask { nonce, standing, .. }) => {
                     let time = ring_time(self.spent);
@@ -172,6 +181,38 @@ impl Visit<'_> {
         Peeked { tag: peek.tag, glimpse, direct: None }
     }
 
+    /// Its members send no receipts.
+    fn order_bundle(&mut self, bundle: Submit) {
+        self.wheel.tally.submits += 1;
+        let (stage, me, serial) = (self.stage, self.me, bundle.serial);
+        let (mut outcomes, mut after) = (Vec::<SharedOutcome>::new(), Duration::ZERO);
+        for (place, Submit { serial, command, resend, .. }) in bundle.unbundled() {
+            let (id, place) = (command.id(), place.unwrap_or_default());
+            let range = stage.range(id);
+            let outcome = match command {
+                Command::Write(write) if range.orderer() == me => {
+                    if after.is_zero() {
+                        after = self.quorum_time(&range.seats);
+                    }
+                    let version =
+                        Version { boot: self.from.boot, serial: serial - resend.map_or(0, |it| it.after) };
+                    Outcome::Written(stage.archive.write(id, version, &write).0)
+                }
+                _ => Outcome::Refused(Some(range.route.clone())),
+            };
+            SharedOutcome::add_to(&mut outcomes, place, outcome);
+        }
+        self.reply(me, after, vec![ToEntry::Outcomes { serial, outcomes }.into()]);
+    }
+
+    fn quorum_time(&self, seats: &[usize]) -> Duration {
+        let vote =
+            |member: &usize| self.stage.way(self.me, *member) + SYNC_TIME + self.stage.way(*member, self.me);
+        let mut votes = Vec::from_iter(seats.iter().map(vote));
+        votes.sort();
+        votes[majority(votes.len()) - 1]
+    }
+
     fn order(&mut self, Submit { serial, command, expiry, resend, .. }: Submit) {
         self.wheel.tally.submits += 1;
         let (stage, me, id) = (self.stage, self.me, command.id());
@@ -181,7 +222,22 @@ impl Visit<'_> {
                 Outcome::Expired { clock: stage.age().as_micros() as u64, route: None }
             }
             _ if range.orderer() != me => Outcome::Refused(Some(range.route.clone())),
-            Command::Scan { .. } => return,
+            Command::Bundle(_) => return,
+            Command::Scan { span, limit, filter, .. } => {
+                let successor = stage.peers[stage.successor(id)].id();
+                let last = if id <= successor { successor } else { Id::MAX };
+                let own = Span::new(span.first, span.last.min(last));
+                let (records, next) = stage.archive.list(own, limit as usize, PAGE_LEN);
+                let next = next.or((own.last < span.last).then(|| own.last.next()));
+                let coming = Outcome::PageComing { len: records.iter().map(len_of).sum() };
+                self.reply(me, Duration::ZERO, vec![ToEntry::Outcome { serial, outcome: coming }.into()]);
+                let outcome = Outcome::Page(filter.apply(Page { records, next, left_out: None }));
+                return self.reply(
+                    me,
+                    self.quorum_time(&range.seats),
+                    vec![ToEntry::Outcome { serial, outcome }.into()],
+                );
+            }
             Command::Get(_) => {
                 let (previous, _) = stage.archive.read(id);
                 Outcome::Written(Written {
@@ -196,10 +252,8 @@ impl Visit<'_> {
                 let version =
                     Version { boot: self.from.boot, serial: serial - resend.map_or(0, |it| it.after) };
                 let (written, is_first) = stage.archive.write(id, version, &write);
-                let mut votes = Vec::new();
                 for (seat, &member) in range.seats.iter().enumerate() {
                     let synced = stage.way(me, member) + SYNC_TIME;
-                    votes.push(synced + stage.way(member, me));
                     if is_first {
                         let (size, vote, written) = (REPLICAS, vote(seat), written.clone());
                         self.reply(
@@ -209,9 +263,8 @@ impl Visit<'_> {
                         );
                     }
                 }
-                votes.sort();
                 let outcome = ToEntry::Outcome { serial, outcome: Outcome::Written(written) };
-                return self.reply(me, votes[majority(votes.len()) - 1], vec![outcome.into()]);
+                return self.reply(me, self.quorum_time(&range.seats), vec![outcome.into()]);
             }
         };
         self.reply(me, Duration::ZERO, vec![ToEntry::Outcome { serial, outcome }.into()]);

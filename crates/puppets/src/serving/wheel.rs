@@ -12,6 +12,9 @@ use super::stage::Stage;
 /// Of a millisecond each. No way is longer.
 const SLOTS: usize = 1024;
 
+/// Flows keep to the default upload cap.
+const PIECE_GAP: Duration = Duration::from_micros(1200);
+
 /// "Out" and "in" are as the gateway sees them.
 #[derive(Default)]
 pub struct Tally {
@@ -77,8 +80,11 @@ impl Wheel {
     }
 
     pub fn send(&mut self, member: usize, to: &Contact, spent: Duration, packet: &Packet) {
-        let stage = self.stage;
+        let (stage, mut spent) = (self.stage, spent);
         stage.puppets[member].lock().seal(to, packet, stage.age(), |datagram, must_arrive| {
+            if must_arrive {
+                spent += PIECE_GAP;
+            }
             if must_arrive || !stage.loses_one() {
                 self.put(member, to.addr, spent, datagram);
             }

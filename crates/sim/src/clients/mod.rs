@@ -2,6 +2,7 @@
 
 mod ages;
 mod answers;
+mod bundles;
 mod editors;
 mod follower;
 mod pages;
@@ -88,6 +89,9 @@ pub(crate) struct Clients {
     tries: tries::Tries,
     editors: editors::Editors,
     followers: Vec<Follower>,
+    bundled_percent: u8,
+    /// The writes of the bundle that is being made.
+    gathered: Option<Vec<Write>>,
     /// But for those of the feed, which has one open nearly always.
     pub open: usize,
     /// Puts are padded to up to this many bytes.
@@ -175,7 +179,7 @@ impl Clients {
             _ => unreachable!("{test:?} is no condition by itself"),
         };
         let mut write = Write {
-            wants_previous: world.rng.u8(..4) == 0,
+            wants_previous: world.rng.u8(..4) == 0 && self.gathered.is_none(),
             ..Write::new(
                 self.keys[key].name.clone(),
                 value.map_or(Change::Delete, |value| Change::Put(self.value(value))),
@@ -233,7 +237,10 @@ impl Clients {
             disks_replaced: world.disks_replaced,
             epoch: id.and_then(|id| world.newest_roster(id)).map_or(0, |roster| roster.epoch),
         });
-        world.request(entry, tag, request);
+        match (&mut self.gathered, request) {
+            (Some(bundle), Request::Write(write)) => bundle.push(write),
+            (_, request) => world.request(entry, tag, request),
+        }
         tag
     }
 

@@ -38,6 +38,10 @@ impl Clients {
         }
         let among = if world.rng.bool() { workload.hot_keys } else { workload.keys };
         let key = self.key(format!("k{}", world.rng.usize(..among)).as_bytes());
+        if self.bundled_percent > 0 && world.rng.u8(..100) < self.bundled_percent {
+            let entry = pick(&mut world.rng, &entries);
+            self.write_around(world, entry, key, workload);
+        }
         for _ in 0..world.rng.usize(1..=workload.burst_max).min(OPEN_PER_KEY_MAX - self.keys[key].open) {
             let entry = pick(&mut world.rng, &entries);
             let may_write = self.keys[key].doubtful.len() < DOUBTFUL_PER_KEY_MAX;
@@ -51,7 +55,11 @@ impl Clients {
         }
     }
 
-    fn random_write(&mut self, world: &mut World, entry: usize, key: usize) {
+    pub(super) fn takes_a_write(&self, key: usize) -> bool {
+        self.keys[key].open < OPEN_PER_KEY_MAX && self.keys[key].doubtful.len() < DOUBTFUL_PER_KEY_MAX
+    }
+
+    pub(super) fn random_write(&mut self, world: &mut World, entry: usize, key: usize) {
         let tests = match (world.rng.u8(..12), self.keys[key].latest) {
             (0, _) => vec![Test::Absent],
             (1, _) => vec![Test::Present],

@@ -81,9 +81,8 @@ impl World {
     }
 
     pub(super) fn note_sent(&mut self, request: &Request) {
-        if let (Request::Write(write), Some(_)) = (request, &self.ledger)
-            && let Some(name) = name_of(write)
-        {
+        for write in request.writes().iter().filter(|_| self.ledger.is_some()) {
+            let Some(name) = name_of(write) else { continue };
             let sent_at = self.lateness.sent_at.entry(Bytes::copy_from_slice(name)).or_insert(self.now);
             // Each try of a tagged write has a deadline of its own, and the latest binds them all.
             if write.tag.is_some() {
@@ -106,6 +105,11 @@ impl World {
             }
             Message::Parcel(ToParcels::Cover { letter, .. }) => {
                 self.note_received(m, from, &(**letter).clone().into())
+            }
+            Message::Orderer(ToOrderer::Submit(bundle @ Submit { command: Command::Bundle(_), .. })) => {
+                for (_, submit) in bundle.clone().unbundled() {
+                    self.note_received(m, from, &ToOrderer::Submit(submit).into());
+                }
             }
             Message::Orderer(ToOrderer::Submit(Submit {
                 serial,
@@ -144,6 +148,9 @@ impl World {
     pub(super) fn check_proposal(&mut self, m: usize, message: &Message) {
         if let Message::Parcel(ToParcels::Cover { letter, .. }) = message {
             return self.check_proposal(m, &(**letter).clone().into());
+        }
+        if let Message::Member(ToMember::Accepts(all)) = message {
+            return all.iter().for_each(|it| self.check_proposal(m, &ToMember::Accept(it.clone()).into()));
         }
         if let Message::Member(ToMember::Prepare { order, .. }) = message
             && self.ledger.is_some()

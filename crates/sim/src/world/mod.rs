@@ -170,6 +170,8 @@ pub struct World {
     events_this_second: (u64, u64),
     queue: Queue<Happening>,
     answers: VecDeque<(u64, Answer)>,
+    /// How many writes each open bundle has, by its tag. Theirs run on from that.
+    bundles: FxHashMap<u64, usize>,
     violation: Option<Violation>,
 }
 
@@ -210,6 +212,7 @@ impl World {
             events_this_second: (0, 0),
             queue: Queue::new(),
             answers: VecDeque::new(),
+            bundles: FxHashMap::default(),
             violation: None,
         }
     }
@@ -552,6 +555,9 @@ impl World {
     /// [`World::next_answer`] gives the answer with the same tag, even if the node dies first.
     pub fn request(&mut self, m: usize, tag: u64, request: Request) {
         self.totals.requests += 1;
+        if let Request::Bundle(writes) = &request {
+            self.bundles.insert(tag, writes.len());
+        }
         if self.is_frozen(m) {
             self.note_sent(&request);
         }

@@ -29,6 +29,7 @@ pub(crate) use self::claim::beat::{BEAT_INTERVAL, beat_interval};
 use self::claim::phase::state::Phase;
 use self::claim::phase::{Common, Fate};
 use self::claim::withdrawal::Withdrawals;
+use self::client::{Client, InBundle};
 use self::polls::Polls;
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
@@ -38,7 +39,7 @@ use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Contact, Id, Neighbourhood, Sender, Span, kept, ms};
-use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOrderer};
+use crate::wire::{Command, Refusal, Reply, Route, Submit, Surveyed, ToMember, ToOrderer};
 
 const WITNESSES_MAX: usize = 16;
 
@@ -146,14 +147,7 @@ impl Orderer {
 
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToOrderer) {
         match message {
-            ToOrderer::Submit(submit) => {
-                if let Some(job) = self.requests.receive(env, from, submit) {
-                    let id = job.id;
-                    if !self.dispatch(env, job) {
-                        self.stirred.push(id);
-                    }
-                }
-            }
+            ToOrderer::Submit(submit) => self.handle_submit(env, from, submit),
             ToOrderer::Accepted { seq, vote, salt } => {
                 // A copy of the member may have answered for it, and the run that stays may lack the write.
                 if !vote.fresh {
@@ -207,6 +201,21 @@ impl Orderer {
                     .into_iter()
                     .for_each(|it| it.handle_neighbours(env, from, &around));
                 self.stirred.push(at);
+            }
+        }
+    }
+
+    fn handle_submit(&mut self, env: &mut Env, from: &Sender, submit: Submit) {
+        let serial = submit.serial;
+        let len = if let Command::Bundle(_) = submit.command { submit.command.len() } else { 0 };
+        for (place, submit) in submit.unbundled() {
+            let bundle = place.map(|place| InBundle { serial, place, len });
+            let client = Client { sender: *from, serial: submit.serial, bundle };
+            if let Some(job) = self.requests.receive(env, client, submit) {
+                let id = job.id;
+                if !self.dispatch(env, job) {
+                    self.stirred.push(id);
+                }
             }
         }
     }

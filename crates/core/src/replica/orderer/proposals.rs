@@ -59,6 +59,8 @@ struct Proposal {
     spared: u32,
     parcel: Option<Parcel>,
     is_orderer_busy: bool,
+    /// That of the bundle that it travels in, or zero.
+    bundle_len: usize,
     roster: Roster,
     votes: Votes,
     /// Empty once there is a quorum. A quorum for a state is one for every write that led to it.
@@ -226,12 +228,12 @@ impl Proposal {
             let parcel = whole.and(self.parcel.as_ref());
             let len = if parcel.is_some() { 0 } else { payload_len(accept) };
             // Writes that were held, or are overdue, all come in one step, and each must see those before it.
-            if env.cx.links.policy().meters_uplink && len <= DATAGRAMS_LEN_MAX {
+            if env.cx.links.policy().meters_uplink && len.max(self.bundle_len) <= DATAGRAMS_LEN_MAX {
                 env.cx.budget.expect(ACCEPT_LEN + len);
             }
             env.cx.send_value(
                 &env.latest_contact(seat),
-                len,
+                if accept.is_bundled { 0 } else { len },
                 Parcel::wrap(
                     parcel,
                     Letter::Accept(Accept { passage: passages.next(), ..accept.clone() }.into()),
@@ -243,7 +245,7 @@ impl Proposal {
             }
         }
         let parcel = self.parcel.as_ref().filter(|_| !covered.is_empty());
-        env.cx.time_to_send(copy_len, copies)
+        env.cx.time_to_send(copy_len.max(self.bundle_len), copies)
             + parcel.map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered))
     }
 
@@ -263,6 +265,11 @@ impl Proposal {
     fn is_short(&self) -> bool {
         payload_len(self.abridged.as_ref().filter(|_| self.unabridged_for == 0).unwrap_or(&self.accept))
             < 3 * OVERHEAD
+    }
+
+    /// Whether its votes take about a round trip.
+    fn is_prompt(&self) -> bool {
+        self.is_short() && self.bundle_len <= DATAGRAMS_LEN_MAX
     }
 
     fn is_chosen(&self) -> bool {
@@ -309,7 +316,9 @@ impl Proposals {
                 0
             },
             parcel: None,
-            is_orderer_busy: self.by_seq.len() >= BUSY_PROPOSALS && env.cx.links.policy().passes_writes_on,
+            bundle_len: answer.0.bundle_len(),
+            is_orderer_busy: (self.by_seq.len() >= BUSY_PROPOSALS || accept.is_bundled)
+                && env.cx.links.policy().passes_writes_on,
             accept,
             roster: claim.roster.clone(),
             votes: Votes::default(),
@@ -395,7 +404,7 @@ impl Proposals {
             (*reached, *voted_at) = (proposal.sent_at.max(*reached), env.cx.now);
         }
         // A loss would pass for a long round trip, and put off the next resend.
-        if !proposal.votes.has(vote.seat) && !proposal.has_met_loss && proposal.is_short() {
+        if !proposal.votes.has(vote.seat) && !proposal.has_met_loss && proposal.is_prompt() {
             env.cx.note_reply(from, proposal.sent_at);
         }
         // A member that has this state gives no vote for those that led to it.
@@ -446,7 +455,7 @@ impl Proposals {
         let (votes, size) = (proposal.votes, proposal.roster.size());
         let chosen = (!proposal.is_chosen() && votes.is_quorum(size)).then_some(proposal.accept.id);
         if let Some(id) = chosen {
-            if proposal.is_short() {
+            if proposal.is_prompt() {
                 self.usual_time = (7 * self.usual_time + (env.cx.now - proposal.sent_at)) / 8;
             }
             proposal.finish(Outcome::Written, &mut self.outcomes);
@@ -532,7 +541,7 @@ impl Proposals {
         let time_max = OVERDUE_MIN.max(self.usual_time * 3 / 2);
         self.backlogs.clear();
         if env.cx.links.policy().paces_writes {
-            for write in self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short()) {
+            for write in self.by_seq.values().filter(|write| !write.is_chosen() && write.is_prompt()) {
                 let backlog =
                     self.backlogs.entry((write.roster.nonce, write.accept.order.ballot)).or_default();
                 backlog.len += 1;

@@ -17,7 +17,7 @@ use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::placement;
 use crate::replica::env::Env;
 use crate::types::{Ballot, Id, Mode, Sender, Span, Time, Vote, kept, ms, secs};
-use crate::wire::{Class, Command, Expiry, Outcome, Resend, Route, Submit, ToEntry};
+use crate::wire::{Class, Command, Expiry, Outcome, Resend, Route, Submit};
 
 /// A request that has waited this long is refused, while that can still be said.
 pub(super) const WAIT_MAX: Duration = secs(2);
@@ -54,26 +54,26 @@ pub(super) struct Requests {
 
 impl Requests {
     /// Returns the job, unless this node has seen it before.
-    pub fn receive(&mut self, env: &mut Env, from: &Sender, submit: Submit) -> Option<Job> {
-        let serial = submit.serial;
+    pub fn receive(&mut self, env: &mut Env, client: Client, submit: Submit) -> Option<Job> {
+        let from = &client.sender;
         if (from.is_read_only || submit.expiry.is_none()) && matches!(submit.command, Command::Write(_)) {
-            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: Outcome::Refused(None) });
+            client.tell(env, Outcome::Refused(None));
             return None;
         }
         if let Command::Write(_) = submit.command
             && let Arrival::Again(answer) = self.sessions.arrive(env, from.boot, &submit)
         {
-            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: answer? });
+            client.tell(env, answer?);
             return None;
         }
-        let (client, command) = (Client { sender: *from, serial }, submit.command);
-        tell_of_breaks(env.cx, from, command.id(), submit.expiry.as_ref());
+        let (id, command) = (submit.command.id(), submit.command);
+        tell_of_breaks(env.cx, from, id, submit.expiry.as_ref());
         Some(Job {
             client,
-            id: command.id(),
+            id,
             expires_at: match is_stale(env.cx, submit.expiry.as_ref()) {
                 true => env.cx.pace.real_now(),
-                false => expires_at(env.cx, command.id(), submit.expiry.as_ref()),
+                false => expires_at(env.cx, id, submit.expiry.as_ref()),
             },
             len: OVERHEAD + command.len(),
             command,
@@ -104,12 +104,11 @@ impl Requests {
         (wait > UPLINK_WAIT_MAX || is_full || env.disk.is_congested()).then_some(wait.max(UPLINK_WAIT_MAX))
     }
 
-    fn put_off(&mut self, env: &mut Env, Client { sender, serial }: Client, wait: Duration) {
+    fn put_off(&mut self, env: &mut Env, client: Client, wait: Duration) {
         env.cx.modes.note(Mode::OrdererFull);
         // A second copy of it is refused outright.
-        self.sessions.finish(sender.boot, serial, &Outcome::Refused(None), env.cx.now);
-        let outcome = Outcome::Later { wait_ms: wait.as_millis() as u32 };
-        env.cx.send(&sender.contact, ToEntry::Outcome { serial, outcome });
+        self.sessions.finish(client.sender.boot, client.serial, &Outcome::Refused(None), env.cx.now);
+        client.tell(env, Outcome::Later { wait_ms: wait.as_millis() as u32 });
     }
 
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.

@@ -39,6 +39,7 @@ impl Requests {
         let keeps_old = !is_change || write.is_some_and(|write| matches!(write.change, Change::Edit(_)));
         let new_len = if is_change { job.len - OVERHEAD } else { 0 };
         let sent_len = Parcel::message_len(env.cx, new_len + if keeps_old { old_len } else { 0 });
+        let sent_len = sent_len.max(job.client.bundle_len());
         let returned_len = write.map_or(tip, |write| write.previous(tip)).map_or(0, Record::len);
         let time_max = (job.expires_at - env.cx.pace.real_now()) / QUEUE_PARTS;
         // To write a record again costs its client nothing, so that must leave room for what does.
@@ -59,8 +60,8 @@ impl Requests {
 
     /// Deletes a grave, as a write whose client is this node.
     pub fn purge(&mut self, env: &mut Env, claim: &mut Claim, id: Id) {
-        let client =
-            Client { sender: Sender::new(env.cx.me.contact, env.cx.me.boot), serial: env.cx.next_serial() };
+        let sender = Sender::new(env.cx.me.contact, env.cx.me.boot);
+        let client = Client { sender, serial: env.cx.next_serial(), bundle: None };
         let order = claim.order(claim.span, client.serial);
         claim.owe_pass(env.cx.now);
         let accept = Accept::new(order, id, None);
@@ -97,9 +98,10 @@ impl Requests {
             return self.answer(env, client, Outcome::Written(written));
         }
         let entry = client.sender.contact;
-        // Receipts save half a round trip, which is not worth their cost on one network, on a full uplink, or
-        // behind a backlog, where they are most of an accept.
+        // Receipts save half a round trip, which is not worth their cost on one network, in a bundle, on a full
+        // uplink, or behind a backlog, where they are most of an accept.
         let wants_receipts = is_unique
+            && client.bundle.is_none()
             && written.previous.is_none()
             && env.cx.budget.has_room(Class::Write)
             && self.proposals.next_turn(id) - env.cx.now <= BACKLOG_MIN
@@ -124,6 +126,7 @@ impl Requests {
                 Accept {
                     receipts: receipt.into_iter().collect(),
                     swapped,
+                    is_bundled: client.bundle.is_some(),
                     ..Accept::new(order, id, record.map(|it| env.disk.summed(it)))
                 },
             ),

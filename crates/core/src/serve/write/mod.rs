@@ -1,6 +1,7 @@
 //! Forwarding requests to their keys' orderers: writes above all, but also scans and the rare contested get.
 
 mod attempt;
+mod bundles;
 mod forward;
 mod resends;
 mod scans;
@@ -11,6 +12,7 @@ mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use self::bundles::Bundles;
 use self::forward::{Forward, Load, Step};
 use super::Env;
 use super::agenda::{Agenda, Timed};
@@ -24,6 +26,7 @@ pub(super) struct Forwards<Caller> {
     open: Agenda<(Caller, Forward)>,
     /// The tags by the serials of later attempts. A first attempt's serial is its tag.
     tags: BTreeMap<u64, u64>,
+    bundles: Bundles,
     done: VecDeque<(Caller, Answer)>,
     /// The bytes of their commands.
     pub held_len: usize,
@@ -37,11 +40,17 @@ impl<Caller> Timed for (Caller, Forward) {
 
 impl<Caller> Default for Forwards<Caller> {
     fn default() -> Self {
-        Forwards { open: Agenda::default(), tags: BTreeMap::new(), done: VecDeque::new(), held_len: 0 }
+        Forwards {
+            open: Agenda::default(),
+            tags: BTreeMap::new(),
+            bundles: Bundles::default(),
+            done: VecDeque::new(),
+            held_len: 0,
+        }
     }
 }
 
-impl<Caller> Forwards<Caller> {
+impl<Caller: Clone> Forwards<Caller> {
     pub fn begin(&mut self, env: &mut Env, caller: Caller, command: Command, deadline: RealTime) {
         self.begin_by(env, caller, command, env.cx.ring_clock.due(deadline), deadline);
     }
@@ -75,40 +84,58 @@ impl<Caller> Forwards<Caller> {
         let open_from = self.open_from().min(env.cx.open_elsewhere_from);
         let load = Load { open_from, open: self.open.iter().len() };
         let step = self.open.update(tag, |(_, forward)| {
-            let known = forward.serials.len().max(1);
+            let known = forward.serials.len();
             forward.load = load;
             let step = match forward.heed_warrant(env) {
                 Step::Waiting => input(forward, env),
                 done => done,
             };
-            self.tags.extend(forward.serials.iter().skip(known).map(|serial| (*serial, tag)));
+            match forward.bundled() {
+                [] => {
+                    self.tags.extend(forward.serials.iter().skip(known.max(1)).map(|serial| (*serial, tag)))
+                }
+                _ => self.bundles.note_attempts(forward, known),
+            }
             step
         });
         if let Some(Step::Done(answer)) = step
             && let Some((caller, forward)) = self.open.remove(tag)
         {
             self.held_len -= forward.command.len();
-            for serial in forward.serials {
+            for &serial in &forward.serials {
                 self.tags.remove(&serial);
                 env.cx.budget.withdraw(serial);
             }
-            self.done.push_back((caller, answer));
+            self.finish(caller, &forward, answer);
         }
     }
 
+    /// For word of one write, which must not be taken for a whole bundle's.
+    fn step_alone(&mut self, env: &mut Env, serial: u64, input: impl FnOnce(&mut Forward, &mut Env) -> Step) {
+        self.step(
+            env,
+            serial,
+            |it, env| if it.bundled().is_empty() { input(it, env) } else { Step::Waiting },
+        );
+    }
+
     pub fn handle_receipt(&mut self, env: &mut Env, serial: u64, seat: (Id, u8, Vote), written: Written) {
-        self.step(env, serial, |forward, env| forward.handle_receipt(env, serial, seat, written));
+        self.step_alone(env, serial, |forward, env| forward.handle_receipt(env, serial, seat, written));
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, from: &Sender, serial: u64, outcome: Outcome) {
-        if let Outcome::Expired { clock, .. } = outcome {
+        self.note_clock(env, from, &outcome);
+        self.step_alone(env, serial, |forward, env| forward.handle_outcome(env, serial, from, outcome));
+    }
+
+    fn note_clock(&mut self, env: &mut Env, from: &Sender, outcome: &Outcome) {
+        if let Outcome::Expired { clock, .. } = *outcome {
             env.cx.clocks.note((from.id(), from.boot), RealTime::from_micros(clock), env.cx.pace.real_now());
             let awaiting = self.open.iter().filter(|(_, (_, forward))| forward.awaits_clock_of(from));
             for tag in awaiting.map(|(tag, _)| tag).collect::<Vec<_>>() {
                 self.step(env, tag, |forward, env| forward.handle_clock(env, from));
             }
         }
-        self.step(env, serial, |forward, env| forward.handle_outcome(env, serial, from, outcome));
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {

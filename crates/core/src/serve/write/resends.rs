@@ -11,7 +11,7 @@ use crate::types::{Birth, Id, Tick, kept, secs};
 /// A smaller difference from the members' clocks is mostly the answer's way here.
 const SKEW_MIN: Duration = secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Resends {
     /// The attempts that are open besides the latest: those at former orderers, and one at a likely heir.
     pub others: Vec<Attempt>,

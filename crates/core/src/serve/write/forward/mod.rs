@@ -4,6 +4,7 @@
 //! one birth (`resends.rs`).
 
 mod outcomes;
+mod parting;
 mod seeking;
 mod sending;
 
@@ -39,7 +40,7 @@ const QUEUE_PARTS: u32 = 6;
 const HOLD_PARTS: u32 = 4;
 const HOLD_STEP: Duration = ms(50);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum State {
     /// The uplink is too full, or seems too slow, for an attempt.
     Held,
@@ -167,7 +168,8 @@ impl Forward {
     /// Whether a light put would soon leave. It is asked as the put is sent, since a burst sets out all at once.
     fn has_room(&self, env: &Env, orderer: &Contact) -> bool {
         let (len, left) = (self.command.len(), self.deadline - env.cx.pace.real_now());
-        let wait = env.cx.uplink.wait_before(orderer, Parcel::message_len(env.cx, len));
+        let message_len = if self.bundled().is_empty() { Parcel::message_len(env.cx, len) } else { len };
+        let wait = env.cx.uplink.wait_before(orderer, message_len);
         !Parcel::is_light(env.cx, len) || wait <= QUEUE_TIME_MAX.min(left / QUEUE_PARTS)
     }
 
@@ -194,11 +196,11 @@ impl Forward {
     }
 
     fn is_write(&self) -> bool {
-        matches!(self.command, Command::Write(_))
+        self.command.is_write()
     }
 
     fn is_called_off(&self) -> bool {
-        matches!(&self.command, Command::Write(write) if write.warrant.is_withdrawn())
+        self.command.writes().any(|write| write.warrant.is_withdrawn())
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) -> Step {

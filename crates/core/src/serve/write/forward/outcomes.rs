@@ -38,7 +38,7 @@ impl Forward {
         Step::Done(Ok(Response::Written(written)))
     }
 
-    fn open_attempt(&mut self, serial: u64) -> Option<&mut Attempt> {
+    pub(super) fn open_attempt(&mut self, serial: u64) -> Option<&mut Attempt> {
         self.open_attempts().find(|attempt| attempt.serial == serial)
     }
 

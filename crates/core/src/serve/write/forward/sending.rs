@@ -10,7 +10,7 @@ use crate::serve::write::attempt::Attempt;
 use crate::serve::write::target::Target;
 use crate::serve::{Env, paths};
 use crate::types::{Boot, Mode, kept, ms};
-use crate::wire::{Command, Expiry, Letter, Message, Read, Resend, Submit};
+use crate::wire::{Expiry, Letter, Message, Read, Resend, Submit};
 
 const SHORT_LEN_MAX: usize = 3000;
 /// An heir holds a write for 2 s, and its refusal must be back by the deadline.
@@ -33,7 +33,8 @@ impl Forward {
         if !is_alone {
             env.cx.modes.note(Mode::WriteResent);
         }
-        let serial = if self.serials.is_empty() { self.tag } else { env.cx.next_serial() };
+        let serial =
+            if self.serials.is_empty() { self.tag } else { env.cx.next_serials(self.command.places()) };
         self.serials.push(serial);
         let after = if kept("attempts-share-an-id") { serial - self.tag } else { 0 };
         let resend = birth.map(|birth| Resend { after, birth, silent });
@@ -95,7 +96,7 @@ impl Forward {
 
     pub(super) fn compose(&self, attempt: &Attempt) -> Message {
         let mut command = self.command.clone();
-        if let Command::Write(write) = &mut command {
+        for write in command.writes_mut() {
             write.tag = write.tag.map(|tag| tag.expiring_sooner_by(attempt.withheld));
         }
         let submit = Submit {

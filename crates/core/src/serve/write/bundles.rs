@@ -1,0 +1,182 @@
+//! Writes that a client sends together go to each range's orderer as a *bundle*, and are answered together.
+//!
+//! Each has the ID and the serials that it would have had alone. So an orderer's sessions and a key's notes know it
+//! in whatever company it is sent again.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use super::Forwards;
+use super::forward::Forward;
+use crate::context::pace::RealTime;
+use crate::context::ring_clock::Due;
+use crate::serve::Env;
+use crate::types::{Answer, Failure, Id, Mode, Response, Sender, Serials, Span, Write};
+use crate::wire::{Bundled, Command, Outcome, SharedOutcome};
+
+#[derive(Default)]
+pub(super) struct Bundles {
+    /// The forward of each bundled write, by its serial in every attempt.
+    tags: FxHashMap<u64, u64>,
+    /// By the ID of each request's first write.
+    tallies: BTreeMap<u64, Tally>,
+}
+
+struct Tally {
+    answers: Vec<Answer>,
+    open: usize,
+}
+
+fn serials(attempts: &[u64], writes: &[Bundled]) -> impl Iterator<Item = u64> {
+    attempts.iter().flat_map(move |attempt| writes.iter().map(|it| Serials::after(*attempt, it.place)))
+}
+
+impl Bundles {
+    /// Takes in a forward's attempts, but for so many that are known.
+    pub fn note_attempts(&mut self, forward: &Forward, known: usize) {
+        self.tags.extend(serials(&forward.serials[known..], forward.bundled()).map(|it| (it, forward.tag())));
+    }
+
+    fn forget(&mut self, forward: &Forward) {
+        serials(&forward.serials, forward.bundled()).for_each(|serial| _ = self.tags.remove(&serial));
+    }
+
+    /// Gives the write with that ID its answer. Returns its request's answer once that is whole, or at once if it came alone.
+    fn answer(&mut self, id: u64, answer: Answer) -> Option<Answer> {
+        let Some((&first, tally)) = self.tallies.range_mut(..=id).next_back() else { return Some(answer) };
+        let Some(own) = tally.answers.get_mut(Serials::draws_between(first, id)) else { return Some(answer) };
+        (*own, tally.open) = (answer, tally.open - 1);
+        (tally.open == 0).then_some(())?;
+        let answers = self.tallies.remove(&first)?.answers;
+        Some(match answers[0] {
+            Err(failure) if answers.iter().all(|it| *it == Err(failure)) => Err(failure),
+            _ => Ok(Response::Bundle(answers)),
+        })
+    }
+}
+
+/// The span around an ID that is most likely one range.
+fn likely_range(env: &Env, id: Id) -> Option<Span> {
+    match env.likely_route(id) {
+        Some(route) => Some(route.span),
+        None => Span::ALL.part_in(&env.ring.guess(env.cx, id)?, id),
+    }
+}
+
+/// Neighbours in the list that are of one range stay together.
+fn by_range(env: &Env, writes: Vec<Write>) -> Vec<Vec<Bundled>> {
+    let (mut groups, mut range) = (Vec::<Vec<Bundled>>::new(), None::<Span>);
+    for (place, write) in (0..).zip(writes) {
+        let (id, may_share) = (Id::of_key(&write.key), env.cx.config.requires_0_5 && write.may_be_bundled());
+        match groups.last_mut().filter(|_| may_share && range.is_some_and(|it| it.contains(id))) {
+            Some(group) => group.push(Bundled { place, write }),
+            None => {
+                range = may_share.then(|| likely_range(env, id)).flatten();
+                groups.push(vec![Bundled { place, write }]);
+            }
+        }
+    }
+    groups
+}
+
+impl<Caller: Clone> Forwards<Caller> {
+    pub fn begin_bundle(
+        &mut self,
+        env: &mut Env,
+        caller: Caller,
+        writes: Vec<Write>,
+        begin_by: Due,
+        deadline: RealTime,
+    ) {
+        if writes.is_empty() {
+            return self.done.push_back((caller, Ok(Response::Bundle(Vec::new()))));
+        }
+        let (first, open) = (env.cx.next_serials(writes.len() as u32), writes.len());
+        self.bundles.tallies.insert(first, Tally { answers: vec![Err(Failure::OutcomeUnknown); open], open });
+        // All are open before any is sent, or it would tell its orderer that the others are over.
+        let begin = |mut group: Vec<Bundled>| {
+            let (place, command) = match group.len() {
+                1 => (group[0].place, Command::Write(group.remove(0).write)),
+                _ => Command::bundle_from(group),
+            };
+            self.insert(
+                caller.clone(),
+                Forward::new(env, Serials::after(first, place), command, begin_by, deadline),
+            )
+        };
+        for tag in Vec::from_iter(by_range(env, writes).into_iter().map(begin)) {
+            self.step(env, tag, Forward::set_out);
+        }
+    }
+
+    fn insert(&mut self, caller: Caller, forward: Forward) -> u64 {
+        let tag = forward.tag();
+        self.held_len += forward.command.len();
+        self.bundles.note_attempts(&forward, 0);
+        self.open.insert(tag, (caller, forward));
+        tag
+    }
+
+    /// For a forward that has ended. Each of a bundle's writes has that answer.
+    pub(super) fn finish(&mut self, caller: Caller, forward: &Forward, answer: Answer) {
+        self.bundles.forget(forward);
+        let whole = match forward.bundled() {
+            [] => self.bundles.answer(forward.tag(), answer),
+            writes => {
+                serials(&[forward.tag()], writes).find_map(|id| self.bundles.answer(id, answer.clone()))
+            }
+        };
+        self.done.extend(whole.map(|answer| (caller, answer)));
+    }
+
+    pub fn handle_outcomes(&mut self, env: &mut Env, from: &Sender, serial: u64, outcomes: &[SharedOutcome]) {
+        outcomes.iter().for_each(|it| self.note_clock(env, from, &it.outcome));
+        let mut told = Vec::with_capacity(outcomes.len());
+        for SharedOutcome { place, count, outcome } in outcomes {
+            let first = Serials::after(serial, *place);
+            let each = (0..u32::from(*count)).map(|nth| Serials::after(first, nth));
+            told.extend(each.filter_map(|serial| Some((*self.bundles.tags.get(&serial)?, serial, outcome))));
+        }
+        told.sort_by_key(|(tag, serial, _)| (*tag, *serial));
+        // A bundle may have parted since it was sent.
+        for told in told.chunk_by(|a, b| a.0 == b.0) {
+            self.take_outcomes(env, from, told);
+        }
+    }
+
+    /// A write that its orderer has answered is done. The rest part by their outcomes, which they take as any write does.
+    fn take_outcomes(&mut self, env: &mut Env, from: &Sender, told: &[(u64, u64, &Outcome)]) -> Option<()> {
+        let (tag, serial, _) = told[0];
+        let attempt = *self.open.get(tag)?.1.serials.iter().rfind(|it| **it <= serial)?;
+        let (caller, mut forward) = self.open.remove(tag)?;
+        self.held_len -= forward.command.len();
+        self.bundles.forget(&forward);
+        let is_orderer = forward.is_open_at(attempt, from);
+        let mut groups = Vec::<(Option<&Outcome>, Vec<Bundled>)>::new();
+        for write in forward.take_bundled() {
+            let found = told.binary_search_by_key(&Serials::after(attempt, write.place), |it| it.1);
+            let outcome = found.ok().map(|at| told[at].2);
+            if let Some(Outcome::Written(written)) = outcome.filter(|_| is_orderer) {
+                env.cx.modes.note(Mode::Bundle);
+                let answer = Ok(Response::Written(written.clone()));
+                let whole = self.bundles.answer(Serials::after(tag, write.place), answer);
+                self.done.extend(whole.map(|answer| (caller.clone(), answer)));
+            } else if let Some((_, group)) = groups.iter_mut().find(|(theirs, _)| *theirs == outcome) {
+                group.push(write);
+            } else {
+                groups.push((outcome, vec![write]));
+            }
+        }
+        let part = |(outcome, writes): (_, Vec<Bundled>)| {
+            let attempt = Serials::after(attempt, writes[0].place);
+            (self.insert(caller.clone(), forward.part(writes)), attempt, outcome)
+        };
+        for (tag, attempt, outcome) in Vec::from_iter(groups.into_iter().map(part)) {
+            let Some(outcome) = outcome else { continue };
+            env.cx.modes.note(Mode::BundleRefused);
+            self.step(env, tag, |part, env| part.handle_outcome(env, attempt, from, outcome.clone()));
+        }
+        Some(())
+    }
+}

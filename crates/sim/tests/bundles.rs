@@ -1,0 +1,110 @@
+//! Writes that share their messages, and what comes between them.
+
+use ringkeep_core::{Id, Mode};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
+
+const ORDERER: usize = 2;
+/// Holds none of the orderer's keys.
+const ENTRY: usize = 0;
+const KEYS: usize = 60;
+
+fn ring(seed: u64, settings: Settings) -> Checked<(Ring, Vec<String>)> {
+    let settings = Settings { replicas: 5, table_capacity: 100, latency: Latency::Flat(80 * MS), ..settings };
+    let mut ring = Ring::formed(seed, settings, 0..9)?;
+    let keys = Vec::from_iter(ring.keys_of(ORDERER).take(KEYS));
+    assert!(ring.put(ENTRY, &keys[0])?.is_ok());
+    ring.run_for(10 * SECOND)?;
+    Ok((ring, keys))
+}
+
+/// The history then judges every key's state too.
+fn assert_all_written(mut ring: Ring, puts: &[u64], keys: &[String]) -> Checked {
+    let answers = ring.wait_for(puts)?;
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+    keys.iter().try_for_each(|key| ring.version(1, key).map(|found| assert!(found.is_some())))?;
+    ring.finish().map(drop)
+}
+
+#[test]
+fn no_write_of_a_bundle_has_a_submit_an_accept_or_an_answer_to_itself() -> Checked {
+    let (mut ring, keys) = ring(0, Settings::default())?;
+    ring.world.screen(0..9, is!(Member(Accept(_)) | Entry(Receipt { .. } | Outcome { .. })));
+    let is_alone = |it: &ringkeep_core::wire::Submit| it.command.writes().count() == 1;
+    ring.world.screen(0..9, is!(Orderer(Submit(submit)) if is_alone(submit)));
+    let puts = ring.begin_bundle(ENTRY, &keys);
+    assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
+    assert_eq!(ring.world.lift_snares().len(), 0);
+    ring.finish().map(drop)
+}
+
+#[test]
+fn a_ring_before_the_switch_is_sent_no_bundle() -> Checked {
+    let (mut ring, keys) = ring(0, Settings { switch_from: None, ..Settings::default() })?;
+    let puts = ring.begin_bundle(ENTRY, &keys);
+    assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
+    assert!(!ring.world.totals().modes.has(Mode::Bundle));
+    ring.finish().map(drop)
+}
+
+#[test]
+fn a_bundle_is_finished_whenever_its_orderer_dies() -> Checked {
+    for delay in (0..400).step_by(25) {
+        let (mut ring, keys) = ring(delay, Settings::default())?;
+        let puts = ring.begin_bundle(ENTRY, &keys);
+        puts.iter().for_each(|put| ring.watch(*put));
+        ring.run_for(delay * MS)?;
+        ring.world.destroy(ORDERER);
+        ring.run_for(10 * SECOND)?;
+        assert!(puts.iter().all(|put| ring.take_watched(*put).unwrap().is_ok()), "after {delay} ms");
+        assert_all_written(ring, &[], &keys)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bundle_that_is_sent_to_the_next_orderer_undoes_no_later_delete() -> Checked {
+    let (mut ring, keys) = ring(0, Settings::default())?;
+    ring.world.cuts.push(Cut::Deaf(vec![ENTRY]));
+    let puts = ring.begin_bundle(ENTRY, &keys);
+    ring.run_for(400 * MS)?;
+    assert!(ring.version(1, &keys[1])?.is_some() && ring.delete(1, &keys[1])?.is_ok());
+    ring.world.destroy(ORDERER);
+    ring.run_for(100 * MS)?;
+    ring.world.cuts.clear();
+    assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
+    assert!(ring.world.totals().modes.has(Mode::WriteResent));
+    assert_eq!(ring.version(1, &keys[1])?, None);
+    ring.finish().map(drop)
+}
+
+#[test]
+fn a_bundle_parts_when_a_newcomer_has_split_its_range() -> Checked {
+    // It is sent to the orderer of its first key.
+    for goes_to_newcomer in [false, true] {
+        let (mut ring, mut keys) = ring(0, Settings::default())?;
+        keys.sort_by_key(|key| Id::of_key(key.as_bytes()));
+        let newcomer = ring.world.add(Id::of_key(keys[KEYS / 2].as_bytes()), 9);
+        ring.world.start(newcomer);
+        ring.wait(|ring| ring.range_at(newcomer, &keys[0]).is_some_and(|it| it.ordering))?;
+        if !goes_to_newcomer {
+            keys.reverse();
+        }
+        let puts = ring.begin_bundle(ENTRY, &keys);
+        assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
+        assert!(ring.world.totals().modes.has(Mode::BundleRefused));
+        assert_all_written(ring, &[], &keys)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_seal_that_overtakes_a_bundles_accepts_loses_none_of_its_writes() -> Checked {
+    let (mut ring, keys) = ring(0, Settings::default())?;
+    ring.world.snare(0..9, is!(Member(Accepts(_))));
+    let puts = ring.begin_bundle(ENTRY, &keys);
+    ring.run_for(100 * MS)?;
+    ring.world.leave(ORDERER + 2);
+    assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
+    ring.world.lift_snares();
+    assert_all_written(ring, &[], &keys)
+}
