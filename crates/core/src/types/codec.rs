@@ -1,5 +1,6 @@
 //! CBOR, for the wire and the disk. Fields are numbered, and a reader skips those that it doesn't know.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
@@ -20,13 +21,18 @@ pub fn encode_within<'a, T: Encode<()>>(value: &T, buffer: &'a mut [u8]) -> Opti
     Some(&buffer[..buffer.len() - left])
 }
 
-pub fn encode<T: Encode<()>>(value: &T) -> Vec<u8> {
+/// Lends the bytes, and allocates only for a long value.
+pub fn with_encoded<T: Encode<()>, R>(value: &T, take: impl FnOnce(Cow<[u8]>) -> R) -> R {
     if let Some(bytes) = encode_within(value, &mut [0; SHORT_LEN_MAX]) {
-        return bytes.to_vec();
+        return take(bytes.into());
     }
     let mut bytes = Vec::with_capacity(encoded_len(value));
     minicbor::encode(value, &mut bytes).expect("writing to memory cannot fail");
-    bytes
+    take(bytes.into())
+}
+
+pub fn encode<T: Encode<()>>(value: &T) -> Vec<u8> {
+    with_encoded(value, |bytes| bytes.into_owned())
 }
 
 pub fn decode<T: for<'b> Decode<'b, ()>>(bytes: &[u8]) -> Option<T> {

@@ -95,6 +95,10 @@ impl Record {
 
     /// Whether one of two records of a key has been altered since it was written.
     pub fn is_at_odds_with(&self, other: &Record) -> bool {
+        let salt = |record: &Record| record.trail.as_ref().map(|trail| trail.salt);
+        if self.version != other.version && (salt(self).is_none() || salt(self) != salt(other)) {
+            return false;
+        }
         let (own, theirs) = (self.hashes(), other.hashes());
         if !own.has_history_of(&theirs) {
             return own.has_version_of(&theirs) && own.sum != theirs.sum;

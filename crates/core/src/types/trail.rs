@@ -5,6 +5,7 @@ use std::time::Duration;
 use minicbor::data::Type;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
+use super::encoded::EncodedList;
 use crate::types::codec::Shared;
 use crate::types::{Edited, Sum, Tick, Version, WriteTag, codec, kept};
 
@@ -93,16 +94,6 @@ struct BriefNote {
     #[n(6)] previous: Option<Sum>,
 }
 
-/// Most trails have one, and a list that grew would take room for four.
-fn decode_notes<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<BriefNote>, decode::Error> {
-    let count = decoder.probe().array()?.unwrap_or(0);
-    let mut notes = Vec::with_capacity(count.min(NOTES_MAX as u64) as usize);
-    for note in decoder.array_iter()? {
-        notes.push(note?);
-    }
-    Ok(notes)
-}
-
 /// Microseconds. The ten minutes that ticks may leap then take three bytes.
 const LEAD_UNIT: i64 = 10_000;
 const APPLIED: u32 = 1;
@@ -133,7 +124,7 @@ pub struct Trail {
     /// Unless it is the tick, as it mostly is once the notes have gone.
     #[n(2)] floor: Option<Tick>,
     /// The oldest first.
-    #[cbor(n(3), decode_with = "decode_notes")] notes: Vec<BriefNote>,
+    #[n(3)] notes: EncodedList<BriefNote>,
     /// The name of the token that made the last change.
     #[n(4)] pub writer: Option<Box<str>>,
     /// Since the key was last absent with no grave.
@@ -207,22 +198,28 @@ impl Trail {
     }
 
     /// `own` is its record's version.
-    pub(super) fn notes(&self, own: Version) -> impl DoubleEndedIterator<Item = Note> {
-        self.notes.iter().map(move |brief| {
-            let (id, has) = (brief.id.unwrap_or(own), |flag| brief.flags & flag != 0);
-            let (tick, steps) = (brief.tick.unwrap_or(self.tick), (brief.flags >> FLAG_BITS).checked_sub(1));
-            Note {
-                id,
-                tick,
-                born_below: steps.map(|steps| Tick(tick.0.saturating_sub(u64::from(steps) * BIRTH_STEP))),
-                applied: has(APPLIED),
-                existed: has(EXISTED),
-                version: has(EXISTS).then(|| brief.version.unwrap_or(id)),
-                tag: brief.tag,
-                edited: brief.edited,
-                previous: brief.previous,
-            }
-        })
+    pub(super) fn notes(&self, own: Version) -> impl Iterator<Item = Note> {
+        self.notes.iter().map(move |brief| self.spell_out(brief, own))
+    }
+
+    pub(super) fn last_note(&self, own: Version) -> Option<Note> {
+        self.notes.last().map(|brief| self.spell_out(brief, own))
+    }
+
+    fn spell_out(&self, brief: BriefNote, own: Version) -> Note {
+        let (id, has) = (brief.id.unwrap_or(own), |flag| brief.flags & flag != 0);
+        let (tick, steps) = (brief.tick.unwrap_or(self.tick), (brief.flags >> FLAG_BITS).checked_sub(1));
+        Note {
+            id,
+            tick,
+            born_below: steps.map(|steps| Tick(tick.0.saturating_sub(u64::from(steps) * BIRTH_STEP))),
+            applied: has(APPLIED),
+            existed: has(EXISTED),
+            version: has(EXISTS).then(|| brief.version.unwrap_or(id)),
+            tag: brief.tag,
+            edited: brief.edited,
+            previous: brief.previous,
+        }
     }
 
     pub(super) fn with_notes(self, notes: Vec<Note>, own: Version) -> Trail {
@@ -268,7 +265,7 @@ impl Trail {
         Trail {
             floor: Some(self.last_tick()).filter(|floor| *floor != self.tick),
             birth_floor: None,
-            notes: Vec::new(),
+            notes: EncodedList::default(),
             writer: self.writer.clone(),
             unchosen: None,
             ..*self

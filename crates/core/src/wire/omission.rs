@@ -38,7 +38,7 @@ impl codec::Marked for Box<Accept> {
 }
 
 fn hash_of(record: &Record) -> u64 {
-    xxh3_64_with_seed(&record.value, xxh3_64(&codec::encode(&record.trail)))
+    xxh3_64_with_seed(&record.value, codec::with_encoded(&record.trail, |trail| xxh3_64(&trail)))
 }
 
 impl Difference {

@@ -45,15 +45,17 @@ impl Guard {
 
     /// It leaves the sum out, which a record may gain in memory.
     pub fn print(&self, Stored { record, stamp, generation, copied_at, .. }: &Stored) -> u32 {
-        let rest = codec::encode(&(record.version, record.kind, &record.trail, stamp, generation, copied_at));
-        [&rest[..], &record.key, &record.value].iter().fold(self.key, |key, it| xxh3_64_with_seed(it, key))
-            as u32
+        let rest = (record.version, record.kind, &record.trail, stamp, generation, copied_at);
+        let seed = codec::with_encoded(&rest, |rest| xxh3_64_with_seed(&rest, self.key));
+        [&record.key, &record.value].iter().fold(seed, |seed, it| xxh3_64_with_seed(it, seed)) as u32
     }
 
-    /// For a record that this run has written, or hashed for the index.
-    pub fn note(&mut self, id: Id, stored: Option<&Stored>) {
+    /// For a record that this run has written, or hashed for the index. Returns its print.
+    pub fn note(&mut self, id: Id, stored: Option<&Stored>) -> Option<u32> {
         debug_assert!(self.first_unread(Span::point(id)).is_none(), "a key was written before it was read");
-        self.prints.set(id, stored.map(|stored| self.print(stored)));
+        let print = stored.map(|stored| self.print(stored));
+        self.prints.set(id, print);
+        print
     }
 
     pub fn has_record(&self, id: Id) -> bool {
@@ -95,21 +97,21 @@ impl Guard {
     }
 
     /// Returns whether that is what the key has.
-    fn check(&self, rows: &mut Rows, id: Id, stored: Option<&Stored>) -> bool {
-        let is_kept =
-            self.prints.get(id) == stored.map(|it| self.print(it)) || !kept("records-match-their-prints");
+    fn check(&self, rows: &mut Rows, id: Id, print: Option<u32>) -> bool {
+        let is_kept = self.prints.get(id) == print || !kept("records-match-their-prints");
         if !is_kept {
             note_altered(rows, Span::point(id));
         }
         is_kept
     }
 
-    /// `None` while it is fetched.
-    pub fn record(&mut self, rows: &mut Rows, id: Id) -> Option<Option<Stored>> {
+    /// With its print. `None` while it is fetched.
+    pub fn record(&mut self, rows: &mut Rows, id: Id) -> Option<Option<(Stored, u32)>> {
         self.vet(rows, Span::point(id))?;
-        let stored = rows.record(Table::Records, id)?;
-        let is_kept = self.check(rows, id, stored.as_ref());
-        Some(stored.filter(|_| is_kept))
+        let stored: Option<Stored> = rows.record(Table::Records, id)?;
+        let print = stored.as_ref().map(|it| self.print(it));
+        let is_kept = self.check(rows, id, print);
+        Some(stored.zip(print).filter(|_| is_kept))
     }
 
     /// The records of a fetch, and the part of its span that they cover. `None` while they are fetched.
@@ -120,7 +122,7 @@ impl Guard {
         if found.len() < self.prints.count(read) && kept("records-match-their-prints") {
             note_altered(rows, read);
         }
-        found.retain(|(id, stored)| self.check(rows, *id, Some(stored)));
+        found.retain(|(id, stored)| self.check(rows, *id, Some(self.print(stored))));
         Some((found, read))
     }
 }

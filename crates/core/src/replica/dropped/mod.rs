@@ -307,6 +307,16 @@ impl DroppedNotes {
 
     fn absorb(&mut self, id: Id, record: &Record, seen_at: Time) {
         let Some(trail) = record.trail.as_deref().filter(|trail| trail.note_count() > 0) else { return };
+        // Nearly always it is one write past the key's only chain, which has its other notes.
+        if let Some([chain]) = self.keys.get_mut(&id).map(Vec::as_mut_slice)
+            && let Some(((before, note), last)) = record.last_step().zip(chain.links.back())
+            && before == last.salt
+            && chain.links.len() + 1 >= trail.note_count()
+        {
+            chain.push(Link { note, salt: trail.salt, previous: None, seen_at });
+            self.lens[chain.class()] += 1;
+            return;
+        }
         let mut links =
             Vec::from_iter(record.notes().map(|note| Link { note, salt: 0, previous: None, seen_at }));
         let mut salt = trail.salt;

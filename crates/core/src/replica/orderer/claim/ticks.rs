@@ -52,7 +52,7 @@ impl Claim {
         if let Some(trail) = tip.and_then(|tip| tip.trail.as_ref()) {
             // A recovery may lose the bounds and keep the records.
             ticker.ticks.advance_to(trail.last_tick());
-            if tip.is_some_and(|tip| tip.notes().count() >= tuning.notes_max) {
+            if tip.is_some_and(|tip| tip.has_full_trail(tuning.notes_max)) {
                 ticker.crowded_to = ticker.ticks.now();
             }
         }
