@@ -10,11 +10,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::FutureExt;
 use ringkeep_core::{Answer, Failure, Request, Version, Write};
-use ringkeep_node::{Call, Deadline, Moment};
-use tokio::task::coop::unconstrained;
+use ringkeep_node::{Deadline, Mailbox, Moment};
+use rustc_hash::FxHashMap;
+use slab::Slab;
 use tokio::time::{Sleep, sleep};
 
 use crate::endings::Endings;
@@ -119,8 +119,8 @@ impl Step {
     }
 }
 
-#[derive(Default)]
 struct Lane {
+    key: Bytes,
     steps: VecDeque<Step>,
     /// What the latest get found, if no write has run since.
     last_read: Option<Option<Version>>,
@@ -130,14 +130,17 @@ pub(crate) struct Sequencer {
     service: Arc<Service>,
     pool: Pool,
     endings: Endings,
-    lanes: HashMap<Bytes, Lane>,
-    /// Keys whose lanes may have a step to start.
-    due: VecDeque<Bytes>,
-    /// Keys whose writes wait for others' bytes.
-    crowded: VecDeque<Bytes>,
+    lanes: Slab<Lane>,
+    lane_of: HashMap<Bytes, usize>,
+    /// Lanes that may have a step to start. One that has ended since costs only a look.
+    due: VecDeque<usize>,
+    /// Lanes whose writes wait for others' bytes.
+    crowded: VecDeque<usize>,
     /// The last call that had begun when one last had to.
     crowded_after: u64,
-    running: FuturesUnordered<Running>,
+    mailbox: Mailbox,
+    /// By their serials.
+    running: FxHashMap<u64, Call>,
     /// How many of those are stuck, and the bytes of the rest.
     stuck: usize,
     writing_bytes: usize,
@@ -170,11 +173,13 @@ impl Sequencer {
             endings: Endings::new(service.node.clone()),
             service,
             pool,
-            lanes: HashMap::new(),
+            lanes: Slab::new(),
+            lane_of: HashMap::new(),
             due: VecDeque::new(),
             crowded: VecDeque::new(),
             crowded_after: 0,
-            running: FuturesUnordered::new(),
+            mailbox: Mailbox::default(),
+            running: FxHashMap::default(),
             stuck: 0,
             writing_bytes: 0,
             write_window: WriteWindow::default(),
@@ -214,8 +219,7 @@ impl Sequencer {
         (is_stalled && self.are_all_stuck).then_some(self.served_at)
     }
 
-    pub fn note_end(&mut self, began: Moment, is_served: bool) {
-        let now = Moment::now();
+    pub fn note_end(&mut self, began: Moment, now: Moment, is_served: bool) {
         if is_served {
             (self.served_at, self.are_all_stuck) = (now, false);
         } else if now - began >= STUCK_AFTER {
@@ -231,7 +235,12 @@ impl Sequencer {
     /// Gives back the room that a burst took.
     pub fn shrink(&mut self, kept: usize) {
         self.write_window = WriteWindow::default();
-        self.lanes.shrink_to(kept);
+        if self.lanes.capacity() > kept {
+            self.lanes.shrink_to_fit();
+        }
+        self.lane_of.shrink_to(kept);
+        self.running.shrink_to(kept);
+        self.mailbox.shrink_to(kept);
         self.due.shrink_to(kept);
         self.crowded.shrink_to(kept);
         self.answers.shrink_to(kept);
@@ -247,7 +256,10 @@ impl Sequencer {
             self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
             return self.answers.push_back((tag, refusal));
         }
-        let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
+        let lane = *self.lane_of.entry(action.key().clone()).or_insert_with_key(|key| {
+            self.lanes.insert(Lane { key: key.clone(), steps: VecDeque::with_capacity(1), last_read: None })
+        });
+        let steps = &mut self.lanes[lane].steps;
         let mut merged = Merged::new(tag, action, deadline);
         if let Some(Step { state: State::Waiting, merged: last, permit: its, .. }) = steps.back_mut()
             && Arc::ptr_eq(its, permit)
@@ -260,10 +272,7 @@ impl Sequencer {
         }
         let action = &merged.action;
         self.waiting_bytes += action.bytes();
-        self.due.push_back(action.key().clone());
-        if steps.is_empty() {
-            steps.reserve_exact(1);
-        }
+        self.due.push_back(lane);
         // A swap may end with its read, which a read-only node would answer.
         let is_swap = matches!(action, Action::Write(Write { wants_previous: true, .. }))
             && !self.service.node.is_read_only();
@@ -287,20 +296,19 @@ impl Sequencer {
                 return Poll::Ready(Some(answer));
             }
             while self.running.len() - self.stuck < self.window()
-                && let Some(key) = self
+                && let Some(lane) = self
                     .crowded
                     .pop_front_if(|_| self.write_window.has_room(self.writing_bytes))
                     .or_else(|| self.due.pop_front())
             {
-                self.start(&key);
+                self.start(lane);
             }
             if !self.answers.is_empty() {
                 continue;
             }
-            // Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
-            match unconstrained(self.running.next()).poll_unpin(cx) {
-                Poll::Ready(Some((ran, answer))) => self.finish(ran, answer),
-                Poll::Ready(None) => return Poll::Ready(None),
+            match self.mailbox.poll_next(cx) {
+                Poll::Ready((serial, answer)) => self.finish(serial, answer),
+                Poll::Pending if self.running.is_empty() => return Poll::Ready(None),
                 Poll::Pending => ready!(self.poll_expiries(cx)),
             }
         }
@@ -309,33 +317,33 @@ impl Sequencer {
     fn poll_expiries(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let (_, timer) = self.alarm.as_mut().expect("it is set while a call runs");
         ready!(timer.poll_unpin(cx));
-        self.alarm = None;
         let now = Moment::now();
         let mut oldest_long = Duration::ZERO;
-        for mut running in std::mem::take(&mut self.running) {
-            if running.call.expiry() <= now {
-                running.call.give_up();
-            }
-            let ran = &mut running.ran;
-            if !ran.is_stuck && now - ran.since.max(self.slowly_served_at) >= STUCK_AFTER {
-                (ran.is_stuck, self.stuck) = (true, self.stuck + 1);
-                self.writing_bytes -= ran.bytes;
-                self.write_window.narrow(ran.bytes);
-                self.are_all_stuck |= self.served_at <= ran.since;
+        let expired = self.running.iter().filter(|(_, call)| call.expiry <= now);
+        let expired = Vec::from_iter(expired.map(|(serial, _)| *serial));
+        for call in self.running.values_mut() {
+            if !call.is_stuck && now - call.since.max(self.slowly_served_at) >= STUCK_AFTER {
+                (call.is_stuck, self.stuck) = (true, self.stuck + 1);
+                // The caller may have room for more now.
+                cx.waker().wake_by_ref();
+                self.writing_bytes -= call.bytes;
+                self.write_window.narrow(call.bytes);
+                self.are_all_stuck |= self.served_at <= call.since;
                 // Gets that bring nothing must not keep the window as narrow as the first guess.
                 self.value_bytes *= usize::from(self.has_read_a_value);
             }
-            if ran.bytes >= CROWDING_BYTES_MIN && !ran.is_stuck {
-                oldest_long = oldest_long.max(now - ran.since);
+            if call.bytes >= CROWDING_BYTES_MIN && !call.is_stuck {
+                oldest_long = oldest_long.max(now - call.since);
             }
-            run(&mut self.alarm, &self.running, running, now);
         }
         self.write_window.note_oldest(oldest_long);
+        expired.into_iter().for_each(|serial| self.finish(serial, None));
+        self.alarm = self.running.values().map(|call| call.look_at(now)).min().map(alarm_at);
         Poll::Ready(())
     }
 
-    fn start(&mut self, key: &Bytes) {
-        let Some(lane) = self.lanes.get_mut(key) else { return };
+    fn start(&mut self, at: usize) {
+        let Some(lane) = self.lanes.get_mut(at) else { return };
         for (place, step) in lane.steps.iter_mut().enumerate() {
             let is_get = step.merged.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
@@ -347,23 +355,28 @@ impl Sequencer {
                 if let Some(failure) = unwanted.or_else(|| self.endings.bar_to(&step.merged.action)) {
                     self.waiting_bytes -= bytes;
                     step.state = State::Answered(Err(failure));
-                    return self.deliver(key.clone());
+                    return self.deliver(at, Moment::now());
                 }
                 if bytes >= CROWDING_BYTES_MIN {
                     self.write_window.expect_long_values();
                 }
                 if bytes > 0 && !self.write_window.has_room(self.writing_bytes) {
                     self.crowded_after = self.serial;
-                    return self.crowded.push_back(key.clone());
+                    return self.crowded.push_back(at);
                 }
                 self.serial += 1;
                 self.waiting_bytes -= bytes;
                 self.writing_bytes += bytes;
                 (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
-                let call = self.service.node.call_by(step.request(), step.merged.deadline);
+                let (deadline, expiry) = (step.merged.deadline, step.merged.deadline.answer_by);
+                let reply = self.mailbox.reply_to(self.serial, expiry);
+                let unanswered = self.service.node.begin(step.request(), deadline, reply);
                 let since = Moment::now();
-                let ran = Ran { key: key.clone(), serial: self.serial, since, bytes, is_stuck: false };
-                run(&mut self.alarm, &self.running, Running { ran, call }, since);
+                let call = Call { lane: at, since, expiry, bytes, is_stuck: false, unanswered };
+                if self.alarm.as_ref().is_none_or(|(rings_at, _)| call.look_at(since) < *rings_at) {
+                    self.alarm = Some(alarm_at(call.look_at(since)));
+                }
+                self.running.insert(self.serial, call);
             }
             if !is_get {
                 break;
@@ -371,8 +384,14 @@ impl Sequencer {
         }
     }
 
-    fn finish(&mut self, Ran { key, serial, since, bytes, is_stuck }: Ran, answer: Answer) {
-        let took = since.elapsed();
+    /// An answer that comes after its call has expired is dropped.
+    fn finish(&mut self, serial: u64, answer: Option<Answer>) {
+        let Some(Call { lane: at, since, bytes, is_stuck, unanswered, .. }) = self.running.remove(&serial)
+        else {
+            return;
+        };
+        let (answer, now) = (answer.unwrap_or(Err(unanswered)), Moment::now());
+        let took = now - since;
         match is_stuck {
             true => self.stuck -= 1,
             false => self.writing_bytes -= bytes,
@@ -382,25 +401,25 @@ impl Sequencer {
             self.write_window.note_oldest(Duration::ZERO);
         }
         if answer.is_ok() && took > STUCK_AFTER / 2 {
-            self.slowly_served_at = Moment::now();
+            self.slowly_served_at = now;
         }
-        self.note_end(since, answer.is_ok());
+        self.note_end(since, now, answer.is_ok());
         self.has_read_a_value |= value_bytes(&answer) > 0;
-        self.service.lookout.note(&key, &answer);
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
         // It has waited in vain for a line that this client's other values fill, and those make room as they end.
         let is_crowded_out = answer == Err(Failure::Overloaded)
             && bytes >= CROWDING_BYTES_MIN
             && took >= CROWDED_WAIT_MIN
             && (self.writing_bytes > 0 || self.served_at > since);
-        let mut steps = self.lanes.get_mut(&key).into_iter().flat_map(|lane| &mut lane.steps);
+        let mut steps = self.lanes.get_mut(at).into_iter().flat_map(|lane| &mut lane.steps);
         if let Some(step) =
             steps.find(|step| matches!(step.state, State::Running { serial: own } if own == serial))
         {
+            self.service.lookout.note(step.merged.action.key(), &answer);
             if is_crowded_out && step.swap.is_none() && !step.merged.deadline.is_too_late() {
                 step.state = State::Waiting;
                 self.waiting_bytes += bytes;
-                return self.crowded.push_front(key);
+                return self.crowded.push_front(at);
             }
             let answer = match (&step.merged.action, &mut step.swap) {
                 (_, Some(swap)) if matches!(**swap, Swap::Reading) && step.permit.is_withdrawn() => {
@@ -413,17 +432,17 @@ impl Sequencer {
                 // It keeps its place in the window.
                 step.state = State::Waiting;
                 self.waiting_bytes += bytes;
-                return self.start(&key);
+                return self.start(at);
             };
             self.value_bytes = self.value_bytes.max(value_bytes(&answer));
             step.state = State::Answered(answer);
-            self.deliver(key);
+            self.deliver(at, now);
         }
     }
 
     /// Passes on the answers at the head of a lane.
-    fn deliver(&mut self, key: Bytes) {
-        let Some(lane) = self.lanes.get_mut(&key) else { return };
+    fn deliver(&mut self, at: usize, now: Moment) {
+        let lane = &mut self.lanes[at];
         while let Some(mut step) = lane.steps.pop_front_if(|step| matches!(step.state, State::Answered(_))) {
             let State::Answered(answer) = std::mem::replace(&mut step.state, State::Waiting) else { break };
             if let Some(measure) = answer.as_ref().ok().and_then(Measure::of) {
@@ -441,7 +460,7 @@ impl Sequencer {
                 lane.last_read = None;
             }
             let answer = self.endings.settle(&step.merged.action, step.merged.deadline, answer);
-            let wait = step.merged.deadline.arrived.elapsed();
+            let wait = now - step.merged.deadline.arrived;
             let again = step.merged.share(answer, |tag, operation, answer| {
                 self.service.metrics.record(operation, &answer, wait);
                 self.answers.push_back((tag, answer));
@@ -449,41 +468,30 @@ impl Sequencer {
             again.into_iter().rev().for_each(|merged| lane.steps.push_front(Step::new(merged, &step.permit)));
         }
         if lane.steps.is_empty() {
-            self.lanes.remove(&key);
+            self.lane_of.remove(&self.lanes.remove(at).key);
         } else {
-            self.due.push_back(key);
+            self.due.push_back(at);
         }
     }
 }
 
-#[derive(Clone)]
-struct Ran {
-    key: Bytes,
-    serial: u64,
+/// A request that is with the node.
+struct Call {
+    lane: usize,
     since: Moment,
+    expiry: Moment,
     bytes: usize,
     is_stuck: bool,
+    /// What to say if the node never does.
+    unanswered: Failure,
 }
 
-struct Running {
-    ran: Ran,
-    call: Call,
-}
-
-fn run(alarm: &mut Option<Alarm>, all: &FuturesUnordered<Running>, one: Running, now: Moment) {
-    let look_at = if one.ran.is_stuck { one.call.expiry() } else { now + STUCK_AFTER / STUCK_LOOKS };
-    let expiry = one.call.expiry().min(look_at);
-    if alarm.as_ref().is_none_or(|(at, _)| expiry < *at) {
-        *alarm = Some((expiry, Box::pin(sleep(expiry.left()))));
+impl Call {
+    fn look_at(&self, now: Moment) -> Moment {
+        if self.is_stuck { self.expiry } else { self.expiry.min(now + STUCK_AFTER / STUCK_LOOKS) }
     }
-    all.push(one);
 }
 
-impl Future for Running {
-    type Output = (Ran, Answer);
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let answer = ready!(self.call.poll_untimed(cx));
-        Poll::Ready((self.ran.clone(), answer))
-    }
+fn alarm_at(at: Moment) -> Alarm {
+    (at, Box::pin(sleep(at.left())))
 }

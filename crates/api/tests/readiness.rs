@@ -27,7 +27,7 @@ fn start(get: impl Fn(&[u8]) -> Answer + Send + 'static) -> SocketAddr {
     tokio::spawn(async move {
         while let Some(command) = inbox.commands.recv().await {
             if let Command::Call(Request::Get { key }, _, reply) = command {
-                let _ = reply.send(get(&key));
+                reply.send(get(&key));
             }
         }
     });

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ringkeep_core::{Answer, Response};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
+use crate::reply::Reply;
 use crate::trim;
 
-pub type Parcel = Vec<(oneshot::Sender<Answer>, Answer)>;
+pub type Parcel = Vec<(Reply, Answer)>;
 
 /// It holds no more than the answers to requests that the node has taken.
 pub struct Courier {
@@ -32,7 +33,7 @@ impl Courier {
         tokio::spawn(async move {
             while let Some(parcel) = parcels.recv().await {
                 held.fetch_sub(value_len(&parcel), Ordering::Relaxed);
-                parcel.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
+                parcel.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
                 trim::now_and_then();
             }
         });

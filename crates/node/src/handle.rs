@@ -17,6 +17,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::moment::Moment;
 use crate::notice_log::NoticeLog;
+use crate::reply::Reply;
 use crate::report::{Board, Report};
 
 const QUEUED_MAX: usize = 16_384;
@@ -47,7 +48,7 @@ impl Deadline {
 /// What a [`Handle`] asks of the driver.
 #[derive(Debug)]
 pub enum Command {
-    Call(Request, Deadline, oneshot::Sender<Answer>),
+    Call(Request, Deadline, Reply),
     KnownPeers(oneshot::Sender<Vec<Peer>>),
     Leave(oneshot::Sender<Result<(), LeaveError>>),
     /// Checks the authority's signature on an order, and gives what was signed.
@@ -199,7 +200,7 @@ impl Command {
     /// Answers for a protocol that is not running.
     pub(crate) fn refuse(self, failure: Failure) {
         match self {
-            Command::Call(.., reply) => drop(reply.send(Err(failure))),
+            Command::Call(.., reply) => _ = reply.send(Err(failure)),
             Command::OpenOrder(_, reply) => drop(reply.send(Err(failure.into()))),
             Command::Announce(_, reply) => drop(reply.send(Err(failure.into()))),
             Command::KnownPeers(_)
@@ -232,18 +233,25 @@ impl Handle {
     ///
     /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
     pub fn call_by(&self, request: Request, deadline: Deadline) -> Call {
+        Call::new(deadline, |reply| self.begin(request, deadline, reply))
+    }
+
+    /// The same, for a caller with a [`Mailbox`](crate::Mailbox). Returns what to say if the node never answers.
+    pub fn begin(&self, request: Request, deadline: Deadline, reply: Reply) -> Failure {
         if request.key().is_some_and(|key| is_reserved(key)) {
-            let answer = oneshot::channel().1;
-            return Call { answer, unanswered: Failure::KeyLength, expiry: deadline.answer_by, timer: None };
+            return Failure::KeyLength;
         }
-        self.submit(request, deadline)
+        self.enqueue(request, deadline, reply)
     }
 
     /// Takes reserved keys too.
     pub(crate) fn submit(&self, request: Request, deadline: Deadline) -> Call {
+        Call::new(deadline, |reply| self.enqueue(request, deadline, reply))
+    }
+
+    fn enqueue(&self, request: Request, deadline: Deadline, reply: Reply) -> Failure {
         let changes_something = request.is_write() || matches!(request, Request::Recover(_));
-        let (reply, answer) = oneshot::channel();
-        let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
+        match Command::Call(request, deadline, reply).unless_overdue() {
             _ if changes_something && self.may_have_forgotten(deadline.arrived) => Failure::OutcomeUnknown,
             None => Failure::Overdue,
             Some(command) => match self.commands.try_send(command) {
@@ -252,8 +260,7 @@ impl Handle {
                 Err(TrySendError::Full(_)) => Failure::Overloaded,
                 Err(TrySendError::Closed(_)) => Failure::Stopping,
             },
-        };
-        Call { answer, unanswered, expiry: deadline.answer_by, timer: None }
+        }
     }
 
     /// When the node last found that it may have been put back with its memory.
@@ -427,18 +434,9 @@ pub struct Call {
 }
 
 impl Call {
-    /// For a caller that keeps one timer for many calls. Nothing wakes it at the [expiry](Call::expiry).
-    pub fn poll_untimed(&mut self, cx: &mut Context<'_>) -> Poll<Answer> {
-        Pin::new(&mut self.answer).poll(cx).map(|answer| answer.unwrap_or(Err(self.unanswered)))
-    }
-
-    pub fn expiry(&self) -> Moment {
-        self.expiry
-    }
-
-    /// Ends the wait, so that the next poll is ready.
-    pub fn give_up(&mut self) {
-        self.answer.close();
+    fn new(deadline: Deadline, begin: impl FnOnce(Reply) -> Failure) -> Call {
+        let (reply, answer) = Reply::to_future();
+        Call { answer, unanswered: begin(reply), expiry: deadline.answer_by, timer: None }
     }
 }
 
@@ -446,8 +444,8 @@ impl Future for Call {
     type Output = Answer;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Answer> {
-        if let Poll::Ready(answer) = self.poll_untimed(cx) {
-            return Poll::Ready(answer);
+        if let Poll::Ready(answer) = Pin::new(&mut self.answer).poll(cx) {
+            return Poll::Ready(answer.unwrap_or(Err(self.unanswered)));
         }
         let expiry = self.expiry;
         ready!(self.timer.get_or_insert_with(|| Box::pin(sleep(expiry.left()))).as_mut().poll(cx));

@@ -236,7 +236,7 @@ mod tests {
                         (page, writes) = (Some(page_of(value)), writes + 1)
                     }
                     Command::Call(Request::Get { .. }, _, reply) => {
-                        drop(reply.send(Ok(Response::Value(page.clone()))))
+                        _ = reply.send(Ok(Response::Value(page.clone())))
                     }
                     Command::KnownPeers(reply) => drop(reply.send(Vec::new())),
                     Command::Acquaintances(reply) => drop(reply.send(Vec::new())),

@@ -186,7 +186,7 @@ async fn say_left(inbox: &mut Inbox) {
         while let Some(command) = inbox.commands.recv().await {
             match (command, &status) {
                 (Command::Call(Request::Inspect(None), _, reply), Some(status)) => {
-                    let _ = reply.send(Ok(Response::Status(Box::new(status.clone()))));
+                    reply.send(Ok(Response::Status(Box::new(status.clone()))));
                 }
                 (command, _) => command.refuse(Failure::Stopping),
             }

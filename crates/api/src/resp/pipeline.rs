@@ -210,7 +210,11 @@ impl Pipeline {
                 Progress::Done(reply) => std::mem::replace(reply, Reply::Null),
                 Progress::Alone(command) => match command.poll_unpin(cx) {
                     Poll::Ready(reply) => {
-                        self.sequencer.note_end(slot.pushed_at, !matches!(reply, Reply::Error(_)));
+                        self.sequencer.note_end(
+                            slot.pushed_at,
+                            Moment::now(),
+                            !matches!(reply, Reply::Error(_)),
+                        );
                         reply
                     }
                     Poll::Pending => break,

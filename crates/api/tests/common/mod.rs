@@ -14,7 +14,6 @@ use ringkeep_core::{
 use ringkeep_node::{Command, Handle, Inbox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 #[derive(Parser)]
@@ -36,7 +35,7 @@ pub struct Archive {
     /// A scan that would cover this ID fails.
     pub unlistable: Option<Id>,
     /// Follows, and calls for the keys that start with `stuck`. Only a test answers them.
-    pub stuck: Vec<oneshot::Sender<Answer>>,
+    pub stuck: Vec<ringkeep_node::Reply>,
     /// Values that another client puts, one just after each get, under its key.
     pub rivals: Vec<Bytes>,
     pub is_of_0_2_0: bool,
@@ -168,7 +167,7 @@ pub fn start(flags: &[&str]) -> Ports {
                 sleep(there).await;
                 let answer = archive.lock().unwrap().answer(request);
                 sleep(back).await;
-                let _ = reply.send(answer);
+                reply.send(answer);
             });
         }
     });

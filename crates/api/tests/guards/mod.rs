@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Answer, Boot, Changes, Cursor, Id, Lineage, Record, Response, Since, Tick, Version};
+use ringkeep_core::{Boot, Changes, Cursor, Id, Lineage, Record, Response, Since, Tick, Version};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::common::{Ports, exchange, start};
@@ -13,7 +12,7 @@ use crate::{http, metric};
 
 pub const SOON: Duration = Duration::from_secs(5);
 
-pub async fn stuck_call(ports: &Ports) -> oneshot::Sender<Answer> {
+pub async fn stuck_call(ports: &Ports) -> ringkeep_node::Reply {
     loop {
         if let Some(call) = ports.archive.lock().unwrap().stuck.pop() {
             return call;

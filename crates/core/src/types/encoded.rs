@@ -45,7 +45,8 @@ impl<T: Encode<()>> FromIterator<T> for EncodedList<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
         const ITEM_LEN_USUAL: usize = 48;
         let items = items.into_iter();
-        let (mut bytes, mut len, mut last_at) = (Vec::with_capacity(items.size_hint().0 * ITEM_LEN_USUAL), 0, 0);
+        let (mut bytes, mut len, mut last_at) =
+            (Vec::with_capacity(items.size_hint().0 * ITEM_LEN_USUAL), 0, 0);
         for item in items {
             (len, last_at) = (len + 1, bytes.len() as u32);
             minicbor::encode(item, &mut bytes).expect("writing to memory cannot fail");
