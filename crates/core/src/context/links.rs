@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::demand::Demand;
 use super::policy::Policy;
-use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, Tuning, ms, secs};
+use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, Tuning, ms, prefetch, secs};
 
 const DETOUR_LIFE: Duration = secs(20);
 const REPLY_DETOUR_LIFE: Duration = ms(500);
@@ -155,6 +155,11 @@ impl Links {
 
     fn get(&self, id: Id) -> Link {
         self.links.peek(&id).copied().unwrap_or_default()
+    }
+
+    /// See [`prefetch`].
+    pub fn warm(&self, id: Id) {
+        self.links.peek(&id).into_iter().for_each(prefetch);
     }
 
     fn touch(&mut self, id: Id) -> &mut Link {

@@ -285,6 +285,7 @@ impl Context {
             let relay = Message::Relay { to: *to, message: codec::encode(&message) };
             self.outbox.entry((via, bulk)).or_default().push(relay);
         }
-        self.outbox.entry((*to, bulk)).or_default().push(message);
+        // Most packets are a postmark and one message.
+        self.outbox.entry((*to, bulk)).or_insert_with(|| Vec::with_capacity(2)).push(message);
     }
 }

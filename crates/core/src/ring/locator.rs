@@ -116,8 +116,10 @@ impl Locator {
         if !has_ring || must_wait || self.survey.is_some() {
             return;
         }
-        let is_early =
-            !is_placed && view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
+        // A gateway publishes nothing, so it need not wait its turn.
+        let is_early = !is_placed
+            && (view.chord.is_gateway
+                || view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer)));
         let gap_per_node = if is_placed { GAP_PER_NODE } else { FIRST_GAP_PER_NODE };
         // One whose survey failed has had its turn to publish, and until it does, its hot gets go to any hub.
         let is_prompt = is_early || (!is_placed && self.surveys > 0);

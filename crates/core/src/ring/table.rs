@@ -138,6 +138,11 @@ impl Table {
         self.is_whole[usize::from(shard)]
     }
 
+    /// It reads no record, as those of a large ring are cold.
+    pub fn may_have_outdated(&self, id: Id) -> bool {
+        !self.is_whole(shard_of(id)) || self.shards[usize::from(shard_of(id))].has_outdated
+    }
+
     /// Caps give tables different edges, so news may not reach the outermost shards until a pull.
     fn is_trusted(&self, shard: u8) -> bool {
         self.is_whole(shard) && (self.reach == REACH_ALL || 4 * self.distance(shard) < 3 * self.reach)

@@ -129,6 +129,8 @@ pub(super) enum Decision {
 pub(crate) struct Queued {
     pub ticket: Ticket,
     pub request: Request,
+    /// The ID of the request's key.
+    pub key: Option<Id>,
     pub arrived: RealTime,
     /// For a write. It is no later than the deadline.
     pub begin_by: Due,
@@ -142,10 +144,7 @@ impl Queued {
 
     /// A get that allows an age needs no quorum, so it is not held to its range's state, and says nothing of it.
     fn key(&self) -> Option<Id> {
-        self.request
-            .key()
-            .filter(|_| !matches!(self.request, Request::Aged { .. }))
-            .map(|key| Id::of_key(key))
+        self.key.filter(|_| !matches!(self.request, Request::Aged { .. }))
     }
 
     fn begin_by(&self) -> RealTime {
@@ -381,6 +380,11 @@ mod tests {
 
     const DEADLINE: Duration = secs(4);
 
+    fn queued(ticket: Ticket, request: Request, arrived: RealTime, deadline: RealTime) -> Queued {
+        let key = request.key().map(|key| Id::of_key(key));
+        Queued { ticket, request, key, arrived, begin_by: Due::default(), deadline }
+    }
+
     #[derive(Default)]
     struct Tally {
         served: usize,
@@ -401,13 +405,7 @@ mod tests {
             bench.cx.pace.advance(Time(0) + ms(millis));
             let arrived = bench.cx.pace.real_now();
             for ticket in tickets.by_ref().take(rate_at(millis)).map(Ticket) {
-                let queued = Queued {
-                    ticket,
-                    request: Request::Inspect(None),
-                    arrived,
-                    begin_by: Due::default(),
-                    deadline: arrived + DEADLINE,
-                };
+                let queued = queued(ticket, Request::Inspect(None), arrived, arrived + DEADLINE);
                 tally.refused_at_once += usize::from(admission.enqueue(queued).is_err());
             }
             while let Some((decision, queued)) = admission.poll(&mut bench.env()) {
@@ -438,15 +436,7 @@ mod tests {
         let arrived = bench.cx.pace.real_now();
         let mut get = |admission: &mut Admission, ticket, time| {
             let (request, deadline) = (Request::Get { key: "k".into() }, arrived + secs(time));
-            admission
-                .enqueue(Queued {
-                    ticket: Ticket(ticket),
-                    request,
-                    arrived,
-                    begin_by: Due::default(),
-                    deadline,
-                })
-                .unwrap();
+            admission.enqueue(queued(Ticket(ticket), request, arrived, deadline)).unwrap();
             std::iter::from_fn(|| admission.poll(&mut bench.env())).count()
         };
         // The fifth must be answered sooner than the third.
@@ -466,7 +456,7 @@ mod tests {
             bench.cx.pace.advance(Time(0) + ms(if ticket.0 < 40 { 0 } else { 400 }));
             let (request, arrived) = (Request::Get { key: "k".into() }, bench.cx.pace.real_now());
             let deadline = arrived + DEADLINE;
-            let queued = Queued { ticket, request, arrived, begin_by: Due::default(), deadline };
+            let queued = queued(ticket, request, arrived, deadline);
             assert_eq!(admission.lets_pass(&bench.env(), &queued), Ok(false));
             assert_eq!(admission.enqueue(queued), Ok(()));
         }
@@ -480,9 +470,7 @@ mod tests {
             let arrived = bench.cx.pace.real_now();
             for ticket in (0..count).map(Ticket) {
                 let (request, deadline) = (Request::Inspect(None), arrived + DEADLINE);
-                admission
-                    .enqueue(Queued { ticket, request, arrived, begin_by: Due::default(), deadline })
-                    .unwrap();
+                admission.enqueue(queued(ticket, request, arrived, deadline)).unwrap();
             }
             admission.window(&bench.env())
         };
@@ -507,7 +495,7 @@ mod tests {
             }
             for ticket in tickets.by_ref().take(68) {
                 let (request, deadline) = (Request::Inspect(None), arrived + DEADLINE);
-                let queued = Queued { ticket, request, arrived, begin_by: Due::default(), deadline };
+                let queued = queued(ticket, request, arrived, deadline);
                 assert_eq!(admission.enqueue(queued), Ok(()), "at {millis} ms");
             }
             while let Some((decision, queued)) = admission.poll(&mut bench.env()) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
@@ -53,7 +53,7 @@ fn granted_turn(env: &Env, id: Id) -> Time {
 
 pub(super) struct Round {
     pub id: Id,
-    pub readers: Vec<(Reader, RealTime)>,
+    pub readers: SmallVec<[(Reader, RealTime); 1]>,
     begin_at: Time,
     has_begun: bool,
     /// Whether a reader came after its tag was drawn.
@@ -110,13 +110,8 @@ impl Rounds {
     ///
     /// On one network a round may be late for want of a processor, and then batches are cheaper. A key that has
     /// filled a line is told apart by its share of the node's `open` requests.
-    pub fn is_pacing(&self, env: &Env, key: &[u8], open: usize) -> bool {
+    pub fn is_pacing(&self, env: &Env, id: Id, open: usize) -> bool {
         let least = if env.cx.links.policy().shares_gets { 0 } else { open / SWAMPING_PARTS };
-        // The first test spares a healthy network the key's hash.
-        if !self.rounds.iter().next().is_some_and(|(_, it)| it.is_worth_sharing(env)) {
-            return false;
-        }
-        let id = Id::of_key(key);
         self.of_key(id).next().is_some_and(|oldest| oldest.is_worth_sharing(env))
             && self.of_key(id).map(|round| round.readers.len()).sum::<usize>() >= least
     }
@@ -142,7 +137,7 @@ impl Rounds {
             return;
         }
         let (tag, begin_at) = (env.cx.next_serial(), self.next_turn(env, id).min(latest));
-        let readers = vec![(reader, deadline)];
+        let readers = smallvec![(reader, deadline)];
         self.insert(tag, Round { id, readers, begin_at, has_begun: false, has_latecomers: false });
     }
 
@@ -245,8 +240,9 @@ impl Rounds {
         let mut expired = Vec::new();
         for tag in late_rounds {
             let is_deserted = self.rounds.update(tag, |round| {
-                let late = round.readers.extract_if(.., |(_, deadline)| is_late(*deadline));
-                expired.extend(late.map(|(reader, _)| (tag, round.id, reader)));
+                let late: SmallVec<[_; 1]>;
+                (late, round.readers) = round.readers.drain(..).partition(|(_, deadline)| is_late(*deadline));
+                expired.extend(late.into_iter().map(|(reader, _)| (tag, round.id, reader)));
                 round.readers.is_empty()
             });
             if is_deserted == Some(true) {

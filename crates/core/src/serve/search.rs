@@ -6,7 +6,9 @@ use crate::context::placements::Placement;
 use crate::placement;
 use crate::serve::Env;
 use crate::serve::paths::Path;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Span, Time, fingerprint, majority, secs};
+use crate::types::{
+    Contact, Id, Neighbourhood, Peer, Sender, Span, Time, fingerprint, majority, prefetch, secs,
+};
 use crate::wire::{Message, Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
@@ -103,6 +105,15 @@ fn remembered_members<'a>(env: &'a Env, id: Id) -> Option<&'a [Peer]> {
     (is_full && *sum == env.ring.sum_between(first, *last)).then_some(members)
 }
 
+/// Who should order a key's writes, by this node's memory of the ring.
+pub(super) fn guessed_orderer(env: &Env, id: Id) -> Option<Peer> {
+    let Some(members) = remembered_members(env, id) else {
+        return likely_orderers(env, &env.ring.guess(env.cx, id)?).into_iter().next();
+    };
+    members.iter().for_each(|member| prefetch(&**member));
+    placement::orderers(members).first().copied().cloned()
+}
+
 fn remember_members(env: &mut Env, around: &Neighbourhood, members: Vec<Peer>) {
     // A shorter list has gone right round the ring, so a node that joins beyond its end may get a seat.
     if let Some(placements) = &mut env.cx.placements
@@ -117,6 +128,8 @@ fn remember_members(env: &mut Env, around: &Neighbourhood, members: Vec<Peer>) {
 impl Search {
     pub fn add(&mut self, env: &Env, members: &[Peer]) {
         self.nodes.reserve(members.len().saturating_sub(self.nodes.len()));
+        members.iter().for_each(|member| prefetch(&**member));
+        members.iter().for_each(|member| env.cx.links.warm(member.id()));
         members.iter().for_each(|member| self.add_one(env, member.contact, member));
         if !self.keeps_to_route(env) {
             self.assume(members);

@@ -31,6 +31,7 @@ pub(crate) struct Shard {
     marks: Vec<u16>,
     /// Of the records' hashes, by exclusive or.
     pub sum: u64,
+    pub has_outdated: bool,
 }
 
 impl Shard {
@@ -49,6 +50,7 @@ impl Shard {
             shard.marks.splice(old.clone(), new.map(|peer| mark_of(peer.id())));
             shard.peers.splice(old, new.cloned());
             shard.sum = sum;
+            shard.has_outdated = shard.peers.iter().any(|peer| peer.is_outdated());
         };
         let Some(shared) = shared else { return edit(Arc::make_mut(self)) };
         *self = shared.intern(sum, || {
@@ -65,6 +67,7 @@ impl Shard {
             let shard = &mut shards[usize::from(shard_of(peer.id()))];
             shard.sum ^= record_hash(&peer);
             shard.marks.push(mark_of(peer.id()));
+            shard.has_outdated |= peer.is_outdated();
             shard.peers.push(peer);
         }
         shards.into_iter().map(Arc::new).collect()

@@ -204,7 +204,8 @@ impl Packet {
     /// Skips the messages that this version doesn't know.
     pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
         let mut decoder = Decoder::new(bytes);
-        let mut packet = Packet { lineage: decoder.decode()?, messages: Vec::new() };
+        let messages = Vec::with_capacity(2 + bytes.len() / MESSAGE_LEN_USUAL);
+        let mut packet = Packet { lineage: decoder.decode()?, messages };
         while decoder.position() < bytes.len() {
             let start = decoder.position();
             match decoder.decode() {

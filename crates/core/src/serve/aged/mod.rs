@@ -88,8 +88,10 @@ impl Entry {
             Progress::NeedsPlain(client @ Client { ticket, deadline, .. }) => {
                 self.admission.note_finished(ticket, false);
                 let (arrived, begin_by) = (env.cx.pace.real_now(), env.cx.ring_clock.due(deadline));
+                let request = client.plain();
+                let key = request.key().map(|key| Id::of_key(key));
                 if let Err(failure) =
-                    self.submit(env, Queued { ticket, request: client.plain(), arrived, begin_by, deadline })
+                    self.submit(env, Queued { ticket, request, key, arrived, begin_by, deadline })
                 {
                     self.aged.take_plain(env, ticket, Err(failure));
                 }
@@ -199,7 +201,7 @@ impl AgedGets {
         env.cx.send(from, ToEntry::Peeked(Peeked { tag, glimpse, direct: gets.heat(id) }));
         let (next_at, readers) = self.readers.touch(id, HUB_KEYS_MAX, Default::default, |_| 1);
         *readers = readers.saturating_add(1);
-        let has_room = self.errands.iter().len() < env.cx.config.tuning.hub_askers_max;
+        let has_room = self.errands.len() < env.cx.config.tuning.hub_askers_max;
         if let Some(now) = now.filter(|_| env.cx.now >= *next_at && has_room) {
             *next_at = env.cx.now + HUB_GAP;
             let (max_age, cached) = (ms(peek.max_age_ms.into()), cached.and_then(|(_, record)| record));

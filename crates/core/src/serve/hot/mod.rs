@@ -159,6 +159,10 @@ impl Gets {
         self.hot.peek(&id).and_then(|_| self.choice.nearest(env, id, &Standing::default(), &[]))
     }
 
+    pub fn warm(&self, tags: impl Iterator<Item = u64>) {
+        self.reads.warm(tags);
+    }
+
     pub fn awaits_reports(&self, tag: u64) -> bool {
         self.reads.get(tag).is_some()
     }

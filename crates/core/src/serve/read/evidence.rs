@@ -6,10 +6,11 @@ use crate::rules::Votes;
 use crate::rules::agreement::{Word, prevailing};
 use crate::rules::proof::proven;
 use crate::rules::proof::sealed::proven_under_seal;
-use crate::types::{Ballot, Contact, Id, Record, Sum, Version, kept, majority};
+use crate::types::{Ballot, Contact, Id, Record, Sum, Version, kept, majority, prefetch};
 use crate::wire::{Content, KeyState, Report, SealedState};
 
 const REPORTS_MAX: usize = 32;
+const REPORTS_USUAL: usize = 6;
 
 /// Every state here was read after the get began, so those of all its tries count together. Each keeps the
 /// vote of the run that reported it: a member that restarts between two reports lends neither to the other.
@@ -58,14 +59,27 @@ impl Evidence {
             |it: &Record| (it.version, it.kind, &it.value) == (record.version, record.kind, &record.value);
         if !self.records.iter().any(is_same) && record.is_sound() {
             self.records.drain(..self.records.len().saturating_sub(REPORTS_MAX));
+            self.records.reserve_exact(1);
             self.records.push(record.clone());
         }
+    }
+
+    pub fn warm(&self) {
+        prefetch(&self.states[..]);
+        prefetch(&self.reporters[..]);
+        prefetch(&self.sums[..]);
+        prefetch(&self.records[..]);
     }
 
     pub fn add(&mut self, reporter: Contact, report: &Report) {
         let mut states = report.state.iter().chain(report.sealed_state.as_ref().map(|it| &it.state));
         if !states.all(|state| self.take_seat(reporter.id(), state)) {
             return;
+        }
+        if self.heard == 0 {
+            self.states.reserve_exact(REPORTS_USUAL);
+            self.reporters.reserve_exact(REPORTS_USUAL);
+            self.sums.reserve_exact(REPORTS_USUAL);
         }
         report.record.iter().for_each(|record| self.add_record(record));
         self.add_sum(reporter.id(), report);
@@ -103,7 +117,8 @@ impl Evidence {
 
     /// Rule 25: `None` while a version's holders are evenly split on its bytes, and otherwise their sum, if any has given one.
     fn sum(&self, version: Version) -> Option<Option<Sum>> {
-        let words = Vec::from_iter(self.sums.iter().filter(|it| it.1 == version).filter_map(|it| it.2));
+        let words = self.sums.iter().filter(|it| it.1 == version).filter_map(|it| it.2);
+        let words = SmallVec::<[_; 8]>::from_iter(words);
         if words.is_empty() || !kept("a-get-compares-sums") {
             Some(None)
         } else {

@@ -126,6 +126,11 @@ impl Get {
         Read { assumed, len_max, have, want, behind, ..self.read }
     }
 
+    pub fn warm(&self) {
+        crate::types::prefetch(&self.search.nodes[..]);
+        self.evidence.warm();
+    }
+
     pub fn last_record(&self) -> Option<&Record> {
         self.evidence.have()
     }

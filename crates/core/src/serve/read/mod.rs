@@ -10,12 +10,14 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use smallvec::SmallVec;
+
 use self::digs::Digs;
 use self::get::{Get, Step};
 use self::room::Room;
 use super::Env;
 use super::agenda::Agenda;
-use crate::types::{Id, Neighbourhood, Record, Sender, Time, Version};
+use crate::types::{Id, Neighbourhood, Record, Sender, Time, Version, prefetch};
 use crate::wire::{Read, Report};
 
 /// What a get has come to.
@@ -87,6 +89,13 @@ impl Reads {
     /// What a get was begun with, if it is under way.
     pub fn get(&self, tag: u64) -> Option<Read> {
         self.gets.get(tag).map(|get| get.read)
+    }
+
+    /// Each step's misses overlap, and the second needs what the first has brought.
+    pub fn warm(&self, tags: impl Iterator<Item = u64>) {
+        let gets = SmallVec::<[&Get; 32]>::from_iter(tags.filter_map(|tag| self.gets.get(tag)));
+        gets.iter().for_each(|get| prefetch(*get));
+        gets.iter().for_each(|get| get.warm());
     }
 
     /// When a get will take the members that have not answered for lost.

@@ -78,11 +78,15 @@ impl<Caller: Clone> Forwards<Caller> {
         self.open.get(tag).is_some()
     }
 
+    pub fn warm(&self, serial: u64) {
+        self.open.get(serial).into_iter().for_each(crate::types::prefetch);
+    }
+
     /// `serial` is a forward's tag, or that of any of its attempts.
     fn step(&mut self, env: &mut Env, serial: u64, input: impl FnOnce(&mut Forward, &mut Env) -> Step) {
         let tag = self.tags.get(&serial).copied().unwrap_or(serial);
         let open_from = self.open_from().min(env.cx.open_elsewhere_from);
-        let load = Load { open_from, open: self.open.iter().len() };
+        let load = Load { open_from, open: self.open.len() };
         let step = self.open.update(tag, |(_, forward)| {
             let known = forward.serials.len();
             forward.load = load;
