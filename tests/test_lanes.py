@@ -19,7 +19,7 @@ def crew_size(pid: int) -> int:
     for task in Path(f"/proc/{pid}/task").iterdir():
         with suppress(OSError):
             names.append((task / "comm").read_text().strip())
-    return sum(name in ("lane", "reader", "sender") for name in names)
+    return sum(name in ("lane", "hatch") for name in names)
 
 
 def send_burst(gateway: Node, burst: int) -> None:

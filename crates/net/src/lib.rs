@@ -20,7 +20,7 @@ pub use keys::{
 #[doc(hidden)]
 pub use puppet::{Cast, Puppet};
 pub use transport::{
-    Greeting, HelloError, Incoming, LineFault, PortMapping, Reachability, Reader, Traffic, Transport,
+    Greeting, Hatch, HelloError, Incoming, LineFault, PortMapping, Reachability, Traffic, Transport,
     TransportConfig,
 };
 pub use wire::{PACKET_LEN_MAX, WIRE_VERSION};

@@ -1,29 +1,34 @@
-//! The threads that a gateway has while its lanes are open: one for each lane, and a few that read and send datagrams.
+//! The threads that a gateway has while its lanes are open: one for each lane, and some that send and read datagrams.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::sync::{Arc, Once};
+use std::sync::Once;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TrySendError, sync_channel};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ringkeep_core::{Packet, Sender, Serials, Shift, Transmit};
-use ringkeep_net::Transport;
+use ringkeep_net::{Hatch, Transport};
 
 /// With fewer, the ports and the driver need them all.
 const CORES_MIN: usize = 4;
-const LANES_A_READER: usize = 2;
-/// Past so many batches, datagrams wait in the socket, and the driver for the senders.
+/// Past so many batches, datagrams wait in the socket, and the driver for the hatches.
 const QUEUED_MAX: usize = 64;
 /// Lets datagrams gather.
 const READING_GAP: Duration = Duration::from_millis(1);
-const STOP_CHECK_GAP: Duration = Duration::from_millis(20);
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
 
 /// How many lanes this machine has the cores for.
 pub fn lanes() -> usize {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    if cores < CORES_MIN { 0 } else { (cores / 2).min(Serials::LANES - 1) }
+    if cores() < CORES_MIN { 0 } else { (cores() / 2).min(Serials::LANES - 1) }
+}
+
+/// Datagrams are over half of the work, if each holds one request's.
+fn hatches() -> usize {
+    (lanes() * 3 / 2).max(1)
 }
 
 pub enum Done {
@@ -33,44 +38,75 @@ pub enum Done {
 
 pub struct Crew {
     lanes: Vec<SyncSender<Shift>>,
-    senders: Vec<SyncSender<Vec<Transmit>>>,
+    hatches: Vec<SyncSender<Vec<Transmit>>>,
     done: Receiver<Done>,
     /// Last, as they end once the channels have closed.
     _threads: Threads,
 }
 
 #[derive(Default)]
-struct Threads {
-    all: Vec<JoinHandle<()>>,
-    should_stop: Arc<AtomicBool>,
-}
+struct Threads(Vec<JoinHandle<()>>);
 
 impl Threads {
-    fn start(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        let runtime = tokio::runtime::Handle::current();
-        let in_runtime = move || {
-            let _entered = runtime.enter();
-            work();
-        };
-        self.all.push(thread::Builder::new().name(name.into()).spawn(in_runtime)?);
-        Ok(())
-    }
-
-    fn serve<T: Send + 'static>(
+    /// Returns the queue of its jobs.
+    fn start<T: Send + 'static>(
         &mut self,
         name: &str,
-        each: impl FnMut(T) + Send + 'static,
+        work: impl FnOnce(Receiver<T>) + Send + 'static,
     ) -> io::Result<SyncSender<T>> {
-        let (queue, jobs) = sync_channel(QUEUED_MAX);
-        self.start(name, move || jobs.into_iter().for_each(each)).map(|()| queue)
+        let (runtime, (queue, jobs)) = (tokio::runtime::Handle::current(), sync_channel(QUEUED_MAX));
+        let in_runtime = move || {
+            let _entered = runtime.enter();
+            work(jobs);
+        };
+        self.0.push(thread::Builder::new().name(name.into()).spawn(in_runtime)?);
+        Ok(queue)
     }
 }
 
 /// The next run needs the port that they hold.
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.should_stop.store(true, Relaxed);
-        self.all.drain(..).for_each(|thread| drop(thread.join()));
+        self.0.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+fn run_shifts(shifts: Receiver<Shift>, results: &SyncSender<Done>, driver: &Waker) {
+    for mut shift in shifts {
+        shift.run();
+        results.send(Done::Shift(shift)).into_iter().for_each(|()| driver.wake_by_ref());
+    }
+}
+
+/// It never waits for the driver, which may be waiting for it.
+fn keep_hatch(
+    mut hatch: Hatch,
+    to_send: Receiver<Vec<Transmit>>,
+    results: &SyncSender<Done>,
+    driver: &Waker,
+) {
+    let (mut read_at, mut untaken) = (Instant::now(), None);
+    loop {
+        match to_send.recv_timeout(read_at.saturating_duration_since(Instant::now())) {
+            Ok(transmits) => hatch.send(transmits),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        let now = Instant::now();
+        if now < read_at {
+            continue;
+        }
+        read_at = now + READING_GAP;
+        if untaken.is_none() {
+            let (packets, has_more) = hatch.read();
+            untaken = (!packets.is_empty()).then_some(Done::Read(packets));
+            read_at = if has_more { now } else { read_at };
+        }
+        match untaken.take().map(|read| results.try_send(read)) {
+            Some(Ok(())) => driver.wake_by_ref(),
+            Some(Err(TrySendError::Full(read))) => untaken = Some(read),
+            Some(Err(TrySendError::Disconnected(_))) | None => {}
+        }
     }
 }
 
@@ -86,33 +122,16 @@ impl Crew {
             });
         }
         let mut threads = Threads::default();
-        let ((results, done), mut lanes, mut senders) = (sync_channel(QUEUED_MAX), Vec::new(), Vec::new());
-        let report = move |done| results.send(done).into_iter().for_each(|()| driver.wake_by_ref());
+        let ((results, done), mut lanes, mut hatches) = (sync_channel(QUEUED_MAX), Vec::new(), Vec::new());
+        for hatch in transport.hatches(self::hatches())? {
+            let (to, waker) = (results.clone(), driver.clone());
+            hatches.push(threads.start("hatch", move |to_send| keep_hatch(hatch, to_send, &to, &waker))?);
+        }
         for _ in 0..self::lanes().max(1) {
-            let (report, transport) = (report.clone(), transport.clone());
-            senders.push(threads.serve("sender", move |transmits| transport.send_all(transmits))?);
-            lanes.push(threads.serve("lane", move |mut shift: Shift| {
-                shift.run();
-                report(Done::Shift(shift));
-            })?);
+            let (to, waker) = (results.clone(), driver.clone());
+            lanes.push(threads.start("lane", move |shifts| run_shifts(shifts, &to, &waker))?);
         }
-        for _ in 0..(lanes.len() / LANES_A_READER).max(1) {
-            let mut reader = transport.reader();
-            let (report, should_stop) = (report.clone(), Arc::clone(&threads.should_stop));
-            threads.start("reader", move || {
-                while !should_stop.load(Relaxed) {
-                    let (packets, has_more) = reader.read();
-                    if !packets.is_empty() {
-                        report(Done::Read(packets));
-                    }
-                    if !has_more {
-                        thread::sleep(READING_GAP);
-                        reader.wait(STOP_CHECK_GAP);
-                    }
-                }
-            })?;
-        }
-        Ok(Crew { lanes, senders, done, _threads: threads })
+        Ok(Crew { lanes, hatches, done, _threads: threads })
     }
 
     pub fn run(&self, shift: Shift) {
@@ -122,12 +141,13 @@ impl Crew {
 
     /// One peer's packets keep their order.
     pub fn send(&self, transmits: Vec<Transmit>) {
-        let mut shares = vec![Vec::new(); self.senders.len()];
+        let room = 2 * transmits.len() / self.hatches.len();
+        let mut shares = Vec::from_iter(self.hatches.iter().map(|_| Vec::with_capacity(room)));
         transmits
             .into_iter()
-            .for_each(|it| shares[usize::from(it.to.key.0[20]) % self.senders.len()].push(it));
-        for (sender, share) in self.senders.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
-            sender.send(share).expect("a sender outlives its queue");
+            .for_each(|it| shares[usize::from(it.to.key.0[20]) % self.hatches.len()].push(it));
+        for (hatch, share) in self.hatches.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            hatch.send(share).expect("a hatch outlives its queue");
         }
     }
 

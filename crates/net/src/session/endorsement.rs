@@ -14,7 +14,7 @@ fn mac_key(pair: Secret, (from, boot): (&NodeKey, Boot), to: &NodeKey) -> MacKey
 
 impl Sessions {
     pub fn endorse(&self, to: &NodeKey, message: &mut Vec<u8>) {
-        if let Some(pair) = self.secret_shared_with(to) {
+        if let Some(pair) = self.membership.pair_secret(to) {
             self.membership.credential().write(message);
             message
                 .extend(mac_key(pair, (&self.me.key, self.boot), to).mac(Purpose::Endorsement, &[message]));
@@ -31,11 +31,7 @@ impl Sessions {
         let (covered, mac) = message.split_last_chunk::<MAC_LEN>()?;
         let credential = Credential::read(&mut &covered.last_chunk::<{ Credential::LEN }>()?[..])?;
         let key = Some(credential.node()).filter(|key| *key == from.contact.key)?;
-        let key = mac_key(self.secret_shared_with(&key)?, (&key, from.boot), &self.me.key);
+        let key = mac_key(self.membership.pair_secret(&key)?, (&key, from.boot), &self.me.key);
         key.matches(Purpose::Endorsement, &[covered], mac).then_some(credential)
-    }
-
-    fn secret_shared_with(&self, key: &NodeKey) -> Option<Secret> {
-        self.known(key).map(|peer| peer.secret).or_else(|| self.membership.pair_secret(key))
     }
 }

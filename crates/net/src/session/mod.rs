@@ -6,7 +6,7 @@
 //!
 //! The cipher is AES-GCM-SIV, because a process that is restored from a snapshot repeats its numbers.
 
-mod ciphers;
+mod ahead;
 mod datagram;
 mod endorsement;
 mod envelope;
@@ -23,9 +23,8 @@ mod tests;
 mod width;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
-use ciphers::Ciphers;
+pub use ahead::Decrypted;
 use datagram::{Form, Header, Opening};
 pub use datagram::{from_nobody, name_of};
 pub use envelope::{Unwrapped, introduced_by, is_wrapped, sender_of, unwrap, wrap};
@@ -87,7 +86,6 @@ pub struct Sessions {
     /// Peers' sessions that later ones have replaced. A recording of one must not bring it back.
     retired: Recent<()>,
     former_runs: Recent<FormerRun>,
-    ciphers: Ciphers,
     parked: Parked,
     fragments: Fragments,
     scratch: Vec<u8>,
@@ -99,7 +97,7 @@ pub struct Draft {
     bytes: Vec<u8>,
     header_len: usize,
     nonce: Nonce,
-    cipher: Arc<Cipher>,
+    key: Secret,
 }
 
 impl Draft {
@@ -108,7 +106,7 @@ impl Draft {
     }
 
     pub fn seal(mut self) -> Vec<u8> {
-        self.cipher.seal(self.nonce, &mut self.bytes, self.header_len);
+        Cipher::siv(&self.key).seal(self.nonce, &mut self.bytes, self.header_len);
         self.bytes
     }
 }
@@ -135,7 +133,6 @@ impl Sessions {
             peers: Recent::new(PEERS_MAX),
             retired: Recent::new(RETIRED_MAX),
             former_runs: Recent::new(RETIRED_MAX),
-            ciphers: Ciphers::new(),
             parked: Parked::default(),
             fragments: Fragments::default(),
             scratch: Vec::new(),
@@ -273,14 +270,12 @@ impl Sessions {
         out.push(head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now));
         out.extend_from_slice(&head[1..]);
         out.extend_from_slice(body);
-        let cipher = Arc::clone(self.ciphers.shared_with(&self.me.key, peer, now));
-        Some(Draft { bytes, header_len: header.len(), nonce: (session, counter), cipher })
+        Some(Draft { bytes, header_len: header.len(), nonce: (session, counter), key: peer.datagram_key })
     }
 
     /// Forgets what has long been unused.
     pub fn tidy(&mut self, now: Tick) {
         self.peers.keep_since(now.saturating_sub(PEER_LIFE));
-        self.ciphers.tidy(&mut self.peers, now);
     }
 
     /// Has every peer show its credential again.

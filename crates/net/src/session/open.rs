@@ -10,8 +10,8 @@ use ringkeep_core::{Boot, Contact, Sender, codec};
 use super::datagram::{Challenge, Form, Header, SessionId, name_of};
 use super::peers::{MAPPING_LIFE_MAX, Peer};
 use super::width::kind_in;
-use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick};
-use crate::crypto::{MAC_LEN, Mac, Purpose};
+use super::{DATAGRAM_LEN_MAX, Decrypted, ReplayWindow, Sessions, Tick};
+use crate::crypto::{Cipher, MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
 use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
 
@@ -64,6 +64,17 @@ impl Sessions {
         now: Tick,
         out: &mut dyn FnMut(Output),
     ) -> Option<()> {
+        self.open_decrypted(source, (datagram, None), now, out)
+    }
+
+    /// The same for a datagram that may have been [decrypted](super::ahead).
+    pub fn open_decrypted(
+        &mut self,
+        source: SocketAddr,
+        (datagram, decrypted): (&[u8], Option<&Decrypted>),
+        now: Tick,
+        out: &mut dyn FnMut(Output),
+    ) -> Option<()> {
         if let Some(challenge) = Challenge::read(datagram) {
             return self.answer(&challenge, datagram, now, out);
         }
@@ -71,7 +82,8 @@ impl Sessions {
         let mut copy = std::mem::take(&mut self.opened);
         copy.clear();
         copy.extend_from_slice(datagram);
-        let unsealed = Header::read(datagram).and_then(|header| self.unseal(&header, source, &mut copy, now));
+        let unsealed = Header::read(datagram)
+            .and_then(|header| self.unseal(&header, source, (&mut copy, decrypted), now));
         let result = unsealed.and_then(|unsealed| match unsealed {
             Unsealed::Authentic(authentic) => self.deliver(authentic, now, out),
             Unsealed::Doubtful { subject, cookie } => {
@@ -103,7 +115,7 @@ impl Sessions {
         &mut self,
         header: &Header,
         source: SocketAddr,
-        datagram: &'a mut [u8],
+        (datagram, decrypted): (&'a mut [u8], Option<&'a Decrypted>),
         now: Tick,
     ) -> Option<Unsealed<'a>> {
         let (subject, ip) = (header.sender, ip_bytes(source.ip()));
@@ -174,8 +186,11 @@ impl Sessions {
         };
 
         let peer = self.peers.touch(subject, now)?;
-        let cipher = self.ciphers.shared_with(&self.me.key, peer, now);
-        let Some(plain) = cipher.open((session, header.counter), clear, sealed) else {
+        let plain = match decrypted.and_then(|it| it.if_under(peer.key, session)) {
+            None => Cipher::siv(&peer.datagram_key).open((session, header.counter), clear, sealed),
+            plain => plain,
+        };
+        let Some(plain) = plain else {
             // A short datagram may belong to a session whose opening was lost.
             return header.opening.is_none().then(|| doubt(self));
         };

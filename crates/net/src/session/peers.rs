@@ -2,7 +2,6 @@
 //! agreement, signature checks and introductions once.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use ringkeep_core::{Boot, Contact, Guest, NodeKey, Release};
 
@@ -10,7 +9,7 @@ use super::datagram::{Header, SessionId, name_of};
 use super::releases::FIRST_COUNTER;
 use super::width::Width;
 use super::{Recent, ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
-use crate::crypto::{Cipher, Secret, random};
+use crate::crypto::{Purpose, Secret, random};
 use crate::keys::{Acquaintance, Credential, InvitationId};
 use crate::wire::{AddrBytes, SCOUTS_MARK, addr_from};
 
@@ -30,8 +29,9 @@ const GUESTS_MAX: usize = 128;
 
 pub struct Peer {
     pub key: NodeKey,
-    pub secret: Secret,
-    pub cipher: Option<Arc<Cipher>>,
+    /// It serves both directions, since every header names its sender. To expand it anew for each datagram is quicker than
+    /// to fetch an expanded one from memory.
+    pub datagram_key: Secret,
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
     pub is_read_only: bool,
@@ -105,10 +105,10 @@ impl Sessions {
     /// `None` if this node is not admitted yet, or the peer is shut out.
     pub(super) fn peer(&mut self, key: &NodeKey, now: Tick) -> Option<&mut Peer> {
         if self.known(key).is_none() {
+            let (secret, me) = (self.membership.pair_secret(key)?, &self.me.key);
             let mut peer = Peer {
                 key: *key,
-                secret: self.membership.pair_secret(key)?,
-                cipher: None,
+                datagram_key: secret.derive(Purpose::Pair, me.min(key), me.max(key), &[]),
                 invitation: None,
                 is_read_only: false,
                 session: 0,
@@ -151,12 +151,9 @@ impl Sessions {
         Some(peer)
     }
 
-    /// See [`Recent::warm`]. The fields are chosen only to lie all over a peer.
+    /// See [`Recent::warm`].
     pub fn warm(&self, names: impl Iterator<Item = u64>) {
-        self.peers.warm(names, |peer| {
-            let cipher = peer.cipher.as_ref().map(Arc::strong_count);
-            (cipher, peer.key.0[0], peer.counter, peer.sent_to[0], peer.heard_from[0], peer.is_acknowledged)
-        });
+        self.peers.warm(names);
     }
 
     /// Makes the first contact with a member cheap: the key is agreed now, and its credential is not checked where

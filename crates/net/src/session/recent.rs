@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ringkeep_core::prefetch;
 use rustc_hash::FxHashMap;
 
 /// Tenths of a second on a monotonic clock. Zero means never.
@@ -62,17 +63,9 @@ impl<V> Recent<V> {
         self.entries.iter().filter(move |entry| entry.used >= since).map(|entry| &entry.value)
     }
 
-    pub fn unused_since(&mut self, since: Tick) -> impl Iterator<Item = &mut V> {
-        self.entries.iter_mut().filter(move |entry| entry.used < since).map(|entry| &mut entry.value)
-    }
-
-    /// Brings entries into the processor's cache. In loops this tight their misses overlap, as they don't in real work.
-    pub fn warm<T>(&self, keys: impl Iterator<Item = u64>, read: impl Fn(&V) -> T) {
-        let keys = Vec::from_iter(keys);
-        let places = Vec::from_iter(keys.iter().map(|key| self.index.get(key).copied()));
-        for entry in places.into_iter().flatten().map(|at| &self.entries[at as usize]) {
-            std::hint::black_box((entry.used, read(&entry.value)));
-        }
+    /// Brings entries into the processor's cache. In a loop this tight their misses overlap, as they don't in real work.
+    pub fn warm(&self, keys: impl Iterator<Item = u64>) {
+        keys.filter_map(|key| self.index.get(&key)).for_each(|at| prefetch(&self.entries[*at as usize]));
     }
 
     /// Forgets the rest, and gives their memory back.

@@ -16,7 +16,8 @@ impl Sessions {
     /// The preface and key for our direction of a stream.
     pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
         let (salt, me, credential): (Salt, _, _) = (random(), self.me, self.membership.credential());
-        let cipher = cipher(&self.peer(to, now)?.secret, &me.key, to, &salt);
+        self.peer(to, now)?;
+        let cipher = cipher(&self.membership.pair_secret(to)?, &me.key, to, &salt);
         let mut preface = Vec::new();
         Introduction { salt, credential, boot: self.boot, addr: me.addr }.write(&mut preface);
         let mac = self.membership.ring_mac()?.mac(Purpose::Stream, &[&to.0, &preface]);
@@ -32,7 +33,7 @@ impl Sessions {
         let ((covered, mac), me) = (preface.split_at(Introduction::LEN), self.me.key);
         self.membership.ring_mac()?.matches(Purpose::Stream, &[&me.0, covered], mac).then_some(())?;
         let introduction = Introduction::read(&mut &*covered).filter(|it| it.credential.node() != me)?;
-        let peer = self.admit(&introduction.credential, now)?;
-        Some((introduction, cipher(&peer.secret, &peer.key, &me, &introduction.salt)))
+        let peer = self.admit(&introduction.credential, now)?.key;
+        Some((introduction, cipher(&self.membership.pair_secret(&peer)?, &peer, &me, &introduction.salt)))
     }
 }

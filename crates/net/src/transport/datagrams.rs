@@ -16,7 +16,8 @@ use super::writers::{Unchecked, has_write};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{
-    DATAGRAM_LEN_MAX, Draft, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, name_of, sender_of, unwrap,
+    DATAGRAM_LEN_MAX, Decrypted, Draft, Output, Sessions, TICKS_A_SECOND, Tick, is_wrapped, name_of,
+    sender_of, unwrap,
 };
 use crate::wire::{Control, Lane, canonical, frame};
 
@@ -43,12 +44,13 @@ pub struct Prepared {
 
 /// How a datagram came.
 #[derive(Clone, Copy)]
-struct Arrival {
+struct Arrival<'a> {
     /// Its sender, or the relay that passed it on.
     source: SocketAddr,
     passed: Option<Passed>,
     local_ip: Option<IpAddr>,
     age: Duration,
+    decrypted: Option<&'a Decrypted>,
 }
 
 impl Shared {
@@ -88,22 +90,26 @@ impl Shared {
         state: &mut State,
         to: Contact,
         payload: &[u8],
-        now: Tick,
+        (now, seconds): (Tick, f64),
     ) -> Option<(Route, Draft)> {
-        let Prepared { to, paths, room } = self.prepare(state, to, Cargo::Short)?;
+        let Prepared { to, paths, room } = self.prepare_at(state, to, Cargo::Short, now)?;
         (matches!(paths[..], [Path { relay: None, .. }]) && payload.len() <= room).then_some(())?;
         let draft = state.sessions.draft(&to, None, &[frame::PACKET], payload, now)?;
         self.watch_for_silence(state, now);
-        state.flows.sender.note_datagram(payload.len(), self.seconds());
+        state.flows.sender.note_datagram(payload.len(), seconds);
         state.meter.count_datagram(draft.sealed_len());
         let from = state.meter.meet(to.addr, None, now).or(state.source_for(to.addr));
         Some((Route { to: to.addr, from }, draft))
     }
 
     pub fn prepare(&self, state: &mut State, to: Contact, cargo: Cargo) -> Option<Prepared> {
+        self.prepare_at(state, to, cargo, self.now())
+    }
+
+    fn prepare_at(&self, state: &mut State, to: Contact, cargo: Cargo, now: Tick) -> Option<Prepared> {
         let is_local = self.is_local(state, &to);
         let len_max = if is_local { self.sockets.loopback_datagram_len_max } else { DATAGRAM_LEN_MAX };
-        let (now, mut paths) = (self.now(), self.paths(state, &to, cargo));
+        let mut paths = self.paths(state, &to, cargo);
         let mut to = Contact { addr: paths[0].to, ..to };
         if paths[0].relay.is_none() {
             to = state.around_stale_flows(to, now);
@@ -212,20 +218,33 @@ impl Shared {
     pub fn read_batch(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
         self.sockets.udp.read(&mut state.batch)?;
         let mut batch = std::mem::take(&mut state.batch);
-        self.open_batch(state, &mut batch);
+        self.open_all(state, self.arrivals(&mut batch).map(|it| (it, None)));
         state.batch = batch;
         Ok(())
     }
 
-    pub fn open_batch(self: &Arc<Self>, state: &mut State, batch: &mut Batch) {
+    /// Without what an emulation has put before them.
+    pub fn arrivals<'a>(&self, batch: &'a mut Batch) -> impl Iterator<Item = Received<'a>> {
+        batch.datagrams().map(|mut received| {
+            if self.emulator.is_some() {
+                (received.source, received.bytes) = unlabel(received.source, received.bytes);
+            }
+            received
+        })
+    }
+
+    pub fn open_all<'a>(
+        self: &Arc<Self>,
+        state: &mut State,
+        datagrams: impl Iterator<Item = (Received<'a>, Option<&'a Decrypted>)>,
+    ) {
         let (now, mut has_acks) = (self.now(), false);
         let nat = self.emulator.as_ref().filter(|_| self.has_emulated_nat());
-        for mut received in batch.datagrams() {
-            (received.source, received.bytes) = self.unlabel(received.source, received.bytes);
+        for (received, decrypted) in datagrams {
             if nat.is_some_and(|nat| !nat.lets_in(self.sockets.local, received.source)) {
                 continue;
             }
-            for deferred in self.open(state, received, now) {
+            for deferred in self.open(state, received, decrypted, now) {
                 match deferred {
                     Deferred::Packet(it) => self.check_writer(state, it, now),
                     Deferred::Control(_, Control::Probe(nonce)) => {
@@ -251,11 +270,13 @@ impl Shared {
         }
     }
 
-    pub fn unlabel<'a>(&self, source: SocketAddr, bytes: &'a mut [u8]) -> (SocketAddr, &'a mut [u8]) {
-        if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) }
-    }
-
-    fn open(self: &Arc<Self>, state: &mut State, received: Received, now: Tick) -> Vec<Deferred> {
+    fn open(
+        self: &Arc<Self>,
+        state: &mut State,
+        received: Received,
+        decrypted: Option<&Decrypted>,
+        now: Tick,
+    ) -> Vec<Deferred> {
         let Received { source, local_ip, age, bytes } = received;
         if let Some(number) = knock::number_in(bytes) {
             state.probes.note(number, |it| it.reached.udp = true);
@@ -264,9 +285,9 @@ impl Shared {
         state.meter.counts.datagrams_received += 1;
         state.meter.counts.bytes_received += bytes.len() as u64;
         let local_ip = local_ip.filter(|_| self.sockets.local.ip().is_unspecified());
-        let arrival = Arrival { source, passed: None, local_ip, age };
+        let arrival = Arrival { source, passed: None, local_ip, age, decrypted: None };
         if !is_wrapped(bytes) {
-            return self.open_sealed(state, arrival, bytes, now);
+            return self.open_sealed(state, Arrival { decrypted, ..arrival }, bytes, now);
         }
         state.fetch_envelope_key();
         let taken =
@@ -300,7 +321,7 @@ impl Shared {
         datagram: &[u8],
         now: Tick,
     ) -> Vec<Deferred> {
-        let Arrival { source: hop, passed, local_ip, age } = arrival;
+        let Arrival { source: hop, passed, local_ip, age, decrypted } = arrival;
         let source = passed.map_or(hop, |passed| passed.origin);
         let State { sessions, flows, inbox, meter, run, votes, housemates, relaying, held_writes, .. } =
             state;
@@ -308,66 +329,68 @@ impl Shared {
         let challenger = sessions.challenger(datagram);
 
         let (mut deferred, mut differing, mut caller) = (Vec::new(), None, None);
-        let opened = sessions.open(source, datagram, now, &mut |output| match output {
-            Output::Datagram { to, bytes } => {
-                // A proof goes the way that this node was sending, and all else the way that the datagram came.
-                let path = match challenger {
-                    Some(key) => {
-                        relaying.switchboard.paths(&Contact { key, addr: to }, Cargo::Short, self.time())[0]
+        let opened =
+            sessions.open_decrypted(source, (datagram, decrypted), now, &mut |output| match output {
+                Output::Datagram { to, bytes } => {
+                    // A proof goes the way that this node was sending, and all else the way that the datagram came.
+                    let path = match challenger {
+                        Some(key) => {
+                            relaying.switchboard.paths(&Contact { key, addr: to }, Cargo::Short, self.time())
+                                [0]
+                        }
+                        None => Path::back(hop, passed.as_ref(), sender_of(datagram).unwrap_or_default()),
+                    };
+                    let from = local_ip.filter(|_| path.next() == hop);
+                    self.emit_along((meter, run, relaying.key()), (me, from), &path, bytes)
+                }
+                Output::Frame { mut from, shared_ip_port, kind, payload, digest } => {
+                    meter.meet(hop, local_ip, now);
+                    caller = passed.is_none().then(|| name_of(&from.contact.key));
+                    votes.note_heard(me.ip(), source.ip(), now);
+                    if let Some(port) = shared_ip_port {
+                        from.contact = housemates.outside(SocketAddr::new(me.ip(), port), from.contact, now);
                     }
-                    None => Path::back(hop, passed.as_ref(), sender_of(datagram).unwrap_or_default()),
-                };
-                let from = local_ip.filter(|_| path.next() == hop);
-                self.emit_along((meter, run, relaying.key()), (me, from), &path, bytes)
-            }
-            Output::Frame { mut from, shared_ip_port, kind, payload, digest } => {
-                meter.meet(hop, local_ip, now);
-                caller = passed.is_none().then(|| name_of(&from.contact.key));
-                votes.note_heard(me.ip(), source.ip(), now);
-                if let Some(port) = shared_ip_port {
-                    from.contact = housemates.outside(SocketAddr::new(me.ip(), port), from.contact, now);
-                }
-                if passed.is_some() || !relaying.switchboard.is_idle() {
-                    let passed = passed.as_ref().map(|passed| (hop, passed));
-                    relaying.switchboard.note_heard(&from.contact, passed, self.time());
-                }
-                if digest != own_digest {
-                    differing = Some((from.contact, digest));
-                }
-                if let Some(undecoded) = inbox.undecoded.as_mut().filter(|_| kind == frame::PACKET) {
-                    return undecoded.push((from, payload.to_vec()));
-                }
-                let mut len = payload.len();
-                let frame = match kind {
-                    frame::ACK => return deferred.push(Deferred::Acknowledged(from, payload.to_vec())),
-                    frame::PIECE => {
-                        let arrived = self.seconds() - age.as_secs_f64();
-                        let receipt =
-                            flows.receiver.take(from.contact.key, payload, arrived).unwrap_or_default();
-                        deferred.extend(
-                            receipt.ack.map(|ack| Deferred::Acknowledge(from.contact, ack.to_bytes())),
-                        );
-                        let Some((kind, whole)) = receipt.message else { return };
-                        len = whole.len();
-                        Frame::decode(kind, &whole)
+                    if passed.is_some() || !relaying.switchboard.is_idle() {
+                        let passed = passed.as_ref().map(|passed| (hop, passed));
+                        relaying.switchboard.note_heard(&from.contact, passed, self.time());
                     }
-                    _ => Frame::decode(kind, payload),
-                };
-                match frame {
-                    // Nor may any other overtake a write.
-                    Some(Frame::Packet(packet))
-                        if has_write(&packet) || !deferred.is_empty() || !held_writes.is_empty() =>
-                    {
-                        deferred.push(Deferred::Packet(Unchecked { from, packet, len }))
+                    if digest != own_digest {
+                        differing = Some((from.contact, digest));
                     }
-                    Some(Frame::Packet(_)) if inbox.is_full() => meter.counts.dropped += 1,
-                    Some(Frame::Packet(packet)) => inbox.push(Incoming::Packet(from, packet)),
-                    Some(Frame::Control(Control::Probe(_))) if passed.is_some() => {}
-                    Some(Frame::Control(control)) => deferred.push(Deferred::Control(from, control)),
-                    None => {}
+                    if let Some(undecoded) = inbox.undecoded.as_mut().filter(|_| kind == frame::PACKET) {
+                        return undecoded.push((from, payload.to_vec()));
+                    }
+                    let mut len = payload.len();
+                    let frame = match kind {
+                        frame::ACK => return deferred.push(Deferred::Acknowledged(from, payload.to_vec())),
+                        frame::PIECE => {
+                            let arrived = self.seconds() - age.as_secs_f64();
+                            let receipt =
+                                flows.receiver.take(from.contact.key, payload, arrived).unwrap_or_default();
+                            deferred.extend(
+                                receipt.ack.map(|ack| Deferred::Acknowledge(from.contact, ack.to_bytes())),
+                            );
+                            let Some((kind, whole)) = receipt.message else { return };
+                            len = whole.len();
+                            Frame::decode(kind, &whole)
+                        }
+                        _ => Frame::decode(kind, payload),
+                    };
+                    match frame {
+                        // Nor may any other overtake a write.
+                        Some(Frame::Packet(packet))
+                            if has_write(&packet) || !deferred.is_empty() || !held_writes.is_empty() =>
+                        {
+                            deferred.push(Deferred::Packet(Unchecked { from, packet, len }))
+                        }
+                        Some(Frame::Packet(_)) if inbox.is_full() => meter.counts.dropped += 1,
+                        Some(Frame::Packet(packet)) => inbox.push(Incoming::Packet(from, packet)),
+                        Some(Frame::Control(Control::Probe(_))) if passed.is_some() => {}
+                        Some(Frame::Control(control)) => deferred.push(Deferred::Control(from, control)),
+                        None => {}
+                    }
                 }
-            }
-        });
+            });
         // A silent node is sent the same datagram through each of its relays.
         meter.counts.rejected += u64::from(opened.is_none() && passed.is_none());
         if let Some(caller) = sessions.unverified.take() {

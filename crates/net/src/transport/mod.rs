@@ -6,11 +6,10 @@
 mod address;
 mod agreeing;
 mod callers;
-#[cfg(test)]
-mod crowded;
 mod datagrams;
 mod flows;
 mod framing;
+mod hatch;
 mod hello;
 mod housemates;
 mod inbox;
@@ -20,7 +19,6 @@ mod links;
 mod masked;
 mod new_flows;
 mod notices;
-mod parallel;
 mod reach;
 mod relaying;
 mod router;
@@ -42,11 +40,11 @@ use std::time::Duration;
 
 use address::{AddressVotes, scope};
 use flows::Flows;
+pub use hatch::Hatch;
 pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
 pub use line::LineFault;
 use links::Links;
-pub use parallel::Reader;
 use parking_lot::Mutex;
 pub use reach::Reachability;
 use ringkeep_core::relays::{Duties, Hint};
@@ -151,8 +149,6 @@ struct Shared {
     pieces_due_sooner: Notify,
     versions: watch::Sender<notices::Versions>,
     state: Mutex<State>,
-    /// Held by the [`Reader`] whose turn it is.
-    reading: Mutex<()>,
     /// `None` once the last handle is gone.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -269,7 +265,6 @@ impl Transport {
             pieces_due_sooner: Notify::new(),
             versions: watch::Sender::default(),
             state: Mutex::new(state),
-            reading: Mutex::new(()),
             tasks: Mutex::new(Some(JoinSet::new())),
         });
         shared.announce(&mut shared.state.lock(), addr);
@@ -385,7 +380,7 @@ impl Transport {
         self.shared.try_recv(Some(waker))
     }
 
-    /// The same for a caller that leaves the socket to [`Reader`]s.
+    /// The same for a caller that leaves the socket to [`Hatch`]es.
     pub fn take_or_wake(&self, waker: &Waker) -> Option<Incoming> {
         let inbox = &mut self.shared.state.lock().inbox;
         let incoming = inbox.pop();

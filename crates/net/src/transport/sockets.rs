@@ -44,7 +44,7 @@ fn prefer_stable_address(_: &impl AsRawFd) -> io::Result<()> {
     Ok(())
 }
 
-fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
+fn unbound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(addr), kind, None)?;
     if addr.is_ipv6() {
         socket.set_only_v6(false)?;
@@ -55,6 +55,11 @@ fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
         socket.set_tcp_mss(SEGMENT_LEN_MAX)?;
     }
     socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
+fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = unbound(addr, kind)?;
     socket.bind(&addr.into())?;
     Ok(socket)
 }
@@ -84,6 +89,23 @@ impl Sockets {
             (udp.recv_buffer_size()? / 32).clamp(DATAGRAM_LEN_MAX, LOOPBACK_DATAGRAM_LEN_MAX);
         let udp = Udp::new(udp.into())?;
         Ok((Sockets { udp, local: canonical(local), loopback_datagram_len_max }, listener))
+    }
+
+    /// So many sockets on the UDP port, for a busy gateway. On one, its threads would contend for each datagram.
+    ///
+    /// The port was bound before it was offered for sharing, so it is this node's alone, and another node's bind still fails.
+    pub fn share_udp(&self, count: usize) -> io::Result<Vec<Udp>> {
+        let (own, addr) = (&self.udp.socket, self.udp.socket.local_addr()?);
+        SockRef::from(own).set_reuse_port(true)?;
+        let another = |_| {
+            let socket = unbound(addr, Type::DGRAM)?;
+            socket.set_reuse_port(true)?;
+            socket.set_recv_buffer_size(GATEWAY_RECEIVE_BUFFER_LEN)?;
+            socket.set_send_buffer_size(UDP_BUFFER_LEN)?;
+            socket.bind(&addr.into())?;
+            Udp::new(socket.into())
+        };
+        [Udp::new(own.try_clone()?)].into_iter().chain((1..count).map(another)).collect()
     }
 
     /// Whether datagrams can pass between this node and that family of addresses.

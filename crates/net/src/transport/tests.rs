@@ -168,10 +168,10 @@ async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_cre
     let mut scene = Scene::new(Authority::invite_read_only);
     let message = codec::encode(&Message::from(ToOrderer::Submit(submit())));
     let write = Message::Relay { to: Scene::new(Authority::invite).caller.me, message };
-    let (datagram, mut reader) = (scene.seal(write.clone()), scene.node.reader());
+    let (datagram, mut hatches) = (scene.seal(write.clone()), scene.node.hatches(1).unwrap());
     scene.socket.send_to(&datagram, scene.node.local_addr()).unwrap();
     while scene.node.traffic().datagrams_received == 0 {
-        assert_eq!(reader.read().0, []);
+        assert_eq!(hatches[0].read().0, []);
     }
     let from = Sender { is_read_only: true, ..Sender::new(scene.caller.me, scene.boot) };
     assert_eq!(scene.show_credential(), [(from, packet(write))]);

@@ -64,7 +64,7 @@ impl Meter {
     }
 
     pub fn warm(&self, addrs: impl Iterator<Item = SocketAddr>) {
-        self.met.warm(addrs.map(name_of), Option::is_some);
+        self.met.warm(addrs.map(name_of));
     }
 
     pub fn tidy(&mut self, now: Tick) {

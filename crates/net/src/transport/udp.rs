@@ -1,10 +1,12 @@
-//! The UDP socket: reads in batches, and sends a run of datagrams to one peer in one call.
+//! The UDP socket: reads in batches, and sends many datagrams in one call.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
 
+use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -108,11 +110,15 @@ impl Udp {
         Ok(())
     }
 
-    pub fn send(&self, Route { mut to, from }: Route, contents: &[u8], stride: usize) -> io::Result<()> {
-        let for_socket = |ip| match ip {
+    fn for_socket(&self, ip: IpAddr) -> IpAddr {
+        match ip {
             IpAddr::V4(ip) if self.is_ipv6 => ip.to_ipv6_mapped().into(),
             ip => ip,
-        };
+        }
+    }
+
+    pub fn send(&self, Route { mut to, from }: Route, contents: &[u8], stride: usize) -> io::Result<()> {
+        let for_socket = |ip| self.for_socket(ip);
         to.set_ip(for_socket(to.ip()));
         let send = |src_ip| {
             let transmit =
@@ -121,6 +127,46 @@ impl Udp {
         };
         // The machine may have lost that address.
         send(from.map(for_socket)).or_else(|error| if from.is_some() { send(None) } else { Err(error) })
+    }
+
+    /// To any peers. One that fails is tried again by itself, and holds up no other.
+    pub fn send_many(&self, datagrams: &[(Route, Vec<u8>)], mut fail: impl FnMut(io::Error)) {
+        for mut rest in datagrams.chunk_by(|(one, _), (next, _)| one.from == next.from) {
+            while let Some((Route { from, .. }, _)) = rest.first() {
+                rest = &rest[self.send_from(*from, rest).unwrap_or(0)..];
+                if let Some((route, bytes)) = rest.split_off_first() {
+                    self.send(*route, bytes, bytes.len()).unwrap_or_else(&mut fail);
+                }
+            }
+        }
+    }
+
+    /// Returns how many have gone.
+    fn send_from(&self, from: Option<IpAddr>, datagrams: &[(Route, Vec<u8>)]) -> nix::Result<usize> {
+        let address = |mut to: SocketAddr| {
+            to.set_ip(self.for_socket(to.ip()));
+            Some(SockaddrStorage::from(to))
+        };
+        let addresses = Vec::from_iter(datagrams.iter().map(|(route, _)| address(route.to)));
+        let contents = Vec::from_iter(datagrams.iter().map(|(_, bytes)| [IoSlice::new(bytes)]));
+        let (of_v4, of_v6);
+        let (source, room) = match from.map(|ip| self.for_socket(ip)) {
+            None => (None, None),
+            Some(IpAddr::V4(ip)) => {
+                let ip = libc::in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
+                of_v4 = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: ip, ipi_addr: ip };
+                (Some(ControlMessage::Ipv4PacketInfo(&of_v4)), Some(nix::cmsg_space!(libc::in_pktinfo)))
+            }
+            Some(IpAddr::V6(ip)) => {
+                of_v6 =
+                    libc::in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: libc::in6_addr { s6_addr: ip.octets() } };
+                (Some(ControlMessage::Ipv6PacketInfo(&of_v6)), Some(nix::cmsg_space!(libc::in6_pktinfo)))
+            }
+        };
+        let (socket, headers) =
+            (self.socket.as_raw_fd(), &mut MultiHeaders::preallocate(datagrams.len(), room));
+        sendmmsg(socket, headers, &contents, addresses, source.as_slice(), MsgFlags::empty())
+            .map(Iterator::count)
     }
 
     /// Adds a datagram to the run, which is sent first if it can't take that one.
@@ -145,5 +191,27 @@ impl Udp {
         let sent = run.route.take().map_or(Ok(()), |route| self.send(route, &run.bytes, run.stride));
         run.bytes.clear();
         sent
+    }
+}
+
+#[test]
+fn many_datagrams_leave_from_their_own_addresses_and_pass_one_that_fails() {
+    let ip = |last| IpAddr::from([127, 0, 0, last]);
+    let peer = UdpSocket::bind((ip(1), 0)).unwrap();
+    peer.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    // A machine may have no IPv6.
+    for socket in ["0.0.0.0:0", "[::]:0"].into_iter().flat_map(UdpSocket::bind) {
+        let (udp, to, mut failures) = (Udp::new(socket).unwrap(), peer.local_addr().unwrap(), 0);
+        let (nowhere, lost) = (SocketAddr::new(ip(1), 0), IpAddr::from([192, 0, 2, 1]));
+        let routes =
+            [(to, None), (to, Some(ip(2))), (nowhere, Some(ip(2))), (to, Some(ip(2))), (to, Some(lost))];
+        let datagrams = routes.into_iter().zip(0..).map(|((to, from), n)| (Route { to, from }, vec![n]));
+        udp.send_many(&Vec::from_iter(datagrams), |_| failures += 1);
+        let heard = [(); 4].map(|()| {
+            let mut byte = [0];
+            let (_, source) = peer.recv_from(&mut byte).unwrap();
+            (byte[0], source.ip())
+        });
+        assert_eq!((heard, failures), ([(0, ip(1)), (1, ip(2)), (3, ip(2)), (4, ip(1))], 1));
     }
 }

@@ -231,8 +231,12 @@ async fn a_gateways_reader_takes_few_long_datagrams_in_one_turn() {
     // The system may grant less, and the socket then drops the rest.
     rustix::net::sockopt::set_socket_recv_buffer_size_force(ring.founder.socket(), 16 << 20).ok();
     let packet = Packet { lineage: None, messages: vec![message(700); 60] };
-    node.send_all(vec![Transmit { to: ring.founder.contact(), packet, bulk: false }; 100]);
-    let len: usize =
-        ring.founder.reader().read().0.iter().map(|(_, packet)| 700 * packet.messages.len()).sum();
+    node.hatches(1).unwrap()[0].send(vec![Transmit { to: ring.founder.contact(), packet, bulk: false }; 100]);
+    let len: usize = ring.founder.hatches(1).unwrap()[0]
+        .read()
+        .0
+        .iter()
+        .map(|(_, packet)| 700 * packet.messages.len())
+        .sum();
     assert!((1..1 << 20).contains(&len), "{len}");
 }

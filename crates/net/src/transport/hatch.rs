@@ -1,16 +1,16 @@
-//! Sending and reading on several threads. Only numbering and opening need the lock: system calls, codecs and
-//! encryption do without.
+//! Sending and reading on several threads. Each has a socket of its own on the node's port, and the kernel gives it a share
+//! of the peers. Only the sessions' bookkeeping needs the lock: system calls, codecs and encryption do without.
 
+use std::io;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use ringkeep_core::{Contact, Packet, Sender, Transmit};
-use rustix::event::{PollFd, PollFlags, poll};
+use ringkeep_core::{Contact, Packet, Sender, Transmit, prefetch};
 
 use super::Transport;
 use super::datagrams::Frame;
 use super::sockets::GATEWAY_RECEIVE_BUFFER_LEN;
-use super::udp::Batch;
+use super::udp::{Batch, Udp};
 use super::writers::{Unchecked, has_write};
 use crate::emulation::Emulator;
 use crate::session::{DATAGRAM_LEN_MAX, ROOM_MAX, name_of, sender_of};
@@ -18,32 +18,38 @@ use crate::wire::{canonical, frame};
 
 /// So that no thread waits long for the lock.
 const SEALED_A_TURN: usize = 64;
-const BATCHES_A_TURN: usize = 16;
-const READ_TURNS_MAX: usize = 2;
+const BATCHES_A_TURN: usize = 8;
+const READ_TURNS_MAX: usize = 4;
 const READ_LEN_MAX: usize = 256 << 10;
+/// A turn is mostly over within so many tries, which cost less than a sleep.
+const LOCK_SPINS: usize = 400;
 const LOCK_TRIES: usize = 50;
 const LOCK_TRY_GAP: Duration = Duration::from_micros(50);
 
 /// Stays out of the lock's queue. A thread in it may be handed the lock while asleep, and a virtual core is slow to wake.
 fn lock_unfairly<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    for _ in 0..LOCK_TRIES {
+    for tries in 0..LOCK_SPINS + LOCK_TRIES {
         match mutex.try_lock() {
             Some(guard) => return guard,
+            None if tries < LOCK_SPINS => std::hint::spin_loop(),
             None => std::thread::sleep(LOCK_TRY_GAP),
         }
     }
     mutex.lock()
 }
 
-/// One thread's way to the socket.
-pub struct Reader {
+/// One thread's way in and out.
+pub struct Hatch {
     transport: Transport,
+    udp: Udp,
     batches: [Batch; BATCHES_A_TURN],
 }
 
 impl Transport {
-    pub fn reader(&self) -> Reader {
-        Reader { transport: self.clone(), batches: Default::default() }
+    /// Each must be read, since together they take all the datagrams that come. The first has the node's own socket.
+    pub fn hatches(&self, count: usize) -> io::Result<Vec<Hatch>> {
+        let hatch = |udp| Hatch { transport: self.clone(), udp, batches: Default::default() };
+        Ok(self.shared.sockets.share_udp(count)?.into_iter().map(hatch).collect())
     }
 
     /// What a busy gateway's socket should be able to hold, if the system has granted it much less.
@@ -51,21 +57,24 @@ impl Transport {
         let granted = socket2::SockRef::from(&self.shared.sockets.udp.socket).recv_buffer_size().ok()?;
         (granted < GATEWAY_RECEIVE_BUFFER_LEN).then_some(GATEWAY_RECEIVE_BUFFER_LEN)
     }
+}
 
+impl Hatch {
     /// As [`Transport::send`] for each.
-    pub fn send_all(&self, mut transmits: Vec<Transmit>) {
-        let shared = &self.shared;
+    pub fn send(&self, mut transmits: Vec<Transmit>) {
+        let shared = &self.transport.shared;
         let is_loopback_local = shared.is_on_this_machine((std::net::Ipv4Addr::LOCALHOST, 0).into());
         let local_room = ROOM_MAX + shared.sockets.loopback_datagram_len_max - DATAGRAM_LEN_MAX;
         let encode = |transmit: &mut Transmit| {
-            self.add_credentials(&mut transmit.packet);
+            self.transport.add_credentials(&mut transmit.packet);
             let is_local = is_loopback_local && transmit.to.addr.ip().is_loopback();
             (!transmit.bulk).then(|| transmit.packet.encode(if is_local { local_room } else { ROOM_MAX }))
         };
         for transmits in transmits.chunks_mut(SEALED_A_TURN) {
+            transmits.iter().flat_map(|it| it.packet.messages.iter().take(2)).for_each(prefetch);
             let encoded: Vec<_> = transmits.iter_mut().map(encode).collect();
-            let (mut drafts, mut state, now) =
-                (Vec::with_capacity(SEALED_A_TURN), lock_unfairly(&shared.state), shared.now());
+            let (mut drafts, mut state) = (Vec::with_capacity(SEALED_A_TURN), lock_unfairly(&shared.state));
+            let now = (shared.now(), shared.seconds());
             state.sessions.warm(transmits.iter().map(|it| name_of(&it.to.key)));
             state.meter.warm(transmits.iter().map(|it| it.to.addr));
             state.run.put_off = Some(Vec::new());
@@ -88,49 +97,43 @@ impl Transport {
             let (me, others) = (state.sessions.me.addr, state.run.put_off.take().unwrap_or_default());
             drop(state);
             let mut sack = shared.emulator.as_ref().map(Emulator::sack);
-            for (route, datagram) in
-                drafts.into_iter().map(|(route, draft)| (route, draft.seal())).chain(others)
-            {
-                if sack.as_mut().is_none_or(|sack| sack.passes(me, route.to, &datagram))
-                    && let failure @ Err(_) = shared.sockets.udp.send(route, &datagram, datagram.len())
-                {
-                    shared.state.lock().meter.count_failure(failure);
-                }
-            }
+            let sealed = drafts.into_iter().map(|(route, draft)| (route, draft.seal())).chain(others);
+            let sealed =
+                sealed.filter(|(route, it)| sack.as_mut().is_none_or(|sack| sack.passes(me, route.to, it)));
+            self.udp.send_many(&Vec::from_iter(sealed), |error| {
+                shared.state.lock().meter.count_failure(Err(error))
+            });
         }
-    }
-}
-
-impl Reader {
-    pub fn wait(&self, patience: Duration) {
-        let socket = PollFd::from_borrowed_fd(self.transport.socket(), PollFlags::IN);
-        _ = poll(&mut [socket], patience.try_into().ok().as_ref());
     }
 
     /// Some of the packets in the socket, and whether it has more. All else goes to [`Transport::take_or_wake`].
     pub fn read(&mut self) -> (Vec<(Sender, Packet)>, bool) {
         let (shared, mut frames, mut has_more) = (&self.transport.shared, Vec::new(), false);
         for _ in 0..READ_TURNS_MAX {
-            let (turn, mut filled, mut len) = (lock_unfairly(&shared.reading), 0, 0);
+            let (mut received, mut len) = (Vec::new(), 0);
             for batch in &mut self.batches {
-                has_more = shared.sockets.udp.read(batch).is_ok() && batch.is_full();
-                filled += 1;
-                len += batch.datagrams().map(|it| it.bytes.len()).sum::<usize>();
+                has_more = self.udp.read(batch).is_ok() && batch.is_full();
+                received.extend(shared.arrivals(batch).inspect(|it| len += it.bytes.len()));
                 if !has_more || len > READ_LEN_MAX {
                     break;
                 }
             }
-            let datagrams = self.batches[..filled].iter_mut().flat_map(Batch::datagrams);
-            let unlabelled = datagrams.map(|it| shared.unlabel(it.source, it.bytes));
-            let senders =
-                Vec::from_iter(unlabelled.filter_map(|(source, bytes)| Some((sender_of(bytes)?, source))));
-            // Datagrams are opened in their order, or flows would take some for lost.
+            if received.is_empty() {
+                break;
+            }
+            let (senders, state) =
+                (received.iter().map(|it| sender_of(it.bytes)), lock_unfairly(&shared.state));
+            state.sessions.warm(senders.clone().flatten());
+            state.meter.warm(received.iter().map(|it| it.source));
+            let decrypters = Vec::from_iter(senders.map(|name| state.sessions.decrypter(name?)));
+            drop(state);
+            let decrypted = decrypters.into_iter().zip(&received).map(|(with, it)| with?.decrypt(it.bytes));
+            let decrypted = Vec::from_iter(decrypted);
+
+            frames.reserve(received.len());
             let state = &mut *lock_unfairly(&shared.state);
-            drop(turn);
-            state.sessions.warm(senders.iter().map(|(name, _)| *name));
-            state.meter.warm(senders.iter().map(|(_, source)| *source));
             state.inbox.undecoded = Some(frames);
-            self.batches[..filled].iter_mut().for_each(|batch| shared.open_batch(state, batch));
+            shared.open_all(state, received.into_iter().zip(decrypted.iter().map(Option::as_ref)));
             frames = state.inbox.undecoded.take().unwrap_or_default();
             if !has_more || frames.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > READ_LEN_MAX {
                 break;

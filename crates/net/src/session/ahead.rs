@@ -1,0 +1,46 @@
+//! Decrypts a datagram ahead of its opening, so that a thread need not hold the sessions meanwhile.
+//!
+//! [`Sessions::open_decrypted`] makes every check as ever, and takes this work only for the very key and nonce that it
+//! would have used.
+
+use ringkeep_core::NodeKey;
+
+use super::Sessions;
+use super::datagram::{Header, SessionId};
+use crate::crypto::{Cipher, Secret};
+
+/// What a datagram is most likely sealed with.
+pub struct Decrypter {
+    under: (NodeKey, SessionId),
+    key: Secret,
+}
+
+pub struct Decrypted {
+    under: (NodeKey, SessionId),
+    plain: Vec<u8>,
+}
+
+impl Sessions {
+    pub fn decrypter(&self, sender: u64) -> Option<Decrypter> {
+        let (peer, _) = self.peers.peek(sender)?;
+        Some(Decrypter { under: (peer.key, peer.inbound), key: peer.datagram_key })
+    }
+}
+
+impl Decrypter {
+    /// `None` for one that opens a session, or is not authentic.
+    pub fn decrypt(self, datagram: &[u8]) -> Option<Decrypted> {
+        let header = Header::read(datagram).filter(|header| header.opening.is_none())?;
+        let (clear, sealed) = datagram.split_at(header.len());
+        let mut plain = sealed.to_vec();
+        let len = Cipher::siv(&self.key).open((self.under.1, header.counter), clear, &mut plain)?.len();
+        plain.truncate(len);
+        Some(Decrypted { under: self.under, plain })
+    }
+}
+
+impl Decrypted {
+    pub(super) fn if_under(&self, peer: NodeKey, session: SessionId) -> Option<&[u8]> {
+        (self.under == (peer, session)).then_some(&self.plain)
+    }
+}
