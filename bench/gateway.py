@@ -39,6 +39,7 @@ parser.add_argument("--rig-threads", type=int, default=12)
 parser.add_argument("--load-threads", type=int, default=4)
 parser.add_argument("--connections", type=int, default=128, help="of each load thread, by Redis")
 parser.add_argument("--members", type=int, default=20_000)
+parser.add_argument("--lateness-ms", type=float, default=0, help="the mean by which members reply late")
 parser.add_argument("--keys", type=int, default=5_000_000)
 parser.add_argument("--workload", default="catalog")
 parser.add_argument("--max-age", type=int, help="that all gets allow; by Redis it must be 10")
@@ -193,6 +194,7 @@ with ExitStack() as stack:
         f"--keys={args.keys}",
         f"--threads={args.rig_threads}",
         f"--seed={SEED}",
+        f"--lateness-ms={args.lateness_ms}",
     ]
     sizes += ["--before-switch"] * is_older
     rig = start(args.rig_cpus, args.tools / "ringkeep-puppets", "serving", folder, *sizes, log="rig.log")

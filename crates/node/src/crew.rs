@@ -1,8 +1,9 @@
 //! The threads that a gateway has while its lanes are open: one for each lane, and some that send and read datagrams.
 
 use std::io;
-use std::sync::Once;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TrySendError, sync_channel};
+use std::sync::{Arc, Once};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -16,6 +17,8 @@ const CORES_MIN: usize = 4;
 const QUEUED_MAX: usize = 64;
 /// Lets datagrams gather.
 const READING_GAP: Duration = Duration::from_millis(1);
+/// Replies end work, so they go first. But a flood of datagrams must not stop all sending.
+const READS_A_SEND_MAX: usize = 4;
 
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
@@ -39,6 +42,7 @@ pub enum Done {
 pub struct Crew {
     lanes: Vec<SyncSender<Shift>>,
     hatches: Vec<SyncSender<Vec<Transmit>>>,
+    unsent: Arc<AtomicUsize>,
     done: Receiver<Done>,
     /// Last, as they end once the channels have closed.
     _threads: Threads,
@@ -81,31 +85,37 @@ fn run_shifts(shifts: Receiver<Shift>, results: &SyncSender<Done>, driver: &Wake
 /// It never waits for the driver, which may be waiting for it.
 fn keep_hatch(
     mut hatch: Hatch,
-    to_send: Receiver<Vec<Transmit>>,
+    (to_send, unsent): (Receiver<Vec<Transmit>>, &AtomicUsize),
     results: &SyncSender<Done>,
     driver: &Waker,
 ) {
     let (mut read_at, mut untaken) = (Instant::now(), None);
     loop {
         match to_send.recv_timeout(read_at.saturating_duration_since(Instant::now())) {
-            Ok(transmits) => hatch.send(transmits),
+            Ok(transmits) => {
+                let count = transmits.len();
+                hatch.send(transmits);
+                unsent.fetch_sub(count, Relaxed);
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        let now = Instant::now();
-        if now < read_at {
-            continue;
-        }
-        read_at = now + READING_GAP;
-        if untaken.is_none() {
-            let (packets, has_more) = hatch.read();
-            untaken = (!packets.is_empty()).then_some(Done::Read(packets));
-            read_at = if has_more { now } else { read_at };
-        }
-        match untaken.take().map(|read| results.try_send(read)) {
-            Some(Ok(())) => driver.wake_by_ref(),
-            Some(Err(TrySendError::Full(read))) => untaken = Some(read),
-            Some(Err(TrySendError::Disconnected(_))) | None => {}
+        for _ in 0..READS_A_SEND_MAX {
+            let now = Instant::now();
+            if now < read_at {
+                break;
+            }
+            read_at = now + READING_GAP;
+            if untaken.is_none() {
+                let (packets, has_more) = hatch.read();
+                untaken = (!packets.is_empty()).then_some(Done::Read(packets));
+                read_at = if has_more { now } else { read_at };
+            }
+            match untaken.take().map(|read| results.try_send(read)) {
+                Some(Ok(())) => driver.wake_by_ref(),
+                Some(Err(TrySendError::Full(read))) => untaken = Some(read),
+                Some(Err(TrySendError::Disconnected(_))) | None => {}
+            }
         }
     }
 }
@@ -123,15 +133,17 @@ impl Crew {
         }
         let mut threads = Threads::default();
         let ((results, done), mut lanes, mut hatches) = (sync_channel(QUEUED_MAX), Vec::new(), Vec::new());
+        let unsent = Arc::default();
         for hatch in transport.hatches(self::hatches())? {
-            let (to, waker) = (results.clone(), driver.clone());
-            hatches.push(threads.start("hatch", move |to_send| keep_hatch(hatch, to_send, &to, &waker))?);
+            let (to, waker, unsent) = (results.clone(), driver.clone(), Arc::clone(&unsent));
+            hatches
+                .push(threads.start("hatch", move |queue| keep_hatch(hatch, (queue, &unsent), &to, &waker))?);
         }
         for _ in 0..self::lanes().max(1) {
             let (to, waker) = (results.clone(), driver.clone());
             lanes.push(threads.start("lane", move |shifts| run_shifts(shifts, &to, &waker))?);
         }
-        Ok(Crew { lanes, hatches, done, _threads: threads })
+        Ok(Crew { lanes, hatches, unsent, done, _threads: threads })
     }
 
     pub fn run(&self, shift: Shift) {
@@ -141,6 +153,7 @@ impl Crew {
 
     /// One peer's packets keep their order.
     pub fn send(&self, transmits: Vec<Transmit>) {
+        self.unsent.fetch_add(transmits.len(), Relaxed);
         let room = 2 * transmits.len() / self.hatches.len();
         let mut shares = Vec::from_iter(self.hatches.iter().map(|_| Vec::with_capacity(room)));
         transmits
@@ -149,6 +162,10 @@ impl Crew {
         for (hatch, share) in self.hatches.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
             hatch.send(share).expect("a hatch outlives its queue");
         }
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent.load(Relaxed)
     }
 
     pub fn take_done(&self) -> Vec<Done> {

@@ -59,5 +59,8 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
     tuning.loose_life = Duration::from_secs(pick(rng, &[1, 30]));
     tuning.cache_life = Duration::from_secs(pick(rng, &[0, 10, 40, 86_000]));
     (tuning.lanes, tuning.lanes_open_at) = (pick(rng, &[0, 0, 2, 7]), pick(rng, &[0, 1, 4]));
+    if tuning.lanes == 2 {
+        tuning.shift_starts_max = 1;
+    }
     tuning
 }

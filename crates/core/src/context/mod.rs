@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub placements: Option<placements::Placements>,
     /// The bytes of values in answers that the driver has yet to pass on.
     pub undelivered_len: usize,
+    /// In a lane, how many more requests may begin in this shift.
+    pub starts_left: Option<usize>,
     pub uplink: uplink::Uplink,
     /// Whether hidden nodes are called through this one.
     pub has_tenants: bool,
@@ -118,6 +120,7 @@ impl Context {
             bundler: Bundler::default(),
             placements: None,
             undelivered_len: 0,
+            starts_left: None,
             uplink: uplink::Uplink::default(),
             has_tenants: false,
             alarm: now,

@@ -24,6 +24,8 @@ const WINDOW_ROUND_TRIPS: u32 = 2;
 const PERIOD_SLACK: Duration = ms(190);
 /// It also has a fixed part, for slow disks and first bursts, which is halved so many times at most.
 const HALVINGS_MAX: u32 = 4;
+/// In a lane, that part has a further place for so many of the ring's members.
+const MEMBERS_A_PLACE: usize = 4;
 /// What a request's first messages have beside its value, which the transport paces if it is long.
 const REQUEST_LEN: usize = 800;
 const UNPACED_LEN_MAX: usize = 3_500;
@@ -166,6 +168,10 @@ impl Admission {
         self.halvings == 0 && (self.was_opening || self.outpaces_previous_period())
     }
 
+    pub fn has_line(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// A burst's pace is judged once it has had a period, and has stopped rising. Requests that have waited only for
     /// the node to run say nothing of that pace.
     pub fn line(&self, now: RealTime) -> Line {
@@ -303,7 +309,9 @@ impl Admission {
             && env.cx.links.is_heavily_strained()
             && env.cx.links.policy().meters_uplink;
         let halvings = if is_swamped { HALVINGS_MAX } else { self.halvings };
-        env.cx.config.tuning.admission_window.div_ceil(1 << halvings) + earned as usize
+        // A few requests for each member crowd no ring, however slow its answers. Only a lane is kept from crowding itself.
+        let unnoticed = env.cx.starts_left.map_or(0, |_| env.ring.listed_peer_count() / MEMBERS_A_PLACE);
+        (env.cx.config.tuning.admission_window + unnoticed).div_ceil(1 << halvings) + earned as usize
     }
 
     /// Decides the oldest request, if it can be.
@@ -325,7 +333,8 @@ impl Admission {
             && in_flight >= env.cx.config.tuning.admission_window.div_ceil(1 << HALVINGS_MAX)
         {
             env.cx.wake_after(uplink_wait - UPLINK_WAIT_MAX);
-        } else if in_flight < self.window(env) {
+        } else if in_flight < self.window(env) && env.cx.starts_left != Some(0) {
+            env.cx.starts_left = env.cx.starts_left.map(|left| left - 1);
             if env.cx.links.policy().meters_uplink {
                 env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
             }
@@ -475,6 +484,21 @@ mod tests {
             admission.window(&bench.env())
         };
         assert_eq!([window(100), window(1000)], [256, 16]);
+    }
+
+    #[test]
+    fn a_lane_begins_only_what_its_shift_allows_and_keeps_the_rest_in_line() {
+        let (mut bench, mut admission) = (Bench::new(), Admission::default());
+        let arrived = bench.cx.pace.real_now();
+        for ticket in (0..10).map(Ticket) {
+            admission.enqueue(queued(ticket, Request::Inspect(None), arrived, arrived + DEADLINE)).unwrap();
+        }
+        let begun = [4, 0, 9].map(|allowed| {
+            bench.cx.starts_left = Some(allowed);
+            let decisions = std::iter::from_fn(|| admission.poll(&mut bench.env()));
+            decisions.filter(|(decision, _)| matches!(decision, Decision::Start)).count()
+        });
+        assert_eq!(begun, [4, 0, 6]);
     }
 
     #[test]

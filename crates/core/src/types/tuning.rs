@@ -46,6 +46,8 @@ pub struct Tuning {
     pub lanes: usize,
     /// They open once it has so many requests in hand.
     pub lanes_open_at: usize,
+    /// The most requests that a lane begins in one shift.
+    pub shift_starts_max: usize,
 
     /// An orderer forgets the senders of writes in two generations of this size.
     pub session_generation_len: usize,
@@ -116,6 +118,7 @@ impl Default for Tuning {
             entry_awaited_len_max: 24 << 20,
             admission_window: 256,
             lanes: 0,
+            shift_starts_max: 256,
             lanes_open_at: 1024,
 
             session_generation_len: 1 << 15,

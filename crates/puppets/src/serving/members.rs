@@ -91,7 +91,7 @@ impl Visit<'_> {
     fn reply(&mut self, member: usize, after: Duration, mut messages: Vec<Message>) {
         messages.insert(0, Message::Postmark(Postmark::new(Some(ring_time(self.spent + after)), None)));
         let packet = Packet { lineage: Some(LINEAGE), messages };
-        self.wheel.send(member, &self.from.contact, self.spent + after, &packet);
+        self.wheel.send(member, &self.from.contact, self.spent + after + self.stage.lateness(), &packet);
     }
 
     fn handle(&mut self, Packet { lineage, messages }: Packet, overlay: &ForOverlay) {

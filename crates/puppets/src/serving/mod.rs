@@ -43,6 +43,9 @@ pub struct Options {
     keys: u64,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=64))]
     threads: u16,
+    /// A busy machine's further delay of each reply: the mean of an exponential draw
+    #[arg(long, default_value_t = 0.0)]
+    lateness_ms: f64,
     /// Play a ring that has not made the switch to 0.5.0, and so takes a gateway of 0.4.1
     #[arg(long)]
     before_switch: bool,

@@ -52,6 +52,7 @@ pub struct Stage {
     /// By their successors.
     ranges: Vec<Range>,
     origin: Instant,
+    lateness_ms: f64,
 }
 
 /// By the nodes' own fit. The first few thousand also measure again, as the ring grows.
@@ -115,6 +116,7 @@ impl Stage {
             tally: Mutex::default(),
             has_met_gateway: false.into(),
             origin: Instant::now(),
+            lateness_ms: options.lateness_ms,
             peers,
             wan,
             ids,
@@ -145,6 +147,10 @@ impl Stage {
 
     pub fn gateways_way(&self, member: usize) -> Duration {
         self.wan.one_way(GATEWAYS_REGION, self.regions[member], fastrand::f64())
+    }
+
+    pub fn lateness(&self) -> Duration {
+        Duration::from_secs_f64(self.lateness_ms / 1000.0 * (1.0 - fastrand::f64()).recip().ln())
     }
 
     pub fn loses_one(&self) -> bool {
