@@ -15,6 +15,7 @@ mod error;
 mod folder;
 mod handle;
 mod hiding;
+mod huge_pages;
 mod join;
 #[cfg(feature = "lies")]
 mod lies;

@@ -56,6 +56,9 @@ impl Runner {
                 }
             }
         }
+        if args.gateway && crate::crew::lanes() > 0 {
+            crate::huge_pages::ask_for();
+        }
         let (handle, inbox) = Handle::new(args.deadline - DEADLINE_MARGIN);
         inbox.update_report(|report| (report.gateway, report.disk_cap) = (args.gateway, Some(args.max_disk)));
         look_for_authority_key(&folder, &inbox);
