@@ -19,11 +19,14 @@ const RESTS_A_WAIT: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(8);
 /// A request passes the protocol's threads several times, and the ports' thread twice.
 const ROUNDS_A_REST: u32 = 8;
-const ROUND_MAX: Duration = Duration::from_micros(1500);
+pub(crate) const ROUND_MAX: Duration = Duration::from_micros(1500);
 /// Rests are stretched while the protocol's thread queues for this part of the time.
 const QUEUED_PARTS: u32 = 8;
 const STRETCH_STEP: f32 = 1.25;
 const STRETCH_MAX: f32 = 4.0;
+/// The longest round is stretched too, up to twice, and by no more than one time for so many open requests. A few
+/// clients that wait for each answer would only be slowed.
+const OPEN_A_STRETCH: f32 = 64.0;
 
 static PORTS_REST_MICROS: AtomicU64 = AtomicU64::new(0);
 
@@ -80,7 +83,8 @@ impl Rest {
             let rest = wait.mul_f32(self.stretch) / RESTS_A_WAIT;
             self.rest = rest.min(wait).min(REST_MAX);
             PORTS_REST_MICROS.store(self.rest.as_micros() as u64, Ordering::Relaxed);
-            self.round = (rest / ROUNDS_A_REST).min(ROUND_MAX);
+            let stretch = self.stretch.min(self.waited.div_duration_f32(period) / OPEN_A_STRETCH);
+            self.round = (rest / ROUNDS_A_REST).min(ROUND_MAX.mul_f32(stretch.clamp(1.0, 2.0)));
             (self.period_began, self.waited, self.answers) = (now, Duration::ZERO, 0);
         }
         self.round
@@ -133,5 +137,7 @@ mod tests {
     #[test]
     fn a_rest_is_stretched_only_on_a_machine_that_is_short_of_processors() {
         assert_eq!([round_with(200, 5, 10), round_with(200, 5, 50)], [250, 1000]);
+        let longest = [(60, 1, 50), (20_000, 5, 10), (20_000, 5, 50)].map(|(a, b, c)| round_with(a, b, c));
+        assert_eq!(longest, [1500, 1500, 3000]);
     }
 }

@@ -490,12 +490,15 @@ fn admit(port: &Port, caller: &Caller, head: &Parts, needs: Right) -> Result<Arc
 fn is_foreign(head: &Parts, own_name: &str, needs: Right) -> bool {
     let (host, headers) = (host_of(head), &head.headers);
     let is_local = |host: &[u8]| {
-        Authority::try_from(host).is_ok_and(|authority| {
-            let name = authority.host();
-            name.eq_ignore_ascii_case("localhost")
-                || name.eq_ignore_ascii_case(own_name)
-                || name.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-        })
+        // The commonest are known at a glance, as each read is admitted three times.
+        let port = host.strip_prefix(b"127.0.0.1:").or_else(|| host.strip_prefix(b"localhost:"));
+        port.is_some_and(|port| port.iter().all(u8::is_ascii_digit))
+            || Authority::try_from(host).is_ok_and(|authority| {
+                let name = authority.host();
+                name.eq_ignore_ascii_case("localhost")
+                    || name.eq_ignore_ascii_case(own_name)
+                    || name.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+            })
     };
     let is_own = |origin: &[u8]| {
         let authority = origin.strip_prefix(b"http://").or(origin.strip_prefix(b"https://"));
