@@ -1,5 +1,7 @@
 # A gateway that sends a datagram for each message
 
+`crowded.rs` has since given way to `bench/gateway.py`, and the cache of ciphers to [a key that is expanded at each use](the-way-of-a-request.md).
+
 ## The problem
 
 A gateway that carried 68,000 requests a second into 64 nodes [served 11,000 to 18,000 into 20,000](../figures/large-runs-of-0.4.0.md#gateways-dont-carry-the-load).
