@@ -164,12 +164,13 @@ impl Packet {
     /// A message that is longer gets a packet to itself. Each repeats the postmark and any preface, as the first may be lost, and a
     /// message that needs one has it even if that makes its packet too long.
     pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
-        let header = crate::types::codec::encode(&self.lineage);
+        let mut room = [0; 16];
+        let header = crate::types::codec::encode_within(&self.lineage, &mut room).expect("it is one number");
         let mut packets = Vec::new();
         let begin = |first: &[u8]| {
             let mut packet =
                 Vec::with_capacity(len_max.min(self.messages.len() * MESSAGE_LEN_USUAL) + MESSAGE_LEN_USUAL);
-            packet.extend_from_slice(&header);
+            packet.extend_from_slice(header);
             packet.extend_from_slice(first);
             packet
         };

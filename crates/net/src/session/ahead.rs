@@ -15,9 +15,9 @@ pub struct Decrypter {
     key: Secret,
 }
 
-pub struct Decrypted {
+pub struct Decrypted<'a> {
     under: (NodeKey, SessionId),
-    plain: Vec<u8>,
+    plain: &'a [u8],
 }
 
 impl Sessions {
@@ -28,19 +28,17 @@ impl Sessions {
 }
 
 impl Decrypter {
-    /// `None` for one that opens a session, or is not authentic.
-    pub fn decrypt(self, datagram: &[u8]) -> Option<Decrypted> {
-        let header = Header::read(datagram).filter(|header| header.opening.is_none())?;
-        let (clear, sealed) = datagram.split_at(header.len());
-        let mut plain = sealed.to_vec();
-        let len = Cipher::siv(&self.key).open((self.under.1, header.counter), clear, &mut plain)?.len();
-        plain.truncate(len);
+    /// Decrypts a copy in place. `None` for one that opens a session, or is not authentic.
+    pub fn decrypt(self, copy: &mut [u8]) -> Option<Decrypted<'_>> {
+        let header = Header::read(copy).filter(|header| header.opening.is_none())?;
+        let (clear, sealed) = copy.split_at_mut(header.len());
+        let plain = Cipher::siv(&self.key).open((self.under.1, header.counter), clear, sealed)?;
         Some(Decrypted { under: self.under, plain })
     }
 }
 
-impl Decrypted {
+impl Decrypted<'_> {
     pub(super) fn if_under(&self, peer: NodeKey, session: SessionId) -> Option<&[u8]> {
-        (self.under == (peer, session)).then_some(&self.plain)
+        (self.under == (peer, session)).then_some(self.plain)
     }
 }

@@ -115,7 +115,7 @@ impl Sessions {
         &mut self,
         header: &Header,
         source: SocketAddr,
-        (datagram, decrypted): (&'a mut [u8], Option<&'a Decrypted>),
+        (datagram, decrypted): (&'a mut [u8], Option<&'a Decrypted<'a>>),
         now: Tick,
     ) -> Option<Unsealed<'a>> {
         let (subject, ip) = (header.sender, ip_bytes(source.ip()));

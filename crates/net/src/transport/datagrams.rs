@@ -50,7 +50,7 @@ struct Arrival<'a> {
     passed: Option<Passed>,
     local_ip: Option<IpAddr>,
     age: Duration,
-    decrypted: Option<&'a Decrypted>,
+    decrypted: Option<&'a Decrypted<'a>>,
 }
 
 impl Shared {
@@ -236,7 +236,7 @@ impl Shared {
     pub fn open_all<'a>(
         self: &Arc<Self>,
         state: &mut State,
-        datagrams: impl Iterator<Item = (Received<'a>, Option<&'a Decrypted>)>,
+        datagrams: impl Iterator<Item = (Received<'a>, Option<&'a Decrypted<'a>>)>,
     ) {
         let (now, mut has_acks) = (self.now(), false);
         let nat = self.emulator.as_ref().filter(|_| self.has_emulated_nat());
@@ -358,7 +358,7 @@ impl Shared {
                         differing = Some((from.contact, digest));
                     }
                     if let Some(undecoded) = inbox.undecoded.as_mut().filter(|_| kind == frame::PACKET) {
-                        return undecoded.push((from, payload.to_vec()));
+                        return undecoded.push(from, payload);
                     }
                     let mut len = payload.len();
                     let frame = match kind {

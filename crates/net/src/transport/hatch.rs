@@ -9,8 +9,9 @@ use ringkeep_core::{Contact, Packet, Sender, Transmit, prefetch};
 
 use super::Transport;
 use super::datagrams::Frame;
+use super::inbox::Undecoded;
 use super::sockets::GATEWAY_RECEIVE_BUFFER_LEN;
-use super::udp::{Batch, Udp};
+use super::udp::{BATCH_LEN, Batch, Udp};
 use super::writers::{Unchecked, has_write};
 use crate::emulation::Emulator;
 use crate::session::{DATAGRAM_LEN_MAX, ROOM_MAX, name_of, sender_of};
@@ -43,12 +44,21 @@ pub struct Hatch {
     transport: Transport,
     udp: Udp,
     batches: [Batch; BATCHES_A_TURN],
+    /// A failed decryption wipes its bytes, so it works on these.
+    copies: Vec<u8>,
+    packets: Undecoded,
 }
 
 impl Transport {
     /// Each must be read, since together they take all the datagrams that come. The first has the node's own socket.
     pub fn hatches(&self, count: usize) -> io::Result<Vec<Hatch>> {
-        let hatch = |udp| Hatch { transport: self.clone(), udp, batches: Default::default() };
+        let hatch = |udp| Hatch {
+            transport: self.clone(),
+            udp,
+            batches: Default::default(),
+            copies: Vec::new(),
+            packets: Undecoded::default(),
+        };
         Ok(self.shared.sockets.share_udp(count)?.into_iter().map(hatch).collect())
     }
 
@@ -108,9 +118,10 @@ impl Hatch {
 
     /// Some of the packets in the socket, and whether it has more. All else goes to [`Transport::take_or_wake`].
     pub fn read(&mut self) -> (Vec<(Sender, Packet)>, bool) {
-        let (shared, mut frames, mut has_more) = (&self.transport.shared, Vec::new(), false);
+        let (shared, mut has_more) = (&self.transport.shared, false);
+        self.packets.clear();
         for _ in 0..READ_TURNS_MAX {
-            let (mut received, mut len) = (Vec::new(), 0);
+            let (mut received, mut len) = (Vec::with_capacity(BATCHES_A_TURN * BATCH_LEN), 0);
             for batch in &mut self.batches {
                 has_more = self.udp.read(batch).is_ok() && batch.is_full();
                 received.extend(shared.arrivals(batch).inspect(|it| len += it.bytes.len()));
@@ -127,19 +138,23 @@ impl Hatch {
             state.meter.warm(received.iter().map(|it| it.source));
             let decrypters = Vec::from_iter(senders.map(|name| state.sessions.decrypter(name?)));
             drop(state);
-            let decrypted = decrypters.into_iter().zip(&received).map(|(with, it)| with?.decrypt(it.bytes));
-            let decrypted = Vec::from_iter(decrypted);
+            self.copies.clear();
+            received.iter().for_each(|it| self.copies.extend_from_slice(it.bytes));
+            let mut copies = &mut self.copies[..];
+            let decrypted = Vec::from_iter(received.iter().zip(decrypters).map(|(it, decrypter)| {
+                let copy = copies.split_off_mut(..it.bytes.len())?;
+                decrypter?.decrypt(copy)
+            }));
 
-            frames.reserve(received.len());
             let state = &mut *lock_unfairly(&shared.state);
-            state.inbox.undecoded = Some(frames);
+            state.inbox.undecoded = Some(std::mem::take(&mut self.packets));
             shared.open_all(state, received.into_iter().zip(decrypted.iter().map(Option::as_ref)));
-            frames = state.inbox.undecoded.take().unwrap_or_default();
-            if !has_more || frames.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > READ_LEN_MAX {
+            self.packets = state.inbox.undecoded.take().unwrap_or_default();
+            if !has_more || self.packets.bytes_len() > READ_LEN_MAX {
                 break;
             }
         }
-        let decode = |(from, bytes): (Sender, Vec<u8>)| match Frame::decode(frame::PACKET, &bytes)? {
+        let decode = |(from, bytes): (Sender, &[u8])| match Frame::decode(frame::PACKET, bytes)? {
             // A gateway owns nothing, but may be asked to pass a write on.
             Frame::Packet(packet) if has_write(&packet) => {
                 let write = Unchecked { from, packet, len: bytes.len() };
@@ -149,6 +164,8 @@ impl Hatch {
             Frame::Packet(packet) => Some((from, packet)),
             Frame::Control(_) => None,
         };
-        (frames.into_iter().filter_map(decode).collect(), has_more)
+        let mut packets = Vec::with_capacity(self.packets.iter().len());
+        packets.extend(self.packets.iter().filter_map(decode));
+        (packets, has_more)
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 
+use ringkeep_core::Sender;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Incoming;
@@ -16,7 +17,35 @@ pub struct Inbox {
     pub room: Arc<Semaphore>,
     pub waker: Option<Waker>,
     /// Gathers datagrams' packets, for a reader that decodes them once it has let go of the lock.
-    pub undecoded: Option<Vec<(ringkeep_core::Sender, Vec<u8>)>>,
+    pub undecoded: Option<Undecoded>,
+}
+
+/// Packets' bytes, end to end.
+#[derive(Default)]
+pub struct Undecoded {
+    lens: Vec<(Sender, usize)>,
+    bytes: Vec<u8>,
+}
+
+impl Undecoded {
+    pub fn push(&mut self, from: Sender, packet: &[u8]) {
+        self.lens.push((from, packet.len()));
+        self.bytes.extend_from_slice(packet);
+    }
+
+    pub fn bytes_len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Sender, &[u8])> {
+        let mut rest = &self.bytes[..];
+        self.lens.iter().map(move |(from, len)| (*from, rest.split_off(..*len).expect("it was pushed")))
+    }
+
+    pub fn clear(&mut self) {
+        self.lens.clear();
+        self.bytes.clear();
+    }
 }
 
 impl Default for Inbox {

@@ -13,7 +13,7 @@ use tokio::io::unix::AsyncFd;
 
 use crate::wire::canonical;
 
-const BATCH_LEN: usize = 8;
+pub const BATCH_LEN: usize = 8;
 /// The kernel may hand over a run of datagrams as one. Pages that none has reached take no memory.
 /// With a power of two, all buffers would begin in the same few lines of the processor's cache.
 const BUFFER_LEN: usize = (1 << 16) + 320;

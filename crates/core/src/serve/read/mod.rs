@@ -8,8 +8,10 @@ mod room;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::digs::Digs;
@@ -38,8 +40,8 @@ pub(super) enum Progress {
 #[derive(Default)]
 pub(super) struct Reads {
     gets: Agenda<Get>,
-    /// Left empty on one network, where a get is over before the next could help it.
-    by_key: BTreeSet<(Id, u64)>,
+    /// Each key's tags, ascending. Left empty on one network, where a get is over before the next could help it.
+    by_key: FxHashMap<Id, SmallVec<[u64; 2]>>,
     room: Room,
     progress: VecDeque<(u64, Progress)>,
     digs: Digs,
@@ -63,7 +65,8 @@ impl Reads {
             self.earlier(read.id, read.tag).next_back().and_then(|tag| self.gets.get(tag)?.last_record());
         let cached = latest.cloned().or(cached);
         if env.cx.links.policy().shares_gets {
-            self.by_key.insert((read.id, read.tag));
+            let tags = self.by_key.entry(read.id).or_default();
+            tags.insert(tags.partition_point(|tag| *tag < read.tag), read.tag);
         }
         let room = wants_value.then(|| self.room.lend_on_a_guess(env.cx));
         self.gets.insert(read.tag, Get::begin(env, read, cached, room));
@@ -71,12 +74,17 @@ impl Reads {
 
     /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
     fn earlier(&self, id: Id, tag: u64) -> impl DoubleEndedIterator<Item = u64> {
-        self.by_key.range((id, 0)..(id, tag)).map(|(_, tag)| *tag)
+        self.by_key.get(&id).into_iter().flatten().copied().filter(move |other| *other < tag)
     }
 
     pub fn cancel(&mut self, tag: u64) {
         if let Some(get) = self.gets.remove(tag) {
-            self.by_key.remove(&(get.read.id, tag));
+            if let Entry::Occupied(mut tags) = self.by_key.entry(get.read.id) {
+                tags.get_mut().retain(|other| *other != tag);
+                if tags.get().is_empty() {
+                    tags.remove();
+                }
+            }
             self.room.take_back(get.room);
         }
     }
@@ -111,7 +119,7 @@ impl Reads {
         if let Some(Read { id, .. }) = self.get(report.tag) {
             env.grants.note(id, from.id(), report.grant, env.cx.now);
             if let Some(record) = &report.record {
-                for (_, later) in self.by_key.range((id, report.tag + 1)..=(id, u64::MAX)) {
+                for later in self.by_key.get(&id).into_iter().flatten().filter(|tag| **tag > report.tag) {
                     self.gets.update(*later, |get| get.lend(record));
                 }
             }
@@ -129,7 +137,7 @@ impl Reads {
     pub fn handle_timer(&mut self, env: &mut Env) {
         for tag in self.gets.due(env.cx.now) {
             let Some(Read { id, .. }) = self.get(tag) else { continue };
-            let has_later = self.by_key.range((id, tag + 1)..=(id, u64::MAX)).next().is_some();
+            let has_later = self.by_key.get(&id).and_then(|tags| tags.last()) > Some(&tag);
             let is_covered = has_later && self.earlier(id, tag).next().is_some();
             let step = self.gets.update(tag, |get| get.handle_timer(env, is_covered, &mut self.digs));
             self.follow(tag, step);
