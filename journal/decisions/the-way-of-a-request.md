@@ -26,7 +26,7 @@ time is misses, in no one place.
 | A lane prefetches for sixteen replies at a time, and a get for its seven members at once | Misses that overlap cost about as much as one. |
 | A request's ID is hashed once; a write uses the lane's memory of placement; a shard says whether it lists an outdated node | Each was a hash or a chain of cold records for every request or message. |
 | A *hatch* is a thread with its own socket on the node's port, which reads, and sends by `sendmmsg` | Four senders contended for one socket, whose 4 MiB dropped 63,000 replies in 4 s at 40,000 requests a second. |
-| Datagrams are decrypted outside the transport's lock, with a key that is expanded at each use | A cached cipher was 600 cold bytes behind two pointers. A peer now keeps only that key, so a stream or an endorsement repeats the key agreement. |
+| Datagrams are decrypted outside the transport's lock, with a key that is expanded at each use | A cached cipher was 600 cold bytes behind two pointers. A peer now keeps only that key, and streams and endorsements have a small cache of agreed secrets. Without it, an overloaded ring repeated an agreement for each relayed write. |
 | A gateway asks for huge pages | Its heap is a few hundred MiB, and is read at random. |
 | A crowded member's rounds may take 3 ms, not 1.5 | More gets share a check, and more writes a sync. |
 | A new gateway measures its position at once | It waited up to two minutes for its turn, and meanwhile took each value from all seven members. |

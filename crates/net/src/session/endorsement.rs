@@ -13,8 +13,8 @@ fn mac_key(pair: Secret, (from, boot): (&NodeKey, Boot), to: &NodeKey) -> MacKey
 }
 
 impl Sessions {
-    pub fn endorse(&self, to: &NodeKey, message: &mut Vec<u8>) {
-        if let Some(pair) = self.membership.pair_secret(to) {
+    pub fn endorse(&mut self, to: &NodeKey, message: &mut Vec<u8>, now: Tick) {
+        if let Some(pair) = self.pair_secret(to, now) {
             self.membership.credential().write(message);
             message
                 .extend(mac_key(pair, (&self.me.key, self.boot), to).mac(Purpose::Endorsement, &[message]));
@@ -23,15 +23,15 @@ impl Sessions {
 
     /// Whether that run of that node endorsed the message for this one, and its invitation lets it write.
     pub fn is_from_writer(&mut self, from: &Sender, message: &[u8], now: Tick) -> bool {
-        let endorser = self.endorser(from, message).and_then(|credential| self.admit(&credential, now));
+        let endorser = self.endorser(from, message, now).and_then(|credential| self.admit(&credential, now));
         endorser.is_some_and(|peer| !peer.is_read_only)
     }
 
-    fn endorser(&self, from: &Sender, message: &[u8]) -> Option<Credential> {
+    fn endorser(&mut self, from: &Sender, message: &[u8], now: Tick) -> Option<Credential> {
         let (covered, mac) = message.split_last_chunk::<MAC_LEN>()?;
         let credential = Credential::read(&mut &covered.last_chunk::<{ Credential::LEN }>()?[..])?;
         let key = Some(credential.node()).filter(|key| *key == from.contact.key)?;
-        let key = mac_key(self.membership.pair_secret(&key)?, (&key, from.boot), &self.me.key);
+        let key = mac_key(self.pair_secret(&key, now)?, (&key, from.boot), &self.me.key);
         key.matches(Purpose::Endorsement, &[covered], mac).then_some(credential)
     }
 }

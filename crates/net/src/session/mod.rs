@@ -56,6 +56,7 @@ const OPENINGS_A_TICK: u8 = 2;
 const LISTED_AFTER: Tick = 30 * TICKS_A_SECOND;
 const COUNTER_MAX: u32 = 0xf000_0000;
 const RETIRED_MAX: usize = 4096;
+const PAIR_SECRETS_MAX: usize = 1024;
 
 pub struct Sessions {
     pub membership: Membership,
@@ -86,6 +87,7 @@ pub struct Sessions {
     /// Peers' sessions that later ones have replaced. A recording of one must not bring it back.
     retired: Recent<()>,
     former_runs: Recent<FormerRun>,
+    pair_secrets: Recent<(NodeKey, Secret)>,
     parked: Parked,
     fragments: Fragments,
     scratch: Vec<u8>,
@@ -133,6 +135,7 @@ impl Sessions {
             peers: Recent::new(PEERS_MAX),
             retired: Recent::new(RETIRED_MAX),
             former_runs: Recent::new(RETIRED_MAX),
+            pair_secrets: Recent::new(PAIR_SECRETS_MAX),
             parked: Parked::default(),
             fragments: Fragments::default(),
             scratch: Vec::new(),
@@ -281,5 +284,6 @@ impl Sessions {
     /// Has every peer show its credential again.
     pub fn forget_all(&mut self) {
         self.peers.clear();
+        self.pair_secrets.clear();
     }
 }

@@ -137,7 +137,17 @@ impl Sessions {
         self.peers.touch(name_of(key), now).filter(|peer| !self.membership.is_shut_out(key, peer.invitation))
     }
 
-    /// The same, brought up to date with the table if it has been quiet.
+    /// For a stream or an endorsement. Few peers need it, but in overload the same ones do for each relayed write.
+    pub(super) fn pair_secret(&mut self, key: &NodeKey, now: Tick) -> Option<Secret> {
+        if let Some((_, secret)) = self.pair_secrets.touch(name_of(key), now).filter(|(its, _)| its == key) {
+            return Some(*secret);
+        }
+        self.membership
+            .pair_secret(key)
+            .inspect(|secret| self.pair_secrets.insert(name_of(key), (*key, *secret), now))
+    }
+
+    /// As [`Sessions::peer`], brought up to date with the table if it has been quiet.
     pub(super) fn peer_to_call(&mut self, key: &NodeKey, now: Tick) -> Option<&mut Peer> {
         let peer = self.peer(key, now)?;
         if peer.heard != 0 && now <= peer.heard + FRESH_FOR {

@@ -17,7 +17,7 @@ impl Sessions {
     pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
         let (salt, me, credential): (Salt, _, _) = (random(), self.me, self.membership.credential());
         self.peer(to, now)?;
-        let cipher = cipher(&self.membership.pair_secret(to)?, &me.key, to, &salt);
+        let cipher = cipher(&self.pair_secret(to, now)?, &me.key, to, &salt);
         let mut preface = Vec::new();
         Introduction { salt, credential, boot: self.boot, addr: me.addr }.write(&mut preface);
         let mac = self.membership.ring_mac()?.mac(Purpose::Stream, &[&to.0, &preface]);
@@ -34,6 +34,6 @@ impl Sessions {
         self.membership.ring_mac()?.matches(Purpose::Stream, &[&me.0, covered], mac).then_some(())?;
         let introduction = Introduction::read(&mut &*covered).filter(|it| it.credential.node() != me)?;
         let peer = self.admit(&introduction.credential, now)?.key;
-        Some((introduction, cipher(&self.membership.pair_secret(&peer)?, &peer, &me, &introduction.salt)))
+        Some((introduction, cipher(&self.pair_secret(&peer, now)?, &peer, &me, &introduction.salt)))
     }
 }

@@ -102,7 +102,7 @@ impl Shared {
             if let Message::Relay { to, message } = message
                 && is_encoded_write(message)
             {
-                self.state.lock().sessions.endorse(&to.key, message);
+                self.state.lock().sessions.endorse(&to.key, message, self.now());
             }
         }
     }
