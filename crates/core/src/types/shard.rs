@@ -50,7 +50,8 @@ impl Shard {
             shard.marks.splice(old.clone(), new.map(|peer| mark_of(peer.id())));
             shard.peers.splice(old, new.cloned());
             shard.sum = sum;
-            shard.has_outdated = shard.peers.iter().any(|peer| peer.is_outdated());
+            shard.has_outdated = new.is_some_and(|peer| peer.is_outdated())
+                || shard.has_outdated && shard.peers.iter().any(|peer| peer.is_outdated());
         };
         let Some(shared) = shared else { return edit(Arc::make_mut(self)) };
         *self = shared.intern(sum, || {
