@@ -17,12 +17,15 @@ const FLOW_LIFE: Seconds = 30.0;
 const FLOWS_MAX: usize = 1024;
 const PARTIALS_A_FLOW: usize = 256;
 const HELD_BYTES_MAX: usize = 32 << 20;
+/// An export has a page on its way to a gateway from each of 256 members.
+const GATEWAY_HELD_BYTES_MAX: usize = 128 << 20;
 const FINISHED_REMEMBERED: usize = 256;
 
 #[derive(Default)]
 pub struct Receiver {
     flows: FxHashMap<(NodeKey, u32), Inflow>,
     held_bytes: usize,
+    is_gateway: bool,
 }
 
 #[derive(Default)]
@@ -89,6 +92,10 @@ fn is_well_formed(Header { shape, index, .. }: Header, len: usize) -> bool {
 }
 
 impl Receiver {
+    pub fn new(is_gateway: bool) -> Receiver {
+        Receiver { is_gateway, ..Receiver::default() }
+    }
+
     /// `None` if the piece is malformed, or there is no room for it. Its sender then takes it for lost.
     pub fn take(&mut self, from: NodeKey, mut piece: &[u8], arrived: Seconds) -> Option<Receipt> {
         let header = Header::read(&mut piece)?;
@@ -101,7 +108,8 @@ impl Receiver {
         let mut receipt = Receipt::default();
         let mut at = flow.partials.iter().position(|partial| partial.number == header.message);
         if at.is_none() && !is_probe && !flow.finished.contains(&header.message) {
-            if self.held_bytes + header.shape.len > HELD_BYTES_MAX || flow.partials.len() == PARTIALS_A_FLOW {
+            let room = if self.is_gateway { GATEWAY_HELD_BYTES_MAX } else { HELD_BYTES_MAX };
+            if self.held_bytes + header.shape.len > room || flow.partials.len() == PARTIALS_A_FLOW {
                 return None;
             }
             self.held_bytes += header.shape.len;

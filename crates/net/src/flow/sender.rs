@@ -38,6 +38,8 @@ const STALE_AFTER: Seconds = 30.0;
 const PATHS_MAX: usize = 512;
 const MESSAGES_A_PATH: usize = 1024;
 const WINDOW_MAX: usize = 4096;
+const TURN_TIME: Seconds = 0.0005;
+const PATHS_A_PROBE: usize = 8;
 
 /// Limits that differ between values and copies.
 struct Limits {
@@ -76,10 +78,21 @@ pub struct Sender {
     last_value_at: Seconds,
     /// While the sender waits: when the next piece is due, if ever.
     due_at: Option<Seconds>,
-    /// When a peer last had to be asked what became of its pieces.
+    turn: Option<Turn>,
+    /// When peers last had to be asked what became of their pieces. Among many, a few always are.
     pub probed_at: Seconds,
     /// Messages that were given up.
     pub dropped: u64,
+}
+
+/// A message that has been chosen keeps its turn for a moment, since choosing goes through every path.
+#[derive(Clone, Copy)]
+struct Turn {
+    place: usize,
+    message: usize,
+    /// The pieces that its window has room for.
+    room: usize,
+    until: Seconds,
 }
 
 pub enum Next {
@@ -101,6 +114,7 @@ impl Sender {
             pieces_acked: 0,
             last_piece_at: 0.0,
             due_at: None,
+            turn: None,
             last_value_at: Seconds::MIN,
             probed_at: Seconds::MIN,
             dropped: 0,
@@ -131,6 +145,7 @@ impl Sender {
 
     /// A message that is already on its way to that peer is not sent twice.
     pub fn enqueue(&mut self, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>, now: Seconds) {
+        self.turn = None;
         if lane == Lane::Requests {
             self.wake_for_value(&to, now);
         }
@@ -205,8 +220,30 @@ impl Sender {
         if path.probes > 0 { 0 } else { window.saturating_sub(path.in_flight()).min(on_uplink) }
     }
 
+    fn due(&self, path: &Path, lane: Lane) -> Seconds {
+        let capped = if lane == Lane::Bulk { self.cap.clear_at } else { 0.0 };
+        self.uplink.clear_at.max(path.pacer.clear_at).max(capped)
+    }
+
+    fn goes_on(&self, turn: &Turn, now: Seconds) -> bool {
+        let path = &self.paths[turn.place];
+        let message = &path.messages[turn.message];
+        turn.room > 0
+            && now < turn.until
+            && message.pieces_due() > 0
+            && self.due(path, message.lane) <= now + LEAD
+    }
+
+    fn take_turn(&mut self, turn: Turn, now: Seconds, out: &mut Vec<u8>) -> Next {
+        self.turn = Some(Turn { room: turn.room - 1, ..turn });
+        self.write(turn.place, Some(turn.message), turn.room == 1, now, out)
+    }
+
     pub fn next(&mut self, now: Seconds, out: &mut Vec<u8>) -> Next {
         out.clear();
+        if let Some(turn) = self.turn.take().filter(|turn| self.goes_on(turn, now)) {
+            return self.take_turn(turn, now, out);
+        }
         self.give_up(now);
         if let Some(due_at) = self.due_at.take() {
             self.note_lateness(now - due_at);
@@ -216,15 +253,17 @@ impl Sender {
         let mut held = f64::INFINITY;
         for (place, path) in self.paths.iter().enumerate() {
             if path.probe_due().is_some_and(|due| due <= now) {
-                self.probed_at = now;
+                let silent = self.paths.iter().filter(|path| path.probes > 0).count();
+                if (silent + 1) * PATHS_A_PROBE >= self.paths.len() {
+                    self.probed_at = now;
+                }
                 return self.write(place, None, true, now, out);
             }
             let end = path.messages.is_empty().then_some(path.waiting_since + IDLE_MAX);
             wake = [path.probe_due(), path.loss_due(), end].into_iter().flatten().fold(wake, f64::min);
             let Some((at, rank)) = path.next_message() else { continue };
             let lane = path.messages[at].lane;
-            let capped = if lane == Lane::Bulk { self.cap.clear_at } else { 0.0 };
-            let due = self.uplink.clear_at.max(path.pacer.clear_at).max(capped);
+            let due = self.due(path, lane);
             match self.free_window(path, lane, in_flight) {
                 0 => {}
                 _ if due > now + LEAD => held = held.min(due),
@@ -233,7 +272,9 @@ impl Sender {
             }
         }
         match best {
-            Some((_, place, at, room)) => self.write(place, Some(at), room == 1, now, out),
+            Some((_, place, message, room)) => {
+                self.take_turn(Turn { place, message, room, until: now + TURN_TIME }, now, out)
+            }
             None => {
                 self.due_at = Some(held);
                 Next::Wait(Some(wake.min(held)).filter(|wake| wake.is_finite()))
@@ -273,6 +314,7 @@ impl Sender {
     }
 
     pub fn handle_ack(&mut self, from: NodeKey, ack: &Ack, now: Seconds) {
+        self.turn = None;
         let is_its = |path: &Path| (path.to.key, path.flow) == (from, ack.flow);
         let Some(place) = self.paths.iter().position(is_its) else { return };
         let path = &mut self.paths[place];

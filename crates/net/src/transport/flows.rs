@@ -26,8 +26,8 @@ pub struct Flows {
 }
 
 impl Flows {
-    pub fn new(cap: Option<u64>) -> Flows {
-        Flows { sender: flow::Sender::new(cap), receiver: flow::Receiver::default(), wake_at: None }
+    pub fn new(cap: Option<u64>, is_gateway: bool) -> Flows {
+        Flows { sender: flow::Sender::new(cap), receiver: flow::Receiver::new(is_gateway), wake_at: None }
     }
 
     pub fn uplink(&self, now: Seconds) -> Uplink {

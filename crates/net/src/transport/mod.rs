@@ -235,7 +235,7 @@ impl Transport {
             inbox,
             held_writes: writers::HeldWrites::default(),
             opinions: hello::Opinions { remembered_peers: config.remembered_peers, last_cleared: None },
-            flows: Flows::new(config.bulk_rate),
+            flows: Flows::new(config.bulk_rate, config.is_gateway),
             links: Links::default(),
             meter: Meter::new(),
             votes: AddressVotes::new(is_open, remembered.is_some()),

@@ -47,6 +47,8 @@ pub struct Stage {
     pub wan: Wan,
     pub tally: Mutex<Tally>,
     pub has_met_gateway: AtomicBool,
+    /// The age by which the gateway's line will have carried the flows that have been sent.
+    pub line_clear_at: Mutex<Duration>,
     ids: Vec<Id>,
     regions: Vec<usize>,
     /// By their successors.
@@ -115,6 +117,7 @@ impl Stage {
             ranges: (0..peers.len()).map(|successor| range_of(&peers, &ids, successor)).collect(),
             tally: Mutex::default(),
             has_met_gateway: false.into(),
+            line_clear_at: Mutex::default(),
             origin: Instant::now(),
             lateness_ms: options.lateness_ms,
             peers,

@@ -10,10 +10,12 @@ use super::FIRST_PORT;
 use super::stage::Stage;
 
 /// Of a millisecond each. No way is longer.
-const SLOTS: usize = 1024;
+const SLOTS: usize = 2048;
 
 /// Flows keep to the default upload cap.
 const PIECE_GAP: Duration = Duration::from_micros(1200);
+/// Together they keep to a gateway's line of 1 Gbit/s.
+const PIECE_TIME: Duration = Duration::from_micros(10);
 
 /// "Out" and "in" are as the gateway sees them.
 #[derive(Default)]
@@ -80,10 +82,12 @@ impl Wheel {
     }
 
     pub fn send(&mut self, member: usize, to: &Contact, spent: Duration, packet: &Packet) {
-        let (stage, mut spent) = (self.stage, spent);
+        let (stage, mut spent, mut is_first) = (self.stage, spent, true);
         stage.puppets[member].lock().seal(to, packet, stage.age(), |datagram, must_arrive| {
             if must_arrive {
-                spent += PIECE_GAP;
+                let (mut clear_at, now) = (stage.line_clear_at.lock(), stage.age());
+                *clear_at = now.max(*clear_at) + PIECE_TIME;
+                spent += if std::mem::take(&mut is_first) { *clear_at - now } else { PIECE_GAP };
             }
             if must_arrive || !stage.loses_one() {
                 self.put(member, to.addr, spent, datagram);
