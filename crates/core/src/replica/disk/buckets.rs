@@ -231,6 +231,10 @@ impl Buckets {
             let extent = self.extent(first);
             let span = match chore {
                 Chore::Split if whole.buckets(self.records_max) <= 1 => return Some(()),
+                Chore::Split if let Some(halves) = self.halves(first, whole) => {
+                    id = self.halve(rows, first, halves)?;
+                    continue;
+                }
                 Chore::Split => extent,
                 Chore::Cut(at) if at == first || whole.count == 0 => return Some(()),
                 Chore::Cut(at) if extent.first < at && at <= extent.last => {
@@ -260,6 +264,30 @@ impl Buckets {
             }
             return Some(());
         }
+    }
+
+    /// Where a bucket that has just outgrown its limit parts, by the IDs in memory: each half's extent and count.
+    fn halves(&self, first: Id, whole: Summary) -> Option<[(Span, usize); 2]> {
+        (whole.buckets(self.records_max) == 2 && whole.bytes < STEP_LEN as u64).then_some(())?;
+        let ids = self.guard.ids(self.extent(first)).filter(|ids| ids.len() as u64 == whole.count)?;
+        let [low, .., high] = ids[..] else { return None };
+        let at = roundest_between(low, high);
+        let before = ids.partition_point(|id| *id < at);
+        Some([(Span::new(low, at.previous()), before), (Span::new(at, high), ids.len() - before)])
+    }
+
+    /// Reads only the lesser half, as the other's summary follows. Returns an ID in the half that may still be too long.
+    fn halve(&mut self, rows: &mut Rows, first: Id, [lower, upper]: [(Span, usize); 2]) -> Option<Id> {
+        let (whole, at) = (self.holding(first).1, upper.0.first);
+        let lesser = if lower.1 <= upper.1 { lower.0 } else { upper.0 };
+        let Some((records, _)) = self.read(rows, lesser) else {
+            self.unfinished.extend(rows.fetches.awaited.map(|span| (span.first, span.last, Chore::Split)));
+            return None;
+        };
+        let before = if lesser == lower.0 { sum(&records) } else { whole.minus(sum(&records)) };
+        self.extents.insert(first, hull(lower.0, upper.0));
+        self.cut(at, before);
+        Some(if before.buckets(self.records_max) > 1 { first } else { at })
     }
 
     /// A span's first records, and whether there may be more. If so, they are too many for one bucket.

@@ -62,6 +62,11 @@ impl Guard {
         self.prints.get(id).is_some()
     }
 
+    /// The IDs of a span's records, if this run has read them all.
+    pub fn ids(&self, span: Span) -> Option<Vec<Id>> {
+        self.first_unread(span).is_none().then(|| self.prints.ids(span).collect())
+    }
+
     fn first_unread(&self, span: Span) -> Option<Id> {
         let before = self.unread.range(..span.first).next_back().filter(|(_, it)| span.first <= it.rest.last);
         before.or_else(|| self.unread.range(span.range()).next()).map(|(first, _)| *first)
