@@ -267,14 +267,14 @@ async fn run(
     others.into_iter().for_each(|(place, action)| sequencer.submit((0, place), action, deadline, permit));
     // Neither one slow item, nor many that wait behind their own key, may keep the whole batch's room.
     let mut keep_room_for = |keys| drop(room.split(room.num_permits().saturating_sub(keys)));
-    keep_room_for(sequencer.keys_in_hand() + bundles.keys_in_hand);
+    keep_room_for(sequencer.keys_in_hand() + bundles.load());
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
     let mut turn_bytes = 0;
     while let Some((place, answer)) = poll_fn(|cx| poll_answer(cx, &mut sequencer, &mut bundles)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] =
             outcome(answer).unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries() } else { it }));
-        keep_room_for(sequencer.keys_in_hand() + bundles.keys_in_hand);
+        keep_room_for(sequencer.keys_in_hand() + bundles.load());
         left -= 1;
         lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());
         if left >= results.len() / 5 {

@@ -82,7 +82,7 @@ pub(super) struct Bundles<'a> {
     endings: Endings,
     running: FuturesUnordered<Running>,
     answered: Vec<(Item, Answer)>,
-    pub keys_in_hand: usize,
+    keys_in_hand: usize,
 }
 
 impl Bundles<'_> {
@@ -102,6 +102,11 @@ impl Bundles<'_> {
         };
         let (running, endings) = (bundles.into_iter().map(begin).collect(), Endings::new(node.clone()));
         (Bundles { service, deadline, endings, running, answered: Vec::new(), keys_in_hand }, others)
+    }
+
+    /// As how many single writes those in hand count. Each takes less of the node's memory and time.
+    pub fn load(&self) -> usize {
+        self.keys_in_hand.div_ceil(2)
     }
 
     /// The next item's place and answer, in any order, or `None` once all have been given.

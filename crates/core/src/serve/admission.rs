@@ -335,7 +335,8 @@ impl Admission {
             env.cx.wake_after(uplink_wait - UPLINK_WAIT_MAX);
         } else if in_flight < self.window(env) && env.cx.starts_left != Some(0) {
             env.cx.starts_left = env.cx.starts_left.map(|left| left - 1);
-            if env.cx.links.policy().meters_uplink {
+            let answers_itself = env.cx.is_lone() && env.cx.links.usual_round_trip().is_zero();
+            if env.cx.links.policy().meters_uplink && !answers_itself {
                 env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
             }
             return self.start(env, key, Room::Window);
