@@ -14,6 +14,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [The heir settles a write](decisions/the-heir-settles-a-write.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
+- 2027-01-10 [Scans take turns](decisions/scans-take-turns.md)
 - 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
 - 2027-01-10 [One member's answer proves nothing](decisions/one-members-answer-proves-nothing.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
@@ -166,6 +167,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-08 [Figures from before 0.4.0](figures/figures-before-0.4.0.md) ([superseded](figures/figures-of-0.4.0.md))
 - 2027-01-08 [Checking the replaced tests](figures/checking-the-replaced-tests.md)
 - 2027-01-08 [Checking the promises of 0.4.0](figures/checking-the-promises-of-0.4.0.md)
+- 2027-01-08 [Bulk work, and what stops it](figures/bulk-work.md)
 - 2027-01-07 [What the fixes of 0.3.0 cost](figures/what-the-fixes-cost.md)
 - 2027-01-07 [Seeds that fail in 0.3.0](figures/seeds-that-fail-in-0.3.0.md) ([superseded](figures/seeds-that-fail-in-0.4.1.md))
 - 2027-01-07 [Leads that were tried](figures/leads-that-were-tried.md)

@@ -34,6 +34,7 @@ mod reverted_orderers;
 mod ring_clock;
 mod room;
 mod rosters;
+mod scan_turns;
 mod scenarios;
 mod seeds;
 mod shared_checks;

@@ -88,6 +88,8 @@ async fn page(
         true => query.scan(service, span, deadline).await?,
         false => query.gather(service, deadline).await?,
     };
+    // An export's pages come in dozens, and each takes up to a millisecond to write out.
+    service.stand_back().await;
     let records = page.records.into_iter().map(|record| Record {
         value: values.then(|| Value::of(&record)),
         key: Blob(record.key),

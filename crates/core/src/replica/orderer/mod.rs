@@ -17,6 +17,7 @@ mod sessions;
 mod strides;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod vouching;
 mod writes;
 
@@ -359,6 +360,14 @@ impl Orderer {
         }
     }
 
+    pub fn begin_turn(&mut self) {
+        self.requests.pages.turns.begin();
+    }
+
+    pub fn awaits_turn(&self) -> bool {
+        self.requests.pages.turns.is_awaited()
+    }
+
     pub fn handle_timer(&mut self, env: &mut Env) {
         for Trouble { id, ballot, sent_at, is_chosen, is_given_up } in self.requests.pursue(env) {
             let Some(claim) = claim_at(&mut self.claims, id).filter(|it| it.ballot == ballot) else {
@@ -395,6 +404,12 @@ impl Orderer {
 
     /// Advances the claims that something has happened to. Returns whether there were any.
     pub fn advance_stirred(&mut self, env: &mut Env) -> bool {
+        while let Some(job) = self.requests.pages.turns.next() {
+            let id = job.id;
+            if !self.dispatch(env, job) {
+                self.stirred.push(id);
+            }
+        }
         if !self.stirred.is_empty() {
             self.vouching.stir();
         }

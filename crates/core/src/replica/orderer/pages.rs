@@ -8,6 +8,7 @@ use super::claim::{Claim, Follower};
 use super::client::{Client, refusal};
 use super::proposals::{OVERHEAD, Proposals};
 use super::requests;
+use super::turns::Turns;
 use super::writes::as_read;
 use crate::replica::env::Env;
 use crate::replica::transfer::pages::{self, Asker, PAGE_TIME, QUEUE_TIME, Query};
@@ -48,6 +49,7 @@ impl Snapshot {
 #[derive(Default)]
 pub(super) struct Pages {
     snapshots: Vec<Snapshot>,
+    pub turns: Turns,
     /// The latest time at which an asker has been told to come back, for records and for keys alone.
     booked_until: [Time; 2],
     /// When each member would have sent the pages that it was given, at this node's cap.
@@ -86,8 +88,10 @@ impl Pages {
         }
         let len_max = if is_local { PAGE_LEN_MAX } else { pages::len_max(env.cx) };
         let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
-        let (covered, mut page) =
-            pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
+        let is_brief = self.turns.is_crowded(now);
+        let query = Query { span: owned, limit, keys_only, filter: &filter, len_max, is_brief };
+        let (covered, mut page, read_count) = pages::read(env, query)?;
+        self.turns.note_read(env, read_count);
         page.next = (covered.last < span.last).then(|| covered.last.next());
         let len = codec::encoded_len(&page);
         let helper = helper.filter(|_| len >= GAIN_MIN * (PASSING_LEN + filter.known.len()));

@@ -157,6 +157,10 @@ impl Requests {
             && claim.lacks_room(env)
             && claim.spared_seats(env) == 0;
         match job.command {
+            Command::Scan { .. } if self.pages.turns.is_taken => {
+                self.pages.turns.wait(env, job);
+                return true;
+            }
             Command::Scan { span, limit, keys_only, ref filter }
                 if is_open
                     && self

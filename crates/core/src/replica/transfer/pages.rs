@@ -17,6 +17,8 @@ const PAGE_LEN_MIN: usize = 16 << 10;
 /// The most that one page reads, however little of it passes: the node does nothing else meanwhile.
 pub(crate) const READ_LEN_MAX: usize = 2 << 20;
 const READ_RECORDS_MAX: usize = 8192;
+/// About a millisecond's work.
+pub(crate) const BRIEF_READ_RECORDS: usize = 512;
 const READ_STEP: usize = 256;
 /// Twice what may be sent at once after a rest, so that a short listing never waits.
 const BURST_LEN: usize = 64 << 10;
@@ -31,15 +33,19 @@ pub(crate) struct Query<'a> {
     pub keys_only: bool,
     pub filter: &'a Filter,
     pub len_max: usize,
+    /// Whether other scans wait for this one, so that the node has more of them than time.
+    pub is_brief: bool,
 }
 
 /// Reads from the start of the span, which must be wholly in step here. Returns the part that was covered, which
-/// ends where the records are cold.
-pub(crate) fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
-    let Query { span, limit, keys_only, filter, len_max } = query;
+/// ends where the records are cold, and how many it has read.
+pub(crate) fn read(env: &mut Env, query: Query) -> Option<(Span, Page, usize)> {
+    let Query { span, limit, keys_only, filter, len_max, is_brief } = query;
+    let read_max = if is_brief { BRIEF_READ_RECORDS } else { READ_RECORDS_MAX.max(limit) };
     let (mut sieve, mut records) = (Sieve::new(filter), Vec::new());
     let (mut len, mut read_len, mut read_count, mut unread) = (0, 0, 0, span);
-    let step = if filter.prefix.is_empty() && filter.known.is_empty() { limit } else { READ_STEP };
+    let step =
+        if filter.prefix.is_empty() && filter.known.is_empty() { limit.min(read_max) } else { READ_STEP };
     let last = 'reading: loop {
         let Some(found) = env.disk.records_up_to(unread, step, len_max) else {
             break (unread != span).then(|| unread.first.previous())?;
@@ -52,14 +58,18 @@ pub(crate) fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
                 len += record.len();
                 records.push(record);
             }
-            let has_read_enough = read_len >= READ_LEN_MAX || read_count >= READ_RECORDS_MAX.max(limit);
+            let has_read_enough = read_len >= READ_LEN_MAX || read_count >= read_max;
             if records.len() == limit || len >= len_max || has_read_enough || id == span.last {
                 break 'reading id;
             }
         }
         unread.first = last.next();
     };
-    Some((Span::new(span.first, last), Page { records, next: None, left_out: Some(sieve.finish()) }))
+    Some((
+        Span::new(span.first, last),
+        Page { records, next: None, left_out: Some(sieve.finish()) },
+        read_count,
+    ))
 }
 
 pub(crate) fn digest(page: &Page) -> u128 {
@@ -161,9 +171,15 @@ pub(super) fn send_for_orderer(env: &mut Env, passed: PassedPage) {
     let PassedPage { asker, covered, next, keys_only, filter, len, digest: wanted } = passed;
     let has_room = asker.0.contact.key == env.cx.me.contact.key
         || delay(env, keys_only) + time_for(env.cx, len as usize) <= 2 * QUEUE_TIME;
-    let query =
-        Query { span: covered, limit: READ_RECORDS_MAX, keys_only, filter: &filter, len_max: READ_LEN_MAX };
-    let page = has_room.then(|| read(env, query)).flatten().map(|(_, page)| Page { next, ..page });
+    let query = Query {
+        span: covered,
+        limit: READ_RECORDS_MAX,
+        keys_only,
+        filter: &filter,
+        len_max: READ_LEN_MAX,
+        is_brief: false,
+    };
+    let page = has_room.then(|| read(env, query)).flatten().map(|(_, page, _)| Page { next, ..page });
     match page.filter(|page| digest(page) == wanted) {
         Some(page) => send(env, asker, page, keys_only),
         None => answer(env.cx, asker, Outcome::Later { wait_ms: 1 }),
