@@ -15,7 +15,9 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 from plan import GATEWAY, JUDGE, Plan
 
@@ -128,13 +130,13 @@ def preload() -> None:
 
 
 def send_load(share: float, *options: object) -> None:
-    """The steps follow each other without a pause. Each is NAME:RATE:SECONDS, and may end in :PROTOCOL."""
+    """The steps follow each other without a pause. Each is NAME:RATE:SECONDS[:OPTION=VALUE]."""
     at, count, running = time.time() + 1, len(plan.machines), []
     for step in args.words:
-        name, rate, seconds, *protocol = step.split(":")
+        name, rate, seconds, *extras = step.split(":")
         time.sleep(max(0, at - 1 - time.time()))
         span = ["--start", f"{at:.3f}", "--seconds", seconds, "--summary", args.out / f"{name}.summary"]
-        pace = ["--rate", float(rate) * share * count, "--protocol", *(protocol or ["http"])]
+        pace = ["--rate", float(rate) * share * count, *(f"--{it}" for it in extras)]
         running.append((name, generate("run", name, *span, *pace, *options, count=count)))
         mark(name, at, at := at + float(seconds))
     for name, process in running:
@@ -173,10 +175,22 @@ def profile() -> None:
         spawn(f"calls-{int(time.time())}", "timeout", "-sINT", seconds, "strace", "-cfq", *targets).wait()
 
 
+def positions() -> None:
+    """Counts the nodes that have no position yet. Until few lack one, the ring has not finished forming."""
+    if me.role != JUDGE:
+        lines = [it.split() for it in (ring / "nodes").read_text().splitlines() if not it.endswith("killed")]
+        lacking = 0
+        for address, _ in lines:
+            with suppress(OSError), urlopen(f"http://{address}/v1/status", timeout=2) as reply:
+                lacking += json.load(reply).get("position") is None
+        with log_of("positions").open("a") as log:
+            print(int(time.time()), lacking, len(lines), file=log)
+
+
 def read_back() -> None:
     if me.role != JUDGE:
         began, written = time.time(), list(histories.iterdir())
-        window = 4096 if me.role == GATEWAY else me.nodes
+        window = 8192 if me.role == GATEWAY else 2 * me.nodes
         finish("back", generate("read-back", "back", "--window", window, *written, count=len(plan.machines)))
         mark("reading back", began, time.time())
 
@@ -211,7 +225,7 @@ def check() -> None:
         print(log_of("check").read_text().splitlines()[-1])
 
 
-STEPS = [gauge, form, preload, load, gateway, profile, read_back, gather, check]
+STEPS = [gauge, form, preload, load, gateway, profile, positions, read_back, gather, check]
 
 if __name__ == "__main__":
     steps = {step.__name__.replace("_", "-"): step for step in STEPS}

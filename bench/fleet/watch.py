@@ -17,7 +17,7 @@ from pathlib import Path
 EVERY_SECONDS = 4
 SCRAPE_EVERY_SECONDS = 12
 PROC = Path("/proc")
-LEVELS = ("known_peers", "problems", "ready", "ranges")
+LEVELS = ("known_peers", "problems", "ready", "ranges", "uplink_bytes")
 
 host, ring, out = PROC / sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3])
 lock = threading.Lock()

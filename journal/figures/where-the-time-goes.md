@@ -84,3 +84,13 @@ The gateway shared its eight cores with its load, the emulation and the tunnels,
 2. Hot gets wait for one hub.
 3. A cut doubles the protocol's work at once.
 4. A gateway queues its requests while it has cores to spare.
+
+## The second run
+
+### The questions, before it
+
+1. [Nodes that lacked a position](../decisions/what-20000-processes-asked-for.md) seem to have made half of the slow hot gets, and only a ring this large waits minutes for one. Are they gone, and the tail with them?
+2. What do gets that allow an age take at this size?
+3. What does the new way of a request carry through one gateway into real members?
+
+It has the same machines, less the steps of overload, so that the tables compare.
