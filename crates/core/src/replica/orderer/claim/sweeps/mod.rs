@@ -280,10 +280,13 @@ impl Claim {
                 }
             }
             Reply::Unhashed => {
-                sweeps.is_by_hash = true;
                 let sketches = env.disk.rough_summary(span).sketches(env.cx.config.tuning.bucket_records_max);
-                sweeps.needed_repair |= sketches > 1;
-                sweeps.owe_parts(span, sketches, &Means::Digest);
+                if std::mem::replace(&mut sweeps.is_by_hash, true) || sketches > 1 {
+                    sweeps.needed_repair = true;
+                    sweeps.owe_parts(span, sketches, &Means::Digest);
+                } else {
+                    sweeps.owed.push_front((span, Means::Digest));
+                }
             }
             Reply::Surveyed(theirs) => sweeps.owed.push_front((span, Means::Rewrite(theirs.into()))),
             // Lacking twice, the member is chasing writes; sending everything ends that.
