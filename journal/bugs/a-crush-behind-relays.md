@@ -127,3 +127,17 @@ and the 13 of those that were traced had [one cause](a-delayed-pulse-passed-for-
 
 In one seed, an owner ended its run as if it had been restored from a snapshot. It had ordered one part of a span under a roster, and `Logbooks::tidy` had, by reading, dropped that ballot's logbook once the part moved on.
 The same roster was then installed for another part, and it took the same ballot with an empty logbook. A member still named a point of the old one. That costs a restart and no data. Keeping a closed logbook's head should mend it.
+
+## Hidden nodes go round a busy relay
+
+Two hidden nodes cost their relay two lines' worth, and are most of the pairs. So while a relay is busy, each of the two sends a copy of a short datagram directly every 0.25 s, and prefers a direct way that it has heard within 2 s of the relayed one.
+
+| every calm seed under 3,200 that is crushed, with all hidden that can be | crushes | failures |
+| --- | --- | --- |
+| Without | 160 | 11 |
+| With | 160 | 6 |
+
+That alone is weak evidence. An earlier build of the same idea failed 2 of 230, against 7 of 118. Hastening requests gained nothing beside it.
+
+Four of the six were traced from 14 s after the crush began. In three, under 1% of the messages still went through a relay, so what is left is overload of the nodes' own lines. In two of those, lookups and their answers were 30% of all messages, and detours 13%.
+The simulator's routers keep the port. One that does not gets the copies and no gain. No test has punched through a real or emulated router.

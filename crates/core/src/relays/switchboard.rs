@@ -4,6 +4,9 @@
 //! A hidden peer is reached the way that it was last heard, and otherwise through one of its relays. One that has
 //! fallen silent is tried through the next, and is pinged by every way. So a relay's death costs one timeout, and is never
 //! taken for its tenant's. To send it more by every way would feed the congestion that may be why it is silent.
+//!
+//! Two hidden nodes whose relay is busy both send some datagrams directly too. Where their routers let that through, each
+//! has then been heard directly, and the relay is spared.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -12,7 +15,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::RELAYS;
 use super::toll::Toll;
-use crate::types::{Contact, Id, Peer, Recent, Time, mix, ms, secs};
+use crate::types::{Contact, Id, Peer, Recent, Time, kept, mix, ms, secs};
 use crate::wire::{Cargo, Envelope, Onward, Pass, Passed};
 
 /// How long a silent NAT is sure to keep a way open.
@@ -21,6 +24,10 @@ const WAY_LIFE: Duration = secs(20);
 const FLOW_PATIENCE: Duration = ms(700);
 /// Two nodes that began by different relays must not go on swapping them.
 const CROSSING: Duration = ms(150);
+/// Between the direct copies that open a hidden node's router for a hidden peer.
+const KNOCK_GAP: Duration = ms(250);
+/// What a busy relay passes on may be this late, and then says nothing against a direct way.
+const RELAY_LAG_MAX: Duration = secs(2);
 /// The last relay may have been chosen for being far away.
 const NEAR_RELAYS: usize = 2;
 const GENERATION_LEN: usize = 8192;
@@ -117,6 +124,7 @@ struct Way {
     /// No way by which it was heard before this is trusted.
     doubted_at: Time,
     turn: usize,
+    knock_at: Time,
 }
 
 #[derive(Default)]
@@ -258,7 +266,13 @@ impl Switchboard {
             let is_shunned = busy.is_some() && leg.relay == busy && !legs.is_empty();
             now - at < WAY_LIFE && at >= way.doubted_at && !is_shunned && leg.relay.is_none_or(is_in_service)
         };
-        let last_heard = heard.into_iter().chain(way.back).filter(is_usable).max_by_key(|(_, at)| *at);
+        let is_crowded =
+            way.is_back_busy && !duties.is_open && !is_tunnelled && kept("a-busy-relay-is-passed-by");
+        let recency = |&(leg, at): &(Leg, Time)| {
+            if is_crowded && leg.relay.is_none() { at + RELAY_LAG_MAX } else { at }
+        };
+        let heard = heard.filter(|it| !is_crowded || way.back.is_none_or(|(_, at)| at <= recency(it)));
+        let last_heard = heard.into_iter().chain(way.back).filter(is_usable).max_by_key(recency);
         let first = match last_heard {
             // An open peer may have been heard from a port that its router has lent.
             Some((leg, _)) if leg.relay.is_some() || way.hidden.is_some() => leg,
@@ -290,6 +304,15 @@ impl Switchboard {
         // The record may be older than the peer's open port, and name relays that have since let it go.
         if is_silent && duties.is_open && paths.iter().all(|path| path.relay.is_some()) {
             paths.push(Path::direct(to.addr));
+        }
+        if let Some((back, _)) = way.back.filter(|(_, at)| now - *at < WAY_LIFE)
+            && is_crowded
+            && cargo == Cargo::Short
+            && first.relay.is_some()
+            && now >= way.knock_at
+        {
+            way.knock_at = now + KNOCK_GAP;
+            paths.push(Path::direct(back.to));
         }
         paths
     }

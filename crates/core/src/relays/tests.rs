@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use super::leases::Leases;
 use super::*;
 use crate::types::{Boot, NodeKey, PeerInfo, Position, ms};
-use crate::wire::{Cargo, Envelope, Onward, Pass};
+use crate::wire::{Cargo, Envelope, Onward, Pass, Passed};
 
 fn node(number: u8, change: impl FnOnce(&mut PeerInfo)) -> Peer {
     let contact = Contact { key: NodeKey([number; 32]), addr: ([10, 0, 0, number], 7402).into() };
@@ -179,8 +179,21 @@ fn an_answer_takes_another_relay_once_the_callers_is_short_of_budget() {
         caller.next(Cargo::Short, false, at_ms)
     };
     assert_eq!(answer_after(1_000, 1), [addr(2)]);
-    assert_eq!(answer_after(200_000, 2), [addr(3)]);
+    assert_eq!(answer_after(200_000, 2), [addr(3), addr(9)]);
+    assert_eq!(answer_after(0, 3), [addr(3)]);
     assert_eq!(answer_after(0, 5_000), [addr(2)]);
+}
+
+#[test]
+fn a_hidden_peer_that_is_heard_directly_is_not_called_through_its_busy_relay() {
+    let (mut caller, peer) = (Caller::new(&[]), open(9).contact);
+    let passed = Passed { origin: addr(9), is_open: false, first_relay: None, is_busy: true };
+    caller.0.note_heard(&peer, None, Time(0) + ms(1));
+    caller.0.note_heard(&peer, Some((addr(2), &passed)), Time(0) + ms(500));
+    assert_eq!(caller.next(Cargo::Short, false, 501), [addr(9)]);
+    // Its answers show that the direct way has failed.
+    caller.0.note_heard(&peer, Some((addr(2), &passed)), Time(0) + ms(2500));
+    assert_eq!(caller.next(Cargo::Value, false, 2501), [addr(3)]);
 }
 
 #[test]
