@@ -45,3 +45,11 @@ The model has just that order of events, as `TakeUp`, `Prove` and a `Wait` witho
   That fits the `unavailable` after 9.7 s in `test_a_fence_is_void_*`, whose member had restarted. A write with no time left also no longer waits for an orderer before it is refused.
 - A run that follows lost time is ready only once it may read.
 - The model of lateness took 15 minutes in CI. It now treats the members as alike, and drops worlds that can no longer become late: 8.7 million states, and about five processor-minutes. It lets any member be the one that is paused first, so it checks a little more.
+
+### Two equal pauses, again
+
+A second reader noted that the Redis port's deadline of 4 s is shorter than the 8 s that this left, and proposed to ask the time before dating a write after a quiet spell.
+That can't work: after two equal pauses the answer agrees. The only evidence is the time without agreement before the write arrived.
+
+So that evidence now counts sooner. A question must have gone unanswered for 2 s, not 4, which still allows for one lost question and the poll of five hosts after it. A gateway asks every 2 s, not 4. Calm writes lose nothing.
+`two_equal_pauses_just_past_a_short_deadline_begin_no_write_late` stages pauses of 4.3 to 7 s under a deadline of 4 s. What is left is a pause under 4 s, which can only add to a write's other waits, and an entry node whose process was stopped.

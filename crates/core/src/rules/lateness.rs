@@ -16,7 +16,7 @@ use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
 /// A node that reaches any peer has had an answer about the time within this.
-const UNANSWERED_MAX: Duration = Duration::from_secs(4);
+const UNANSWERED_MAX: Duration = Duration::from_secs(2);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 

@@ -196,8 +196,12 @@ fn stated_limit_a_write_that_is_paused_with_its_whole_quorum_begins_late() {
 
 /// The node that ran is ahead of the rest as they wake. It takes a put, and is paused for longer than its deadline.
 fn pause_as_the_rest_wake(first_pause: u64) -> Checked {
+    pause_twice(settings(), first_pause, 12 * SECOND)
+}
+
+fn pause_twice(settings: Settings, first_pause: u64, second_pause: u64) -> Checked {
     for seed in 0..16 {
-        let (mut ring, key) = ring(seed, 0..6)?;
+        let (mut ring, key) = ring_with(seed, 0..6, settings.clone())?;
         let gateway = add_gateway(&mut ring);
         let entry = [ENTRY, gateway][seed as usize % 2];
         ring.run_for(10 * SECOND)?;
@@ -209,7 +213,7 @@ fn pause_as_the_rest_wake(first_pause: u64) -> Checked {
         ring.run_for(seed / 2 * 30 * MS)?;
         ring.world.freeze(entry);
         ring.begin_write(entry, &key, true);
-        ring.run_for(12 * SECOND)?;
+        ring.run_for(second_pause)?;
         assert!(ring.put(ORDERER, &key)?.is_ok());
         let newer = ring.version(ORDERER, &key)?;
         ring.world.resume(entry);
@@ -228,6 +232,15 @@ fn a_short_pause_of_the_rest_hides_no_part_of_an_entry_nodes() -> Checked {
 #[test]
 fn an_entry_nodes_pause_that_is_as_long_as_that_of_the_rest_begins_no_write_late() -> Checked {
     [10, 12, 14].into_iter().try_for_each(|seconds| pause_as_the_rest_wake(seconds * SECOND))
+}
+
+/// The deadline is the Redis port's.
+#[test]
+fn two_equal_pauses_just_past_a_short_deadline_begin_no_write_late() -> Checked {
+    let settings = Settings { deadline: std::time::Duration::from_secs(4), ..settings() };
+    [4300, 5000, 6000, 7000]
+        .into_iter()
+        .try_for_each(|pause| pause_twice(settings.clone(), pause * MS, pause * MS + 300 * MS))
 }
 
 /// No member tells the gateway who orders the key.
