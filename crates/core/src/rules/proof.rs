@@ -54,14 +54,13 @@ fn prove(reports: &[KeyState], needs_two: bool) -> impl Iterator<Item = Content>
                 || other.stamp <= high && !kept("a-get-spans-no-other-version")
         };
         let not_past: Votes = peers().filter(is_not_past).map(|other| other.vote).collect();
-        let is_holder =
-            |it: &&KeyState| is_alike(it) || (it.stamp, it.content) == (candidate.stamp, candidate.content);
         let is_second = |it: &&KeyState| {
-            peers().filter(is_holder).any(|first| first.vote.seat != it.vote.seat && first.stamp <= it.stamp)
+            peers().filter(is_alike).any(|first| first.vote.seat != it.vote.seat && first.stamp <= it.stamp)
         };
-        let seconded = match needs_two && candidate.size > 1 {
-            true => peers().filter(is_holder).filter(is_second).map(|it| it.stamp).min(),
-            false => Some(low),
+        let seconded = match candidate.content {
+            _ if !needs_two || candidate.size == 1 => Some(low),
+            Content::Absent => adjoins_an_absence(candidate, peers()).then_some(low),
+            _ => peers().filter(is_alike).filter(is_second).map(|it| it.stamp).min(),
         };
         let Some(seconded) = seconded else { return false };
         let has_reached = |other: &&KeyState| {
@@ -77,6 +76,20 @@ fn prove(reports: &[KeyState], needs_two: bool) -> impl Iterator<Item = Content>
         .filter(|report| report.content != Content::Unknown)
         .filter(is_proven)
         .map(|report| report.content)
+}
+
+/// Whether the next stamp of another seat, below or above, is an absence too. Sweeps leave absences many stamps, and a
+/// liar gains nothing by one between, as it could have given its neighbour's.
+fn adjoins_an_absence<'a>(absence: &KeyState, peers: impl Iterator<Item = &'a KeyState> + Clone) -> bool {
+    let others = peers.filter(|it| it.vote.seat != absence.vote.seat);
+    let stamps = others.clone().map(|it| it.stamp);
+    let next = [
+        stamps.clone().filter(|it| *it <= absence.stamp).max(),
+        stamps.filter(|it| *it >= absence.stamp).min(),
+    ];
+    others
+        .filter(|it| next.contains(&Some(it.stamp)))
+        .any(|it| it.content == Content::Absent && it.stamp.ballot == absence.stamp.ballot)
 }
 
 /// Rule 26: no reporter sets the quorum for the others.
@@ -124,6 +137,8 @@ mod tests {
     fn a_sweep_that_reached_one_member_delays_only_absent_keys() {
         assert_eq!(answer(&[(1, 1, value(1)), (1, 9, value(1))]), Some(value(1)));
         assert_eq!(answer(&[(1, 1, Content::Absent), (1, 9, Content::Absent)]), None);
+        assert_eq!(answer(&[1, 5, 9].map(|seq| (1, seq, Content::Absent))), Some(Content::Absent));
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 5, Content::Absent), (1, 9, value(1))]), None);
     }
 
     #[test]
