@@ -53,3 +53,8 @@ That can't work: after two equal pauses the answer agrees. The only evidence is 
 
 So that evidence now counts sooner. A question must have gone unanswered for 2 s, not 4, which still allows for one lost question and the poll of five hosts after it. A gateway asks every 2 s, not 4. Calm writes lose nothing.
 `two_equal_pauses_just_past_a_short_deadline_begin_no_write_late` stages pauses of 4.3 to 7 s under a deadline of 4 s. What is left is a pause under 4 s, which can only add to a write's other waits, and an entry node whose process was stopped.
+
+## A leave outran the news of a storm
+
+In one seed six nodes joined a ring of three as a member left. A range waits 4 s before it moves onto newcomers, so that entry nodes have heard of them, but one with a leaver did not count as sound.
+It moved within 0.1 s, and a newcomer refused a write to strangers. A leaver serves until it has left, so its ranges now wait too.

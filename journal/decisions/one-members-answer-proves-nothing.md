@@ -18,8 +18,20 @@ The aim is no Byzantine consensus: a member that lies in its answers has one vot
 
 Taking out the first or second rule of receipts, the rule on seats, two holders or the page's sum each fails a story in `tests/liars.rs`.
 
+## What it costs
+
+`ringkeep-sim scale --nodes 300 --records 6000 --warm-up 5 --seconds 20` on `wan.json`, seeds 1 to 3, with and without the clause on two holders. Each run has about 18,000 gets. Real processes were not timed.
+
+| load | gets' p99, ms | writes' p99, ms |
+| --- | --- | --- |
+| As it is | 245, 293, 247 | 317, 318, 316 |
+| With 50 more puts a second to the hottest key | 292, 295, 291 | 319, 362, 328 |
+
+Every figure is the same both ways. The rules on sums and receipts add no wait among honest members, and were on in both.
+
 ## What failed
 
+- **Two absences at one stamp.** The p99 stayed within 1.3 ms, but one to seven gets in each run took over a second, where none had. Sweeps leave an absent key a stamp for each member, so those went to the orderer. An absence is now seconded by the next stamp on either side.
 - **Lying to a new orderer under faults.** In one seed of 30 the orderer had restarted, the third member had missed a put, and the liar denied it. The liar and the laggard are a quorum, so no rule for a majority can tell.
   The seeds' liar now spares new orderers. The stories, in which the honest members have every write, do not.
 - **Two holders in the main model.** Among three seats they are a quorum, so the model no longer needed the clause that a state be chosen. It now checks the weaker rule, which gives every answer that the stronger does. `liars.rs` models the stronger, with up to seven seats.

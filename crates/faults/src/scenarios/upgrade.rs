@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
 use ringkeep_load::Action;
+use ringkeep_net::{Decree, Notice};
 
 use crate::audit::Service;
 use crate::trial::{HEALING, Trial};
@@ -107,10 +108,12 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
     order(trial, 1, &require, None)?;
     order(trial, 2, &revoke("0000000000000004"), None)?;
     order(trial, 3, &retire, None)?;
-    let notices: Vec<serde_json::Value> =
-        ringkeep_load::http::get_json(trial.spec(3).endpoint.http, "/v1/notices")?;
-    // With the count of copies, the second key, two least versions, the switch, the last one's roll and the retirement.
-    ensure!(notices.len() == 4 + 7, "a revocation was undone: {notices:?}");
+    let notices: Vec<Notice> = ringkeep_load::http::get_json(trial.spec(3).endpoint.http, "/v1/notices")?;
+    let decrees = Vec::from_iter(notices.iter().filter_map(Notice::decree));
+    let revocations = decrees.iter().filter(|it| matches!(it, Decree::RevokeInvitation(_))).count();
+    // The rest: the count of copies, the second key, two least versions, the switch, the ring's growth, the last
+    // revocation's roll and the retirement.
+    ensure!((revocations, decrees.len()) == (4, 4 + 8), "a decree was undone: {decrees:?}");
     ensure_export_matches_count(trial, 3)
 }
 

@@ -55,3 +55,19 @@ fn a_join_storm_on_home_lines_fails_no_request() {
         ring.run_for(15 * SECOND).map(|()| true)
     });
 }
+
+/// The newcomers have yet to hear of one another, so each would refuse the writes of a range that moved onto the rest.
+#[test]
+fn a_leave_in_a_storm_moves_no_range_onto_newcomers_before_the_news() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring_with(seed, 0..3, Settings { latency: Latency::Flat(100), ..settings() })?;
+        let newcomers = Vec::from_iter((0..6).map(|_| ring.join()));
+        ring.run_for(20 * MS)?;
+        ring.world.leave(1);
+        ring.run_for(2 * SECOND)?;
+        let seated = newcomers.iter().filter(|m| ring.range_at(**m, &key).is_some()).count();
+        assert!(seated < 2, "seed {seed}: {seated} newcomers are seated");
+        ring.finish()?;
+    }
+    Ok(())
+}

@@ -136,7 +136,10 @@ impl Claim {
         let is_new = |peer: &Peer| env.ring.was_unknown(peer.id(), before) && kept("a-range-waits-for-news");
         let apart_or_new = |peer: &Peer| if is_new(peer) { Duration::MAX } else { apart(peer) };
         let is_sound = |it: &Member| {
-            !it.is_broken && it.peer.intake == Intake::Open && it.peer.fitness() == Fitness::Good
+            // One that is leaving serves until it has left.
+            let is_serving = it.peer.intake == Intake::Open
+                || it.peer.intake == Intake::Closed && kept("a-leaver-waits-for-news");
+            !it.is_broken && is_serving && it.peer.fitness() == Fitness::Good
         };
         let may_wait = env.cx.now < changed + RETURN_TIME
             && members.len() >= due.len()
