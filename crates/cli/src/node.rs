@@ -53,10 +53,10 @@ pub struct Args {
 }
 
 impl Args {
-    /// A gateway gives its clients three eighths of its cores. Any other node stays small.
+    /// A gateway gives its clients half of its cores, which HTTP can use. Any other node stays small.
     pub fn port_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        if self.node.gateway { (cores * 3 / 8).clamp(1, PORT_THREADS_MAX) } else { 1 }
+        if self.node.gateway { (cores / 2).clamp(1, PORT_THREADS_MAX) } else { 1 }
     }
 }
 
