@@ -19,6 +19,8 @@ const QUEUED_MAX: usize = 64;
 const READING_GAP: Duration = Duration::from_millis(1);
 /// Replies end work, so they go first. But a flood of datagrams must not stop all sending.
 const READS_A_SEND_MAX: usize = 4;
+/// Each turn at the lock may cost a sleep, so a hatch that is behind takes about so many packets at once.
+const SENT_TOGETHER: usize = 96;
 
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
@@ -29,9 +31,9 @@ pub fn lanes() -> usize {
     if cores() < CORES_MIN { 0 } else { (cores() / 2).min(Serials::LANES - 1) }
 }
 
-/// Datagrams are over half of the work, if each holds one request's.
+/// Datagrams are over half of the work, if each holds one request's. And a hatch often waits for the transport's lock.
 fn hatches() -> usize {
-    (lanes() * 3 / 2).max(1)
+    (2 * lanes()).max(1)
 }
 
 pub enum Done {
@@ -92,7 +94,12 @@ fn keep_hatch(
     let (mut read_at, mut untaken) = (Instant::now(), None);
     loop {
         match to_send.recv_timeout(read_at.saturating_duration_since(Instant::now())) {
-            Ok(transmits) => {
+            Ok(mut transmits) => {
+                while transmits.len() < SENT_TOGETHER
+                    && let Ok(more) = to_send.try_recv()
+                {
+                    transmits.extend(more);
+                }
                 let count = transmits.len();
                 hatch.send(transmits);
                 unsent.fetch_sub(count, Relaxed);

@@ -24,7 +24,7 @@ mod width;
 
 use std::net::SocketAddr;
 
-pub use ahead::Decrypted;
+pub use ahead::{Decrypted, Decrypter};
 use datagram::{Form, Header, Opening};
 pub use datagram::{from_nobody, name_of};
 pub use envelope::{Unwrapped, introduced_by, is_wrapped, sender_of, unwrap, wrap};

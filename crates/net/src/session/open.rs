@@ -186,7 +186,7 @@ impl Sessions {
         };
 
         let peer = self.peers.touch(subject, now)?;
-        let plain = match decrypted.and_then(|it| it.if_under(peer.key, session)) {
+        let plain = match decrypted.and_then(|it| it.if_under(&peer.datagram_key, session)) {
             None => Cipher::siv(&peer.datagram_key).open((session, header.counter), clear, sealed),
             plain => plain,
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use ringkeep_core::{Contact, Packet, Sender, Transmit, prefetch};
+use rustc_hash::FxHashMap;
 
 use super::Transport;
 use super::datagrams::Frame;
@@ -14,13 +15,13 @@ use super::sockets::GATEWAY_RECEIVE_BUFFER_LEN;
 use super::udp::{BATCH_LEN, Batch, Udp};
 use super::writers::{Unchecked, has_write};
 use crate::emulation::Emulator;
-use crate::session::{DATAGRAM_LEN_MAX, ROOM_MAX, name_of, sender_of};
+use crate::session::{DATAGRAM_LEN_MAX, Decrypter, PEERS_MAX, ROOM_MAX, name_of, sender_of};
 use crate::wire::{canonical, frame};
 
 /// So that no thread waits long for the lock.
-const SEALED_A_TURN: usize = 64;
-const BATCHES_A_TURN: usize = 8;
-const READ_TURNS_MAX: usize = 4;
+const SEALED_A_TURN: usize = 128;
+const BATCHES_A_TURN: usize = 16;
+const READ_TURNS_MAX: usize = 2;
 const READ_LEN_MAX: usize = 256 << 10;
 /// A turn is mostly over within so many tries, which cost less than a sleep.
 const LOCK_SPINS: usize = 400;
@@ -44,6 +45,8 @@ pub struct Hatch {
     transport: Transport,
     udp: Udp,
     batches: [Batch; BATCHES_A_TURN],
+    /// By the names of the peers that it has heard. One that is out of date only fails.
+    decrypters: FxHashMap<u64, Decrypter>,
     /// A failed decryption wipes its bytes, so it works on these.
     copies: Vec<u8>,
     packets: Undecoded,
@@ -56,6 +59,7 @@ impl Transport {
             transport: self.clone(),
             udp,
             batches: Default::default(),
+            decrypters: FxHashMap::default(),
             copies: Vec::new(),
             packets: Undecoded::default(),
         };
@@ -132,12 +136,8 @@ impl Hatch {
             if received.is_empty() {
                 break;
             }
-            let (senders, state) =
-                (received.iter().map(|it| sender_of(it.bytes)), lock_unfairly(&shared.state));
-            state.sessions.warm(senders.clone().flatten());
-            state.meter.warm(received.iter().map(|it| it.source));
-            let decrypters = Vec::from_iter(senders.map(|name| state.sessions.decrypter(name?)));
-            drop(state);
+            let senders = Vec::from_iter(received.iter().map(|it| sender_of(it.bytes).unwrap_or_default()));
+            let decrypters = Vec::from_iter(senders.iter().map(|name| self.decrypters.get(name).copied()));
             self.copies.clear();
             received.iter().for_each(|it| self.copies.extend_from_slice(it.bytes));
             let mut copies = &mut self.copies[..];
@@ -147,9 +147,17 @@ impl Hatch {
             }));
 
             let state = &mut *lock_unfairly(&shared.state);
+            state.sessions.warm(senders.iter().copied());
+            state.meter.warm(received.iter().map(|it| it.source));
             state.inbox.undecoded = Some(std::mem::take(&mut self.packets));
             shared.open_all(state, received.into_iter().zip(decrypted.iter().map(Option::as_ref)));
             self.packets = state.inbox.undecoded.take().unwrap_or_default();
+            if self.decrypters.len() > PEERS_MAX {
+                self.decrypters.clear();
+            }
+            for (name, _) in senders.iter().zip(&decrypted).filter(|(_, it)| it.is_none()) {
+                self.decrypters.extend(state.sessions.decrypter(*name).map(|it| (*name, it)));
+            }
             if !has_more || self.packets.bytes_len() > READ_LEN_MAX {
                 break;
             }

@@ -177,6 +177,26 @@ async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_cre
     assert_eq!(scene.show_credential(), [(from, packet(write))]);
 }
 
+#[tokio::test]
+async fn a_datagram_that_was_decrypted_ahead_is_still_refused_as_a_replay_or_a_forgery() {
+    let mut scene = Scene::new(Authority::invite);
+    let mut hatch = scene.node.hatches(1).unwrap().remove(0);
+    let mut heard = |scene: &Scene, datagram: &[u8]| {
+        let before = scene.node.traffic().datagrams_received;
+        scene.socket.send_to(datagram, scene.node.local_addr()).unwrap();
+        let mut count = 0;
+        while scene.node.traffic().datagrams_received == before {
+            count += hatch.read().0.len();
+        }
+        count
+    };
+    let datagrams = [(); 5].map(|()| scene.seal(Message::DirectPathWorks));
+    let mut forged = datagrams[4].clone();
+    *forged.last_mut().unwrap() ^= 1;
+    let sent = datagrams[..4].iter().chain([&datagrams[3], &forged, &datagrams[4]]);
+    assert_eq!(Vec::from_iter(sent.map(|it| heard(&scene, it))), [1, 1, 1, 1, 0, 0, 1]);
+}
+
 /// Makes the node a relay. Returns its tenant, and a pass to that.
 fn take_tenant(scene: &Scene) -> (Contact, UdpSocket, Pass) {
     let home = socket();

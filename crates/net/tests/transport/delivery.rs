@@ -240,3 +240,35 @@ async fn a_gateways_reader_takes_few_long_datagrams_in_one_turn() {
         .sum();
     assert!((1..1 << 20).contains(&len), "{len}");
 }
+
+#[tokio::test]
+async fn hatches_share_the_port_and_deliver_each_datagram_once() {
+    let (ring, mut nodes) = (Ring::found(), Vec::new());
+    for _ in 0..12 {
+        let node = ring.join().await;
+        node.deliver(&ring.founder, &packet(1)).await;
+        ring.founder.deliver(&node, &packet(1)).await;
+        nodes.push(node);
+    }
+    let (mut hatches, mut counts) = (ring.founder.hatches(4).unwrap(), [0; 4]);
+    assert!(std::net::UdpSocket::bind(ring.founder.local_addr()).is_err());
+    // From the second round on, a hatch decrypts ahead.
+    for round in 1..=3 {
+        let transmit = Transmit { to: ring.founder.contact(), packet: packet(round), bulk: false };
+        nodes.iter().for_each(|node| node.send(transmit.clone()));
+        let (mut heard, began) = (Vec::new(), std::time::Instant::now());
+        while heard.len() < nodes.len() && began.elapsed().as_secs() < 10 {
+            for (hatch, count) in hatches.iter_mut().zip(&mut counts) {
+                let (packets, _) = hatch.read();
+                assert!(packets.iter().all(|(_, packet)| *packet == transmit.packet));
+                *count += packets.len();
+                heard.extend(packets.iter().map(|(from, _)| from.contact.key));
+            }
+        }
+        let mut sent = Vec::from_iter(nodes.iter().map(|node| node.contact().key));
+        sent.sort();
+        heard.sort();
+        assert_eq!(heard, sent);
+    }
+    assert!(counts.iter().filter(|count| **count > 0).count() > 1, "{counts:?}");
+}
