@@ -83,6 +83,7 @@ def test_every_operation_answers_as_described(tmp_path: Path) -> None:
             expect(200, f"get /v1/{path}")
         for path in ("v1/invitations", "v1/token", "metrics", "healthz", "readyz"):
             expect(200, f"get /{path}")
+        expect(200, "post /v1/erase", {"keys": [binary, "n"]})
         expect(403, "post /v1/recover", {"first": node_id, "last": node_id, "order": binary})
         expect(403, "post /v1/announce", {"order": binary})
         expect(202, "post /v1/leave")

@@ -2,16 +2,20 @@
 
 import json
 import os
+import subprocess
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
-from harness import FAKETIME, RINGKEEP, Node, run, wait_for
+from harness import FAKETIME, READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, run, running, wait_for
 from lab import Lab, is_sound
 
 needs_faketime = pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
 OTHERS = 20_000
+TOKEN_FILES = [("token", "write"), ("read-token", "read")]
 
 
 def copies(folder: Path, text: bytes) -> int:
@@ -107,3 +111,171 @@ def test_a_node_that_returns_forgets_what_was_deleted_meanwhile_and_caches_none_
     wait_for(lambda: has_none(away, b"UNLAWFUL"), "the values to go", 180)
     wait_for(lambda: is_sound(node, 7), "a sound ring")
     assert_catalog_is_whole(node)
+
+
+def command(node: Node, *words: object, token: str = "") -> subprocess.CompletedProcess[bytes]:
+    line = [str(word) for word in (RINGKEEP, *words, f"--node={node.url}")]
+    return subprocess.run(line, capture_output=True, timeout=120, env={**os.environ, "RINGKEEP_TOKEN": token})
+
+
+def erase(node: Node, keys: Iterable[str], *flags: object, exit_code: int = 0) -> Any:
+    done = command(node, "erase", "--json", *flags, *keys)
+    assert done.returncode == exit_code, done
+    return json.loads(done.stdout)
+
+
+def hosts(holders: list[Any]) -> set[str]:
+    return {holder.get("node", holder)["host"] for holder in holders}
+
+
+TAKEDOWN = [f"takedown/{n}" for n in range(40)]
+
+
+def test_erase_removes_just_its_keys_at_once_and_names_a_holder_that_is_away(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    gateway = lab.add("--gateway")
+    load(node, [("withdrawn", "MERELY DELETED")])
+    load_catalog(node)
+    wait_for(lambda: all(any(lab.folder.glob(f"n{n}/store/*.table")) for n in range(3)), "a flush")
+    assert node.http("PUT", "/v1/keys/takedown/0", b"UNLAWFUL, and replaced" * 20_000).status == 204
+    assert node.http("DELETE", "/v1/keys/withdrawn").status == 204
+
+    def aged(entry: Node) -> Any:
+        return entry.http("GET", "/v1/keys/takedown/1", None, {"Ringkeep-Max-Age": "3600"})
+
+    wait_for(gateway.is_ready, "the gateway")
+    wait_for(lambda: all("age" in aged(entry).headers for entry in (gateway, node)), "a cached answer")
+    lab.processes[2].kill()
+
+    report = erase(node, TAKEDOWN, exit_code=4)
+    assert (hosts(report["done"]), hosts(report["away"])) == ({"h0", "h1"}, {"h2"})
+    assert (report["unfinished"], report["others_done"]) == ([], 1)
+    assert [copies(lab.folder / f"n{n}", b"UNLAWFUL") > 0 for n in range(4)] == [False, False, True, False]
+    assert [aged(entry).status for entry in (gateway, node, lab.nodes[1])] == [404] * 3
+    assert copies(lab.folder / "n0", b"MERELY DELETED") > 0
+
+    lab.start(2)
+    wait_for(lambda: is_sound(node, 3), "its return")
+    said = command(gateway, "erase", *TAKEDOWN)
+    assert (said.returncode, said.stdout.count(b"\ndone ") + 1) == (0, 3), said
+    assert copies(lab.folder, b"UNLAWFUL") == 0
+    assert_catalog_is_whole(node)
+
+
+def test_erase_reaches_former_members_caches(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    load_catalog(node)
+    for _ in range(5):
+        lab.add()
+    wait_for(lambda: is_sound(node, 8), "a larger ring")
+    # They have yet to be moved to the cache's table, and then have been.
+    early = erase(node, TAKEDOWN[:20])
+    time.sleep(35)
+    late = erase(node, TAKEDOWN[20:])
+    assert min(sum(holder["cached"] for holder in report["done"]) for report in (early, late)) > 0
+    assert copies(lab.folder, b"UNLAWFUL") == 0
+    assert_catalog_is_whole(node)
+
+
+def test_erase_reaches_a_damaged_store_and_leaves_its_other_records(lab: Lab) -> None:
+    node, data = lab.form(3)[0], lab.folder / "n2"
+    load_catalog(node)
+    wait_for(lambda: any(data.glob("store/*.table")), "a flush")
+    lab.stop(2)
+    (data / "store/manifest").unlink()
+    lab.start(2)
+    wait_for(lambda: lab.nodes[2].is_ready() and is_sound(node, 3), "the repair")
+    # One that the node would keep for good.
+    (data / "store.damaged/salvaged").unlink()
+    others = copies(data / "store.damaged", b"LAWFUL ")
+    assert others >= OTHERS
+
+    found = {holder["node"]["host"]: holder["in_damaged_stores"] for holder in erase(node, TAKEDOWN)["done"]}
+    assert found["h2"] >= 40
+    assert (copies(lab.folder, b"UNLAWFUL"), copies(data / "store.damaged", b"LAWFUL ")) == (0, others)
+
+
+def test_erase_reaches_records_that_a_recovery_set_aside(lab: Lab) -> None:
+    node, data = lab.form(3)[0], lab.folder / "n1"
+    load(node, [("takedown/0", "UNLAWFUL"), ("kept", "A LAST COPY")])
+    wait_for(lambda: copies(data, b"UNLAWFUL") and copies(data, b"A LAST COPY"), "node 1's copies")
+    for index in (1, 2):
+        lab.processes[index].kill()
+    lab.add()
+    lab.add()
+
+    def has_recovered() -> bool:
+        command(node, "recover", f"--data={lab.founder}", "--yes")
+        return is_sound(node, 3)
+
+    wait_for(has_recovered, "the recovery")
+    lab.processes[1] = lab.start(1)
+    wait_for(lambda: lab.nodes[1].is_ready() and is_sound(node, 4), "the node that missed it")
+    wait_for(lambda: lab.nodes[1].http("GET", "/v1/status").json["has_set_aside"], "set-aside records")
+
+    report = erase(node, ["takedown/0"], exit_code=4)
+    assert {it["node"]["host"]: it["set_aside"] for it in report["done"]}["h1"] == 1
+    assert (hosts(report["away"]), copies(data, b"UNLAWFUL")) == ({"h2"}, 0)
+    lab.stop(1)
+    assert json.loads(run(RINGKEEP, "set-aside", f"--data={data}")) == {"key": "kept", "value": "A LAST COPY"}
+
+
+def test_only_a_token_that_may_do_anything_erases(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    (lab.folder / "write").write_text(f"{WRITE_TOKEN}\na-confined-token prefix=takedown/\n")
+    (lab.folder / "read").write_text(READ_TOKEN)
+    locked = lab.add("--gateway", *(f"--{flag}-file={lab.folder / name}" for flag, name in TOKEN_FILES))
+    lab.invitation = lab.folder / "read-only.invite"
+    run(RINGKEEP, "invite", "--read-only", f"--data={lab.founder}", f"--out={lab.invitation}")
+    read_only = lab.add("--gateway")
+    wait_for(lambda: locked.is_ready() and read_only.is_ready(), "the gateways")
+    load(node, [("takedown/0", "UNLAWFUL")])
+
+    for entry, token in [(locked, ""), (locked, READ_TOKEN), (locked, "a-confined-token"), (read_only, "")]:
+        assert command(entry, "erase", "takedown/0", token=token).returncode == 2
+        sent = entry.http("POST", "/v1/erase", {"keys": ["gone"]}, {"Authorization": f"Bearer {token}"})
+        assert sent.status == (403 if token or entry is read_only else 401)
+    assert command(node, "erase", "takedown/0", "x" * 1025).returncode == 2
+    assert command(node, "erase", "takedown/0", f"--archive={lab.folder / 'none'}").returncode == 2
+    assert node.http("POST", "/v1/erase", {"keys": ["k"] * 257}).problem == (413, "too_large")
+    # The route alone destroys no record.
+    assert node.http("POST", "/v1/erase", {"keys": ["takedown/0"]}).json["present"] == ["takedown/0"]
+    assert node.http("GET", "/v1/keys/takedown/0").body == b"UNLAWFUL"
+
+    many = [*TAKEDOWN, *(f"absent/{n}" for n in range(260))]
+    assert command(locked, "erase", *many, token=WRITE_TOKEN).returncode == 0
+    assert copies(lab.folder, b"UNLAWFUL") == 0
+
+
+def test_erase_scrubs_the_archive_of_a_running_follower(lab: Lab) -> None:
+    node, archive, key = lab.form(3)[0], lab.folder / "changes", 'a "quoted","version": key'
+    follow = [RINGKEEP, "follow", "--all", "--quiet", f"--out={archive}", f"--node={node.url}"]
+
+    def history(name: str) -> list[Any]:
+        return [
+            json.loads(line)
+            for line in command(node, "history", name, f"--archive={archive}").stdout.splitlines()
+        ]
+
+    def put(name: str, value: str) -> None:
+        count = len(history(name))
+        assert command(node, "put", name, value).returncode == 0
+        wait_for(lambda: len(history(name)) > count, "the follower")
+
+    with running(follow, lab.folder / "follow.log") as follower:
+        for name, value in [(key, "UNLAWFUL\n1"), ("kept", "one"), (key, ""), (key, "UNLAWFUL 3")]:
+            put(name, value)
+        assert erase(node, [key], f"--archive={archive}")["archives"][0]["values"] == 3
+        put("kept", "two")
+        wait_for(lambda: len(history(key)) == 4, "the deletion")
+        assert follower.poll() is None
+    assert copies(lab.folder, b"UNLAWFUL") == 0
+    assert [(line["revision"], "value" in line) for line in history(key)] == [
+        (n, False) for n in (1, 2, 3, 4)
+    ]
+    assert [line["value"] for line in history("kept")] == ["one", "two"]
+
+    assert erase(Node(1), ["kept"], f"--archive={archive}", "--archive-only") == {
+        "archives": [{"folder": str(archive), "values": 2}]
+    }
+    assert node.http("GET", "/v1/keys/kept").body == b"two"

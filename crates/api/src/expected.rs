@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Changes, Failure, FeedRefusal, Located, Page, Record, Response, Status, Version, Written,
+    Answer, Changes, ErasureState, Failure, FeedRefusal, Located, Page, Record, Response, Status, Version,
+    Written,
 };
 
 /// What one kind of request is answered with.
@@ -30,7 +31,7 @@ macro_rules! expected {
 }
 
 expected!(Value => Option<Record>, Written => Written, Page => Page, Located => Located, Status => Box<Status>);
-expected!(Changes => Result<Changes, FeedRefusal>);
+expected!(Changes => Result<Changes, FeedRefusal>, Erasing => ErasureState);
 
 /// A response, and its age if it came from a copy.
 pub(crate) struct Dated<T>(pub T, pub Option<Duration>);

@@ -6,6 +6,7 @@ mod checkpoint;
 mod compression;
 mod count;
 mod delete;
+mod erase;
 mod export;
 mod feed;
 mod http;
@@ -53,6 +54,14 @@ pub enum Command {
   ringkeep delete --prefix spam/ --dry-run
   ringkeep delete --from keys.txt")]
     Delete(Call<delete::Args>),
+    /// Delete keys, and remove their values from every node now; exits 4 if some holder is away or unfinished
+    #[command(after_help = "Examples:
+  ringkeep erase /books/OL1M cover/17
+  ringkeep erase /books/OL1M --archive changes                  # from a follower's archive too
+  ringkeep erase /books/OL1M --archive changes --archive-only
+
+It can't be undone, and reaches no export or backup. A deleted value leaves the nodes within two days anyway.")]
+    Erase(Call<erase::Args>),
     /// Print the number of records
     #[command(after_help = "Examples:\n  ringkeep count\n  ringkeep count --prefix /books/")]
     Count(Call<count::Args>),
@@ -148,7 +157,7 @@ enum Exit {
     Failed = 2,
     /// A write got no clear answer, or a command failed after some of its writes.
     OutcomeUnknown = 3,
-    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out or `export` ranges, `revert` is in doubt, or `recover` left a range lost.
+    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out or `export` ranges, `revert` is in doubt, `erase` is incomplete, or `recover` left a range lost.
     Problems = 4,
     ConditionFailed = 5,
     Interrupted = 130,
@@ -159,6 +168,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Get(call) => call.run(record::get),
         Command::Put(call) => call.run(record::put),
         Command::Delete(call) => call.run(delete::run),
+        Command::Erase(call) => call.run(erase::run),
         Command::Count(call) => call.run(count::run),
         Command::Locate(call) => call.run(record::locate),
         Command::Status(call) => call.run(status::run),

@@ -58,11 +58,11 @@ pub struct Locate {
 }
 
 impl Key {
-    fn blob(&self) -> Blob {
+    pub fn blob(&self) -> Blob {
         Blob(Bytes::copy_from_slice(self.key.as_encoded_bytes()))
     }
 
-    fn request(&self, method: Method, route: &str) -> anyhow::Result<Request> {
+    pub fn request(&self, method: Method, route: &str) -> anyhow::Result<Request> {
         let key = self.key.as_encoded_bytes();
         ensure!(
             (1..=KEY_LEN_MAX).contains(&key.len()),

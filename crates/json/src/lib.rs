@@ -17,6 +17,7 @@
 //! | `GET /v1/check` | | [`Check`], with 200 whatever it found |
 //! | `GET /v1/ring` | | [`Ring`], likewise |
 //! | `GET /v1/invitations` | | an array of [`Invitees`], likewise |
+//! | `POST /v1/erase` | [`Erase`] | [`Erased`] |
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
 //! | `POST /v1/recover` | [`Recover`] | 202, or 200 with [`Doubts`] |
 //! | `GET /v1/notices` | | an array of the signed orders in force |
@@ -24,6 +25,7 @@
 
 mod changes;
 mod check;
+mod erasing;
 pub mod fence;
 pub mod receipt;
 mod records;
@@ -44,6 +46,7 @@ pub use check::{
     Altered, Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk,
     Survivor,
 };
+pub use erasing::{Erase, Erased, Holder};
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,

@@ -73,6 +73,16 @@ pub fn salvage(
     Ok(Salvaged { failed_reads: salvage.failed_reads, unharmed, current })
 }
 
+/// Visits each header that can be found in a file, with its offset, and its row if that is whole.
+pub(crate) fn visit_rows(
+    folder: &dyn Folder,
+    name: Name,
+    mut visit: impl FnMut(u64, Header, Option<Row>) -> Result<()>,
+) -> Result<()> {
+    let mut salvage = Salvage { folder, failed_reads: 0, doubts: Doubts(None), losses: Doubts(None) };
+    salvage.rows(name, |_, offset, header, row| visit(offset, header, row))
+}
+
 /// Leaves in `floors` only the files that came after the manifest. `None` if it may be of another time than the files.
 ///
 /// A merge drops removals, and the rows that they hid live on under a floor, or in a file that is no longer listed.

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 const NAME: &str = "wipes";
 const DRAFT: &str = "wipes.new";
 /// Not zero, which is what damage mostly leaves.
-const FILLER: u8 = 0xE5;
+pub const FILLER: u8 = 0xE5;
 /// Damage could turn a shorter value into filler. No record is so short.
 pub const VALUE_LEN_MIN: usize = 8;
 /// A patch should be applied once it has this much.
@@ -45,12 +45,13 @@ impl Patch {
             let page = match self.0.entry((file.name, offset)) {
                 Entry::Occupied(page) => page.into_mut(),
                 Entry::Vacant(place) => {
-                    let mut page = vec![0; PAGE.min((file.size()? - offset) as usize)];
-                    file.read(offset, &mut page, Patience::Full)?;
+                    // A torn page may be unreadable, and then can't be written in part. So a file's last is filled up.
+                    let (mut page, len) = (vec![0; PAGE], PAGE.min((file.size()? - offset) as usize));
+                    file.read(offset, &mut page[..len], Patience::Full)?;
                     place.insert(page)
                 }
             };
-            let end = page.len().min((value.end - offset) as usize);
+            let end = PAGE.min((value.end - offset) as usize);
             page[value.start.saturating_sub(offset) as usize..end].fill(FILLER);
         }
         Ok(())
@@ -80,7 +81,7 @@ impl Patch {
 
     /// One row: a line of JSON that lists the pages, and then their bytes.
     fn encode(&self) -> Result<Vec<u8>> {
-        let list = Vec::from_iter(self.0.iter().map(|(place, page)| (place, page.len())));
+        let list = Vec::from_iter(self.0.keys());
         let (mut value, mut bytes) = (serde_json::to_vec(&list).map_err(std::io::Error::from)?, Vec::new());
         value.push(b'\n');
         self.0.values().for_each(|page| value.extend_from_slice(page));
@@ -90,10 +91,8 @@ impl Patch {
 
     fn decode(bytes: &[u8]) -> Option<Patch> {
         let mut parts = Row::decode(bytes, 0, 0)?.bytes.splitn(2, |byte| *byte == b'\n');
-        let list: Vec<((Name, u64), usize)> = serde_json::from_slice(parts.next()?).ok()?;
-        let mut pages = parts.next()?;
-        let take = |(place, len)| Some((place, pages.split_off(..len)?.to_vec()));
-        list.into_iter().map(take).collect::<Option<_>>().map(Patch)
+        let list: Vec<(Name, u64)> = serde_json::from_slice(parts.next()?).ok()?;
+        Some(Patch(list.into_iter().zip(parts.next()?.chunks(PAGE).map(<[u8]>::to_vec)).collect()))
     }
 }
 

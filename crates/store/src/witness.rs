@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use crate::files::{File, Folder, Patience, reading};
 use crate::journal::{Batch, PAGE, as_head};
 use crate::key::Key;
+use crate::remains::{Choice, Remains};
 use crate::row::{HEADER_LEN, Header};
+use crate::wipe::FILLER;
 use crate::writer::Tail;
 use crate::{Error, Result};
 
@@ -121,6 +123,41 @@ impl Witness {
         witness.sync()?;
         witness.0.write(start, &vec![0; (witness.0.size()? - start) as usize])?;
         witness.sync()
+    }
+
+    /// For a damaged store. What follows a copy's last row is left from an earlier copy, and goes too. Nothing reads
+    /// these rows, so no copy of the pages is made first.
+    pub(crate) fn wipe_copies(
+        folder: &dyn Folder,
+        choice: &impl Choice,
+        remains: &mut Remains,
+    ) -> Result<()> {
+        let file = folder.open(NAME).map_err(reading(NAME))?;
+        for start in [0, 1].map(offset_of_copy) {
+            let mut bytes = vec![0; COPY_LEN_MAX.min(file.size()?.saturating_sub(start) as usize)];
+            file.read(start, &mut bytes, Patience::Full).map_err(reading(NAME))?;
+            // The head names the batch, which is the salt.
+            let salt = bytes.get(5..).and_then(<[u8]>::first_chunk).map_or(0, |it| u64::from_be_bytes(*it));
+            let (before, mut at) = (bytes.clone(), 0);
+            while let Some(header) =
+                before.get(at..).and_then(|it| Header::decode(it, salt, start + at as u64))
+            {
+                let value = at + HEADER_LEN..before.len().min(at + header.row_len());
+                // The journal's row is the one that is counted.
+                let mut copy = Remains::default();
+                if copy.judge(choice, header.key, &before[value.clone()], header.row(&before[at..]).is_some())
+                {
+                    bytes[value.clone()].fill(FILLER);
+                }
+                (remains.is_in_doubt, at) = (remains.is_in_doubt || copy.is_in_doubt, value.end);
+            }
+            bytes[at..].fill(0);
+            if bytes != before {
+                file.write(start, &bytes)?;
+                file.sync()?;
+            }
+        }
+        Ok(())
     }
 
     /// For a batch that the journal has synced.

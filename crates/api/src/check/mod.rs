@@ -1,6 +1,7 @@
 //! Checks the whole ring: `walk` asks every node for its state, and `judge` says what is wrong with it.
 
 mod copies;
+mod erasing;
 mod judge;
 mod lost;
 mod naming;
@@ -21,6 +22,7 @@ use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use erasing::erase;
 use judge::judge;
 use summary::{list_invitees, summarize};
 use walk::Walk;

@@ -7,6 +7,7 @@ mod bundles;
 mod changes;
 mod conditions;
 mod described;
+mod erasing;
 mod fence;
 mod fragments;
 mod guard;
@@ -97,6 +98,7 @@ impl Port {
             .route("/v1/check", get(admin::check))
             .route("/v1/ring", get(admin::ring))
             .route("/v1/invitations", get(admin::invitations))
+            .route("/v1/erase", post(erasing::erase))
             .route("/v1/leave", post(admin::leave))
             .route("/v1/recover", post(admin::recover))
             .route("/v1/announce", post(admin::announce))

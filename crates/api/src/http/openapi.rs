@@ -13,7 +13,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response};
 use utoipa::{IntoParams, OpenApi};
 
 use super::described::ReceiptParams;
-use super::{admin, batch, changes, keys, listing, refusal, sets, site, token};
+use super::{admin, batch, changes, erasing, keys, listing, refusal, sets, site, token};
 use crate::service::Service;
 
 #[derive(OpenApi)]
@@ -25,7 +25,7 @@ use crate::service::Service;
         batch::delete, admin::locate_key,
         admin::locate_id, admin::status, admin::peers, admin::peer_status, admin::check, admin::ring,
         admin::invitations,
-        admin::leave,
+        erasing::erase, admin::leave,
         admin::recover, admin::announce, admin::notices, admin::metrics, site::healthz, site::readyz,
         token::describe, sets::patch, sets::members, batch::patch,
     ),

@@ -20,9 +20,11 @@ use super::index::{Index, REREAD, hash_of};
 
 const FORMAT: u32 = 1;
 const CURSOR_FILE: &str = "cursor.json";
+/// Locked by whoever changes the files of lines.
+const TURN_FILE: &str = "turn";
 const SEGMENT_LEN: u64 = if cfg!(test) { 400 } else { 256 << 20 };
 /// No line that `follow` writes is longer.
-const LINE_LEN_MAX: u64 = 8 << 20;
+pub(super) const LINE_LEN_MAX: u64 = 8 << 20;
 /// For a run that has just been killed to let go.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
@@ -95,36 +97,77 @@ fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     fs::rename(draft, path)
 }
 
+/// While it lasts, `follow` adds no line.
+pub(super) struct Turn {
+    folder: PathBuf,
+    _lock: File,
+}
+
+impl Turn {
+    pub fn take(folder: &Path) -> anyhow::Result<Turn> {
+        let name = folder.display();
+        load_place(folder)?.with_context(|| format!("{name} is no folder of `ringkeep follow --out`"))?;
+        let lock = match File::open(folder.join(TURN_FILE)) {
+            // Release 0.4.1 takes no turns, so it must not be running.
+            Err(error) if error.kind() == ErrorKind::NotFound => lock_folder(folder).with_context(|| {
+                format!("stop the `ringkeep follow` that writes to {name}, or upgrade it")
+            })?,
+            opened => {
+                opened.and_then(|it| it.lock().map(|()| it)).with_context(|| format!("can't lock {name}"))?
+            }
+        };
+        Ok(Turn { folder: folder.into(), _lock: lock })
+    }
+
+    /// The first file from that number on that may have a line of one of the keys, whether or not the cursor counts it.
+    pub fn next_file_with(&self, first: u32, keys: &[Blob]) -> anyhow::Result<Option<(u32, PathBuf)>> {
+        let hashes = HashSet::from_iter(keys.iter().map(|key| hash_of(&key.0)));
+        for number in segments(&self.folder)?.into_iter().filter(|number| *number >= first) {
+            let path = segment_path(&self.folder, number);
+            let len = fs::metadata(&path).with_context(|| format!("can't open {}", path.display()))?.len();
+            let segment = Segment { path, number, len };
+            if segment.index().is_none_or(|index| index.offsets(&hashes).next().is_some()) {
+                return Ok(Some((number, segment.path)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn lock_folder(folder: &Path) -> anyhow::Result<File> {
+    let (name, give_up) = (folder.display(), Instant::now() + LOCK_WAIT);
+    let lock = File::open(folder).with_context(|| format!("can't use the folder {name}"))?;
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::WouldBlock) if Instant::now() < give_up => std::thread::sleep(LOCK_WAIT / 40),
+            Err(TryLockError::WouldBlock) => bail!("another `ringkeep follow` is writing to {name}"),
+            Err(TryLockError::Error(error)) => return Err(error).context(format!("can't lock {name}")),
+        }
+    }
+}
+
 pub struct Writer {
     folder: PathBuf,
     lock: File,
+    turn: File,
     place: Option<Place>,
 }
 
 impl Writer {
     pub fn open(folder: &Path) -> anyhow::Result<Writer> {
         let name = folder.display();
-        let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
-        let (lock, give_up) =
-            (lock.with_context(|| format!("can't use the folder {name}"))?, Instant::now() + LOCK_WAIT);
-        loop {
-            match lock.try_lock() {
-                Ok(()) => break,
-                Err(TryLockError::WouldBlock) if Instant::now() < give_up => {
-                    std::thread::sleep(LOCK_WAIT / 40)
-                }
-                Err(TryLockError::WouldBlock) => bail!("another `ringkeep follow` is writing to {name}"),
-                Err(TryLockError::Error(error)) => return Err(error).context(format!("can't lock {name}")),
-            }
-        }
-        let place = load_place(folder)?;
+        fs::create_dir_all(folder).with_context(|| format!("can't use the folder {name}"))?;
+        let (lock, place) = (lock_folder(folder)?, load_place(folder)?);
         // A kill may leave the beginning of one more file. Any other would be written over.
         let next = place.as_ref().map(|place| place.end.segment.saturating_add(1));
         ensure!(
             segments(folder)?.last().is_none_or(|last| Some(*last) <= next),
             "{name} has changes that its {CURSOR_FILE} doesn't count; follow into another folder"
         );
-        Ok(Writer { folder: folder.into(), lock, place })
+        let turn = File::options().append(true).create(true).open(folder.join(TURN_FILE));
+        let turn = turn.with_context(|| format!("can't use the folder {name}"))?;
+        Ok(Writer { folder: folder.into(), lock, turn, place })
     }
 
     /// `None` for a new archive.
@@ -149,7 +192,9 @@ impl Writer {
                 self.lock.sync_all()?;
             }
             let place = self.place.clone().expect("it was just saved");
-            let end = if lines.is_empty() { place.end } else { self.write_lines(place.end, lines)? };
+            self.turn.lock()?;
+            let end = if lines.is_empty() { Ok(place.end) } else { self.write_lines(place.end, lines) };
+            let end = self.turn.unlock().map_err(Into::into).and(end)?;
             let dated = place.dated.or(Some((end, SystemTime::now())));
             let follows_from = place.follows_from.or_else(|| time_past(cursor));
             self.save(Place { cursor: cursor.into(), end, dated, follows_from, ..place })
@@ -402,5 +447,43 @@ mod tests {
         assert!(Reader::open(folder).is_err());
         fs::remove_file(folder.join(CURSOR_FILE)).unwrap();
         assert!(Writer::open(folder).is_err());
+    }
+
+    #[test]
+    fn a_scrub_keeps_every_line_in_its_place_and_takes_a_torn_one_too() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut writer) = (folder.path(), Writer::open(folder.path()).unwrap());
+        let secret =
+            |revision| String::from_utf8(line("a", revision)).unwrap().replace(r#":"""#, r#":"SECRET""#);
+        for revision in 1..=9 {
+            writer
+                .append(&[secret(revision).into_bytes(), line("b", revision)].concat(), &None, "c")
+                .unwrap();
+        }
+        let Spot { segment, offset } = writer.place().unwrap().end;
+        let last = segment_path(folder, segment + u32::from(offset >= SEGMENT_LEN));
+        let torn = secret(10);
+        File::options()
+            .append(true)
+            .create(true)
+            .open(last)
+            .unwrap()
+            .write_all(&torn.as_bytes()[..torn.len() - 3])
+            .unwrap();
+        let modified = || fs::metadata(segment_path(folder, 1)).unwrap().modified().unwrap();
+        let before = modified();
+
+        let scrub = || super::super::scrub::scrub(folder, &[Blob("a".into())]).unwrap();
+        assert_eq!([scrub(), scrub()], [10, 0]);
+        for file in fs::read_dir(folder).unwrap() {
+            assert!(memchr::memmem::find(&fs::read(file.unwrap().path()).unwrap(), b"SECRET").is_none());
+        }
+        writer.append(&line("b", 10), &None, "d").unwrap();
+        assert_eq!((revisions(folder, "a"), revisions(folder, "b")), ((1..=9).collect(), (1..=10).collect()));
+        assert_eq!(modified(), before);
+
+        // As release 0.4.1 would hold it.
+        fs::remove_file(folder.join(TURN_FILE)).unwrap();
+        assert!(Turn::take(folder).is_err());
     }
 }

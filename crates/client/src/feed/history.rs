@@ -78,6 +78,9 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
                 }) {
                     words::note(&format!("The archive may lack states before revision {}.", state.revision));
                 }
+                if change.value.is_none() && !change.deleted {
+                    words::note(&format!("The value of revision {} has been erased.", state.revision));
+                }
                 let mut bytes = Vec::new();
                 line.write(&mut bytes);
                 words::print_json_lines(&mut io::stdout(), io::stdout().is_terminal(), &bytes)?;

@@ -9,6 +9,7 @@ mod index;
 mod moment;
 mod receipts;
 pub mod revert;
+pub mod scrub;
 mod source;
 
 pub(crate) use moment::Moment;

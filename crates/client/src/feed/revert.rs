@@ -236,7 +236,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             {
                 Some(value)
             }
-            Before::Value(_) => bail!("the archive has no value for {key}"),
+            Before::Value(_) => {
+                doubtful += u64::from(!case.has_gap && !case.may_be_mixed);
+                words::note(&format!("{key} is left as it is: its earlier value has been erased"));
+                continue;
+            }
             Before::Nothing => None,
         };
         if case.has_gap {

@@ -1,9 +1,10 @@
-//! Rids the node's memory of values that may have been deleted or replaced.
+//! Rids the node's memory of values that may have been deleted or replaced, and takes orders to erase keys.
 
 use std::time::Duration;
 
 use super::Node;
-use crate::types::{Status, secs};
+use crate::types::{ERASED_KEYS_MAX, Erasure, ErasureState, Sender, Status, Time, Wipe, Wiped, secs};
+use crate::wire::ToEntry;
 
 /// The caches that only spare bytes make room by size, which in a quiet ring is never.
 pub(super) const SPARE_VALUES_LIFE: Duration = secs(3600);
@@ -11,9 +12,43 @@ pub(super) const SPARE_VALUES_LIFE: Duration = secs(3600);
 impl Node {
     pub(super) fn drop_spare_values(&mut self) {
         self.spare_values_expire_at = self.cx.now + SPARE_VALUES_LIFE;
-        self.entry.drop_spare_values();
-        self.lanes.drop_spare_values();
+        self.entry.drop_values(None);
+        self.lanes.drop_values(None);
         self.replica.drop_spare_values();
+    }
+
+    pub(super) fn handle_erasure(&mut self, from: &Sender, tag: u64, erasure: Erasure) {
+        let state = match from.is_read_only || erasure.ids.len() > ERASED_KEYS_MAX {
+            true => ErasureState::Refused,
+            false => self.erasures.handle(&mut self.cx, self.replica.disk_mut(), erasure),
+        };
+        self.forget_erased();
+        self.cx.send(&from.contact, ToEntry::Erasing { tag, state });
+    }
+
+    pub(super) fn pursue_erasures(&mut self) {
+        self.erasures.pursue(&mut self.cx, self.replica.disk_mut());
+        self.forget_erased();
+    }
+
+    fn forget_erased(&mut self) {
+        while let Some(ids) = self.erasures.forgotten.pop_front() {
+            self.entry.drop_values(Some(&ids));
+            self.lanes.drop_values(Some(&ids));
+            self.feed.drop_values(&ids);
+            self.replica.drop_spare_values();
+        }
+    }
+
+    /// Every batch that it depends on has been synced.
+    pub fn poll_wipe(&mut self) -> Option<Wipe> {
+        self.erasures.wipes.pop_front()
+    }
+
+    /// The [`Wipe`] of that number is done. If the store failed instead, drop the node.
+    pub fn handle_wiped(&mut self, now: Time, number: u64, wiped: Wiped) {
+        let now = self.set_time(now);
+        self.erasures.handle_wiped(now, number, wiped);
     }
 
     /// Takes the node's own status, every few seconds. Returns a time since 1970 by which it has now been shown to have

@@ -133,6 +133,11 @@ impl PastStates {
         self.0.push(state);
     }
 
+    /// No state answers any longer for a key that has changed since.
+    pub fn forget(&mut self, id: Id) {
+        self.0.iter_mut().filter_map(|it| it.earlier.get_mut(&id)).for_each(|held| *held = None);
+    }
+
     /// The key's place in the latest state that was vouched for.
     pub fn find(&self, id: Id, recoveries: &Recoveries) -> Option<(Since, Place)> {
         let state = self.0.iter().find(|it| it.since.is_some() && it.span.contains(id))?;

@@ -1,4 +1,4 @@
-//! Operators' requests: where an ID belongs, another node's status, and recovery.
+//! Operators' requests: where an ID belongs, another node's status, recovery and erasure.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use super::search::likely_members;
 use super::{Env, paths};
 use crate::context::pace::RealTime;
 use crate::types::{
-    Answer, Contact, Failure, Id, Located, Neighbourhood, RecoveryOrder, Response, Ticket, Time, ms,
+    Answer, Contact, Erasure, Failure, Id, Located, Neighbourhood, RecoveryOrder, Response, Ticket, Time, ms,
 };
 use crate::wire::{Message, ToElection, ToEntry};
 
@@ -19,6 +19,7 @@ pub(super) enum Inquiry {
     Locate { id: Id, by_fingers: bool, is_looking_up: bool },
     Inspect { contact: Contact, tries: u32 },
     Recover { order: Box<RecoveryOrder>, tries: u32 },
+    Erase { contact: Contact, erasure: Erasure, tries: u32 },
 }
 
 struct Open {
@@ -112,6 +113,9 @@ impl Inquiry {
                 true
             }
             Inquiry::Inspect { contact, tries } => ask(env, contact, tries, ToEntry::Inspect { tag }.into()),
+            Inquiry::Erase { contact, erasure, tries } => {
+                ask(env, contact, tries, ToEntry::Erase { tag, erasure: erasure.clone() }.into())
+            }
             Inquiry::Recover { order, tries } => {
                 ask(env, &order.plan.agent, tries, ToElection::Recover { tag, order: order.clone() }.into())
             }

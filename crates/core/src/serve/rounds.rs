@@ -175,8 +175,13 @@ impl Rounds {
         Some((tag, round, self.memory(env, round.id)))
     }
 
-    pub fn drop_cache(&mut self) {
-        self.cache = Recent::default();
+    /// With `None`, all.
+    pub fn drop_cached(&mut self, ids: Option<&[Id]>) {
+        match ids {
+            // A record may have been replaced by a longer one since it was paid for.
+            Some(ids) => ids.iter().for_each(|id| self.cache.remove(id, |_| 0)),
+            None => self.cache = Recent::default(),
+        }
     }
 
     pub fn cached_records(&mut self) -> impl Iterator<Item = &mut Record> {

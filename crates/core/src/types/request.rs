@@ -6,8 +6,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Changes, Contact, Doubts, Edit, Edited, FeedRefusal, Filter, Follow, Id, LeftOut, Members, Peer, Record,
-    RecoveryOrder, Since, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
+    Changes, Contact, Doubts, Edit, Edited, Erasure, ErasureState, FeedRefusal, Filter, Follow, Id, LeftOut,
+    Members, Peer, Record, RecoveryOrder, Since, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -203,6 +203,8 @@ pub enum Request {
     /// Passes an operator's order on to the node that it names. The caller must have checked the operator's authority.
     /// Answered by [`Response::Ordered`] or [`Response::Doubts`].
     Recover(Box<RecoveryOrder>),
+    /// Gives a node an order, or asks how it is getting on. Answered by [`Response::Erasing`].
+    Erase(Contact, Erasure),
 }
 
 impl Request {
@@ -268,6 +270,7 @@ pub enum Response {
     },
     /// An order like this one was given up, as it did not say what to do with these keys.
     Doubts(Doubts),
+    Erasing(ErasureState),
 }
 
 impl Response {

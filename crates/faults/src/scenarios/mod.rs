@@ -7,6 +7,7 @@ mod bare_majorities;
 mod churn;
 mod cuts;
 mod disks;
+mod erasing;
 mod feed;
 mod gateway;
 mod handoff;
@@ -155,6 +156,8 @@ pub const ALL: &[Scenario] = &[
     full("handoff-cut-link", 3, handoff::cut_link, "the link between them is cut at each stage"),
     full("handoff-joiner-dies", 3, handoff::joiner_and_replica_die, "a newcomer dies while it copies, and a replica too").short().cores(2),
     full("deletes-moved-back", 3, handoff::deletes_moved_back, "keys deleted in a slow handoff; the range moves back").short(),
+    full("erase", 3, |it| feed::during(it, erasing::under_kills, Upset::SomeMembers), "holders die while keys are erased, beside followers"),
+    internet("internet-erase", |it| feed::during(it, erasing::under_kills, Upset::SomeMembers)).short(),
     full("deletes-free-space", 3, disks::deletes_free_space, "deleted records give their room back"),
     full("relays-die", 7, relays::die, "most members are behind NAT; a relay and its tenant die, and a relay leaves"),
     full("relays-all-restart", 7, relays::all_restart, "every node of such a ring is killed and started again"),

@@ -243,12 +243,13 @@ impl Trial {
 
     /// Runs a client command against a node, with nothing on its standard input.
     pub fn command(&self, node: usize, args: &[&str]) -> Result<Output> {
+        Ok(self.command_line(node, args).output()?)
+    }
+
+    pub fn command_line(&self, node: usize, args: &[&str]) -> std::process::Command {
         let mut command = Process::command();
-        Ok(command
-            .arg(&self.ring.options.binary)
-            .args(args)
-            .args(["--node", &self.ring.url(node)])
-            .output()?)
+        command.arg(&self.ring.options.binary).args(args).args(["--node", &self.ring.url(node)]);
+        command
     }
 
     /// The most memory that the node has had resident.

@@ -111,10 +111,12 @@ async fn a_write_waits_for_its_senders_credential_and_a_get_does_not() {
         Message::from(ToOrderer::Submit(submit())),
         Label { key: Id(1), digest: Id(2), len: 1, piece_len: 1 },
     );
+    let erasure = ringkeep_core::Erasure { number: 1, ids: vec![Id(1)], is_of_memory: false };
     let writes = [
         Message::Relay { to: Scene::new(Authority::invite).caller.me, message: codec::encode(&write) },
         ToParcels::Cover { label, letter: Letter::Submit(submit()).into() }.into(),
         write,
+        ringkeep_core::wire::ToEntry::Erase { tag: 1, erasure }.into(),
     ];
     for (write, is_read_only) in writes.iter().flat_map(|write| [(write, true), (write, false)]) {
         let mut scene =

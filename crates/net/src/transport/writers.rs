@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ringkeep_core::wire::{Letter, Submit, ToOrderer, ToParcels};
+use ringkeep_core::wire::{Letter, Submit, ToEntry, ToOrderer, ToParcels};
 use ringkeep_core::{Message, Packet, Sender};
 
 use super::{Incoming, Shared, State};
@@ -21,6 +21,7 @@ fn is_write(message: &Message) -> bool {
         Message::Parcel(ToParcels::Cover { letter, .. }) => {
             matches!(&**letter, Letter::Submit(submit) if writes(submit))
         }
+        Message::Entry(ToEntry::Erase { .. }) => true,
         _ => false,
     }
 }

@@ -19,6 +19,10 @@ fn keys(table: Table, span: Span) -> RangeInclusive<Key> {
     key(table, span.first)..=key(table, span.last)
 }
 
+pub(super) fn all_keys_of(table: Table) -> RangeInclusive<Key> {
+    keys(table, Span::ALL)
+}
+
 /// Writes all the rows or none, and syncs them.
 pub fn commit<'a>(
     writer: &mut Writer,

@@ -5,9 +5,10 @@
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ringkeep_core::Table;
-use ringkeep_store::{Erasure, Keeper, Key, Progress};
+use ringkeep_store::{Erasure, Keeper, Progress};
 
 use super::Result;
+use super::engine::all_keys_of;
 
 const PERIOD: Duration = Duration::from_secs(42 * 3600);
 /// A former member's cache may keep a deleted value for 23 hours first. So that table is also cleaned half way.
@@ -20,9 +21,7 @@ const STEP_BYTES_MIN: u64 = 4 << 20;
 /// A cleaning reads the store twice at most, each time in so many steps.
 const STEPS_MAX: u64 = 1000;
 
-/// Every table whose rows can hold a value.
-const TABLES: [Table; 6] =
-    [Table::Records, Table::SetAside, Table::Drafts, Table::Cache, Table::Notes, Table::Altered];
+const TABLES: &[Table] = [Table::WITH_VALUES_BY_KEY, Table::WITH_VALUES_APART].as_flattened();
 
 /// What the protocol knows.
 #[derive(Clone, Copy, Default)]
@@ -67,8 +66,7 @@ pub struct Forgetting {
 }
 
 fn erasure_of(tables: &[Table], terms: Terms) -> Erasure {
-    let keys = |table: &Table| Key::new(*table as u8, 0)..=Key::new(*table as u8, u128::MAX);
-    Erasure::new(tables.iter().map(keys), terms.may_wipe)
+    Erasure::new(tables.iter().copied().map(all_keys_of), terms.may_wipe)
 }
 
 impl Forgetting {
@@ -86,7 +84,7 @@ impl Forgetting {
             // Unless the node has been in step since the last, this one won't move the store's time on.
             self.alarm.rings_by = now + CACHE_PERIOD;
             self.cache_alarm = None;
-            return &TABLES;
+            return TABLES;
         }
         self.cache_alarm.take_if(|alarm| alarm.rings(in_step_at, now)).map_or(&[], |_| &[Table::Cache])
     }

@@ -24,7 +24,7 @@ pub fn reserve_in(data: &Path) -> Reserve {
 
 pub struct Meter {
     reader: Reader,
-    data: Pinned,
+    pub data: Pinned,
     pub reserve: Reserve,
     cap: u64,
     /// What the reserve has held and still needs. It may take that back even from a disk that is nearly full.

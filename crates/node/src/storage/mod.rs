@@ -13,6 +13,7 @@ mod space;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod wiping;
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -20,7 +21,7 @@ use std::sync::{Arc, PoisonError, mpsc as std_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Batch, Fetch, StoreError};
+use ringkeep_core::{Batch, Fetch, StoreError, Wipe, Wiped};
 use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
@@ -53,6 +54,8 @@ pub enum DiskEvent {
     Synced(Duration),
     Fetched(Fetch),
     Measured(Space),
+    /// With the number of the [`Wipe`].
+    Wiped(u64, Wiped),
     Fault(StoreError),
 }
 
@@ -62,6 +65,7 @@ pub struct Disk {
     threads: [JoinHandle<()>; 2],
     fetcher: Fetcher,
     gauges: Arc<Gauges>,
+    nudge: std_mpsc::SyncSender<()>,
 }
 
 impl Disk {
@@ -74,19 +78,30 @@ impl Disk {
         let meter = Arc::new(Meter::new(reader.clone(), data, cap));
         let upkeep = Upkeep::new(keeper, reader.clone(), Arc::clone(&meter), Arc::clone(&gauges));
         let engine = Engine(reader.clone());
-        let syncer =
-            Syncer { writer, reader, meter, gauges: Arc::clone(&gauges), nudge, report: report.clone() };
+        let syncer = Syncer {
+            writer,
+            reader,
+            meter,
+            gauges: Arc::clone(&gauges),
+            nudge: nudge.clone(),
+            report: report.clone(),
+        };
         let upkeep_report = report.clone();
         let spawn = |name: &str| thread::Builder::new().name(name.into());
         let threads = [
             spawn("sync").spawn(move || syncer.run(queued))?,
             spawn("upkeep").spawn(move || upkeep.run(&nudges, &upkeep_report))?,
         ];
-        Ok(Disk { events, batches, threads, fetcher: Fetcher::new(engine, report), gauges })
+        Ok(Disk { events, batches, threads, fetcher: Fetcher::new(engine, report), gauges, nudge })
     }
 
     pub fn note_record_bytes(&self, bytes: u64) {
         self.gauges.record_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    pub fn wipe(&self, wipe: Wipe) {
+        self.gauges.wipes.lock().unwrap_or_else(PoisonError::into_inner).push_back(wipe);
+        let _ = self.nudge.try_send(());
     }
 
     /// `in_step_at` is since 1970. Without it, the last one stands.
@@ -108,7 +123,7 @@ impl Disk {
 
     /// Blocks until the disk has answered all that was asked of it.
     pub fn close(self) {
-        drop((self.events, self.batches));
+        drop((self.events, self.batches, self.nudge));
         for thread in self.threads {
             thread.join().expect("a storage thread panicked");
         }

@@ -1,18 +1,20 @@
 //! Background care of the store: flushing, merging, cleaning, measuring and scrubbing it.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use ringkeep_core::{Row, Table};
-use ringkeep_store::{Keeper, Reader, Scrub, Usage};
+use ringkeep_core::{Row, Table, Wipe};
+use ringkeep_store::{Erasure, Keeper, Progress, Reader, Scrub, Usage};
 use tokio::sync::mpsc;
 
 use super::forgetting::{Forgetting, Terms};
 use super::meter::Meter;
 use super::space::Space;
+use super::wiping::Chosen;
 use super::{DiskEvent, Result, to_core};
 use crate::trim;
 
@@ -41,6 +43,7 @@ pub struct Gauges {
     /// A batch lacks room. The upkeep lets it go once there is none left to free.
     pub is_batch_waiting: AtomicBool,
     pub terms: Mutex<Terms>,
+    pub wipes: Mutex<VecDeque<Wipe>>,
 }
 
 impl Gauges {
@@ -74,6 +77,9 @@ pub struct Upkeep {
     scrub: Scrub,
     scrub_at: Instant,
     forgetting: Forgetting,
+    wiping: Option<(Erasure, Chosen)>,
+    /// It has yet to go to the damaged stores.
+    wiped: Option<Chosen>,
 }
 
 impl Upkeep {
@@ -81,6 +87,8 @@ impl Upkeep {
         let (scrub, scrub_at) = (Scrub::default(), Instant::now());
         Upkeep {
             forgetting: Forgetting::new(keeper.clean_as_of(), Instant::now()),
+            wiping: None,
+            wiped: None,
             keeper,
             reader,
             meter,
@@ -118,6 +126,11 @@ impl Upkeep {
                 Ok(false) => review_at.saturating_duration_since(Instant::now()),
                 Err(fault) => break fault,
             };
+            if let Some(chosen) = self.wiped.take()
+                && let Err(fault) = self.wipe_damaged_stores(chosen, report.clone())
+            {
+                break fault;
+            }
             if nudges.recv_timeout(wait) == Err(RecvTimeoutError::Disconnected) {
                 return;
             }
@@ -129,6 +142,7 @@ impl Upkeep {
     pub fn work(&mut self) -> Result<bool> {
         let terms = *self.gauges.terms.lock().unwrap_or_else(PoisonError::into_inner);
         let has_worked = self.keeper.flush_if_due()?
+            || self.wipe(terms)?
             || self.forgetting.work(&mut self.keeper, self.walked.table_bytes, terms, Instant::now())?
             || self.keeper.merge_if_due(self.is_quiet)?;
         if has_worked {
@@ -136,6 +150,27 @@ impl Upkeep {
             self.space = self.meter.measure()?;
         }
         Ok(has_worked)
+    }
+
+    /// An order's steps follow each other at once.
+    fn wipe(&mut self, terms: Terms) -> Result<bool> {
+        if self.wiping.is_none() {
+            let wipe = self.gauges.wipes.lock().unwrap_or_else(PoisonError::into_inner).pop_front();
+            self.wiping = wipe.map(Chosen::new).map(|chosen| (chosen.erasure(terms.may_wipe), chosen));
+        }
+        let Some((erasure, _)) = &mut self.wiping else { return Ok(false) };
+        let progress = erasure.step(&mut self.keeper, SCRUB_BYTES_A_STEP)?;
+        self.wiped = self.wiping.take_if(|_| progress == Progress::Done).map(|(_, chosen)| chosen);
+        Ok(progress != Progress::Waiting)
+    }
+
+    /// On a thread of its own, as no flush may wait for that long.
+    fn wipe_damaged_stores(&self, chosen: Chosen, report: mpsc::Sender<DiskEvent>) -> Result<()> {
+        let data = self.meter.data.clone();
+        let wipe = move || {
+            report.blocking_send(DiskEvent::Wiped(chosen.wipe.number, chosen.wipe_damaged_stores(&data)))
+        };
+        Ok(std::thread::Builder::new().name("wipe".into()).spawn(wipe).map(drop)?)
     }
 
     pub fn review(&mut self) -> Result<Space> {

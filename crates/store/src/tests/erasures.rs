@@ -196,3 +196,72 @@ fn filler_in_place_of_a_live_value_is_damage() {
     commit(&mut store, &[(key(1), None)].into()).unwrap();
     assert!(matches!(run(&mut store, Erasure::new([ALL], false)), Err(Error::Damaged(_))));
 }
+
+struct Numbered(Vec<std::ops::RangeInclusive<Key>>);
+
+impl Choice for Numbered {
+    fn keys(&self) -> &[std::ops::RangeInclusive<Key>] {
+        &self.0
+    }
+
+    fn chooses(&self, key: Key, _: Option<&[u8]>) -> Option<bool> {
+        Some(self.0.iter().any(|keys| keys.contains(&key)))
+    }
+}
+
+/// With no manifest, and values of keys 3 and 5 in tables, in a journal and in the witness. Returns the other keys' rows.
+fn damaged() -> (Disk, Numbered, Rows) {
+    let disk = new_disk();
+    disk.state().is_slow = true;
+    let (mut store, mut rows) = filled(&disk);
+    for round in 1..=3 {
+        let changes = [3, 4, 5].map(|number| (key(number), Some(value(number, round)))).into();
+        commit(&mut store, &changes).unwrap();
+        rows = changed(rows, &changes);
+    }
+    disk.remove("manifest").unwrap();
+    disk.sync().unwrap();
+    rows.retain(|it, _| ![key(3), key(5)].contains(it));
+    (disk, Numbered([3, 5].map(|number| key(number)..=key(number)).into()), rows)
+}
+
+fn has_chosen(disk: &Disk) -> bool {
+    pieces_on(disk).iter().any(|piece| piece.starts_with(b"<000003") || piece.starts_with(b"<000005"))
+}
+
+#[test]
+fn a_damaged_store_loses_the_chosen_keys_and_no_other_wherever_the_power_is_cut() {
+    fastrand::seed(1);
+    let ((prepared, chosen, others), mut random) = (damaged(), Rng::with_seed(3));
+    for call in 0.. {
+        let disk = prepared.after_kill();
+        disk.state().fail_from = Some(call);
+        if let Ok(remains) = wipe_remains(&disk, &chosen) {
+            assert_eq!((remains, has_chosen(&disk)), (Remains { wiped_rows: 8, is_in_doubt: false }, false));
+            assert_eq!(wipe_remains(&disk.after_kill(), &chosen), Ok(Remains::default()));
+            return assert!(call > 20 && damage::salvaged(&disk) == others);
+        }
+        for _ in 0..4 {
+            let after = disk.after_power_cut(&mut random);
+            let salvaged = damage::salvaged(&after.after_kill());
+            assert!(others.iter().all(|(key, value)| salvaged.get(key) == Some(value)), "call {call}");
+            assert!(wipe_remains(&after, &chosen).unwrap().is_in_doubt || !has_chosen(&after), "call {call}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_has_lost_its_header_is_reported_if_it_may_be_a_chosen_keys() {
+    for (number, back, is_in_doubt) in [(3, 1, true), (3, 0, false), (100, 1, false)] {
+        let ((disk, chosen, _), harmed) = (damaged(), value(number, 0));
+        for name in table_names(&disk) {
+            let mut state = disk.state();
+            let bytes = &mut state.file(&name).cached;
+            if let Some(at) = bytes.windows(16).position(|it| *it == harmed[..16]) {
+                bytes[at - back] ^= 1;
+            }
+        }
+        assert_eq!(wipe_remains(&disk, &chosen).unwrap().is_in_doubt, is_in_doubt, "{number}, {back}");
+        assert_eq!(has_chosen(&disk), is_in_doubt);
+    }
+}

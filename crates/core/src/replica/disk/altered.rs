@@ -19,6 +19,11 @@ impl<'b, C> Decode<'b, C> for Raw {
     }
 }
 
+/// A row's ID from its key's, so that none replaces another, and the key's from the row's.
+pub(super) fn mixed(id: Id, row: &[u8]) -> Id {
+    Id(id.0 ^ xxhash_rust::xxh3::xxh3_128(row))
+}
+
 pub(super) struct Altered {
     /// How many records have been set aside. `None` if the table is empty.
     count: Option<u64>,
@@ -66,7 +71,7 @@ impl Altered {
     pub fn keep_digest(&mut self, rows: &mut Rows, id: Id, row: Bytes) {
         self.set_only_memory(rows, false);
         rows.put(Table::Meta, Meta::Altered.row(), self.count.get_or_insert(0));
-        rows.put_raw(Table::Altered, Id(id.0 ^ xxhash_rust::xxh3::xxh3_128(&row)), row);
+        rows.put_raw(Table::Altered, mixed(id, &row), row);
     }
 
     /// Sets aside the salvaged records that don't match their sums, or are no records. Returns their IDs.

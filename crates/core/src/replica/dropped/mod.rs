@@ -19,6 +19,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 pub(super) use self::gaps::{answer_recall, close_gaps};
+pub(crate) use self::saved::key_of_saved_swap;
 use crate::context::Context;
 use crate::rules::apply::Recalled;
 use crate::types::{

@@ -30,6 +30,11 @@ struct Row {
     #[n(3)] swapped: Vec<(u64, Record)>,
 }
 
+/// The key of a row that has a swap's old value. The node can do without such a row.
+pub(crate) fn key_of_saved_swap(row: &[u8]) -> Option<Id> {
+    minicbor::decode(row).ok().filter(|row: &Row| !row.swapped.is_empty()).map(|row| row.key)
+}
+
 impl Row {
     fn of(now: Time, key: Id, chain: &Chain, Range { start, end }: Range<usize>) -> Row {
         let before = start.checked_sub(1).map(|last| chain.links[last].note.tick);

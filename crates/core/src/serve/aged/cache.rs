@@ -58,6 +58,10 @@ impl Cache {
         }
     }
 
+    pub fn forget(&mut self, id: Id) {
+        self.states.remove(&id, cost);
+    }
+
     fn follow_era(&mut self, cx: &Context) {
         if std::mem::replace(&mut self.era, cx.cache_era) != cx.cache_era {
             self.states = Recent::default();

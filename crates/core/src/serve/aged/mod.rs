@@ -136,6 +136,16 @@ impl AgedGets {
         None
     }
 
+    /// What is on its way may be an old state too, so that is not cached, and no later get shares it.
+    pub fn forget(&mut self, id: Id) {
+        self.cache.forget(id);
+        let tags = self.errands.iter().filter(|(_, it)| it.peek.id == id).map(|(tag, _)| tag);
+        for tag in Vec::from_iter(tags) {
+            self.errands.update(tag, |it| it.era = it.era.wrapping_sub(1));
+        }
+        self.stand_ins.values_mut().filter(|it| it.id == id).for_each(|it| it.since = None);
+    }
+
     /// A state bears its own time, so unlike a plain get, this kind may share an errand that is under way.
     fn joinable(&self, env: &Env, id: Id, max_age: Duration) -> Option<u64> {
         let is_fit = |it: &Errand| it.max_age <= max_age && it.era == env.cx.cache_era;

@@ -115,11 +115,26 @@ impl Follower {
     /// For spans that can't be polled again just now. They will be read anew.
     pub fn drop_urged(&mut self, span: Span) {
         for span in Vec::from_iter(parts(&self.urged, span)) {
-            self.take_stale(span);
-            for (part, &since) in self.given.overlapping(span.range()) {
-                let part = span.overlap(part.into());
-                self.read.extend(part.map(|part| (part.range(), Reach { since, read_at: None })));
-            }
+            self.read_anew(span);
+        }
+    }
+
+    /// Drops the page that has a value of that key, if one waits.
+    pub fn drop_value(&mut self, id: Id) {
+        let page = |queue: &Queue| {
+            queue.records.get(&id).filter(|it| !it.is_grave()).and(queue.spans.get(&id)).map(Span::from)
+        };
+        for span in [page(&self.fresh), page(&self.stale)].into_iter().flatten() {
+            self.fresh.take(span);
+            self.read_anew(span);
+        }
+    }
+
+    fn read_anew(&mut self, span: Span) {
+        self.take_stale(span);
+        for (part, &since) in self.given.overlapping(span.range()) {
+            let part = span.overlap(part.into());
+            self.read.extend(part.map(|part| (part.range(), Reach { since, read_at: None })));
         }
     }
 

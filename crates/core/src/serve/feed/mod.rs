@@ -96,6 +96,12 @@ impl Feed {
         (LAP_A_NODE * env.ring.listed_peer_count().max(self.places.len()) as u32).clamp(LAP_MIN, LAP_MAX)
     }
 
+    pub fn drop_values(&mut self, ids: &[Id]) {
+        for Session { follower, .. } in self.sessions.values_mut() {
+            ids.iter().for_each(|id| follower.drop_value(*id));
+        }
+    }
+
     fn room(&self) -> usize {
         QUEUE_LEN_MAX.min(QUEUES_LEN / self.sessions.len().max(1))
     }
