@@ -205,6 +205,24 @@ fn a_frozen_member_passes_no_old_state_for_young() -> Checked {
 }
 
 #[test]
+fn a_frozen_reader_drops_its_cache_as_soon_as_it_hears_a_later_time() -> Checked {
+    let (mut ring, key) = vouched_ring()?;
+    assert!(age_of(&mut ring, READER, &key, 10)?.is_some());
+    ring.world.freeze(READER);
+    assert!(ring.put(ORDERER, &key)?.is_ok());
+    ring.run_for(20 * SECOND)?;
+    let latest = ring.version(6, &key)?;
+    ring.world.resume(READER);
+    // What waited for it was sent early in its freeze. No poll sets its clock, so only the reports show the time.
+    ring.world.screen([READER], is!(Time(_)));
+    _ = ring.get(READER, "another")?;
+    let answer = ring.aged_get(READER, &key, 10)?.map(|it| it.split_age().0);
+    assert!(!matches!(answer, Ok(Response::Value(record)) if record.as_ref().map(|it| it.version) != latest));
+    ring.world.lift_snares();
+    ring.finish()
+}
+
+#[test]
 fn a_frozen_gateway_gives_nothing_old_once_it_has_heard_a_later_time() -> Checked {
     let (mut ring, key) = vouched_ring()?;
     let gateway = ring.world.add(Id(7), 7);
@@ -224,7 +242,8 @@ fn a_frozen_gateway_gives_nothing_old_once_it_has_heard_a_later_time() -> Checke
     ring.run_for(100 * MS)?;
     let answer = ring.aged_get(gateway, &key, 10)?.map(|it| it.split_age().0);
     assert!(!matches!(answer, Ok(Response::Value(record)) if record.as_ref().map(|it| it.version) != latest));
-    Ok(())
+    ring.world.lift_snares();
+    ring.finish()
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Rule 26: how old a vouched state may be.
+//! Rule 27: how old a vouched state may be.
 //!
 //! Each node that holds one ages it by two clocks, and believes the one that shows more. Its steady clock can't be
 //! set back, and needs no peer. The ring's goes on while its machine is frozen.

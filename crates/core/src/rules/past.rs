@@ -1,4 +1,4 @@
-//! Rule 26: the states of its spans that a member keeps for gets which allow an age.
+//! Rule 27: the states of its spans that a member keeps for gets which allow an age.
 //!
 //! An orderer names a state by its digest, and vouches for it once [it stands](super::proof::orderers_copy_stands).
 //! A member whose records have that digest keeps the state from then on, as the earlier record of each key that

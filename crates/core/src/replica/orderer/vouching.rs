@@ -1,4 +1,4 @@
-//! Rule 26 at the orderer: while readers allow an age, it reads its span's digest every few seconds, as a page under
+//! Rule 27 at the orderer: while readers allow an age, it reads its span's digest every few seconds, as a page under
 //! rule 12, and tells the members that it stood.
 
 use std::collections::BTreeMap;

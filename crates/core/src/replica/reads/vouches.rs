@@ -1,4 +1,4 @@
-//! Rule 26 at a member: it asks for vouches while it has readers who allow an age, and keeps the states that they name.
+//! Rule 27 at a member: it asks for vouches while it has readers who allow an age, and keeps the states that they name.
 
 use std::time::Duration;
 
