@@ -247,10 +247,11 @@ impl Sequencer {
     }
 
     /// Nothing starts until the next poll, so that what arrives together can merge.
-    pub fn submit(&mut self, tag: Tag, action: Action, deadline: Deadline, permit: &Arc<Permit>) {
+    pub fn submit(&mut self, tag: Tag, mut action: Action, deadline: Deadline, permit: &Arc<Permit>) {
         self.unanswered += 1;
         let is_overdue = deadline.is_too_late();
-        if is_overdue || self.service.node.is_too_busy_for(&deadline) {
+        let must_queue = action.max_age_mut().is_none_or(|it| it.is_zero());
+        if is_overdue || must_queue && self.service.node.is_too_busy_for(&deadline) {
             let refusal = Err(if is_overdue { Failure::Overdue } else { Failure::Overloaded });
             let refusal = self.endings.settle(&action, deadline, refusal);
             self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());

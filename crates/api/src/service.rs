@@ -156,7 +156,8 @@ impl Service {
         request: &Request,
         deadline: Deadline,
     ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
-        let is_too_busy = || request.is_for_records() && self.node.is_too_busy_for(&deadline);
+        let must_queue = request.is_for_records() && !matches!(request, Request::Aged { .. });
+        let is_too_busy = || must_queue && self.node.is_too_busy_for(&deadline);
         if is_too_busy() && !Box::pin(self.lobby.wait(deadline, is_too_busy)).await {
             return Err(Failure::Overloaded);
         }

@@ -83,6 +83,7 @@ enum Room {
     Window,
     FurtherWrites,
     Operators,
+    Peeks,
     StuckRange,
 }
 
@@ -114,6 +115,7 @@ pub(super) struct Admission {
     writes: FxHashMap<Id, usize>,
     further_writes: usize,
     operators: usize,
+    peeks: usize,
     stuck: Stuck,
     /// Whether the queue has had to wait since it was last empty.
     is_blocked: bool,
@@ -183,8 +185,9 @@ impl Admission {
         Line { len: self.queue.len() as u32, gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX) }
     }
 
-    /// Some requests neither wait nor count against the window: an operator's, those of a [`Stuck`] range, and further
-    /// writes of a key, which its orderer combines. The excess of one key or range is refused, or it would fill the line.
+    /// Some requests neither wait nor count against the window: an operator's, those of a [`Stuck`] range, further
+    /// writes of a key, which its orderer combines, and a few gets that allow an age, which cost one short datagram.
+    /// The excess of one key or range is refused, or it would fill the line.
     pub fn lets_pass(&mut self, env: &Env, queued: &Queued) -> Result<bool, Failure> {
         self.keep_period(env);
         let (key, few) = (queued.key(), env.cx.config.tuning.admission_window);
@@ -199,6 +202,7 @@ impl Admission {
             {
                 Room::FurtherWrites
             }
+            (Request::Aged { .. }, _) if self.is_blocked && self.peeks < few => Room::Peeks,
             (request, _) if request.is_for_records() => return Ok(false),
             _ if self.operators < few => Room::Operators,
             _ => return Ok(false),
@@ -219,6 +223,7 @@ impl Admission {
             }
             Room::FurtherWrites => self.further_writes += 1,
             Room::Operators => self.operators += 1,
+            Room::Peeks => self.peeks += 1,
             Room::StuckRange => {}
         }
         let (period, len) = (self.current.number, value_len(&queued.request));
@@ -377,6 +382,7 @@ impl Admission {
             }
             Room::FurtherWrites => self.further_writes -= 1,
             Room::Operators => self.operators -= 1,
+            Room::Peeks => self.peeks -= 1,
             Room::StuckRange => {}
         }
     }
@@ -457,6 +463,24 @@ mod tests {
         admission.current.finished = 100;
         assert_eq!((get(&mut admission, 6, 4), get(&mut admission, 7, 4)), (3, 1));
         assert_eq!(admission.take_followers(Ticket(5)), [Ticket(6)]);
+    }
+
+    #[test]
+    fn a_few_gets_that_allow_an_age_pass_a_blocked_line() {
+        let (mut bench, mut admission) = (Bench::new(), Admission::default());
+        bench.cx.config.tuning.admission_window = 2;
+        let arrived = bench.cx.pace.real_now();
+        let get = |ticket: u64, age| {
+            let request = Request::read(ticket.to_string().into(), secs(age), true);
+            queued(Ticket(ticket), request, arrived, arrived + DEADLINE)
+        };
+        (0..3).for_each(|ticket| admission.enqueue(get(ticket, 0)).unwrap());
+        assert_eq!(std::iter::from_fn(|| admission.poll(&mut bench.env())).count(), 2);
+        let passed = [(3, 0), (4, 10), (5, 10), (6, 10)]
+            .map(|(ticket, age)| admission.lets_pass(&bench.env(), &get(ticket, age)).unwrap());
+        assert_eq!(passed, [false, true, true, false]);
+        admission.note_finished(Ticket(4), true);
+        assert_eq!(admission.lets_pass(&bench.env(), &get(6, 10)), Ok(true));
     }
 
     #[test]

@@ -206,6 +206,7 @@ impl Errand {
                 .for_each(|it| it.ask(env, ToMember::Peek(self.peek)));
         }
         self.stage = Stage::Canvassing(round);
-        self.wake_at = env.cx.now + backoff(env.cx.links.stranger_timeout(), round);
+        let wait = backoff(env.cx.links.stranger_timeout(), round);
+        self.wake_at = env.cx.now + env.cx.budget.wait(Class::Request) + wait;
     }
 }
