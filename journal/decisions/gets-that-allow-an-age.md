@@ -49,7 +49,43 @@ A member's altered rows or memory are never served: its run must have matched by
 
 Neither is built. The tree would spend the bytes that this design saves, and spot checks can't convict. Invited nodes are trusted not to lie, and [the promises](../../docs/promises.md#ages) say what that means here.
 
+## Figures
+
+One run each, with an age of 10 s. Waits are p50 / p99 in ms.
+
+| `ringkeep-sim scale --max-age 10` with | gets | beside that |
+| --- | --- | --- |
+| `--nodes 1000` | 35.5 / 184.8 | Plain: 129 / 245. A node sends 26.5 datagrams a second, not 49.6. 0.09% fall back to a plain get. |
+| `--nodes 20000 --seconds 8 --keys 5000000 --records 200000` | 35.1 / 185.4 | Writes 149 / 318. None of 544,000 requests failed or took 1 s. |
+| 2,000 nodes on cities | 53.6 / 246.9 | The model's floor is 42 / 223. |
+| 1,000 nodes, `rough` churn, 60 s | 35.6 / 371 | None failed, and 0.009% took over 1 s. |
+| 1,000 nodes, eu-west cut off, an age of 600 s | 36 / 195 outside | All were served outside, and 93% inside. |
+| `flash`, with 200 puts a second on the hottest key | 30.8 / 182.8 | |
+| 300 nodes, one request a second in all | 138 / **377** | Plain: 129 / 242. Most ranges are quiet, and most nodes read too seldom to learn that. |
+| 500 nodes, two requests a second through a gateway | 102 / 156 | As plain. It was 131 / 184 until a reader whose ranges are mostly quiet began both gets at once. |
+
+`ringkeep-load bench wan --nodes 600 --keys 20000 --seconds 30 --max-age 10` gave 37.6 / 188.5, and none of 67,708 requests failed. The mean node sent 7.9 KB a second, and the busiest 33.
+
+`bench/gateway.py --connections 1024 --seconds 6`, on 32 quiet cores, before lanes had their own sockets. Every answer was right.
+
+| offered | plain | `--max-age 10`, two runs |
+| --- | --- | --- |
+| 68,000 a second, Redis | 47,000 served, at 141 µs each | All served, at 45 and 39 µs; 48 / 185 and 68 / 259 |
+| 150,000, Redis | 48,000 | 95,000, with a full socket; and all, at 32 µs and 121 / 271 |
+| 68,000, HTTP | | 50,000 and 61,000. The ports took 45 µs a request. |
+
+A Redis answer waits for those before it on its connection. Over HTTP at 3,000 a second, on a busy machine, gets took 30 / 54 and 29 / 68.
+Other such runs had a p99 of 200 to 259. The likely cause is that a gateway among 20,000 waited up to two minutes to measure its position, as one run showed. A reader with no position can't tell which member is nearest.
+
+## What was not kept, or not removed
+
+| | why |
+| --- | --- |
+| The seat for remote readers | On 1,000 nodes it took these gets' p99 from 185 to 170, and gained nothing on cities. It cost every write 5 ms at the median, and a gateway's plain gets and writes 9 to 10 ms at p99. The commit "Give a range's last seat to its remotest readers" has it, and the next removes it. |
+| Hubs' rounds and grants stay | Plain gets of a hot key need all of them. These gets share only the choice of a hub, and the word that a key is hot. |
+
 ## What failed
 
 - One search over all widened gets took over 100 GB. Each answer is judged alone instead.
 - A trial's seeds missed the removal of the confirmation, and of the wait for chosen writes. Both now have a story and the model checker.
+- `internet-ages` failed once: 2 s after a cut was mended, 11 gets were refused as too many. Uplinks were full, and these gets stood in one line with all others. Now the ports leave them to the cache, and 256 may pass the line.
