@@ -1,27 +1,35 @@
 #!/usr/bin/env python3
 """Times bulk commands through one gateway into a ring on the emulated internet, and checks what they give.
 
-Beside each, another client gets 200 keys a second, and its p99 is printed.
+Each step's line has its rate, and that of its middle half; the gateway's traffic for a record; the command's
+peak memory; the microseconds of CPU for a record, of the command, the gateway (its busiest threads) and the
+machine; and the p50/p99 of another client's 200 gets a second.
 """
 
 import argparse
 import asyncio
 import hashlib
 import json
+import math
 import os
 import random
 import re
+import resource
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from threads import thread_times
+
 ROOT = Path(__file__).resolve().parent.parent
-GATEWAY = "127.0.0.2"
+OURS = '{"key":"book/'
 BYSTANDER_KEYS = 5000
 STEPS = ["import", "export", "changes", "diff", "count", "restore", "delete"]
 
@@ -33,10 +41,15 @@ parser.add_argument("--nodes", type=int, default=100, help="members")
 parser.add_argument("--records", type=int, default=1_000_000, help="of 500 bytes each")
 parser.add_argument("--uplink", type=int, default=100, help="a member's, in Mbit/s; the gateway has 1,000")
 parser.add_argument("--port", type=int, default=15000, help="the first")
+parser.add_argument("--gateway", metavar="IP:PORT", help="use this local one's ring, which must be at rest")
+parser.add_argument("--gateway-pid", type=int, help="its process")
+parser.add_argument("--seconds", type=int, default=600, help="stop a step that takes longer")
 parser.add_argument("steps", nargs="*", default=STEPS, help="or batches:RATE, in keys a second")
 ARGS = parser.parse_args()
 RINGKEEP = str(ARGS.programs.resolve() / "ringkeep")
-PORT = ARGS.port - 3
+GATEWAY, _, PORT_TEXT = (ARGS.gateway or f"127.0.0.2:{ARGS.port - 3}").partition(":")
+PORT = int(PORT_TEXT)
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def line(number: int) -> str:
@@ -50,9 +63,10 @@ def write(name: str, numbers: range) -> int:
     return digest(name)
 
 
-def digest(name: str) -> int:
+def digest(name: str, of_ours: bool = True) -> int:
     with Path(name).open() as lines:
-        return sum(hash(it.replace(',"change":"added"', "")) for it in lines)
+        unmarked = (it.strip().replace(',"change":"added"', "") for it in lines)
+        return sum(hash(it) for it in unmarked if it.startswith(OURS) == of_ours)
 
 
 def wait_for(test: Callable[[], object]) -> None:
@@ -91,9 +105,7 @@ def start_ring(stack: ExitStack) -> int:
     ports = f"--join 127.0.0.1:{ARGS.port + 2} --http {http} --resp {resp} --listen {peer} --advertise {peer}"
     env = {"RINGKEEP_EMULATE": "gateway.json", "RINGKEEP_DELAY_LINE": f"{Path.cwd()}/ring/delay-line"}
     gateway = start(stack, f"{RINGKEEP} node --gateway --data gateway --invite ring/invitation {ports}", env)
-    wait_for(
-        lambda: urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{http}/readyz")
-    )
+    wait_for(lambda: OPENER.open(f"http://{http}/readyz"))
     subprocess.run([RINGKEEP, "check", "--wait", "60"], stdout=subprocess.DEVNULL, check=False)
     return gateway
 
@@ -128,36 +140,75 @@ async def get_batches(rate: int, size: int, goes_on: Callable[[], bool]) -> str:
     return f"gets {p50:.0f}/{p99:.0f} ms, {sum(failed for _, failed in results)} failed"
 
 
-def cpu_seconds(gateway: int) -> list[float]:
-    """The gateway's, and the machine's."""
-    own = Path(f"/proc/{gateway}/stat").read_text().split()[13:15]
+def cpu_times(gateway: int) -> Counter[str]:
+    """In microseconds: of the commands that have ended, the machine, and the gateway's threads by name."""
     user, nice, system, _, _, *interrupts = Path("/proc/stat").read_text().split()[1:8]
-    return [sum(map(int, ticks)) / 100 for ticks in (own, [user, nice, system, *interrupts])]
+    commands = resource.getrusage(resource.RUSAGE_CHILDREN)
+    times = thread_times(gateway)
+    times["gateway"] = times.total()
+    times["machine"] = 10_000 * sum(map(int, [user, nice, system, *interrupts]))
+    times["command"] = int(1e6 * (commands.ru_utime + commands.ru_stime))
+    return times
 
 
-def timed(gateway: int, step: str, records: int, command: str) -> str:
-    began, before = time.time(), cpu_seconds(gateway)
+def note_progress(progress: list[tuple[float, int]]) -> None:
+    """How many bytes the gateway has exchanged with members."""
+    with suppress(OSError), OPENER.open(f"http://{GATEWAY}:{PORT}/metrics", timeout=1) as reply:
+        counts = re.findall(r"(?m)^ringkeep_peer_(?:sent|received)_bytes_total (\d+)", reply.read().decode())
+        progress.append((time.time(), sum(map(int, counts))))
+
+
+def middle_rate(progress: list[tuple[float, int]], records: int) -> float:
+    """From a quarter of the bytes to three quarters, so without the start and the last stragglers."""
+    first, whole = progress[0][1], progress[-1][1] - progress[0][1]
+    start = next(it for it in reversed(progress) if it[1] <= first + whole / 4)
+    end = next(it for it in progress if it[1] >= first + whole * 3 / 4)
+    return records * (end[1] - start[1]) / whole / (end[0] - start[0]) if whole else math.nan
+
+
+def timed(gateway: int, step: str, command: str, records: int | None = None) -> dict[str, int]:
+    """Returns the command's summary, which counts the records unless they are given."""
+    progress: list[tuple[float, int]] = []
+    note_progress(progress)
+    began, before = time.time(), cpu_times(gateway)
     with Path("out").open("w") as out, Path("said").open("w") as said:
-        child = subprocess.Popen([RINGKEEP, *command.split()], stdout=out, stderr=said)
+        child = subprocess.Popen([RINGKEEP, *command.split(), "--json"], stdout=out, stderr=said)
     took, memory = 0.0, 0
 
     def goes_on() -> bool:
         nonlocal took, memory
         peaks = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{child.pid}/status").read_text())
         took, memory = time.time() - began, max([memory, *map(int, peaks)])
+        if took > ARGS.seconds:
+            child.terminate()
+            child.wait()
         return child.poll() is None
 
+    def watch() -> None:
+        while child.returncode is None:
+            time.sleep(0.2)
+            note_progress(progress)
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
     beside = asyncio.run(get_batches(200, 1, goes_on))
+    watcher.join()
+    # A node renews its counts each second.
+    time.sleep(1.1)
+    note_progress(progress)
     if child.returncode:
-        sys.exit(f"{step} failed: {Path('said').read_text()[-500:]}")
-    cores = "/".join(
-        f"{(now - then) / took:.1f}" for now, then in zip(cpu_seconds(gateway), before, strict=True)
-    )
+        sys.exit(f"{step} failed after {took:.0f} s, {beside}: {Path('said').read_text()[-600:]}")
+    summary: dict[str, int] = {} if step == "diff" else json.loads(Path("out").read_text())
+    records = records or summary["records"]
+    used = {name: f"{name} {us / records:.1f}" for name, us in (cpu_times(gateway) - before).most_common()}
+    command, whole, machine = (used.pop(it) for it in ("command", "gateway", "machine"))
     print(
-        f"{step}: {records / took:.0f}/s, {took:.1f} s, {memory >> 10} MiB, cores {cores}, {beside}",
+        f"{step}: {records / took:.0f}/s, middle {middle_rate(progress, records):.0f}, {took:.1f} s, "
+        f"{(progress[-1][1] - progress[0][1]) // records} B, {memory >> 10} MiB, "
+        f"{command}, {whole} ({', '.join(list(used.values())[:3])}), {machine}, {beside}",
         flush=True,
     )
-    return Path("out").read_text()
+    return summary
 
 
 def for_seconds(seconds: int) -> Callable[[], bool]:
@@ -169,29 +220,33 @@ def run(gateway: int) -> None:
     count, added = ARGS.records, ARGS.records * 15 // 100
     write("few.jsonl", range(BYSTANDER_KEYS))
     subprocess.run([RINGKEEP, "import", "few.jsonl"], capture_output=True, check=True)
-    whole = write("all.jsonl", range(count))
+    fresh, whole = write("all.jsonl", range(count)), digest("few.jsonl")
+    others = None
     print("idle:", asyncio.run(get_batches(200, 1, for_seconds(8))), flush=True)
     for step in ARGS.steps:
         if step == "import":
-            timed(gateway, step, count, "import all.jsonl")
+            timed(gateway, step, "import all.jsonl")
+            whole = fresh
         elif step == "export":
-            timed(gateway, step, count, "export --out whole.jsonl")
+            timed(gateway, step, "export --out whole.jsonl")
+            earlier, others = others, digest("whole.jsonl", of_ours=False)
             assert digest("whole.jsonl") == whole
+            assert earlier in (None, others)
         elif step == "changes":
             day = write("day.jsonl", range(count, count + added))
             subprocess.run([RINGKEEP, "import", "day.jsonl"], capture_output=True, check=True)
             count, whole = count + added, whole + day
-            timed(gateway, step, count, "export --since whole.jsonl --out changes.jsonl")
+            timed(gateway, step, "export --since whole.jsonl --out changes.jsonl", count)
             assert digest("changes.jsonl") == day
         elif step == "diff":
-            timed(gateway, step, count, "diff changes.jsonl")
+            timed(gateway, step, "diff changes.jsonl", count)
         elif step == "count":
-            found = int(timed(gateway, step, count, "count --prefix book/9"))
+            found = timed(gateway, step, "count --prefix book/9", count)["records"]
             assert found == sum(str(it)[0] == "9" for it in range(count))
         elif step == "restore":
-            timed(gateway, step, ARGS.records, "import whole.jsonl")
+            timed(gateway, step, "import whole.jsonl")
         elif step == "delete":
-            timed(gateway, step, count, "delete --yes --prefix book/9999")
+            timed(gateway, step, "delete --yes --prefix book/9999", count)
         else:
             print(
                 f"{step}:", asyncio.run(get_batches(int(step.split(":")[1]), 50, for_seconds(8))), flush=True
@@ -201,4 +256,4 @@ def run(gateway: int) -> None:
 with tempfile.TemporaryDirectory() as folder, ExitStack() as children:
     os.chdir(folder)
     os.environ.update(RINGKEEP_NODE=f"{GATEWAY}:{PORT}", XDG_STATE_HOME=folder)
-    run(start_ring(children))
+    run(ARGS.gateway_pid or start_ring(children))

@@ -8,16 +8,15 @@ that a record took: of the command, and of each thread of the node that it talks
 import argparse
 import json
 import os
-import re
 import resource
 import socket
 import subprocess
 import tempfile
 import time
-from collections import Counter
 from pathlib import Path
 
 from archivist import digest_of_catalog, digest_of_export, write_catalog
+from threads import thread_times
 
 GET_GAP = 0.002
 
@@ -41,15 +40,6 @@ COMMANDS = {
     "restore": "import all.jsonl",
     "delete": "delete --yes --prefix /books/",
 }
-
-
-def thread_times(pid: int) -> Counter[str]:
-    """In microseconds, by name. Threads that have ended are left out."""
-    times: Counter[str] = Counter()
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
-        times[name] += int((task / "schedstat").read_text().split()[0]) // 1000
-    return times
 
 
 def waits_beside(command: subprocess.Popen[bytes]) -> str:
