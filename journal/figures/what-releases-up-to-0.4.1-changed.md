@@ -1,6 +1,6 @@
 # What releases up to 0.4.1 changed
 
-The changelog had grown to 10,238 words, in which the steps that an operator must take were hard to find. It keeps those. These are its other parts, as they were written.
+The changelog had grown to 10,238 words, in which the steps that an operator must take were hard to find. It keeps those. These are its other parts, as they were written. Its steps were shortened later: CHANGELOG.md at commit `7c793066` has each beside the change that called for it.
 
 ## 0.4.1
 
@@ -229,7 +229,7 @@ Commit `a18be24`.
 - Every node and gateway [shows an outage](../../docs/monitoring.md#outages). `ringkeep ring` lists the nodes lost lately.
 - A node [tests its line](../../docs/network.md#bad-lines), and names what ails it. It logs where a slow request's time went, and has metrics of its budget.
 - `revoke node --with-invitation` and `GET /v1/invitations`. `ringkeep ring` names each top writer's invitation.
-- `require-version`, and a signed apt repository for [unattended upgrades](../../docs/installing.md#unattended-upgrades).
+- `require-version`, and a signed apt repository for [unattended upgrades](../../docs/releasing.md).
 - `import` reports rounded keys, stand-ins for a missing key, and rows of totals.
 
 ### Other fixes
