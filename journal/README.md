@@ -34,6 +34,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [A ring declares that it has grown](decisions/a-ring-declares-that-it-has-grown.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
+- 2027-01-10 [A manual for a newcomer](decisions/a-manual-for-a-newcomer.md)
 - 2027-01-10 [A flood is no slow line](decisions/a-flood-is-no-slow-line.md)
 - 2027-01-10 [A bare quorum is mended at once](decisions/a-bare-quorum-is-mended-at-once.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
