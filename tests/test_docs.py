@@ -7,21 +7,32 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 
 
-def linked_files(page: Path) -> set[Path]:
+def links(page: Path) -> set[tuple[Path, str]]:
+    """Each link's file, and its anchor if it has one."""
     prose = re.sub(r"```.*?```|`[^`\n]*`", "", page.read_text(), flags=re.DOTALL)
-    return {(page.parent / target).resolve() for target in re.findall(r"\]\(([^)#:\s]+)[)#]", prose)}
+    found = re.findall(r"\]\(([^)#:\s]*)(?:#([^)]+))?\)", prose)
+    return {((page.parent / target).resolve() if target else page, anchor) for target, anchor in found}
 
 
-def test_every_link_leads_to_a_file() -> None:
+def anchors(page: Path) -> set[str]:
+    prose = re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
+    headings = re.findall(r"^#+ (.*)", prose, re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_every_link_leads_to_a_file_and_its_heading() -> None:
     names = subprocess.check_output(["git", "ls-files", "*.md"], cwd=ROOT, text=True).splitlines()
-    links = [(name, target) for name in names for target in linked_files(ROOT / name)]
-    assert links
-    assert [(name, target) for name, target in links if not target.exists()] == []
+    found = [(name, *link) for name in names for link in links(ROOT / name)]
+    assert any(anchor for _, _, anchor in found)
+    assert [(name, target) for name, target, _ in found if not target.exists()] == []
+    assert [
+        (name, anchor) for name, target, anchor in found if anchor and anchor not in anchors(target)
+    ] == []
 
 
 def test_the_journals_index_names_every_entry() -> None:
     index = ROOT / "journal/README.md"
-    unlisted = set(index.parent.rglob("*.md")) - linked_files(index) - {index}
+    unlisted = set(index.parent.rglob("*.md")) - {target for target, _ in links(index)} - {index}
     assert unlisted == set(), "put it in a folder of the journal, and run journal/index.py"
 
 
