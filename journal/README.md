@@ -148,6 +148,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
 - 2027-01-10 [Scenarios that fail CI by chance](figures/scenarios-that-fail-ci-by-chance.md)
 - 2027-01-10 [An independent test of edited rosters, and of the limits](figures/an-independent-test-of-edited-rosters.md)
+- 2027-01-10 [An independent test of 0.5.0](figures/an-independent-test-of-0.5.0.md)
 - 2027-01-10 [An independent test of 0.5.0's first fixes](figures/an-independent-test-of-0.5.0s-first-fixes.md)
 - 2027-01-10 [A second reading of 0.5.0's changed tests](figures/a-second-reading-of-0.5.0s-changed-tests.md)
 - 2027-01-10 [A fork's report in the model](figures/a-forks-report-in-the-model.md)
