@@ -19,6 +19,7 @@
 - **One round is not enough.** A gateway that has dropped its cache can fetch the value again from a hub, and the hub from a member, before those have heard. So two more rounds follow, of memory alone.
 - **A crash between removing a set-aside row and wiping it** left nothing to say which row it had been. So each order wipes all that has been removed from those tables.
 - **A file's last page was written in part.** If a power cut had left it unreadable, its copy could not be written back. The test of power cuts in a damaged store found that, and pages are now whole.
+- **A reply may be on its way to a follower** as its archive is scrubbed. An independent test paused one, which then appended the erased value. A scrub now lengthens the lock's file by a byte, and a follower that finds it longer drops its reply and asks again. Taking the value out of that reply would need a list of the keys, and could hit a key that was written again.
 - **`revert` dates lines by their file's time,** so a scrub keeps it, and the file's owner too.
 
 ## Cost

@@ -20,7 +20,7 @@ use super::index::{Index, REREAD, hash_of};
 
 const FORMAT: u32 = 1;
 const CURSOR_FILE: &str = "cursor.json";
-/// Locked by whoever changes the files of lines.
+/// Locked by whoever changes the files of lines. Its length counts the scrubs.
 const TURN_FILE: &str = "turn";
 const SEGMENT_LEN: u64 = if cfg!(test) { 400 } else { 256 << 20 };
 /// No line that `follow` writes is longer.
@@ -119,6 +119,15 @@ impl Turn {
         Ok(Turn { folder: folder.into(), _lock: lock })
     }
 
+    /// A running `follow` then drops the reply that is on its way, which may have a value from before the erasure.
+    pub fn announce_scrub(&self) -> anyhow::Result<()> {
+        match File::options().write(true).open(self.folder.join(TURN_FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            opened => opened.and_then(|turn| turn.set_len(turn.metadata()?.len() + 1)),
+        }
+        .with_context(|| format!("can't write to {}", self.folder.display()))
+    }
+
     /// The first file from that number on that may have a line of one of the keys, whether or not the cursor counts it.
     pub fn next_file_with(&self, first: u32, keys: &[Blob]) -> anyhow::Result<Option<(u32, PathBuf)>> {
         let hashes = HashSet::from_iter(keys.iter().map(|key| hash_of(&key.0)));
@@ -151,6 +160,8 @@ pub struct Writer {
     folder: PathBuf,
     lock: File,
     turn: File,
+    /// As counted before the next lines were asked for.
+    scrubs: u64,
     place: Option<Place>,
 }
 
@@ -167,7 +178,7 @@ impl Writer {
         );
         let turn = File::options().append(true).create(true).open(folder.join(TURN_FILE));
         let turn = turn.with_context(|| format!("can't use the folder {name}"))?;
-        Ok(Writer { folder: folder.into(), lock, turn, place })
+        Ok(Writer { folder: folder.into(), lock, scrubs: turn.metadata()?.len(), turn, place })
     }
 
     /// `None` for a new archive.
@@ -175,7 +186,8 @@ impl Writer {
         self.place.as_ref()
     }
 
-    pub fn append(&mut self, lines: &[u8], prefix: &Option<Blob>, cursor: &str) -> anyhow::Result<()> {
+    /// Saves nothing, and returns false, if the lines may be from before a scrub. They must be asked for again.
+    pub fn append(&mut self, lines: &[u8], prefix: &Option<Blob>, cursor: &str) -> anyhow::Result<bool> {
         let mut save = || {
             if self.place.is_none() {
                 // Before any line, or a kill could leave lines with no cursor. Only a start with `--all` has lines.
@@ -193,17 +205,26 @@ impl Writer {
             }
             let place = self.place.clone().expect("it was just saved");
             self.turn.lock()?;
-            let end = if lines.is_empty() { Ok(place.end) } else { self.write_lines(place.end, lines) };
-            let end = self.turn.unlock().map_err(Into::into).and(end)?;
+            let end = self.write_unless_scrubbed(place.end, lines);
+            let Some(end) = self.turn.unlock().map_err(Into::into).and(end)? else { return Ok(false) };
             let dated = place.dated.or(Some((end, SystemTime::now())));
             let follows_from = place.follows_from.or_else(|| time_past(cursor));
-            self.save(Place { cursor: cursor.into(), end, dated, follows_from, ..place })
+            self.save(Place { cursor: cursor.into(), end, dated, follows_from, ..place }).map(|()| true)
         };
         save().with_context(|| format!("can't save changes to {}", self.folder.display()))
     }
 
     fn save(&mut self, place: Place) -> anyhow::Result<()> {
         Ok(replace(&self.folder.join(CURSOR_FILE), &serde_json::to_vec(self.place.insert(place))?)?)
+    }
+
+    fn write_unless_scrubbed(&mut self, end: Spot, lines: &[u8]) -> anyhow::Result<Option<Spot>> {
+        let scrubs = self.turn.metadata()?.len();
+        let is_scrubbed = std::mem::replace(&mut self.scrubs, scrubs) != scrubs;
+        if lines.is_empty() {
+            return Ok(Some(end));
+        }
+        (!is_scrubbed).then(|| self.write_lines(end, lines)).transpose()
     }
 
     fn write_lines(&self, mut end: Spot, lines: &[u8]) -> anyhow::Result<Spot> {
@@ -478,7 +499,8 @@ mod tests {
         for file in fs::read_dir(folder).unwrap() {
             assert!(memchr::memmem::find(&fs::read(file.unwrap().path()).unwrap(), b"SECRET").is_none());
         }
-        writer.append(&line("b", 10), &None, "d").unwrap();
+        let mut append = |lines: &[u8]| writer.append(lines, &None, "d").unwrap();
+        assert_eq!([append(torn.as_bytes()), append(&line("b", 10))], [false, true]);
         assert_eq!((revisions(folder, "a"), revisions(folder, "b")), ((1..=9).collect(), (1..=10).collect()));
         assert_eq!(modified(), before);
 

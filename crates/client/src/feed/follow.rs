@@ -63,16 +63,16 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         (prefix, cursor) = (kept.clone(), Some(saved.clone()));
     }
     let (mut has_begun, mut complain_at, mut is_lagging) = (false, Instant::now(), false);
-    let mut source = Source::new(&client);
+    let (mut source, mut continues) = (Source::new(&client), false);
     loop {
         let wait = (has_begun && !args.once).then_some(WAIT_SECONDS);
         let request = ChangesRequest {
-            cursor,
+            cursor: cursor.clone(),
             prefix: prefix.clone(),
             values: Some(!args.keys_only),
             limit: None,
             wait,
-            continues: Some(has_begun),
+            continues: Some(continues),
         };
         // A wrong address should show at once.
         let patience = if has_begun && !args.once { Duration::MAX } else { client.timeout() };
@@ -80,14 +80,17 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         let is_last = args.once && reply.caught_up;
         Line::take_from(&mut reply).for_each(|line| line.write(&mut lines));
         let Changes { cursor: next, lagging, .. } = reply;
-        tokio::task::block_in_place(|| {
+        continues = tokio::task::block_in_place(|| {
             if !args.quiet {
                 let mut stdout = io::stdout().lock();
                 words::print_json_lines(&mut stdout, io::stdout().is_terminal(), &lines)?;
                 stdout.flush()?;
             }
-            archive.iter_mut().try_for_each(|archive| archive.append(&lines, &prefix, &next))
+            archive.as_mut().map_or(Ok(true), |archive| archive.append(&lines, &prefix, &next))
         })?;
+        if !continues {
+            continue;
+        }
         if !std::mem::replace(&mut has_begun, true) && !args.once {
             words::note("Following changes. Ctrl-C stops.");
         }

@@ -40,6 +40,7 @@ fn remove_draft(folder: &Path) -> anyhow::Result<()> {
 pub fn scrub(folder: &Path, keys: &[Blob]) -> anyhow::Result<u64> {
     let written = keys.iter().map(serde_json::to_vec).collect::<Result<HashSet<_>, _>>()?;
     let (mut count, mut segment) = (0, 0);
+    Turn::take(folder)?.announce_scrub()?;
     // One file a turn, so that `follow` is not held up for long.
     loop {
         let turn = Turn::take(folder)?;
