@@ -28,7 +28,7 @@ install -D --strip --strip-program="$strip" "$binary" "$stage/usr/bin/ringkeep"
 install -D -m 644 -t "$stage/lib/systemd/system" "$root/packaging/ringkeep.service"
 install -d "$stage/etc/ringkeep"
 install -D -m 644 -t "$stage/usr/share/ringkeep" "$root/packaging/node.toml"
-install -D -m 644 -t "$stage/usr/share/doc/ringkeep" "$root"/docs/*.md
+install -D -m 644 -t "$stage/usr/share/doc/ringkeep" "$root"/docs/*.*
 install -D -m 644 -t "$stage/usr/share/doc/ringkeep/internals" "$root"/docs/internals/*.md
 maintainer=${DEB_MAINTAINER:-The Ringkeep project <ringkeep@example.org>}
 "$root/packaging/deb-notes.sh" "$stage/usr/share/doc/ringkeep" "$version" "$maintainer"

@@ -41,5 +41,7 @@ ringkeep import --dry-run backup.zst | sort | cmp - records
 ringkeep node --config root/usr/share/ringkeep/node.toml --data empty 2>&1 | grep -q -- '--join ADDR'
 # No file of the package is one that an upgrade could ask about.
 [ -z "$(dpkg-deb --ctrl-tarfile "$package" | tar --list | grep conffiles)$(find root/etc -type f)" ]
+# The manual has the files that it tells operators to use.
+ls root/usr/share/doc/ringkeep/alerts.yml root/usr/share/doc/ringkeep/dashboard.json >/dev/null
 lintian --fail-on error,warning "$package"
 echo "$package works"
