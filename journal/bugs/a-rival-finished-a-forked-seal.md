@@ -17,6 +17,8 @@ Each quorum then has the true first state. The rule only waits, so it can't give
 **Cost.** After such a fork, the range waits for that majority. By reading, a second rival that reads none of the stale members would not wait. No scenario with two rivals and a newcomer has been run.
 
 **Tests.** `a_forked_seal_that_a_rival_finishes_*`, which was an expected failure first, and the model's `heard-fork-seal-and-newcomer` (3.3 million states).
+Since a get needs two holders, the stale orderer alone proves nothing to it, and the first story passed without the fix. The fix is still needed:
+a second story cuts the true holders off, and without it the next orderer takes the lone stale copy and serves the old value.
 
 | other fix | verdict |
 | --- | --- |

@@ -32,7 +32,7 @@ fn hide_the_fork(ring: &mut Ring, Order { span, ballot, .. }: Order) {
 }
 
 /// A member restarts so long before the seal, which thus seats both its new run and the newcomer.
-fn finish_a_forked_seal(restart_lead: Micros) -> Checked {
+fn finish_a_forked_seal(restart_lead: Micros, hide_the_rest: fn(&mut Ring) -> Checked) -> Checked {
     let (mut rehearsal, key) = with_a_newcomer()?;
     let id = Id::of_key(key.as_bytes());
     rehearsal.world.snare([RIVAL], is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id)));
@@ -68,14 +68,32 @@ fn finish_a_forked_seal(restart_lead: Micros) -> Checked {
     ring.run_for(25 * MS)?;
     ring.world.cuts.clear();
     ring.run_for(600 * MS)?;
-    ring.world.screen([RIVAL, 3, 4], is!(Member(Read(_))));
+    hide_the_rest(&mut ring)?;
     if let Ok(Response::Value(record)) = ring.get(NEWCOMER, &key)? {
         assert_eq!(record.map(|it| it.version), put.version, "a get is stale");
     }
     Ok(())
 }
 
+fn at_each_lead(hide_the_rest: fn(&mut Ring) -> Checked) -> Checked {
+    (550..=850).step_by(50).try_for_each(|lead| finish_a_forked_seal(lead * MS, hide_the_rest))
+}
+
 #[test]
 fn a_forked_seal_that_a_rival_finishes_proves_no_old_value() -> Checked {
-    (550..=850).step_by(50).try_for_each(|lead| finish_a_forked_seal(lead * MS))
+    at_each_lead(|ring| {
+        ring.world.screen([RIVAL, 3, 4], is!(Member(Read(_))));
+        Ok(())
+    })
+}
+
+/// One report proves nothing to a get, but a new orderer takes a lone copy if it can't do without it.
+#[test]
+fn a_forked_seal_that_a_rival_finishes_gives_the_next_orderer_no_old_value() -> Checked {
+    at_each_lead(|ring| {
+        ring.world.lift_snares();
+        ring.world.screen(0..=NEWCOMER, is!(Pulse(_)));
+        ring.world.cuts = vec![Cut::Apart(vec![RIVAL, 3, 4])];
+        ring.run_for(15 * SECOND)
+    })
 }
