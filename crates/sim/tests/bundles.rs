@@ -1,6 +1,6 @@
 //! Writes that share their messages, and what comes between them.
 
-use ringkeep_core::{Id, Mode};
+use ringkeep_core::{Id, Mode, Tuning};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ORDERER: usize = 2;
@@ -107,4 +107,15 @@ fn a_seal_that_overtakes_a_bundles_accepts_loses_none_of_its_writes() -> Checked
     assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
     ring.world.lift_snares();
     assert_all_written(ring, &[], &keys)
+}
+
+#[test]
+fn a_bundled_write_of_a_value_that_travels_in_pieces_has_a_plain_cover() -> Checked {
+    let tuning = Tuning { piece_len: 1_024, ..Tuning::default() };
+    let (mut ring, keys) = ring(0, Settings { datagram_len: Some(1_200), tuning, ..Settings::default() })?;
+    ring.set_value_len(4_000);
+    let puts = ring.begin_bundle(ENTRY, &keys[..2]);
+    assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
+    assert!(ring.world.totals().modes.has(Mode::Parcel));
+    assert_all_written(ring, &[], &keys[..2])
 }

@@ -231,13 +231,14 @@ impl Proposal {
             if env.cx.links.policy().meters_uplink && len.max(self.bundle_len) <= DATAGRAMS_LEN_MAX {
                 env.cx.budget.expect(ACCEPT_LEN + len);
             }
+            // A parcel's cover travels alone.
+            let is_bundled = accept.is_bundled && parcel.is_none();
+            let letter =
+                Letter::Accept(Accept { passage: passages.next(), is_bundled, ..accept.clone() }.into());
             env.cx.send_value(
                 &env.latest_contact(seat),
-                if accept.is_bundled { 0 } else { len },
-                Parcel::wrap(
-                    parcel,
-                    Letter::Accept(Accept { passage: passages.next(), ..accept.clone() }.into()),
-                ),
+                if is_bundled { 0 } else { len },
+                Parcel::wrap(parcel, letter),
             );
             match parcel {
                 Some(_) => covered.push(member),
