@@ -118,12 +118,16 @@ mod tests {
     }
 
     /// Each report is a round, a sequence number and contents, from the next of three fresh members.
-    fn answer(reports: &[(u32, u64, Content)]) -> Option<Content> {
+    fn reports(reports: &[(u32, u64, Content)]) -> Vec<KeyState> {
         let state = |(seat, &(round, seq, content)): (u8, &_)| {
             let stamp = Stamp { ballot: Ballot { round, ..Ballot::first(1) }, seq };
             KeyState { size: 3, vote: Vote::fresh(seat), stamp, content }
         };
-        proven(&(0..).zip(reports).map(state).collect::<Vec<_>>()).next()
+        (0..).zip(reports).map(state).collect()
+    }
+
+    fn answer(states: &[(u32, u64, Content)]) -> Option<Content> {
+        proven(&reports(states)).next()
     }
 
     #[test]
@@ -138,7 +142,13 @@ mod tests {
         assert_eq!(answer(&[(1, 1, value(1)), (1, 9, value(1))]), Some(value(1)));
         assert_eq!(answer(&[(1, 1, Content::Absent), (1, 9, Content::Absent)]), None);
         assert_eq!(answer(&[1, 5, 9].map(|seq| (1, seq, Content::Absent))), Some(Content::Absent));
-        assert_eq!(answer(&[(1, 1, value(1)), (1, 5, Content::Absent), (1, 9, value(1))]), None);
+    }
+
+    #[test]
+    fn one_absence_between_two_holders_is_not_proven() {
+        let reports = reports(&[(1, 1, value(1)), (1, 5, Content::Absent), (1, 9, value(1))]);
+        assert_eq!(Vec::from_iter(proven(&reports)), [value(1); 2]);
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 5, Content::Absent), (1, 9, value(9))]), None);
     }
 
     #[test]
