@@ -191,7 +191,8 @@ fn put_tagged(ring: &mut Ring, entry: usize, name: u8) -> Checked<Option<Version
 }
 
 /// The first of some puts is sent again, once those machines have restarted and one's notes have been edited.
-fn resend_after_an_edit(puts: u8, restarted: &[usize], edit: impl Fn(&mut Ring)) -> Checked {
+/// The `later` puts come between.
+fn resend_after_an_edit((puts, later): (u8, u8), restarted: &[usize], edit: impl Fn(&mut Ring)) -> Checked {
     let mut ring = filled(one_network())?;
     let first = put_tagged(&mut ring, 0, 0)?;
     (1..puts).try_for_each(|name| put_tagged(&mut ring, 0, name).map(drop))?;
@@ -199,6 +200,10 @@ fn resend_after_an_edit(puts: u8, restarted: &[usize], edit: impl Fn(&mut Ring))
     restarted.iter().for_each(|m| ring.world.crash(*m));
     edit(&mut ring);
     restarted.iter().for_each(|m| ring.world.start(*m));
+    for name in puts..puts + later {
+        ring.run_for(SECOND / 2)?;
+        put_tagged(&mut ring, 0, name)?;
+    }
     for _ in 0..10 {
         ring.run_for(2 * SECOND)?;
         if let Some(version) = put_tagged(&mut ring, 0, 0)? {
@@ -209,11 +214,10 @@ fn resend_after_an_edit(puts: u8, restarted: &[usize], edit: impl Fn(&mut Ring))
     Err(Violation::new("a write that is sent again gets no answer", ""))
 }
 
-#[test]
-fn an_edit_of_a_trails_notes_changes_no_answer_to_a_write_that_is_sent_again() -> Checked {
+fn resend_after_an_edit_of_the_trail(puts: (u8, u8)) -> Checked {
     for m in 0..3 {
         for restarted in [&[m][..], &[0, 1, 2]] {
-            resend_after_an_edit(3, restarted, |ring| {
+            resend_after_an_edit(puts, restarted, |ring| {
                 assert_eq!(
                     ring.world.alter_disk(m, &[Id::of_key(b"busy")], Alteration::Notes, Cover::None),
                     1
@@ -225,10 +229,21 @@ fn an_edit_of_a_trails_notes_changes_no_answer_to_a_write_that_is_sent_again() -
 }
 
 #[test]
+fn an_edit_of_a_trails_notes_changes_no_answer_to_a_write_that_is_sent_again() -> Checked {
+    resend_after_an_edit_of_the_trail((3, 0))
+}
+
+/// The trail is full, so its member remembers its notes, and the later puts leave only that memory.
+#[test]
+fn edited_notes_are_not_remembered_once_their_record_is_mended() -> Checked {
+    resend_after_an_edit_of_the_trail((16, 24))
+}
+
+#[test]
 fn an_edit_of_a_busy_keys_saved_notes_changes_no_answer_to_a_write_that_is_sent_again() -> Checked {
     for m in 0..3 {
         for restarted in [&[m][..], &[0, 1, 2]] {
-            resend_after_an_edit(60, restarted, |ring| assert!(ring.world.alter_saved_notes(m) > 0))?;
+            resend_after_an_edit((60, 0), restarted, |ring| assert!(ring.world.alter_saved_notes(m) > 0))?;
         }
     }
     Ok(())

@@ -195,9 +195,8 @@ impl Chain {
 }
 
 impl DroppedNotes {
-    /// Call it with each state that an orderer sends, and the one that this member had.
+    /// Call it with each state that an orderer sends, and the one that this member had, if that has been swept.
     pub fn observe(&mut self, cx: &Context, id: Id, old: Option<&Record>, new: Option<&Record>) {
-        old.iter().for_each(|old| self.extend_hearsay(cx.now, id, old));
         let tuning = &cx.config.trails;
         let is_busy = |trail: &Trail| {
             trail.note_count() >= tuning.notes_max

@@ -1,0 +1,20 @@
+# Edited notes outlived their row
+
+**Found by** the simulator, in seed 50001198 at 7c793066.
+
+**How it shows.** A member's disk is edited so that a record's notes lose their idempotency keys. The member restarts, and the orderer mends the row. Later the member orders the range, and more writes push those notes out of the trail.
+The first write is sent again with its key, and is applied a second time.
+
+**Cause.** A member remembers a busy key's notes from each write that it takes, and from the row that the write replaces. That row was the edited one.
+A salt covers only a note's ID, tick and whether it applied, so the true note then seemed known already, and the edited one stayed in memory.
+
+**Fix.** A replaced row's notes are remembered only if the row has been swept. Otherwise they count as saved notes do, once another member has the same.
+
+| other fix | verdict |
+| --- | --- |
+| Let the salt cover the whole note | It changes every stored trail's meaning, and an edit could still fit it. |
+| Let the orderer's note replace a remembered one of the same salt | A note that the new trail has already dropped would stay. |
+
+**Test.** `edited_notes_are_not_remembered_once_their_record_is_mended`. The earlier story sent the write again while its note was still in the trail.
+
+**Left.** By reading, an orderer that lacks a key's notes takes them, or a denial of a tag, from one running member. So a changed program can have a resent write applied twice. The promises' limits now say so.
