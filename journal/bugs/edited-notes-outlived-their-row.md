@@ -18,3 +18,9 @@ A salt covers only a note's ID, tick and whether it applied, so the true note th
 **Test.** `edited_notes_are_not_remembered_once_their_record_is_mended`. The earlier story sent the write again while its note was still in the trail.
 
 **Left.** By reading, an orderer that lacks a key's notes takes them, or a denial of a tag, from one running member. So a changed program can have a resent write applied twice. The promises' limits now say so.
+
+## The feed's waiting pages
+
+An independent test altered a running node's memory, and its followers got 295 of 300 records with wrong bytes under true versions. Every cache was checked at each use, but the pages that a node reads ahead for a follower were not,
+and the simulator's fault did not reach them. Each record now waits with a print, and a page that differs is read again. The sum would not do: it leaves out the writer and the tick, which followers are given.
+`records_that_memory_alters_while_they_wait_are_read_anew` tests it, and seeds now alter those pages too. An answer that is being put together within one request is still unchecked.

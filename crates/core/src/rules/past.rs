@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Recoveries;
 use super::ages::{Now, Since};
@@ -27,11 +27,7 @@ pub struct Held {
 }
 
 fn print(id: Id, record: Option<&Record>) -> u64 {
-    let hash = |seed, bytes: &[u8]| xxh3_64_with_seed(bytes, seed);
-    record.iter().fold(hash(0, &id.0.to_le_bytes()), |seed, it| {
-        let seed = hash(seed ^ it.kind as u64, &it.version.bits().to_le_bytes());
-        hash(hash(seed, &it.key), &it.value)
-    })
+    record.iter().fold(xxh3_64(&id.0.to_le_bytes()), |seed, it| it.print(seed))
 }
 
 impl Held {

@@ -59,6 +59,13 @@ impl Record {
         self.sum.is_none_or(|sum| sum == self.hash_bytes())
     }
 
+    /// A quick hash for one run's memory. It leaves the sum out, which a record may gain there.
+    pub fn print(&self, seed: u64) -> u64 {
+        let hash = |seed, bytes: &[u8]| xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed);
+        let seed = codec::with_encoded(&(self.version, self.kind, &self.trail), |rest| hash(seed, &rest));
+        hash(hash(seed, &self.key), &self.value)
+    }
+
     /// What the index adds up. It covers the sum, and all of the trail that outlasts its notes.
     pub fn full_name(&self) -> Version {
         let mut hasher = Sha256::new_with_prefix(*self.sum().0);

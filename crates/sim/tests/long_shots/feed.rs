@@ -10,7 +10,7 @@ use ringkeep_core::{
     Change, Changes, Cursor, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Message,
     Request, Response, Since, Span, TrailTuning, Write, reserved_key,
 };
-use ringkeep_sim::{Checked, Cut, Habits, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Alteration, Checked, Cut, Habits, MS, Ring, SECOND, Settings, is};
 
 fn settings() -> Settings {
     Settings { table_capacity: 1000, cold_reads: true, ..Settings::default() }
@@ -415,6 +415,30 @@ fn follow_from(
         Ok(Response::Changes(Ok(changes))) => Ok(changes),
         other => panic!("{other:?}"),
     }
+}
+
+#[test]
+fn records_that_memory_alters_while_they_wait_are_read_anew() -> Checked {
+    for alteration in Alteration::ALL {
+        let mut ring = Ring::formed(0, settings(), 0..4)?;
+        let mut cursor = follow(&mut ring, 0, None)?.cursor;
+        ring.fill(20)?;
+        ring.run_for(SECOND)?;
+        let mut truth = follow_from(&mut ring, 1, &cursor, 1000, false)?.records;
+        assert!(truth.len() == 20 && ring.world.alter_memory(0, alteration) >= 20);
+        let mut given = Vec::new();
+        loop {
+            let changes = follow_from(&mut ring, 0, &cursor, 1000, true)?;
+            if changes.records.is_empty() && changes.lagging.is_empty() {
+                break;
+            }
+            given.extend(changes.records);
+            cursor = changes.cursor;
+        }
+        [&mut given, &mut truth].into_iter().for_each(|it| it.sort_by_key(|record| record.key.clone()));
+        assert_eq!(given, truth, "{alteration:?}");
+    }
+    Ok(())
 }
 
 #[test]

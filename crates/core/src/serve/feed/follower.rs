@@ -122,7 +122,7 @@ impl Follower {
     /// Drops the page that has a value of that key, if one waits.
     pub fn drop_value(&mut self, id: Id) {
         let page = |queue: &Queue| {
-            queue.records.get(&id).filter(|it| !it.is_grave()).and(queue.spans.get(&id)).map(Span::from)
+            queue.records.get(&id).filter(|(it, _)| !it.is_grave()).and(queue.spans.get(&id)).map(Span::from)
         };
         for span in [page(&self.fresh), page(&self.stale)].into_iter().flatten() {
             self.fresh.take(span);
@@ -142,6 +142,10 @@ impl Follower {
         self.urged.remove(span.range());
         self.overdue.remove(span.range());
         self.stale.take(span)
+    }
+
+    pub fn waiting_records(&mut self) -> impl Iterator<Item = &mut Record> {
+        self.fresh.records.values_mut().chain(self.stale.records.values_mut()).map(|(record, _)| record)
     }
 
     pub fn queued_len(&self) -> usize {
@@ -230,7 +234,7 @@ impl Follower {
                     && record.key.starts_with(&self.interest.prefix)
             };
             let records = ids.iter().zip(&page.records).filter(is_news).map(|(id, it)| (*id, it.clone()));
-            let news = Queue::of_page(span, above == Some(None), records.collect());
+            let news = Queue::of_page(span, above == Some(None), records);
             let is_fresh = sent_at >= self.fresh_from;
             if is_fresh {
                 let earlier = self.take_stale(span);
@@ -285,7 +289,11 @@ impl Follower {
         let mut gained = 0.0;
         for span in self.fresh.front(from, limit) {
             let taken = self.fresh.take(span);
-            records.extend(taken.records.into_values());
+            if taken.is_altered() {
+                self.read_anew(span);
+                continue;
+            }
+            records.extend(taken.records.into_values().map(|(record, _)| record));
             taken.whole.iter().for_each(|whole| push_joined(&mut reread, whole.into()));
             let reached = Vec::from_iter(self.within(span).map(|(part, reach)| (part.range(), reach.since)));
             for (part, since) in &reached {

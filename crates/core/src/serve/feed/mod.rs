@@ -19,8 +19,8 @@ use self::queue::Spans;
 use super::Env;
 use crate::context::pace::RealTime;
 use crate::types::{
-    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Response,
-    Since, Span, Ticket, Time, ms, secs,
+    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Record,
+    Response, Since, Span, Ticket, Time, ms, secs,
 };
 
 /// A lap takes so long for each node of the ring, within these bounds. Each costs a volunteer a round of heartbeats.
@@ -100,6 +100,10 @@ impl Feed {
         for Session { follower, .. } in self.sessions.values_mut() {
             ids.iter().for_each(|id| follower.drop_value(*id));
         }
+    }
+
+    pub fn waiting_records(&mut self) -> impl Iterator<Item = &mut Record> {
+        self.sessions.values_mut().flat_map(|session| session.follower.waiting_records())
     }
 
     fn room(&self) -> usize {

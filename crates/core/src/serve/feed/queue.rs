@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeInclusiveSet;
 
-use crate::types::{Id, Record, Span};
+use crate::types::{Id, Record, Span, kept};
 
 /// What holding a record costs besides its key and value.
 const OVERHEAD: usize = 200;
@@ -29,12 +29,18 @@ pub(super) struct Queue {
     pub spans: Spans,
     /// Those of which it has every record.
     pub whole: Spans,
-    pub records: BTreeMap<Id, Record>,
+    /// Each with its print.
+    pub records: BTreeMap<Id, (Record, u64)>,
     pub len: usize,
 }
 
 impl Queue {
-    pub fn of_page(span: Span, is_whole: bool, records: BTreeMap<Id, Record>) -> Queue {
+    pub fn of_page(span: Span, is_whole: bool, records: impl Iterator<Item = (Id, Record)>) -> Queue {
+        let printed = |record: Record| {
+            let print = record.print(0);
+            (record, print)
+        };
+        let records = BTreeMap::from_iter(records.map(|(id, record)| (id, printed(record))));
         Queue {
             spans: (is_whole || !records.is_empty()).then(|| span.range()).into_iter().collect(),
             whole: is_whole.then(|| span.range()).into_iter().collect(),
@@ -53,6 +59,12 @@ impl Queue {
         let len = records.values().map(cost).sum();
         self.len -= len;
         Queue { spans, whole, records, len }
+    }
+
+    /// Whether memory has changed a record since it came.
+    pub fn is_altered(&self) -> bool {
+        self.records.values().any(|(record, print)| record.print(0) != *print)
+            && kept("a-waiting-page-is-checked")
     }
 
     pub fn merge(&mut self, later: Queue) {
@@ -81,6 +93,6 @@ impl Queue {
     }
 }
 
-fn cost(record: &Record) -> usize {
+fn cost((record, _): &(Record, u64)) -> usize {
     OVERHEAD + record.len()
 }
