@@ -31,7 +31,9 @@ Every figure is the same both ways. The rules on sums and receipts add no wait a
 
 ## What failed
 
-- **Two absences at one stamp.** The p99 stayed within 1.3 ms, but one to seven gets in each run took over a second, where none had. Sweeps leave an absent key a stamp for each member, so those went to the orderer. An absence is now seconded by the next stamp on either side.
+- **Two absences at one stamp.** The p99 stayed within 1.3 ms, but one to seven gets in each run took over a second, where none had. Sweeps leave an absent key a stamp for each member, so those went to the orderer. An absence is now seconded by the next stamp above.
+- **The next stamp on either side.** Two of the first 150 new seeds with a liar hid a put: a laggard's absence from before it seconded the liar's denial at its true stamp.
+  A liar that also claims the laggard's stamp can do that under any rule, as the two are a quorum. But the stamp below was never needed, so it went.
 - **Lying to a new orderer under faults.** In one seed of 30 the orderer had restarted, the third member had missed a put, and the liar denied it. The liar and the laggard are a quorum, so no rule for a majority can tell.
   The seeds' liar now spares new orderers. The stories, in which the honest members have every write, do not.
 - **Two holders in the main model.** Among three seats they are a quorum, so the model no longer needed the clause that a state be chosen. It now checks the weaker rule, which gives every answer that the stronger does. `liars.rs` models the stronger, with up to seven seats.

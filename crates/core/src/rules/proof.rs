@@ -59,7 +59,7 @@ fn prove(reports: &[KeyState], needs_two: bool) -> impl Iterator<Item = Content>
         };
         let seconded = match candidate.content {
             _ if !needs_two || candidate.size == 1 => Some(low),
-            Content::Absent => adjoins_an_absence(candidate, peers()).then_some(low),
+            Content::Absent => precedes_an_absence(candidate, peers()).then_some(low),
             _ => peers().filter(is_alike).filter(is_second).map(|it| it.stamp).min(),
         };
         let Some(seconded) = seconded else { return false };
@@ -78,18 +78,12 @@ fn prove(reports: &[KeyState], needs_two: bool) -> impl Iterator<Item = Content>
         .map(|report| report.content)
 }
 
-/// Whether the next stamp of another seat, below or above, is an absence too. Sweeps leave absences many stamps, and a
-/// liar gains nothing by one between, as it could have given its neighbour's.
-fn adjoins_an_absence<'a>(absence: &KeyState, peers: impl Iterator<Item = &'a KeyState> + Clone) -> bool {
-    let others = peers.filter(|it| it.vote.seat != absence.vote.seat);
-    let stamps = others.clone().map(|it| it.stamp);
-    let next = [
-        stamps.clone().filter(|it| *it <= absence.stamp).max(),
-        stamps.filter(|it| *it >= absence.stamp).min(),
-    ];
-    others
-        .filter(|it| next.contains(&Some(it.stamp)))
-        .any(|it| it.content == Content::Absent && it.stamp.ballot == absence.stamp.ballot)
+/// Whether the next stamp of another seat, at or above, is an absence too, as sweeps leave absences many stamps. One
+/// below would not do: it may be a laggard's, from before the write that a liar denies.
+fn precedes_an_absence<'a>(absence: &KeyState, peers: impl Iterator<Item = &'a KeyState> + Clone) -> bool {
+    let mut later = peers.filter(|it| it.vote.seat != absence.vote.seat && it.stamp >= absence.stamp);
+    let next = later.clone().map(|it| it.stamp).min().filter(|next| next.ballot == absence.stamp.ballot);
+    later.any(|it| Some(it.stamp) == next && it.content == Content::Absent)
 }
 
 /// Rule 26: no reporter sets the quorum for the others.
@@ -149,6 +143,11 @@ mod tests {
         let reports = reports(&[(1, 1, value(1)), (1, 5, Content::Absent), (1, 9, value(1))]);
         assert_eq!(Vec::from_iter(proven(&reports)), [value(1); 2]);
         assert_eq!(answer(&[(1, 1, value(1)), (1, 5, Content::Absent), (1, 9, value(9))]), None);
+    }
+
+    #[test]
+    fn a_laggard_seconds_no_later_absence() {
+        assert_eq!(answer(&[(1, 1, Content::Absent), (1, 5, Content::Absent), (1, 9, value(5))]), None);
     }
 
     #[test]
