@@ -22,5 +22,6 @@ A salt covers only a note's ID, tick and whether it applied, so the true note th
 ## The feed's waiting pages
 
 An independent test altered a running node's memory, and its followers got 295 of 300 records with wrong bytes under true versions. Every cache was checked at each use, but the pages that a node reads ahead for a follower were not,
-and the simulator's fault did not reach them. Each record now waits with a print, and a page that differs is read again. The sum would not do: it leaves out the writer and the tick, which followers are given.
-`records_that_memory_alters_while_they_wait_are_read_anew` tests it, and seeds now alter those pages too. An answer that is being put together within one request is still unchecked.
+and the simulator's fault did not reach them. Each record now waits with a print, and if one differs, all that waits is read again. The sum would not do: it leaves out the writer and the tick, which followers are given.
+`records_that_memory_alters_while_they_wait_are_read_anew` tests it, and seeds now alter those pages too. The first mend dropped only the altered pages. One of the next 200 seeds with few copies showed that the reply, now empty, then vouched for the pages behind them.
+An answer that is being put together within one request is still unchecked.

@@ -419,7 +419,10 @@ fn follow_from(
 
 #[test]
 fn records_that_memory_alters_while_they_wait_are_read_anew() -> Checked {
-    for alteration in Alteration::ALL {
+    let requests = [(1000, true), (2, true), (2, false)];
+    for (alteration, (limit, continues)) in
+        Alteration::ALL.into_iter().flat_map(|it| requests.map(|way| (it, way)))
+    {
         let mut ring = Ring::formed(0, settings(), 0..4)?;
         let mut cursor = follow(&mut ring, 0, None)?.cursor;
         ring.fill(20)?;
@@ -428,9 +431,13 @@ fn records_that_memory_alters_while_they_wait_are_read_anew() -> Checked {
         assert!(truth.len() == 20 && ring.world.alter_memory(0, alteration) >= 20);
         let mut given = Vec::new();
         loop {
-            let changes = follow_from(&mut ring, 0, &cursor, 1000, true)?;
-            if changes.records.is_empty() && changes.lagging.is_empty() {
-                break;
+            let changes = follow_from(&mut ring, 0, &cursor, limit, continues)?;
+            if changes.records.is_empty() {
+                let lags = |key| changes.lagging.iter().any(|span| span.contains(Id::of_key(key)));
+                assert!(truth.iter().all(|it| given.contains(it) || lags(&it.key)), "a change was missed");
+                if changes.lagging.is_empty() {
+                    break;
+                }
             }
             given.extend(changes.records);
             cursor = changes.cursor;

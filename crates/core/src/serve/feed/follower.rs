@@ -286,13 +286,14 @@ impl Follower {
     /// The next records, and the spans that they are the whole of.
     pub fn give(&mut self, limit: usize) -> (Vec<Record>, Vec<Span>) {
         let (mut records, mut reread, from) = (Vec::new(), Vec::new(), self.turn);
-        let mut gained = 0.0;
-        for span in self.fresh.front(from, limit) {
+        let (mut gained, front) = (0.0, self.fresh.front(from, limit));
+        if front.iter().any(|span| self.fresh.is_altered(*span)) {
+            // An empty reply vouches for all that has been read, so no page may stay behind.
+            std::mem::take(&mut self.fresh).spans.iter().for_each(|span| self.read_anew(span.into()));
+            return (records, reread);
+        }
+        for span in front {
             let taken = self.fresh.take(span);
-            if taken.is_altered() {
-                self.read_anew(span);
-                continue;
-            }
             records.extend(taken.records.into_values().map(|(record, _)| record));
             taken.whole.iter().for_each(|whole| push_joined(&mut reread, whole.into()));
             let reached = Vec::from_iter(self.within(span).map(|(part, reach)| (part.range(), reach.since)));

@@ -62,8 +62,8 @@ impl Queue {
     }
 
     /// Whether memory has changed a record since it came.
-    pub fn is_altered(&self) -> bool {
-        self.records.values().any(|(record, print)| record.print(0) != *print)
+    pub fn is_altered(&self, span: Span) -> bool {
+        self.records.range(span.range()).any(|(_, (record, print))| record.print(0) != *print)
             && kept("a-waiting-page-is-checked")
     }
 
