@@ -57,6 +57,7 @@ WAN = "wan --nodes {nodes} --keys 20000 --seconds 46"
 T7 = "throughput --seconds 3"
 LOAD = {
     "wan": (WAN, REAL),
+    "aged": (f"{WAN} --max-age 10", REAL),
     "gateways": (f"{WAN} --gateways 2", REAL),
     "fixed": (f"{T7} --rate 100000 --fixed", FIXED),
     "r3": (f"{T7} --rate 100000", PEAK),
