@@ -103,7 +103,8 @@ pub(crate) async fn erase(node: &Handle, own: Contact, ids: Vec<Id>) -> Result<j
         lost.chain(walk.named.values()).filter(|peer| walk.seen.contains_key(&peer.id()) || !has_left(peer));
     let mut all = BTreeMap::from_iter(peers.map(|peer| (peer.id(), (peer.contact, json::Peer::from(peer)))));
     let nodes = BTreeSet::from_iter(all.keys().copied());
-    all.extend(walk.gateways().map(|guest| (guest.contact.id(), (guest.contact, describe_guest(guest)))));
+    let gateways = walk.gateways_of_the_hour();
+    all.extend(gateways.map(|guest| (guest.contact.id(), (guest.contact, describe_guest(guest)))));
     let unnamed = json::Peer { id: json::RingId(own.id()), addr: own.addr.to_string(), host: String::new() };
     all.entry(own.id()).or_insert((own, unnamed)).0 = own;
 

@@ -22,6 +22,8 @@ const STRETCH: u128 = 64;
 /// The size of the ring, to a node that has no successors to judge it by, such as a gateway.
 const NODES_GUESSED: u128 = 16_384;
 const LOOKUPS_MAX: u128 = 1024;
+/// A gateway calls some member far more often, even when it is idle.
+const GATEWAY_SILENCE_SECONDS_MAX: u32 = 120;
 
 /// This node's own refusal to ask says nothing of the other.
 async fn inspect(node: Handle, other: Option<Contact>) -> Answer {
@@ -93,8 +95,12 @@ impl Walk {
         Ok(walk)
     }
 
-    /// The guests that are no part of the ring, and were none lately.
     pub fn gateways(&self) -> impl Iterator<Item = &Guest> {
+        self.gateways_of_the_hour().filter(|guest| guest.seconds_ago <= GATEWAY_SILENCE_SECONDS_MAX)
+    }
+
+    /// The guests that are no part of the ring, and were none lately. Some may be away.
+    pub fn gateways_of_the_hour(&self) -> impl Iterator<Item = &Guest> {
         let is_node =
             |id| self.named.contains_key(id) || self.lost.contains_key(id) || self.left.contains_key(id);
         self.guests.iter().filter(move |(id, _)| !is_node(id)).map(|(_, guest)| guest)

@@ -278,7 +278,10 @@ impl Sessions {
 
     /// Forgets what has long been unused.
     pub fn tidy(&mut self, now: Tick) {
-        self.peers.keep_since(now.saturating_sub(PEER_LIFE));
+        self.peers.keep_since(|peer| {
+            peer.was_listed = peer.was_listed || self.directory.find(name_of(&peer.key)).is_some();
+            now.saturating_sub(PEER_LIFE.max(peer.guest_life()))
+        });
     }
 
     /// Has every peer show its credential again.

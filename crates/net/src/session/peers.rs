@@ -22,8 +22,10 @@ const FRESH_FOR: Tick = 5 * TICKS_A_SECOND;
 const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
 /// How long one may go on letting in whoever was called.
 pub const MAPPING_LIFE_MAX: Tick = 300 * TICKS_A_SECOND;
-/// A gateway calls some member far more often, even when it is idle.
-const GUEST_LIFE: Tick = 120 * TICKS_A_SECOND;
+/// An erasure names a gateway that has been away for so long, as it may still have the value.
+const GUEST_LIFE: Tick = 3600 * TICKS_A_SECOND;
+/// A former member's neighbours name it for longer. In a large ring an hour's dead would crowd the gateways out.
+const FORMER_MEMBER_LIFE: Tick = 120 * TICKS_A_SECOND;
 /// So many fit in a status.
 const GUESTS_MAX: usize = 128;
 
@@ -35,6 +37,8 @@ pub struct Peer {
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
     pub is_read_only: bool,
+    /// Whether it has been in the table, as no gateway ever is.
+    pub was_listed: bool,
 
     /// Our session to the peer.
     pub session: SessionId,
@@ -91,6 +95,10 @@ impl Peer {
         self.boot.0 >> 32 == SCOUTS_MARK
     }
 
+    pub fn guest_life(&self) -> Tick {
+        if self.was_listed { FORMER_MEMBER_LIFE } else { GUEST_LIFE }
+    }
+
     pub fn renew_session(&mut self) {
         (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), FIRST_COUNTER);
         (self.is_acknowledged, self.openings) = (false, 0);
@@ -111,6 +119,7 @@ impl Sessions {
                 datagram_key: secret.derive(Purpose::Pair, me.min(key), me.max(key), &[]),
                 invitation: None,
                 is_read_only: false,
+                was_listed: false,
                 session: 0,
                 counter: 0,
                 is_acknowledged: false,
@@ -279,7 +288,7 @@ impl Sessions {
 
     fn as_guest(&self, peer: &Peer, now: Tick) -> Option<Guest> {
         let silence = now.saturating_sub(peer.heard);
-        let is_guest = silence <= GUEST_LIFE
+        let is_guest = silence <= peer.guest_life()
             && peer.key != self.me.key
             && !peer.is_scout()
             && !self.is_member(&peer.key)

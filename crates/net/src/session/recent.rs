@@ -69,9 +69,9 @@ impl<V> Recent<V> {
     }
 
     /// Forgets the rest, and gives their memory back.
-    pub fn keep_since(&mut self, since: Tick) {
+    pub fn keep_since(&mut self, mut since: impl FnMut(&mut V) -> Tick) {
         let before = self.entries.len();
-        self.entries.retain(|entry| entry.used >= since);
+        self.entries.retain_mut(|entry| entry.used >= since(&mut entry.value));
         if self.entries.len() < before {
             self.entries.shrink_to(self.entries.len() * 9 / 8);
             self.index = self.entries.iter().zip(0..).map(|(entry, at)| (entry.key, at)).collect();

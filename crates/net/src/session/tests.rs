@@ -344,6 +344,24 @@ fn a_credential_is_asked_of_whoever_is_not_listed() {
 }
 
 #[test]
+fn a_silent_gateway_is_named_for_an_hour_and_a_dropped_member_for_two_minutes() {
+    let ring = Ring::new();
+    let (mut dropped, mut member) = listed_pair(&ring);
+    let mut gateway = ring.start(3);
+    for caller in [&mut dropped, &mut gateway] {
+        assert_eq!(member.hear(caller.me.addr, &caller.one(member.me, b"x")).payloads(), [b"x"]);
+    }
+    member.tidy(1);
+    member.set_directory(list(&[&member]), 1);
+    let named = [119, 121, 3599, 3601].map(|seconds| {
+        let now = seconds * TICKS_A_SECOND;
+        member.tidy(now);
+        [dropped.me, gateway.me].map(|peer| member.guests(now).iter().any(|it| it.contact == peer))
+    });
+    assert_eq!(named, [[true, true], [false, true], [false, true], [false, false]]);
+}
+
+#[test]
 fn a_listed_member_shows_its_credential_when_that_is_required() {
     for has_met in [false, true] {
         let (mut a, mut b) = listed_pair(&Ring::new());

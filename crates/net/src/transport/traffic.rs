@@ -68,7 +68,7 @@ impl Meter {
     }
 
     pub fn tidy(&mut self, now: Tick) {
-        self.met.keep_since(now.saturating_sub(MET_WITHIN));
+        self.met.keep_since(|_| now.saturating_sub(MET_WITHIN));
     }
 
     pub fn count_datagram(&mut self, len: usize) {
