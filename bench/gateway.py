@@ -176,7 +176,8 @@ def measure(protocol: str, rate: int, profiles: bool) -> str:
         f"{micros.total() / requests:.1f} us ({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; "
         f"out {each['datagrams_out']:.2f} of {each['bytes_out']:.0f} B, "
         f"in {each['datagrams_in']:.2f} of {each['bytes_in']:.0f} B, reads {each['reads']:.2f}, "
-        f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms"
+        f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms, "
+        f"load late {waits['generator_late_max_ms']:.0f} ms, failed {waits['failures']}"
     )
 
 

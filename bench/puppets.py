@@ -16,6 +16,8 @@ def enter_network(parser: argparse.ArgumentParser) -> None:
         parser.error("run it under `unshare --net`")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["ip", "address", "add", f"{IP}/15", "dev", "lo"], check=True)
+    # One load stands for many clients. Past half of these ports, each of its connects would search them all.
+    Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("8000 65535")
 
 
 def metrics() -> dict[str, float]:
