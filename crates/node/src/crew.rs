@@ -16,7 +16,7 @@ const CORES_MIN: usize = 4;
 /// Past so many batches, datagrams wait in the socket, and the driver for the hatches.
 const QUEUED_MAX: usize = 64;
 /// Lets datagrams gather.
-const READING_GAP: Duration = Duration::from_millis(1);
+const READING_GAP: Duration = Duration::from_millis(2);
 /// Replies end work, so they go first. But a flood of datagrams must not stop all sending.
 const READS_A_SEND_MAX: usize = 4;
 /// Each turn at the lock may cost a sleep, so a hatch that is behind takes about so many packets at once.

@@ -19,7 +19,7 @@ const RESTS_A_WAIT: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(8);
 /// A request passes the protocol's threads several times, and the ports' thread twice.
 const ROUNDS_A_REST: u32 = 8;
-pub(crate) const ROUND_MAX: Duration = Duration::from_micros(1500);
+const ROUND_MAX: Duration = Duration::from_micros(1500);
 /// Rests are stretched while the protocol's thread queues for this part of the time.
 const QUEUED_PARTS: u32 = 8;
 const STRETCH_STEP: f32 = 1.25;
