@@ -2,7 +2,8 @@
 """Times bulk commands on a local ring, beside another client's gets, and checks what they give.
 
 Each step gets a line with its rate, that client's waits in ms as p50/p99/most, and the microseconds of CPU
-that a record took: of the command, and of each thread of the node that it talks to, and of all nodes.
+that a record took: of the command, of each thread of the first node, to which it talks, of the others' `ring`
+threads, and of all nodes.
 """
 
 import argparse
@@ -30,7 +31,7 @@ parser.add_argument("--records", type=int, default=1_000_000)
 parser.add_argument("--value-bytes", type=int, default=500)
 parser.add_argument("--nodes", type=int, default=3)
 parser.add_argument("--port", type=int, default=7400)
-parser.add_argument("--perf", type=Path, help="a file for perf's record of the first node in the last step")
+parser.add_argument("--perf", type=Path, help="a file for perf's record of the nodes in the last step")
 args = parser.parse_args()
 
 COMMANDS = {
@@ -64,7 +65,8 @@ def own_time() -> float:
 
 def measure(step: str, nodes: list[int], profiles: bool) -> str:
     before, own, began = [thread_times(it) for it in nodes], own_time(), time.monotonic()
-    record = f"perf record -F 499 --call-graph dwarf,32000 -o {args.perf} -p {nodes[0]}".split()
+    pids = ",".join(map(str, nodes))
+    record = f"perf record -F 499 --call-graph dwarf,32000 -o {args.perf} -p {pids}".split()
     perf = subprocess.Popen(record, stderr=subprocess.DEVNULL) if profiles else None
     line = [
         args.command or args.binary,
@@ -82,10 +84,11 @@ def measure(step: str, nodes: list[int], profiles: bool) -> str:
         perf.terminate()
         perf.wait()
     assert said.get("records", said.get("deleted")) == args.records, said
-    threads = " ".join(f"{name} {us / args.records:.1f}" for name, us in used[0].most_common(5))
+    threads = " ".join(f"{name} {us / args.records:.1f}" for name, us in used[0].most_common(4))
+    others = "".join(f" {it['ring'] / args.records:.1f}" for it in used[1:])
     return (
         f"{step}: {args.records / took:.0f}/s, gets {waits}, command {own / args.records:.1f}, "
-        f"first node ({threads}), all {sum(it.total() for it in used) / args.records:.1f}"
+        f"first ({threads}), rings{others}, all {sum(it.total() for it in used) / args.records:.1f}"
     )
 
 
