@@ -79,6 +79,17 @@ fn a_killed_import_writes_only_the_line_of_a_sorted_pile_that_it_has_not_stored(
 }
 
 #[test]
+fn a_repeated_key_whose_lines_are_in_doubt_gets_its_last() {
+    let ((node, shell), line) = (StandIn::start(), "import in --checkpoint mark");
+    stop_midway(&node, &shell, line);
+    let mut saved: serde_json::Value = serde_json::from_str(&shell.read("mark")).unwrap();
+    saved["state"]["reach"] = (KEYS + KEYS / 100).into();
+    shell.write("mark", saved.to_string());
+    shell.run(line).exits(0);
+    assert_holds_catalog(&node, "last");
+}
+
+#[test]
 fn a_pipe_that_differs_anywhere_in_an_unfinished_pile_is_refused() {
     let (node, shell) = StandIn::start();
     let key = stop_midway(&node, &shell, "import --checkpoint mark");

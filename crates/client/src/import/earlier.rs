@@ -18,7 +18,7 @@ pub struct Earlier {
     moment: Option<Moment>,
     /// Given for changes, whose base has been imported again and compared with the ring.
     returned: Option<Returned>,
-    mode: Mode,
+    pub mode: Mode,
 }
 
 impl Earlier {

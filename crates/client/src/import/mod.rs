@@ -205,7 +205,8 @@ pub async fn apply(
         outdated: 0,
         has_unsure_lines: false,
     };
-    let (fed, reading) = sorter::spawn(feed, import.start.clone(), earlier, plan);
+    let linger = if size.is_some() { sorter::FILE_LINGER } else { sorter::PIPE_LINGER };
+    let (fed, reading) = sorter::spawn(feed, import.start.clone(), earlier, plan, linger);
     let result = import.drive(fed).await;
     import.pump.stop().await;
     import.tally.reverted.get_or_init(|| std::mem::take(&mut import.pump.reverted));

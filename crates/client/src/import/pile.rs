@@ -9,6 +9,7 @@ use anyhow::Context;
 use ringkeep_core::{Id, codec};
 use serde::{Deserialize, Serialize};
 
+use super::Mode;
 use super::feed::Row;
 use super::ledger::Mark;
 use crate::export::{Piece, Shelf, Spool};
@@ -73,6 +74,16 @@ pub struct Pile {
 fn rank(key: &[u8], arc_bits: u32) -> (u128, Id) {
     let id = Id::of_key(key);
     (id.0.checked_shr(u128::BITS.saturating_sub(arc_bits)).unwrap_or(0).reverse_bits(), id)
+}
+
+/// For each of the sorted rows, whether its key has a later one that applies whatever it finds.
+fn replaced(rows: &[Row], mode: Mode) -> Vec<bool> {
+    let replaces = |row: &Row| matches!(mode, Mode::Overwrite | Mode::Delete) && row.seen.is_none();
+    let of_one_key = |rows: &[Row]| {
+        let first_kept = rows.iter().rposition(replaces).unwrap_or(0);
+        (0..rows.len()).map(move |at| at < first_kept)
+    };
+    rows.chunk_by(|one, next| one.key == next.key).flat_map(of_one_key).collect()
 }
 
 impl Pile {
@@ -143,7 +154,14 @@ impl Pile {
     }
 
     /// Gives each record with its place in the order of sending, and the place after it. One key's keep their order.
-    pub fn give_out(self, mut take: impl FnMut(Row, Mark, Mark) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    ///
+    /// A sorted pile holds back those that a later one replaces. As neighbours, they would be in doubt together after a
+    /// kill, and the earlier one's value would then pass for somebody's edit.
+    pub fn give_out(
+        self,
+        mode: Mode,
+        mut take: impl FnMut(Row, Mark, Mark) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         if self.sorted().is_none() {
             let mut rows = Vec::from_iter(self.hands.into_iter().flat_map(|hand| hand.fresh));
             rows.sort_by_key(|row| row.mark);
@@ -165,8 +183,10 @@ impl Pile {
             }
             rows.extend(fresh);
             rows.sort_by_cached_key(|row| rank(&row.key, self.arc_bits));
-            for row in rows {
-                take(row, place(turn), place(turn + 1))?;
+            for (is_replaced, row) in replaced(&rows, mode).into_iter().zip(rows) {
+                if !is_replaced {
+                    take(row, place(turn), place(turn + 1))?;
+                }
                 turn += 1;
             }
         }
@@ -179,6 +199,7 @@ mod tests {
     use std::collections::{BTreeMap, BTreeSet};
 
     use super::*;
+    use crate::backup::Seen;
 
     /// Fills a pile with lines whose keys repeat, and returns them as they are sent.
     fn sent(plan: Plan, count: u64, key_of: fn(u64) -> u64) -> (Option<Sorted>, Vec<Row>) {
@@ -197,7 +218,7 @@ mod tests {
             rows.push(row);
             Ok(())
         };
-        pile.give_out(take).unwrap();
+        pile.give_out(Mode::Collect, take).unwrap();
         (sorted, rows)
     }
 
@@ -230,6 +251,19 @@ mod tests {
     fn one_key_on_every_line_fills_no_more_than_the_memory() {
         let (_, rows) = sent(Plan::for_ring_of(20_000), u64::MAX, |_| 0);
         assert!(rows.len() as u64 * 1000 < MEMORY_MAX);
+    }
+
+    #[test]
+    fn only_a_row_with_no_condition_replaces_those_before_it() {
+        let row = |(key, has_condition): (&str, bool)| Row {
+            key: key.into(),
+            seen: has_condition.then_some(Seen::AbsentSince(1)),
+            ..Row::default()
+        };
+        let rows =
+            [("a", true), ("a", false), ("a", false), ("a", true), ("b", false), ("c", false)].map(row);
+        assert_eq!(replaced(&rows, Mode::Overwrite), [true, true, false, false, false, false]);
+        assert_eq!(replaced(&rows, Mode::IfAbsent), [false; 6]);
     }
 
     #[test]

@@ -18,7 +18,9 @@ use super::resume::Done;
 use crate::export::Spool;
 
 /// How long a pile may grow although it is wanted.
-const LINGER: Duration = Duration::from_millis(100);
+pub const PIPE_LINGER: Duration = Duration::from_millis(100);
+/// Nobody waits for a file's first lines, and a short file is then one pile.
+pub const FILE_LINGER: Duration = Duration::from_secs(1);
 /// With the record limit of 1 MiB, these bound what waits for the ledger.
 const FED_RECORDS_MAX: usize = 128;
 const FED_BYTES_MAX: usize = 256 << 10;
@@ -51,6 +53,7 @@ impl State {
 struct Table {
     state: Mutex<State>,
     changed: Condvar,
+    linger: Duration,
 }
 
 impl Table {
@@ -88,7 +91,7 @@ impl Table {
         let state =
             self.wait_until(|it| it.ending.is_some() || it.pile.as_ref().is_some_and(Pile::may_be_sent));
         let (mut state, _) =
-            self.changed.wait_timeout_while(state, LINGER, |it| !it.is_complete()).expect(UNPOISONED);
+            self.changed.wait_timeout_while(state, self.linger, |it| !it.is_complete()).expect(UNPOISONED);
         self.changed.notify_all();
         match state.pile.take().filter(Pile::may_be_sent) {
             Some(pile) => Ok(Some(pile)),
@@ -100,7 +103,7 @@ impl Table {
         let send = |fed| to.blocking_send(Ok(fed)).map_err(|_| anyhow::anyhow!("the import has stopped"));
         while let Some(pile) = self.take()? {
             let (mut fed, mut bytes) = (Fed { sorted: pile.sorted(), ..Fed::default() }, 0);
-            pile.give_out(|row, mark, after| {
+            pile.give_out(earlier.mode, |row, mark, after| {
                 if fed.entries.len() >= FED_RECORDS_MAX || bytes >= FED_BYTES_MAX {
                     send(std::mem::take(&mut fed))?;
                     bytes = 0;
@@ -122,8 +125,10 @@ pub fn spawn(
     start: Done,
     earlier: Earlier,
     plan: Plan,
+    linger: Duration,
 ) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
-    let ((sender, receiver), table) = (mpsc::channel(QUEUED_MAX), Arc::new(Table::default()));
+    let ((sender, receiver), table) =
+        (mpsc::channel(QUEUED_MAX), Arc::new(Table { linger, ..Table::default() }));
     let reading = std::thread::spawn({
         let table = Arc::clone(&table);
         move || {
