@@ -13,7 +13,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -35,9 +35,14 @@ def write_catalog(path: Path, numbers: range, value_bytes: int) -> None:
             out.write(f'/type/edition\t{key}\t1\t2026-01-01T00:00:00\t{head}{notes}"}}\n')
 
 
-def digest_of_catalog(path: Path) -> int:
+def records_of_catalog(path: Path) -> Iterator[tuple[str, ...]]:
     with path.open(encoding="utf-8") as lines:
-        return sum(hash((cells[1], cells[4])) for cells in (it.rstrip("\n").split("\t") for it in lines))
+        for line in lines:
+            yield tuple(json.loads(line).values() if line[0] == "{" else line[:-1].split("\t")[1::3])
+
+
+def digest_of_catalog(path: Path) -> int:
+    return sum(map(hash, records_of_catalog(path)))
 
 
 def digest_of_export(path: Path) -> int:

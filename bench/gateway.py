@@ -7,7 +7,8 @@
 One process plays all the members. Each step is PROTOCOL:RATE, and gets a line with the rate served,
 the waits in ms as p50/p99, and the gateway's CPU a request, in all and by thread.
 
-A step of import:RECORDS runs that command instead, and export:RECORDS then checks them all.
+A step of import:RECORDS runs that command instead, export:RECORDS then checks them all, and
+restore:RECORDS imports that export.
 """
 
 import argparse
@@ -27,7 +28,11 @@ from archivist import digest_of_catalog, digest_of_export, write_catalog
 from puppets import HTTP, IP, PORT, RELEASE, enter_network, mebibytes, metrics
 
 SEED, WARM_UP_SECONDS, JOIN_SECONDS_MAX, SETTLING_SECONDS = 1, 3, 90, 5
-COMMANDS = ("import", "export")
+COMMANDS = {
+    "import": "import catalog.txt",
+    "export": "export --out export.jsonl --prefix /books/",
+    "restore": "import export.jsonl",
+}
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("steps", nargs="*", default=["resp:100000", "http:68000"])
@@ -119,9 +124,9 @@ def measure_command(name: str, records: int, profiles: bool) -> str:
     catalog, export = folder / "catalog.txt", folder / "export.jsonl"
     if name == "import":
         write_catalog(catalog, range(records), 500)
-    words = [catalog] if name == "import" else ["--out", export, "--prefix", "/books/"]
+    words = [folder / it if "." in it else it for it in COMMANDS[name].split()]
     first, usage = read_at(0), resource.getrusage(resource.RUSAGE_CHILDREN)
-    command = start(args.rig_cpus, args.node, name, *words, "--json", "--node", HTTP, log="command.log")
+    command = start(args.rig_cpus, args.node, *words, "--json", "--node", HTTP, log="command.log")
     record = ["perf", "record", "-F", 499, "--call-graph", "dwarf", "-o", args.perf, "-p", node.pid]
     perf = start(args.rig_cpus, *record, log="perf.log") if profiles else None
     said, last = command.communicate()[0], read_at(0)

@@ -7,6 +7,8 @@ threads, and of all nodes.
 """
 
 import argparse
+import csv
+import gzip
 import json
 import os
 import resource
@@ -16,7 +18,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from archivist import digest_of_catalog, digest_of_export, write_catalog
+from archivist import digest_of_catalog, digest_of_export, records_of_catalog, write_catalog
 from threads import thread_times
 
 GET_GAP = 0.002
@@ -36,6 +38,7 @@ args = parser.parse_args()
 
 COMMANDS = {
     "import": "import catalog.txt",
+    "csv": "import catalog.csv.gz",
     "count": "count",
     "export": "export --out all.jsonl",
     "restore": "import all.jsonl",
@@ -96,6 +99,9 @@ with tempfile.TemporaryDirectory() as folder:
     os.chdir(folder)
     os.environ["XDG_STATE_HOME"] = folder
     write_catalog(Path("catalog.txt"), range(args.records), args.value_bytes)
+    if "csv" in args.steps:
+        with gzip.open("catalog.csv.gz", "wt", compresslevel=1, encoding="utf-8", newline="") as table:
+            csv.writer(table).writerows([("key", "value"), *records_of_catalog(Path("catalog.txt"))])
     flags = f"dev --dir ring --nodes {args.nodes} --replicas {min(args.nodes, 7)} --base-port {args.port}"
     with subprocess.Popen([args.binary, *flags.split()], stdout=subprocess.PIPE) as dev:
         try:

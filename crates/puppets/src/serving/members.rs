@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::wire::{
-    AsOf, Command, Content, Expiry, Glimpse, KeyState, Outcome, Peek, Peeked, Postmark, Read, Report,
-    RingTime, SharedOutcome, Submit, TimeCheck, Timeline, TimelineName, ToEntry, ToMember, ToOrderer,
+    AsOf, ChangePage, Command, Content, Expiry, Glimpse, KeyState, Outcome, Peek, Peeked, Poll, Polled,
+    Postmark, Read, Report, RingTime, SharedOutcome, Submit, TimeCheck, Timeline, TimelineName, ToEntry,
+    ToMember, ToOrderer,
 };
 use ringkeep_core::{
-    Id, Message, Packet, Page, Record, Sender, Span, Stamp, Version, Vote, Written, majority,
+    Era, Message, Packet, Page, Record, Sender, Span, Stamp, Tick, Version, Vote, Written, majority,
 };
 
 use super::ForOverlay;
@@ -110,6 +111,7 @@ impl Visit<'_> {
                     self.order_bundle(submit)
                 }
                 Message::Orderer(ToOrderer::Submit(submit)) => self.order(submit),
+                Message::Orderer(ToOrderer::Poll(poll)) => self.poll(poll),
                 Message::Time(TimeCheck::Ask { nonce, standing, .. }) => {
                     let time = ring_time(self.spent);
                     let timeline = Some(Timeline { name: TIMELINE, ..Timeline::default() });
@@ -181,6 +183,31 @@ impl Visit<'_> {
         Peeked { tag: peek.tag, glimpse, direct: None }
     }
 
+    /// The part of a span that is in the range of its first ID.
+    fn first_part(&self, span: Span) -> Span {
+        let successor = self.stage.peers[self.stage.successor(span.first)].id();
+        Span::new(span.first, if span.first <= successor { span.last.min(successor) } else { span.last })
+    }
+
+    /// Enough to give an import its cursor: the page never has a change.
+    fn poll(&mut self, Poll { tag, span, .. }: Poll) {
+        let (range, own) = (self.stage.range(span.first), self.first_part(span));
+        let reply = match range.orderer() == self.me {
+            true => Polled::Page(Box::new(ChangePage {
+                cut_at: (own != span).then_some(own.last),
+                ordered: (own != span).then_some(own),
+                closed: Tick(1),
+                recovered_at: 0,
+                is_whole: false,
+                records: Vec::new(),
+                forgotten_until: Some(Tick(0)),
+                era: Some(Era::default()),
+            })),
+            false => Polled::Refused(Some(range.route.clone())),
+        };
+        self.reply(self.me, self.quorum_time(&range.seats), vec![ToEntry::Polled { tag, reply }.into()]);
+    }
+
     /// Its members send no receipts.
     fn order_bundle(&mut self, bundle: Submit) {
         self.wheel.tally.submits += 1;
@@ -224,9 +251,7 @@ impl Visit<'_> {
             _ if range.orderer() != me => Outcome::Refused(Some(range.route.clone())),
             Command::Bundle(_) => return,
             Command::Scan { span, limit, filter, .. } => {
-                let successor = stage.peers[stage.successor(id)].id();
-                let last = if id <= successor { successor } else { Id::MAX };
-                let own = Span::new(span.first, span.last.min(last));
+                let own = self.first_part(span);
                 let (records, next) = stage.archive.list(own, limit as usize, PAGE_LEN);
                 let next = next.or((own.last < span.last).then(|| own.last.next()));
                 let coming = Outcome::PageComing { len: records.iter().map(len_of).sum() };
