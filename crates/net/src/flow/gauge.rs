@@ -20,7 +20,7 @@ const GAP_MAX: Seconds = 0.25;
 /// The least delay is forgotten after one or two of these, in case the route has changed.
 const BASE_EPOCH: Seconds = 15.0;
 /// So many losses among the last 64 pieces are no longer chance: a short buffer or a policer is dropping them.
-const LOSSES_MAX: u32 = 6;
+pub const LOSSES_MAX: u32 = 6;
 
 /// The moment at which a piece was sent, and the bytes sent up to then.
 #[derive(Clone, Copy, Debug, Default)]

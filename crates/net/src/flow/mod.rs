@@ -12,6 +12,7 @@ mod path;
 mod receiver;
 mod room;
 mod sender;
+mod soundings;
 mod strain;
 #[cfg(test)]
 mod tests;

@@ -43,6 +43,8 @@ pub struct Path {
     pub waiting_since: Seconds,
     /// Unanswered ones.
     pub probes: i32,
+    /// Whether it gets [soundings](super::soundings) while the uplink is busy.
+    pub is_sounded: bool,
     round_trip: Option<Seconds>,
     last_round_trip: Seconds,
     flights: VecDeque<Flight>,
@@ -75,6 +77,7 @@ impl Path {
             pieces_acked: 0,
             waiting_since: now,
             probes: 0,
+            is_sounded: false,
             round_trip: None,
             last_round_trip: 0.0,
             flights: VecDeque::new(),
@@ -121,6 +124,17 @@ impl Path {
     pub fn next_message(&self) -> Option<(usize, Rank)> {
         let open = self.messages.iter().enumerate().filter(|(_, message)| message.pieces_due() > 0);
         open.map(|(at, message)| (at, rank(message))).min_by_key(|(_, rank)| *rank)
+    }
+
+    /// Whether all that it carries are soundings.
+    pub fn only_sounds(&self) -> bool {
+        self.is_sounded && self.messages.is_empty()
+    }
+
+    /// A probe that doesn't put the peer in doubt.
+    pub fn write_sounding(&mut self, sent: Mark, out: &mut Vec<u8>) {
+        self.write(None, true, sent, out);
+        self.probes -= 1;
     }
 
     /// Writes the next piece of a message, or a probe.
@@ -220,7 +234,7 @@ impl Path {
             .pop_front_if(|(flight, _)| flight.sent.at <= expected_by - REORDERING_MAX)
             .is_some()
         {}
-        if self.messages.is_empty() {
+        if self.messages.is_empty() && !self.is_sounded {
             self.flights.clear();
         }
     }

@@ -11,6 +11,7 @@ use super::layout::{Ack, PIECE_LEN};
 use super::pacer::Pacer;
 use super::path::{Path, Rank};
 use super::room::Room;
+use super::soundings::{Soundings, Totals, is_any_calm};
 use super::strain::Strain;
 use super::{RATE_GUESS, Seconds};
 use crate::session::DATAGRAM_LEN_MAX;
@@ -35,7 +36,9 @@ const SILENCE_MAX: Seconds = 6.0;
 const IDLE_MAX: Seconds = 10.0;
 /// By then the sender has given up, or sent it again.
 const STALE_AFTER: Seconds = 30.0;
-const PATHS_MAX: usize = 512;
+/// Past the first limit, a new path takes an idle one's place. A line of 1 Gbit/s has about 1,000 bundles in flight.
+const PATHS_KEPT: usize = 512;
+const PATHS_MAX: usize = 2048;
 const MESSAGES_A_PATH: usize = 1024;
 const WINDOW_MAX: usize = 4096;
 const TURN_TIME: Seconds = 0.0005;
@@ -71,6 +74,9 @@ pub struct Sender {
     findings: Findings,
     strain: Strain,
     room: Room,
+    soundings: Soundings,
+    /// Of short messages, and of pieces that were acknowledged.
+    bytes_through: f64,
     /// `--max-upload`.
     cap: Pacer,
     pieces_acked: usize,
@@ -110,6 +116,8 @@ impl Sender {
             findings: Findings::default(),
             strain: Strain::default(),
             room: Room::default(),
+            soundings: Soundings::default(),
+            bytes_through: 0.0,
             cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
             pieces_acked: 0,
             last_piece_at: 0.0,
@@ -166,9 +174,11 @@ impl Sender {
         if let Some(at) = self.paths.iter().position(|path| path.to == to && !path.is_worn()) {
             return self.paths.get_mut(at);
         }
-        if self.paths.len() == PATHS_MAX {
-            let idle = self.paths.iter().position(|path| path.messages.is_empty())?;
-            self.paths.remove(idle);
+        if self.paths.len() >= PATHS_KEPT {
+            match self.paths.iter().position(|path| path.messages.is_empty() && !path.is_sounded) {
+                Some(idle) => drop(self.paths.remove(idle)),
+                None => (self.paths.len() < PATHS_MAX).then_some(())?,
+            }
         }
         Some(self.paths.push_mut(Path::new(to, fastrand::u32(..), now)))
     }
@@ -177,6 +187,7 @@ impl Sender {
     pub fn note_datagram(&mut self, len: usize, now: Seconds) {
         let limit = self.uplink.clear_at.max(self.last_piece_at + HOLD_MAX);
         self.uplink.charge(len + HEADERS_LEN, 0.0, now);
+        self.bytes_through += (len + HEADERS_LEN) as f64;
         self.uplink.clear_at = self.uplink.clear_at.min(limit);
     }
 
@@ -239,8 +250,25 @@ impl Sender {
         self.write(turn.place, Some(turn.message), turn.room == 1, now, out)
     }
 
+    fn sound(&mut self, now: Seconds, out: &mut Vec<u8>) -> Option<Contact> {
+        let (pieces_acked, pieces_lost) = (self.pieces_acked as u64, self.strain.pieces_lost);
+        let totals =
+            Totals { bytes: self.uplink.total, bytes_through: self.bytes_through, pieces_acked, pieces_lost };
+        let uplink = (self.uplink.rate, self.last_value_at);
+        if let Some(delivered) = self.soundings.review(&mut self.paths, totals, uplink, now) {
+            self.uplink.cut(delivered, 0.0, (now, totals.bytes), Lane::Requests, now);
+        }
+        let place = self.soundings.take_due(&self.paths, now)?;
+        let path = &mut self.paths[place];
+        path.write_sounding(Mark { at: now, on_path: path.pacer.total, on_uplink: totals.bytes }, out);
+        Some(path.to)
+    }
+
     pub fn next(&mut self, now: Seconds, out: &mut Vec<u8>) -> Next {
         out.clear();
+        if let Some(to) = self.sound(now, out) {
+            return Next::Piece(to, Lane::Probe);
+        }
         if let Some(turn) = self.turn.take().filter(|turn| self.goes_on(turn, now)) {
             return self.take_turn(turn, now, out);
         }
@@ -318,9 +346,11 @@ impl Sender {
         let is_its = |path: &Path| (path.to.key, path.flow) == (from, ack.flow);
         let Some(place) = self.paths.iter().position(is_its) else { return };
         let path = &mut self.paths[place];
-        let (before, lane) = (path.pieces_acked, path.first_lane());
+        let (before, is_sounding) = (path.pieces_acked, path.only_sounds());
+        let lane = if is_sounding { Lane::Requests } else { path.first_lane() };
         let newest = path.handle_ack(ack, &mut self.strain, now);
         self.pieces_acked += path.pieces_acked - before;
+        self.bytes_through += ((path.pieces_acked - before) * ON_WIRE_LEN) as f64;
         let Some(sent) = newest else { return };
 
         let spell = (path.round_trip() / 2.0).clamp(0.005, 0.05);
@@ -337,7 +367,8 @@ impl Sender {
                 path.calm = Some((now, delivery.on_uplink));
                 path.pacer.grow(delivery.on_path, lag, lane, f64::INFINITY);
                 self.room.note_calm(delivery.on_uplink, now);
-                let ceiling = if lane == Lane::Bulk { self.room.ceiling(now) } else { f64::INFINITY };
+                let ceiling =
+                    if lane == Lane::Bulk { self.room.ceiling(now) } else { self.soundings.ceiling(now) };
                 // The next message may be for a far peer, whose news will take longer.
                 self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG), lane, ceiling);
                 self.findings.note_calm(from, delivery.on_uplink);
@@ -352,7 +383,9 @@ impl Sender {
                 let is_further_on = self.findings.note_rate(from, delivery.on_uplink)
                     > MUCH_MORE * delivery.on_uplink
                     || self.is_uplink_cleared(delivery, now);
-                if is_further_on && !is_own {
+                if is_sounding && is_any_calm(&self.paths, now) {
+                    return;
+                } else if is_further_on && !is_own && !is_sounding {
                     return self.paths[place].pacer.cut(
                         delivery.on_path,
                         queue,

@@ -1,3 +1,4 @@
+mod crowds;
 mod household;
 mod link;
 mod net;

@@ -60,7 +60,10 @@ thread_local! {
 }
 
 pub fn contact(peer: usize) -> Contact {
-    Contact { key: NodeKey([peer as u8; 32]), addr: ([192, 0, 2, peer as u8], 1).into() }
+    let [high, low] = (peer as u16).to_be_bytes();
+    let mut key = [low; 32];
+    key[1] = high;
+    Contact { key: NodeKey(key), addr: ([192, 0, 2, low], 1).into() }
 }
 
 pub fn filler(seed: u64, len: usize) -> Vec<u8> {
@@ -138,7 +141,7 @@ impl Net {
         while runs && let Next::Piece(to, _) = self.sender.next(self.now, &mut piece) {
             let len = piece.len() + OVERHEAD;
             let jitter = self.ordered_jitter * self.jitter_rng.f64();
-            let peer = usize::from(to.key.0[0]);
+            let peer = usize::from(u16::from_le_bytes([to.key.0[0], to.key.0[1]]));
             let left = self.uplink.pass(1 + peer, len, self.now);
             if let Some(left) = left.and_then(|left| self.radio.pass(0, len, left + jitter)) {
                 self.post(left, peer, Packet::Piece(peer, piece.clone()));
