@@ -24,7 +24,7 @@ use crate::readiness::Readiness;
 /// Three quarters of the requests that a node takes on, so that imports leave room for other clients.
 const BATCHED_MAX: usize = 12_288;
 /// A gateway takes on at least so many times as many.
-const GATEWAY_BATCH_ROOMS: usize = 2;
+const GATEWAY_BATCH_ROOMS: usize = 3;
 
 /// The bytes that the pages under way may come to: room for 32 of the longest, which is what an export asks for.
 const PAGES_LEN_MAX: usize = 32 * (PAGE_LEN_MAX + KEY_LEN_MAX + VALUE_LEN_MAX);

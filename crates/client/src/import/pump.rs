@@ -27,7 +27,7 @@ const BATCHES_IN_FLIGHT_MAX: usize = 192;
 /// In a slow link's queue, a batch must still arrive within the request's timeout.
 const BYTES_A_WINDOW_RECORD: usize = 2048;
 /// A gateway takes as many records at once as so many members.
-const NODES_A_GATEWAY: usize = 2;
+const NODES_A_GATEWAY: usize = 3;
 const STOP_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Pump {
