@@ -10,7 +10,6 @@ import argparse
 import asyncio
 import hashlib
 import json
-import math
 import os
 import random
 import re
@@ -26,7 +25,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from threads import thread_times
+from meters import middle_rate, thread_times
 
 ROOT = Path(__file__).resolve().parent.parent
 OURS = '{"key":"book/'
@@ -156,14 +155,6 @@ def note_progress(progress: list[tuple[float, int]]) -> None:
     with suppress(OSError), OPENER.open(f"http://{GATEWAY}:{PORT}/metrics", timeout=1) as reply:
         counts = re.findall(r"(?m)^ringkeep_peer_(?:sent|received)_bytes_total (\d+)", reply.read().decode())
         progress.append((time.time(), sum(map(int, counts))))
-
-
-def middle_rate(progress: list[tuple[float, int]], records: int) -> float:
-    """From a quarter of the bytes to three quarters, so without the start and the last stragglers."""
-    first, whole = progress[0][1], progress[-1][1] - progress[0][1]
-    start = next(it for it in reversed(progress) if it[1] <= first + whole / 4)
-    end = next(it for it in progress if it[1] >= first + whole * 3 / 4)
-    return records * (end[1] - start[1]) / whole / (end[0] - start[0]) if whole else math.nan
 
 
 def timed(gateway: int, step: str, command: str, records: int | None = None) -> dict[str, int]:

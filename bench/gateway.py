@@ -20,11 +20,12 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from archivist import digest_of_catalog, digest_of_export, write_catalog
+from meters import middle_rate
 from puppets import HTTP, IP, PORT, RELEASE, enter_network, mebibytes, metrics
 
 SEED, WARM_UP_SECONDS, JOIN_SECONDS_MAX, SETTLING_SECONDS = 1, 3, 90, 5
@@ -85,10 +86,13 @@ def ask_rig(*prompt: str) -> str:
 def read_at(when: float) -> Reading:
     time.sleep(max(0, when - time.time()))
     sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
-    threads = {
-        task: ((task / "comm").read_text().strip(), int((task / "schedstat").read_text().split()[0]))
-        for task in Path(f"/proc/{node.pid}/task").iterdir()
-    }
+    threads = {}
+    for task in Path(f"/proc/{node.pid}/task").iterdir():
+        with suppress(OSError):
+            threads[task] = (
+                (task / "comm").read_text().strip(),
+                int((task / "schedstat").read_text().split()[0]),
+            )
     drops = sum(int(fields[-1]) for fields in sockets if fields[1].endswith(f":{PORT:04X}"))
     return Reading(time.time(), json.loads(ask_rig("\n")), drops, threads)
 
@@ -129,7 +133,11 @@ def measure_command(name: str, records: int, profiles: bool) -> str:
     command = start(args.rig_cpus, args.node, *words, "--json", "--node", HTTP, log="command.log")
     record = ["perf", "record", "-F", 499, "--call-graph", "dwarf", "-o", args.perf, "-p", node.pid]
     perf = start(args.rig_cpus, *record, log="perf.log") if profiles else None
-    said, last = command.communicate()[0], read_at(0)
+    readings = [first]
+    while command.poll() is None:
+        readings.append(read_at(time.time() + 0.25))
+    said, last = command.communicate()[0], readings[-1]
+    progress = [(it.at, it.tally["bytes_in" if name == "export" else "bytes_out"]) for it in readings]
     own = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(usage[:2])
     if perf:
         perf.terminate()
@@ -140,8 +148,10 @@ def measure_command(name: str, records: int, profiles: bool) -> str:
     micros, sent = thread_micros(first, last), last.tally["bytes_out"] - first.tally["bytes_out"]
     threads = " ".join(f"{name} {us / records:.1f}" for name, us in micros.most_common() if us > records / 5)
     return (
-        f"{name} {records / json.loads(said)['seconds']:.0f} a second, {micros.total() / records:.1f} us "
-        f"({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; command {1e6 * own / records:.1f} us; "
+        f"{name} {records / json.loads(said)['seconds']:.0f} a second, "
+        f"middle {middle_rate(progress, records):.0f}, "
+        f"{micros.total() / records:.1f} us ({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; "
+        f"command {1e6 * own / records:.1f} us; "
         f"out {sent / records:.0f} B, {records / submits:.1f} records a submit, "
         f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms"
     )

@@ -21,7 +21,7 @@ from collections.abc import Callable
 from functools import cache, partial
 from pathlib import Path
 
-from threads import thread_times
+from meters import thread_times
 
 IN_FLIGHT, TOGETHER = 64, 16
 # As redis-benchmark names them.

@@ -19,7 +19,7 @@ import time
 from pathlib import Path
 
 from archivist import digest_of_catalog, digest_of_export, records_of_catalog, write_catalog
-from threads import thread_times
+from meters import thread_times
 
 GET_GAP = 0.002
 
