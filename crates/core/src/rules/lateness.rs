@@ -6,7 +6,7 @@
 //! members of a range vouch for it, it *breaks* the timeline there, which voids that range's writes from before.
 //! The broken time can't say which those are, so a write names the breaks that its entry node knew at its outset.
 //!
-//! Times come here as arguments. `node/timekeeper.rs` gathers them.
+//! Times come here as arguments. `node/timekeeper` gathers them.
 
 use std::time::Duration;
 

@@ -4,19 +4,20 @@
 //! peers show this one to have *missed* counts against every write that had arrived by then.
 
 mod ages;
+mod dating;
+mod warnings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use self::dating::Due;
 use super::config::Config;
 use super::pace::RealTime;
 use crate::rules::lateness::{
     self, LEAD_UNHEEDED_MICROS, lead_over_paused, may_lead_a_break, may_pass_a_break,
 };
-use crate::types::{Boot, Id, Mark, Span, kept, least_elsewhere, ms, secs};
-use crate::wire::{
-    Break, Date, Outset, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName,
-};
+use crate::types::{Boot, Id, Mark, Span, kept, ms, secs};
+use crate::wire::{Break, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
 const PROBATION: Duration = secs(5);
@@ -30,42 +31,10 @@ const MEETING_TIME: Duration = secs(5);
 const DELIVERY_TIME: Duration = ms(50);
 const NAME_SPREAD: u64 = 1_000_000;
 const RANK_SPREAD: u64 = 100_000;
-/// No machine is saved and put back within this.
-const WAY_TIME_UNREMARKED: Duration = ms(1800);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
 /// Clocks that may be this close agree.
 pub(crate) const TOLERANCE: Duration = ms(100);
-/// A reading that was given before the clock was set is void afterwards, by so much.
-const SETTING_LEAP: Duration = secs(3600);
-
-/// When a write must have begun, on the driver's clock with the time that it missed added.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Due {
-    by: RealTime,
-    /// From when it reached this machine until `by`, though that was before this run began.
-    time_allowed: Duration,
-    /// `None` for what only reads.
-    keys: Option<Span>,
-    /// When it got its ID.
-    named_at: RealTime,
-    /// How long it may take to leave this machine.
-    sending_time: Duration,
-    /// Whether it is for its orderer to say if a break voids it.
-    pub defers_to_orderer: bool,
-}
-
-impl Due {
-    pub fn for_write(self, keys: Span, named_at: RealTime, sending_time: Duration) -> Due {
-        Due { keys: Some(keys), named_at, sending_time, ..self }
-    }
-
-    /// With the same outset.
-    pub fn sooner_by(self, time: Duration) -> Due {
-        let by = RealTime::from_micros(self.by.as_micros().saturating_sub(time.as_micros() as u64));
-        Due { by, time_allowed: self.time_allowed.saturating_sub(time), ..self }
-    }
-}
 
 /// That a quorum may have saved writes in this clock's future. The node begins none until that is settled.
 #[derive(Clone, Copy)]
@@ -429,76 +398,6 @@ impl RingClock {
         }
     }
 
-    pub fn is_warned(&self) -> bool {
-        self.warning.is_some()
-    }
-
-    pub fn holds_writes(&self) -> bool {
-        self.doubt.is_some()
-    }
-
-    /// The time that it may be, for all that this node has heard.
-    fn latest(&self, now: RealTime) -> RingTime {
-        let warned =
-            self.warning.map(|(time, at)| RingTime(time.0.wrapping_add((now - at).as_micros() as u64)));
-        warned.filter(|time| time.lead_over(self.at(now)) > 0).unwrap_or(self.at(now))
-    }
-
-    /// Takes in the time of a promise. A machine that was paused can win its range back before its next check, but
-    /// only with a promise from a member that has the writes made meanwhile.
-    pub fn hear_promise(&mut self, time: RingTime, timeline: Option<Timeline>, now: RealTime) {
-        match self.is_foreign(timeline.as_ref().map(|it| it.name)) {
-            true => self.raise_doubt(now),
-            false => self.hear(time, now),
-        }
-        timeline.iter().for_each(|theirs| self.learn(theirs, Some(time), now));
-    }
-
-    fn hear(&mut self, time: RingTime, now: RealTime) {
-        if time.lead_over(self.at(now)) > LEAD_UNHEEDED_MICROS {
-            let latest = time.or_later(self.latest(now));
-            (self.warning, self.wants_check) = (Some((latest, now)), true);
-        }
-    }
-
-    /// The same for a promise of a member whose clock is not yet proven.
-    pub fn hear_no_time(&mut self, now: RealTime) {
-        if kept("an-untimed-promise-waits-for-a-poll") {
-            self.raise_doubt(now);
-        }
-    }
-
-    /// The votes for any newer write came with postmarks, however slowly this clock has run since its last poll.
-    pub fn hear_postmark(&mut self, postmark: Postmark, now: RealTime) {
-        if self.is_set && postmark.is_in_time(self.at(now)) {
-            self.note_agreement(now);
-        }
-        if self.is_set && postmark.is_after(self.at(now)) && kept("a-later-postmark-holds-a-late-write") {
-            let is_later =
-                |it: &Postmark| it.lead(0).zip(postmark.lead(0)).is_some_and(|(it, new)| it.exceeds(new));
-            let known = self.later_postmark.map(|(it, _)| it).filter(is_later);
-            self.later_postmark = Some((known.unwrap_or(postmark), now));
-        }
-    }
-
-    /// Whether a write must wait for a poll. To refuse it would let one wild clock refuse them all.
-    pub fn holds_for_postmark(&mut self, date: &Date, arrived: RealTime) -> bool {
-        let is_held = self.fellows_asked_at < arrived
-            && self.later_postmark.is_some_and(|(it, _)| it.is_after(date.begin_by));
-        self.wants_fellows |= is_held;
-        is_held
-    }
-
-    /// For a poll in which nobody was asked before `began`.
-    pub fn note_poll(&mut self, began: RealTime, has_asked_fellows: bool) {
-        self.checked_at = began;
-        if has_asked_fellows {
-            (self.fellows_asked_at, self.wants_fellows) = (began, false);
-            self.warning.take_if(|(_, at)| *at <= began);
-            self.later_postmark.take_if(|(_, at)| *at <= began);
-        }
-    }
-
     /// Wall clocks mostly agree, so nodes that start apart have little to settle when they meet.
     pub fn start_from(&mut self, wall_clock: Mark, now: RealTime) {
         self.offset.get_or_insert(wall_clock.0.wrapping_sub(now.as_micros()));
@@ -600,122 +499,6 @@ impl RingClock {
         let is_doubted = self.is_disputed || self.warning.is_some();
         self.error(now).filter(|_| self.is_set() && !is_doubted && now >= self.probation_ends)
     }
-
-    pub fn due(&self, time: RealTime) -> Due {
-        Due { by: time + self.missed, ..Due::default() }
-    }
-
-    /// For a write that had `waited` for so long by `now`.
-    pub fn due_after(&self, waited: Duration, now: RealTime, time: RealTime) -> Due {
-        Due { time_allowed: waited + (time - now), ..self.due(time) }
-    }
-
-    /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.
-    pub fn reading(&self, time: RealTime) -> RealTime {
-        time + self.missed + if self.is_set() { SETTING_LEAP } else { Duration::ZERO }
-    }
-
-    pub fn left(&self, due: Due, now: RealTime) -> Duration {
-        if self.is_void(due) { Duration::ZERO } else { due.by - (now + self.missed) }
-    }
-
-    /// A fence does not say when its reading was given, so that is taken to be no more than `deadline` before it ends.
-    pub fn age(&self, due: Due, deadline: Duration, now: RealTime) -> Duration {
-        now + self.missed + due.time_allowed.min(deadline) - due.by
-    }
-
-    pub fn is_void(&self, due: Due) -> bool {
-        let is_older = self.voided_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
-        due.keys.is_some() && (is_older || !due.defers_to_orderer && self.is_broken(due))
-    }
-
-    pub fn is_broken(&self, due: Due) -> bool {
-        self.outset(due).is_broken == Some(true)
-    }
-
-    fn began(&self, due: Due) -> RingTime {
-        RingTime(self.at(due.by).0.wrapping_sub((self.missed + due.time_allowed).as_micros() as u64))
-    }
-
-    fn outset(&self, due: Due) -> Outset {
-        let was_known = |rank: &Rank| {
-            self.news.get(rank).is_some_and(|it| !it.may_lead && it.at.lead_over(self.began(due)) <= 0)
-        };
-        let outset = self.timeline.outset(was_known);
-        let is_broken = due.keys.is_some_and(|keys| !self.timeline.covers_all(keys, &outset));
-        Outset { is_broken: is_broken.then_some(true), ..outset }
-    }
-
-    /// Whether a write's entry node was on another timeline at its outset, or had yet to hear of a break.
-    pub fn voids(&self, key: Id, date: &Date) -> bool {
-        let is_void =
-            |it: &Outset| it.is_broken == Some(true) || self.is_set && !self.timeline.covers(key, it);
-        date.outset.as_ref().is_some_and(is_void)
-    }
-
-    pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
-        let left = self.left(due, now);
-        let error = self.sure_error(now).map(|error| error + (left - least_elsewhere(left)));
-        self.is_set().then_some(Date {
-            begin_by: self.at(now + left),
-            outset: Some(self.outset(due)),
-            way_ms_max: (self.checked_at <= due.named_at)
-                .then(|| (WAY_TIME_UNREMARKED + due.sending_time).as_millis() as u32),
-            left_ms: left.as_millis() as u32,
-            epoch: None,
-            // The receiver needs some of the time for its own error.
-            error_ms: error
-                .filter(|error| *error < left / 2)
-                .and_then(|error| error.as_millis().try_into().ok()),
-        })
-    }
-
-    /// The time until a date by this clock, and the part of it that is certainly left.
-    pub fn time_until(&mut self, key: Id, date: &Date, now: RealTime) -> (Duration, Duration) {
-        if let Some(outset) = date.outset.as_ref().filter(|it| self.is_foreign(Some(it.timeline))) {
-            self.learn(&Timeline::named(outset.timeline), None, now);
-            return (Duration::ZERO, Duration::ZERO);
-        }
-        if self.is_set && !self.voids(key, date) && kept("a-date-tells-the-time") {
-            self.hear(date.made_at(), now);
-        }
-        let left = Duration::from_micros(date.begin_by.lead_over(self.latest(now)).max(0) as u64);
-        self.wants_check |= left.is_zero();
-        let Some((own, theirs)) = self.sure_error(now).zip(date.error_ms) else {
-            return (left, Duration::ZERO);
-        };
-        let certain = left.saturating_sub(own + ms(theirs.into()));
-        if certain > ms(date.left_ms.into()) {
-            // It was sent in this clock's future, so one of the two is wrong.
-            self.dispute();
-            return (left, Duration::ZERO);
-        }
-        (left, certain)
-    }
-}
-
-#[test]
-fn a_newer_writes_date_shows_that_an_older_one_is_late() {
-    let (now, mut clock) = (RealTime::default(), RingClock { is_set: true, ..RingClock::default() });
-    clock.start_from(Mark(0), now);
-    let mut left_of = |seconds: u64| {
-        let begin_by = RingTime(seconds * 1_000_000);
-        let date =
-            Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
-        clock.time_until(Id::MIN, &date, now).0.as_secs()
-    };
-    assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);
-}
-
-#[test]
-fn a_write_that_is_late_by_a_postmark_waits_for_a_poll_of_the_fellows() {
-    let (now, mut clock) = (RealTime::from_micros(1), RingClock { is_set: true, ..RingClock::default() });
-    let begin_by = RingTime(5_000_000);
-    let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
-    clock.hear_postmark(Postmark::new(Some(RingTime(60_000_000)), None), now);
-    assert!(clock.holds_for_postmark(&date, now));
-    clock.note_poll(now, true);
-    assert!(!clock.holds_for_postmark(&date, now));
 }
 
 #[test]

@@ -1,0 +1,148 @@
+//! Dates a write at its entry node, and judges the date at its orderer.
+
+use std::time::Duration;
+
+use super::RingClock;
+use crate::context::pace::RealTime;
+use crate::types::{Id, Span, kept, least_elsewhere, ms, secs};
+use crate::wire::{Date, Outset, Rank, RingTime, Timeline};
+
+/// No machine is saved and put back within this.
+const WAY_TIME_UNREMARKED: Duration = ms(1800);
+/// A reading that was given before the clock was set is void afterwards, by so much.
+const SETTING_LEAP: Duration = secs(3600);
+
+/// When a write must have begun, on the driver's clock with the time that it missed added.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Due {
+    by: RealTime,
+    /// From when it reached this machine until `by`, though that was before this run began.
+    time_allowed: Duration,
+    /// `None` for what only reads.
+    keys: Option<Span>,
+    /// When it got its ID.
+    named_at: RealTime,
+    /// How long it may take to leave this machine.
+    sending_time: Duration,
+    /// Whether it is for its orderer to say if a break voids it.
+    pub defers_to_orderer: bool,
+}
+
+impl Due {
+    pub fn for_write(self, keys: Span, named_at: RealTime, sending_time: Duration) -> Due {
+        Due { keys: Some(keys), named_at, sending_time, ..self }
+    }
+
+    /// With the same outset.
+    pub fn sooner_by(self, time: Duration) -> Due {
+        let by = RealTime::from_micros(self.by.as_micros().saturating_sub(time.as_micros() as u64));
+        Due { by, time_allowed: self.time_allowed.saturating_sub(time), ..self }
+    }
+}
+
+impl RingClock {
+    pub fn due(&self, time: RealTime) -> Due {
+        Due { by: time + self.missed, ..Due::default() }
+    }
+
+    /// For a write that had `waited` for so long by `now`.
+    pub fn due_after(&self, waited: Duration, now: RealTime, time: RealTime) -> Due {
+        Due { time_allowed: waited + (time - now), ..self.due(time) }
+    }
+
+    /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.
+    pub fn reading(&self, time: RealTime) -> RealTime {
+        time + self.missed + if self.is_set() { SETTING_LEAP } else { Duration::ZERO }
+    }
+
+    pub fn left(&self, due: Due, now: RealTime) -> Duration {
+        if self.is_void(due) { Duration::ZERO } else { due.by - (now + self.missed) }
+    }
+
+    /// A fence does not say when its reading was given, so that is taken to be no more than `deadline` before it ends.
+    pub fn age(&self, due: Due, deadline: Duration, now: RealTime) -> Duration {
+        now + self.missed + due.time_allowed.min(deadline) - due.by
+    }
+
+    pub fn is_void(&self, due: Due) -> bool {
+        let is_older = self.voided_at.is_some_and(|at| at.lead_over(self.began(due)) > 0);
+        due.keys.is_some() && (is_older || !due.defers_to_orderer && self.is_broken(due))
+    }
+
+    pub fn is_broken(&self, due: Due) -> bool {
+        self.outset(due).is_broken == Some(true)
+    }
+
+    pub(super) fn began(&self, due: Due) -> RingTime {
+        RingTime(self.at(due.by).0.wrapping_sub((self.missed + due.time_allowed).as_micros() as u64))
+    }
+
+    fn outset(&self, due: Due) -> Outset {
+        let was_known = |rank: &Rank| {
+            self.news.get(rank).is_some_and(|it| !it.may_lead && it.at.lead_over(self.began(due)) <= 0)
+        };
+        let outset = self.timeline.outset(was_known);
+        let is_broken = due.keys.is_some_and(|keys| !self.timeline.covers_all(keys, &outset));
+        Outset { is_broken: is_broken.then_some(true), ..outset }
+    }
+
+    /// Whether a write's entry node was on another timeline at its outset, or had yet to hear of a break.
+    pub fn voids(&self, key: Id, date: &Date) -> bool {
+        let is_void =
+            |it: &Outset| it.is_broken == Some(true) || self.is_set && !self.timeline.covers(key, it);
+        date.outset.as_ref().is_some_and(is_void)
+    }
+
+    pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
+        let left = self.left(due, now);
+        let error = self.sure_error(now).map(|error| error + (left - least_elsewhere(left)));
+        self.is_set().then_some(Date {
+            begin_by: self.at(now + left),
+            outset: Some(self.outset(due)),
+            way_ms_max: (self.checked_at <= due.named_at)
+                .then(|| (WAY_TIME_UNREMARKED + due.sending_time).as_millis() as u32),
+            left_ms: left.as_millis() as u32,
+            epoch: None,
+            // The receiver needs some of the time for its own error.
+            error_ms: error
+                .filter(|error| *error < left / 2)
+                .and_then(|error| error.as_millis().try_into().ok()),
+        })
+    }
+
+    /// The time until a date by this clock, and the part of it that is certainly left.
+    pub fn time_until(&mut self, key: Id, date: &Date, now: RealTime) -> (Duration, Duration) {
+        if let Some(outset) = date.outset.as_ref().filter(|it| self.is_foreign(Some(it.timeline))) {
+            self.learn(&Timeline::named(outset.timeline), None, now);
+            return (Duration::ZERO, Duration::ZERO);
+        }
+        if self.is_set && !self.voids(key, date) && kept("a-date-tells-the-time") {
+            self.hear(date.made_at(), now);
+        }
+        let left = Duration::from_micros(date.begin_by.lead_over(self.latest(now)).max(0) as u64);
+        self.wants_check |= left.is_zero();
+        let Some((own, theirs)) = self.sure_error(now).zip(date.error_ms) else {
+            return (left, Duration::ZERO);
+        };
+        let certain = left.saturating_sub(own + ms(theirs.into()));
+        if certain > ms(date.left_ms.into()) {
+            // It was sent in this clock's future, so one of the two is wrong.
+            self.dispute();
+            return (left, Duration::ZERO);
+        }
+        (left, certain)
+    }
+}
+
+#[test]
+fn a_newer_writes_date_shows_that_an_older_one_is_late() {
+    let (now, mut clock) = (RealTime::default(), RingClock { is_set: true, ..RingClock::default() });
+    clock.start_from(crate::types::Mark(0), now);
+    let mut left_of = |seconds: u64| {
+        let begin_by = RingTime(seconds * 1_000_000);
+        let date =
+            Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
+        clock.time_until(Id::MIN, &date, now).0.as_secs()
+    };
+    assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);
+}
