@@ -201,3 +201,25 @@ fn known_issue_a_seal_that_needs_a_slow_disk_fails_the_writes_that_meet_it() {
     let failed = puts_that_fail_beside_a_slow_disk(1, 2_500 * MS).unwrap();
     assert_eq!(failed, 0, "writes that met the seal have failed");
 }
+
+/// Each relay would begin a detour, and so double what a busy orderer sends.
+#[test]
+fn late_writes_go_through_no_relay_while_their_orderer_answers_gets() -> Checked {
+    let mut ring = Ring::formed(1, Settings { table_capacity: 100, ..Settings::default() }, 0..6)?;
+    let keys = Vec::from_iter(ring.keys_of(1).take(2));
+    keys.iter().try_for_each(|key| ring.put(0, key).map(drop))?;
+    ring.run_for(10 * SECOND)?;
+    let relayed = |ring: &mut Ring| {
+        ring.world.machines[0].status().unwrap().spending.sent[ringkeep_core::Kind::Relay as usize]
+    };
+    let (before, stalled_until) = (relayed(&mut ring), ring.world.now + SECOND);
+    ring.world.machines[1..4].iter_mut().for_each(|member| member.stalled_until = stalled_until);
+    ring.forbid_failures(true);
+    for _ in 0..20 {
+        ring.begin_get(0, &keys[0]);
+        ring.begin_write(0, &keys[1], true);
+        ring.run_for(100 * MS)?;
+    }
+    assert_eq!(relayed(&mut ring), before);
+    ring.finish()
+}

@@ -100,6 +100,8 @@ struct Link {
     /// The end of its last silence.
     heard_since: Option<Time>,
     heard_directly: Option<Time>,
+    /// When it last answered a request.
+    replied: Option<Time>,
     /// When it last left a request unanswered, if it has not been heard since.
     unanswered: Option<Time>,
     /// When another node finished a write that it had left unanswered, if it has replied to nothing since.
@@ -270,6 +272,11 @@ impl Links {
             || self.has_full_line(id, now)
     }
 
+    /// Whether messages have just gone both ways, so that a late answer is no sign of a cut.
+    pub fn has_just_replied(&self, id: Id, now: Time) -> bool {
+        self.get(id).replied.is_some_and(|at| now - at < REPLY_DETOUR_LIFE)
+    }
+
     pub fn last_heard_directly(&self, id: Id) -> Option<Time> {
         self.get(id).heard_directly
     }
@@ -293,7 +300,7 @@ impl Links {
         Estimate::update(&mut self.overall, sample);
         let link = self.touch(id);
         Estimate::update(&mut link.estimate, sample);
-        link.passed_over = None;
+        (link.passed_over, link.replied) = (None, link.heard);
         // The reply has just been heard.
         let (now, mut least) = (link.heard.unwrap_or_default(), link.least);
         let (period, is_explained) = (self.least_period(now), took <= ROUNDS_A_TRIP * self.strain);

@@ -145,7 +145,11 @@ pub(super) fn send_by_relay(
     message: impl Into<Message>,
 ) {
     // A relayed message starts a detour, which doubles all that two nodes exchange.
-    if env.cx.links.seems_only_slow(to.id(), env.cx.now) || env.ring.must_shed(env.cx) {
+    let (links, now) = (&env.cx.links, env.cx.now);
+    if links.has_just_replied(to.id(), now)
+        || links.seems_only_slow(to.id(), now)
+        || env.ring.must_shed(env.cx)
+    {
         return;
     }
     let me = env.cx.me.id();
