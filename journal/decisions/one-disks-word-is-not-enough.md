@@ -38,6 +38,8 @@ No row is rewritten. Release 0.4.1 skips the field. The index's sums are written
 | Writes' p99, ms | 318.2, 318.4, 317.5 | 318.4, 317.7, 316.7 |
 | KB that a node sends a second | 10.1, 10.1, 10.2 | 10.5, 10.5, 10.6 |
 
+The same runs at e1be4823, with the rules against liars too, gave 244.0, 245.2 and 245.5 ms for gets, and 317.8, 318.0 and 317.2 for writes.
+
 Prints take about 22 bytes of memory a record, by calculation: 15 MB for 700,000. Under a hash of the ID they could be packed into 12, but a listing could then not tell that a row had gone. Processor time was not measured.
 
 ## What went wrong on the way

@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Id, RangePhase};
+use ringkeep_core::{Id, RangePhase, Span};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
@@ -127,6 +127,27 @@ fn known_issue_a_quorum_has_no_first_state() {
         ring.world.lift_snares();
         ring.run_for(40 * SECOND)?;
         assert!(ring.get(1, &key)?.is_ok(), "a quorum has no first state");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the ring waited for a recovery")]
+fn known_issue_a_founder_that_restarts_as_the_ring_forms_is_not_believed() {
+    tell(|seed| {
+        let mut ring = Ring::new(seed, Settings::default());
+        ring.world.snare([1, 2], is!(Member(Installed { .. } | Sweep(_) | Prepare { .. }) | Election(_)));
+        (0..3).for_each(|m| _ = ring.join_at(Id((m as u128 + 1) << 126), m));
+        ring.wait(|ring| ring.world.machines[0].disk.holdings().iter().any(|it| it.1.roster.size() == 3))?;
+        ring.world.crash(0);
+        ring.run_for(SECOND)?;
+        ring.world.lift_snares();
+        ring.world.start(0);
+        ring.run_for(40 * SECOND)?;
+        let has_formed = ring.put(0, "k0")?.is_ok();
+        assert!(has_formed || ring.recover(0, Span::ALL)?);
+        ring.finish()?;
+        assert!(has_formed, "the ring waited for a recovery");
         Ok(())
     });
 }
