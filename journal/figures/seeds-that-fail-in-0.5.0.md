@@ -1,0 +1,41 @@
+# Seeds that fail in 0.5.0
+
+Seeds from 50,001,000 ran with debug assertions, on the core as it was mended: 1,200 at 7c793066, 4,700 on the way from there to eb2b13ca, and 7,800 at eb2b13ca. Each replays only on its own core.
+Besides, 2,400 from 51,000,000 ran with the four twists, and 1,200 from 52,000,000 with rare requests and few faults but altered disks and memory.
+Of the 13,700 plain seeds, one gave a wrong answer, and 18 missed a promise of service, or one in 760.
+
+## Wrong answers
+
+All are mended, each with a test that fails without its mend.
+
+| seed | fault | mend |
+| --- | --- | --- |
+| 50001198 | A write was applied twice, after one disk's notes had been edited. | [No unswept row's notes are remembered](../bugs/edited-notes-outlived-their-row.md) |
+| 51000083 and 51000109, `--twist liar` | A liar hid a put beside a laggard. | [Only a later stamp seconds an absence](../decisions/one-members-answer-proves-nothing.md#what-failed) |
+| 51000179, `--twist few-copies` | A follower was told that it had every change. The mend of the feed's waiting pages had brought that in. | [No page stays behind an emptied reply](../bugs/edited-notes-outlived-their-row.md#the-feeds-waiting-pages) |
+
+Four more seeds failed the codec's check, as a parcel's cover kept a flag that is not encoded. That did no harm, and is mended too.
+
+## Open
+
+None of these gave a wrong answer. Those in brackets had a twist.
+
+| seeds | failure | cause |
+| --- | --- | --- |
+| 50001526, 50001858, 50008992, 50010243, 50014442, 50014599 | A request failed after a crush, with hidden nodes | Put with [the crush behind relays](../bugs/a-crush-behind-relays.md) by their plans, and not traced |
+| 50009804, 50009931 | The same with nobody hidden | Not traced |
+| 50004596, 50008294, 50010846, (52000607) | A ring never formed. | [Below](#a-ring-that-never-forms) |
+| 50007626, 50009115, (51000336) | A sound node began a new run, as if it had lost time. | Two had just been on lines of a few kbit/s. Not traced further |
+| 50008951, (52000423) | A write was refused in a storm of joins and leaves. | Not traced |
+| 50007017 | A swap of a long value ended unknown among joins and leaves. | Its orderer bid again with the swap in hand, and no member had the old value. |
+| 50009837 | A leave never ended. | After a power cut, one of three members was blank on a sound disk, as in `a_newcomer_forgets_the_run`. |
+| 50010678 | A healed ring refused a request, in a run with a recovery. | Not traced |
+| 50014005 | One span lagged for a follower for over 20 s, and was named so. | Several followers shared a far range, and this one led a poll every 2.6 s. By reading, `Follower::wanted` then always finds another part that is due for its refresh, and those go before a part that is unread. |
+
+## A ring that never forms
+
+The founder installs the first roster of three by itself, and stops before either newcomer has heard. [A restarted node's roster needs a second word](../decisions/a-roster-needs-a-second-word.md), and nobody has one.
+Some faults wait for a roster to be written, so seeds meet this far more often than a ring would. It has no records yet, and a recovery starts it.
+
+An exception for nodes that have never held anything was rejected. An edited disk could then make up such a roster for two newcomers behind a cut, which is the hole that the rule closed.
+A mend would have each newcomer store the roster before the founder installs it.
