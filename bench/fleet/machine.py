@@ -19,10 +19,14 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.request import urlopen
 
-from plan import GATEWAY, JUDGE, Plan
+from plan import GATEWAY, JUDGE, Machine, Plan
+
+sys.path.append(str(Path(__file__).parents[1]))
+from archivist import digest_of_catalog, digest_of_export, write_catalog
 
 BASE_PORT, BUNDLE_PORT, COLLECTOR_PORT = 15000, 14999, 7399
 GATEWAY_MBIT_S = 1000
+BULK_SECONDS_MAX = 100
 SLOW_LINES_KEPT = 150
 COSTS = ["sent_bytes_per_second", "addresses_met_in_30s", "cpu_percent", "rss_mib"]
 
@@ -44,10 +48,17 @@ def mark(name: str, began: float, ended: float) -> None:
         print(json.dumps({"name": name, "began": began, "ended": ended}), file=marks)
 
 
+def entrance(machine: Machine) -> list[object]:
+    """A gateway serves other machines, so that it need not share its cores with its load."""
+    if machine.role == GATEWAY:
+        return ["--nodes", f"{machine.address}:{BASE_PORT}", "--token-file", args.plan / "token"]
+    return ["--node-list", ring / "nodes"]
+
+
 def generate(command: str, name: str, *options: object, count: int) -> subprocess.Popen[bytes]:
-    """Starts a generator that enters by this machine's nodes, and sends its history to the judges."""
+    """Starts a generator that sends its history to the judges."""
     judges = ",".join(f"{it.address}:{COLLECTOR_PORT}" for it in plan.machines if it.role == JUDGE)
-    run = ["--node-list", ring / "nodes", "--seed", plan.seed, "--keys", plan.keys]
+    run = ["--seed", plan.seed, "--keys", plan.keys]
     share = ["--index", args.index, "--count", count, "--collectors", judges]
     return spawn(name, load_tool, command, *run, *share, "--history", histories / name, *options)
 
@@ -79,9 +90,8 @@ def gauge() -> None:
 def form() -> None:
     histories.mkdir(parents=True)
     if me.role == JUDGE:
-        spawn(
-            "collect", load_tool, "collect", "--listen", f"{me.address}:{COLLECTOR_PORT}", "--dir", histories
-        )
+        listen = f"{me.address}:{COLLECTOR_PORT}"
+        spawn("collect", load_tool, "collect", "--listen", listen, "--dir", args.dir / "collected")
         return
     began, network = time.time(), json.loads((args.plan / "wan.json").read_text())
     if me.role == GATEWAY:
@@ -105,15 +115,18 @@ def form() -> None:
         "start-over": args.words[0],
         "network": args.dir / "network.json",
         "machines": ",".join(regions),
-        "churn": "none" if me.role == GATEWAY else "none,steady",
+        "churn": "none" if me.role == GATEWAY else "none,steady,rough,steady",
         "costs-every": 30,
     }
     if args.index == 0:
         options["founder"] = shutil.copytree(args.plan / "founder", args.dir / "founder")
         finish("found", spawn("found", args.tools / "ringkeep", "found", "--data", options["founder"]))
-    words = [f"--{name}={value}" for name, value in options.items()]
-    host = spawn("host", load_tool, "host", *words, *(["--", "--gateway"] if me.role == GATEWAY else []))
-    spawn("watch", sys.executable, Path(__file__).with_name("watch.py"), host.pid, ring, args.out)
+    words, token = [f"--{name}={value}" for name, value in options.items()], []
+    if me.role == GATEWAY:
+        token = [shutil.copy(args.plan / "token", args.dir)]
+        words += ["--client-ip", me.address, "--", "--gateway", "--allow-plaintext", "--token-file", *token]
+    host = spawn("host", load_tool, "host", *words)
+    spawn("watch", sys.executable, Path(__file__).with_name("watch.py"), host.pid, ring, args.out, *token)
     while not re.search(r"^ready", log_of("host").read_text(), re.MULTILINE):
         if host.poll() is not None:
             sys.exit(log_of("host").read_text()[-300:])
@@ -124,15 +137,20 @@ def form() -> None:
 def preload() -> None:
     if me in plan.members:
         began = time.time()
-        finish("loading", generate("preload", "loading", count=len(plan.members)))
+        finish("loading", generate("preload", "loading", *entrance(me), count=len(plan.members)))
         mark("loading", began, time.time())
+
+
+def churn() -> None:
+    """Steps to the next style: steady, rough, and steady again."""
+    if me in plan.members:
         subprocess.run(["kill", "-USR2", (ring / "pid").read_text().strip()], check=True)
 
 
-def send_load(share: float, *options: object) -> None:
+def send_load(steps: list[str], share: float, *options: object) -> None:
     """The steps follow each other without a pause. Each is NAME:RATE:SECONDS[:OPTION=VALUE]."""
     at, count, running = time.time() + 1, len(plan.machines), []
-    for step in args.words:
+    for step in steps:
         name, rate, seconds, *extras = step.split(":")
         time.sleep(max(0, at - 1 - time.time()))
         span = ["--start", f"{at:.3f}", "--seconds", seconds, "--summary", args.out / f"{name}.summary"]
@@ -145,12 +163,53 @@ def send_load(share: float, *options: object) -> None:
 
 def load() -> None:
     if me in plan.members:
-        send_load(me.nodes / sum(it.nodes for it in plan.members))
+        send_load(args.words, me.nodes / sum(it.nodes for it in plan.members), *entrance(me))
 
 
 def gateway() -> None:
-    if me.role == GATEWAY:
-        send_load(1, "--threads", 2, "--connections", 128)
+    """Takes the places in the plan of the machine that sends and of the gateway, and then the steps."""
+    sender, target = (plan.machines[int(it)] for it in args.words[:2])
+    if me == sender:
+        send_load(args.words[2:], 1, *entrance(target), "--threads", 4, "--connections", 128)
+
+
+def catalog() -> None:
+    """Writes so many records for `bulk`. It needs no plan, so it can precede the other machines."""
+    args.dir.mkdir(parents=True, exist_ok=True)
+    write_catalog(args.dir / "catalog.txt", range(int(args.words[0])), 500)
+
+
+def bulk() -> None:
+    """Imports the catalog, exports the whole ring and restores that. Takes two places, as `gateway` does.
+
+    No load may run meanwhile. Later gets show whether the load's records came through unchanged.
+    """
+    sender, target = (plan.machines[int(it)] for it in args.words)
+    if me == sender:
+        os.environ["XDG_STATE_HOME"] = str(args.dir)
+        program = ["timeout", BULK_SECONDS_MAX, args.tools / "ringkeep"]
+        commands = {
+            "import": ["import", args.dir / "catalog.txt"],
+            "export": ["export", "--out", args.dir / "export.jsonl"],
+            "restore": ["import", args.dir / "export.jsonl"],
+        }
+        for name, words in commands.items():
+            began = time.time()
+            process = spawn(name, *program, *words, "--json", "--node", *entrance(target)[1:])
+            process.wait()
+            mark(name, began, time.time())
+            finish(name, process)
+            print(log_of(name).read_text().splitlines()[-1], flush=True)
+
+
+def check_export() -> None:
+    """The export must hold exactly the catalog, beside the load's own records."""
+    if (export := args.dir / "export.jsonl").exists():
+        with export.open("rb") as lines, (args.dir / "books").open("wb") as books:
+            books.writelines(it for it in lines if it.lstrip().startswith(b'{"key":"/books/'))
+        if digest_of_export(args.dir / "books") != digest_of_catalog(args.dir / "catalog.txt"):
+            sys.exit("WRONG ANSWERS: the export differs from the catalog")
+        print("the export holds the catalog")
 
 
 def profile() -> None:
@@ -177,7 +236,7 @@ def profile() -> None:
 
 def positions() -> None:
     """Counts the nodes that have no position yet. Until few lack one, the ring has not finished forming."""
-    if me.role != JUDGE:
+    if me in plan.members:
         lines = [it.split() for it in (ring / "nodes").read_text().splitlines() if not it.endswith("killed")]
         lacking = 0
         for address, _ in lines:
@@ -188,10 +247,11 @@ def positions() -> None:
 
 
 def read_back() -> None:
-    if me.role != JUDGE:
-        began, written = time.time(), list(histories.iterdir())
-        window = 8192 if me.role == GATEWAY else 2 * me.nodes
-        finish("back", generate("read-back", "back", "--window", window, *written, count=len(plan.machines)))
+    if written := list(histories.iterdir()):
+        began, gateways = time.time(), [it for it in plan.machines if it.role == GATEWAY]
+        entry = gateways[args.index % len(gateways)] if me.role == JUDGE else me
+        options = [*entrance(entry), "--window", 2 * me.nodes if me in plan.members else 4096, *written]
+        finish("back", generate("read-back", "back", *options, count=len(plan.machines)))
         mark("reading back", began, time.time())
 
 
@@ -221,14 +281,28 @@ def check() -> None:
     if me.role == JUDGE:
         skew, since = args.words
         options = ["--skew-ms", skew, "--read-since", since, "--summary", args.out / "fine.summary"]
-        finish("check", spawn("check", load_tool, "check", histories, *options))
+        finish("check", spawn("check", load_tool, "check", args.dir / "collected", *options))
         print(log_of("check").read_text().splitlines()[-1])
 
 
-STEPS = [gauge, form, preload, load, gateway, profile, positions, read_back, gather, check]
+UNPLANNED = [gauge, catalog]
+STEPS = [
+    form,
+    preload,
+    churn,
+    load,
+    gateway,
+    bulk,
+    profile,
+    positions,
+    read_back,
+    gather,
+    check,
+    check_export,
+]
 
 if __name__ == "__main__":
-    steps = {step.__name__.replace("_", "-"): step for step in STEPS}
+    steps = {step.__name__.replace("_", "-"): step for step in UNPLANNED + STEPS}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--index", type=int, required=True, help="this machine's place in the plan")
     parser.add_argument("--plan", type=Path, required=True, help="the folder that plan.py wrote")
@@ -240,7 +314,7 @@ if __name__ == "__main__":
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
     ring, histories, load_tool = args.dir / "ring", args.dir / "histories", args.tools / "ringkeep-load"
-    if args.step != "gauge":
+    if steps[args.step] in STEPS:
         plan = Plan.load(args.plan)
         me = plan.machines[args.index]
     steps[args.step]()

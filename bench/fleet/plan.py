@@ -8,6 +8,7 @@ queue for each other's processors, and three crowded machines in a hundred would
 import argparse
 import json
 import random
+import secrets
 import shutil
 import statistics
 import subprocess
@@ -67,6 +68,7 @@ def main() -> None:
         machine.nodes = round(args.nodes * shares[machine.role] / whole * speeds[machine.address] / region)
     plan.members[0].nodes += args.nodes - sum(it.nodes for it in plan.members)
     (args.out / "plan.json").write_text(json.dumps(asdict(plan)))
+    (args.out / "token").write_text(secrets.token_hex())
     founder = ["--data", args.out / "founder"]
     for command in (["init", *founder], ["invite", *founder, "--out", args.out / "invitation"]):
         subprocess.run([args.tools / "ringkeep", *command], check=True, capture_output=True)

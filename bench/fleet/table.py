@@ -146,12 +146,14 @@ def describe_phase(name: str, began: float, ends: list[tuple[float, Record]]) ->
     describe_last([(end - began, record) for end, record in ends], began, max(most, began + 12))
 
 
-def describe_load(name: str, records: list[Record], skip: float) -> None:
+def describe_load(name: str, records: list[Record], watched: list[list[Record]], skip: float) -> None:
     began = max(it.marks[name][0] for it in records) + skip
     ended = min(it.marks[name][1] for it in records)
-    print(f"{name}:", describe_waits(fine, began, ended))
+    is_checked = (records[0].folder / f"{name}.summary").exists()
+    print(f"{name}:", describe_waits(fine, began, ended) if is_checked else f"{ended - began + skip:.1f} s")
     if ended - began >= 8:
-        describe_use(records, began, ended)
+        for group in watched:
+            describe_use(group, began, ended)
 
 
 def describe_serving(began: float, ended: float) -> None:
@@ -234,11 +236,10 @@ for name in members[0].marks:
     elif name == "cut":
         describe_cut(args.cut[0], float(args.cut[1]), float(args.cut[2]))
     elif (members[0].folder / f"{name}.summary").exists():
-        describe_load(name, members, skip=2)
+        describe_load(name, members, [members], skip=2)
     else:
         describe_phase(name, start, [(it.marks[name][1], it) for it in members])
-for record in gateways:
-    for name in record.marks:
-        if (record.folder / f"{name}.summary").exists():
-            describe_load(name, [record], skip=1)
-    describe_profiles([record])
+for record in (it for it in everyone if it not in members):
+    for name in (it for it in record.marks if it not in members[0].marks):
+        describe_load(name, [record], [*([it] for it in gateways), members], skip=1)
+describe_profiles(gateways)

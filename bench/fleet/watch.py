@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""watch.py HOST_PID RING OUT: notes where a machine's time goes, for as long as its `host` runs.
+"""watch.py HOST_PID RING OUT [TOKEN_FILE]: notes where a machine's time goes, for as long as its `host` runs.
 
 Each line of OUT/watch.jsonl.gz has the kernel's counters, and what threads and nodes did since the last line.
 """
@@ -20,6 +20,7 @@ PROC = Path("/proc")
 LEVELS = ("known_peers", "problems", "ready", "ranges", "uplink_bytes")
 
 host, ring, out = PROC / sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3])
+headers = {"Authorization": f"Bearer {Path(sys.argv[4]).read_text()}"} if sys.argv[4:] else {}
 lock = threading.Lock()
 counted: dict[str, float] = defaultdict(float)
 levels: dict[str, dict[str, float]] = {}
@@ -27,7 +28,7 @@ levels: dict[str, dict[str, float]] = {}
 
 def scrape(address: str) -> dict[str, float]:
     connection = HTTPConnection(address, timeout=2)
-    connection.request("GET", "/metrics")
+    connection.request("GET", "/metrics", headers=headers)
     lines = connection.getresponse().read().decode().splitlines()
     connection.close()
     pairs = (line[9:].rpartition(" ") for line in lines if line[0] != "#" and "_bucket" not in line)

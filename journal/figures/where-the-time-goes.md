@@ -89,8 +89,11 @@ The gateway shared its eight cores with its load, the emulation and the tunnels,
 
 ### The questions, before it
 
-1. [Nodes that lacked a position](../decisions/what-20000-processes-asked-for.md) seem to have made half of the slow hot gets, and only a ring this large waits minutes for one. Are they gone, and the tail with them?
+1. Do 20,000 real processes meet the targets for gets, writes and failures, as a package builds them? [Nodes that lacked a position](../decisions/what-20000-processes-asked-for.md) seem to have made half of the slow hot gets,
+   and only a ring this large waits minutes for one. Are they gone, and the tail with them?
 2. What do gets that allow an age take at this size?
-3. What does the new way of a request carry through one gateway into real members?
+3. Does a real gateway carry 100,000 requests a second into real members? On one machine its members are puppets, which never queue, stall or change their rosters. This time its load comes from another machine.
+4. How fast are a restore and an export through it, with 20,000 ranges on uplinks of 10 Mbit/s? One machine's hundred members are all its cores can serve.
+5. What does a region's cut do at the full rate, and where does the processors' time go in its first seconds?
 
-It has the same machines, less the steps of overload, so that the tables compare.
+It has the same 125 machines for members, since fewer were crowded when calm, and so that the tables compare. The steps of overload are left out.

@@ -44,9 +44,12 @@ pub struct Host {
     /// Host labels, given to the nodes in turn [default: one for each node]
     #[arg(long = "host", value_name = "LABEL", value_delimiter = ',')]
     labels: Vec<String>,
-    /// The address that peers reach this machine at. Client ports stay on loopback
+    /// The address that peers reach this machine at
     #[arg(long, default_value = "127.0.0.1")]
     ip: IpAddr,
+    /// The client ports' address. Nodes serve other machines only with a token file [default: loopback]
+    #[arg(long)]
+    client_ip: Option<IpAddr>,
     /// Node i has HTTP on port P+3i, the Redis protocol on P+3i+1 and peers on P+3i+2, if those are free
     #[arg(long, value_name = "P", default_value_t = 7400)]
     base_port: u16,
@@ -206,6 +209,7 @@ impl Host {
         let options = RingOptions {
             replicas: self.replicas,
             ip: self.ip,
+            client_ip: self.client_ip,
             base_port: self.base_port,
             emulation: network.map(|network| Emulation { watch, machines, ..network }),
             hidden_share: self.hidden,
