@@ -17,6 +17,8 @@ use crate::wire::{Class, Peek, Route, ToEntry, ToMember};
 
 /// After so many members have failed it, its clients need a plain get as well.
 const MISSES_MAX: i8 = 2;
+/// Under a lasting flood, its clients are refused after this round though nobody has been asked.
+const ROUND_WITHOUT_ROOM_MAX: u32 = 2;
 /// A reader that must wait for longer than this to learn of a loss may ask two members at once.
 const FAR: Duration = ms(100);
 /// What a state may age on its way here, by two clocks.
@@ -56,6 +58,8 @@ pub(super) struct Errand {
     hub: Option<(Id, Time)>,
     misses: i8,
     has_route: bool,
+    /// Not while the uplink has kept its canvass from asking. A full uplink is also what refuses the plain get.
+    pub has_done_its_best: bool,
     pub wake_at: Time,
 }
 
@@ -102,6 +106,7 @@ impl Errand {
             hub,
             misses,
             has_route,
+            has_done_its_best: true,
             wake_at,
         }
     }
@@ -197,7 +202,9 @@ impl Errand {
         if round > 0 || env.ring.weather().is_cut_off() {
             self.search.widen(env, self.peek.id);
         }
-        if env.cx.budget.has_room(Class::Request) {
+        let has_room = env.cx.budget.has_room(Class::Request);
+        self.has_done_its_best = has_room || round >= ROUND_WITHOUT_ROOM_MAX;
+        if has_room {
             let may_have = |it: &&mut Candidate| !it.has_answered || round > 0 && it.is_seated;
             self.search
                 .nodes
@@ -209,4 +216,22 @@ impl Errand {
         let wait = backoff(env.cx.links.stranger_timeout(), round);
         self.wake_at = env.cx.now + env.cx.budget.wait(Class::Request) + wait;
     }
+}
+
+#[test]
+fn a_canvass_that_a_full_uplink_held_back_does_not_count_until_the_third() {
+    use crate::wire::{AsOf, RingTime, TimelineName};
+    let mut bench = crate::serve::bench::Bench::new();
+    let ring = AsOf { time: RingTime(0), timeline: TimelineName(0) };
+    let now = Now { ring, steady_micros: 0 };
+    let mut errand = Errand::new(&mut bench.env(), crate::serve::bench::key(), ms(5000), now, None, None);
+    errand.canvass(&mut bench.env());
+    assert!(errand.has_done_its_best);
+    errand.race(&bench.env());
+    bench.cx.budget.expect(100_000);
+    let rounds = [(); 3].map(|()| {
+        errand.canvass(&mut bench.env());
+        errand.has_done_its_best
+    });
+    assert_eq!(rounds, [false, false, true]);
 }

@@ -382,7 +382,9 @@ impl AgedGets {
             match self.errands.get(tag).map(|it| it.stage) {
                 Some(Stage::Seeking) => self.go_on(env, tag),
                 _ => {
-                    self.finish(tag, |it| it.failure.map(Err));
+                    if self.errands.get(tag).is_some_and(|it| it.has_done_its_best) {
+                        self.finish(tag, |it| it.failure.map(Err));
+                    }
                     self.errands.update(tag, |it| it.canvass(env));
                 }
             }
