@@ -70,6 +70,10 @@ impl CatchUp {
             && self.fetches.is_empty()
     }
 
+    pub fn listings_under_way(&self) -> usize {
+        self.surveys.iter().filter(|survey| survey.names.is_some()).count()
+    }
+
     pub fn restrict(&mut self, span: Span) {
         let open = self
             .surveys

@@ -225,11 +225,12 @@ impl Claim {
         while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
             let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
             let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
+            let is_hashed = matches!(step, Step::Sweep { contents: Contents::Hash(_), .. });
             let messages = self.messages_for(env, span, step, (write_tag, tag), print);
             let follower = &mut self.followers[index];
             let timeout = follower.send(env, messages, &means, is_urgent);
             let resend_at = env.cx.wake_after(timeout);
-            follower.sweeps.in_flight.push(Flight { span, means, tag, print, timeout, resend_at });
+            follower.sweeps.in_flight.push(Flight { span, means, is_hashed, tag, print, timeout, resend_at });
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
-use super::super::parts::{may_add_request, parts_of};
+use super::super::parts::{may_add_hashed_span, may_add_request, parts_of};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::transfer::Lead;
@@ -66,6 +66,7 @@ pub enum Means {
 pub struct Flight {
     pub span: Span,
     pub means: Means,
+    pub is_hashed: bool,
     pub tag: u64,
     pub print: u64,
     pub timeout: Duration,
@@ -166,6 +167,10 @@ impl Sweeps {
         let window = if self.timeouts > 0 { 1 } else { env.cx.config.tuning.sweeps_in_flight_max };
         while self.in_flight.len() < window && (is_urgent || may_add_request(env, self.in_flight.len())) {
             let (span, means) = self.owed.front()?.clone();
+            let hashed = self.in_flight.iter().filter(|flight| flight.is_hashed).count();
+            if matches!(means, Means::Digest) && !may_add_hashed_span(env, hashed) {
+                return None;
+            }
             let summary = env.disk.summary(span)?;
             let carries_records = !matches!(means, Means::Digest | Means::Recheck | Means::Sketch);
             if carries_records && !is_urgent && !self.may_send_records(env, &means) {
