@@ -205,6 +205,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Three suspected late writes, of which two were real](bugs/three-suspected-late-writes.md)
 - 2027-01-10 [Seven founders drowned in their own misgivings](bugs/seven-founders-drowned.md)
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
+- 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
 - 2027-01-10 [Edited notes outlived their row](bugs/edited-notes-outlived-their-row.md)
