@@ -49,6 +49,8 @@ pub struct Stage {
     pub has_met_gateway: AtomicBool,
     /// The age by which the gateway's line will have carried the flows that have been sent.
     pub line_clear_at: Mutex<Duration>,
+    /// The same for each member's own flows. What overtook many pieces would make them pass for replays.
+    pub member_clear_at: Vec<Mutex<Duration>>,
     ids: Vec<Id>,
     regions: Vec<usize>,
     /// By their successors.
@@ -118,6 +120,7 @@ impl Stage {
             tally: Mutex::default(),
             has_met_gateway: false.into(),
             line_clear_at: Mutex::default(),
+            member_clear_at: Vec::from_iter((0..options.members).map(|_| Mutex::default())),
             origin: Instant::now(),
             lateness_ms: options.lateness_ms,
             peers,

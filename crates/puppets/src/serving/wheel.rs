@@ -82,12 +82,15 @@ impl Wheel {
     }
 
     pub fn send(&mut self, member: usize, to: &Contact, spent: Duration, packet: &Packet) {
-        let (stage, mut spent, mut is_first) = (self.stage, spent, true);
+        let (stage, mut is_first) = (self.stage, true);
+        let mut own_clear_at = stage.member_clear_at[member].lock();
+        let mut spent = spent.max(own_clear_at.saturating_sub(stage.age()));
         stage.puppets[member].lock().seal(to, packet, stage.age(), |datagram, must_arrive| {
             if must_arrive {
                 let (mut clear_at, now) = (stage.line_clear_at.lock(), stage.age());
                 *clear_at = now.max(*clear_at) + PIECE_TIME;
                 spent += if std::mem::take(&mut is_first) { *clear_at - now } else { PIECE_GAP };
+                *own_clear_at = now + spent;
             }
             if must_arrive || !stage.loses_one() {
                 self.put(member, to.addr, spent, datagram);
