@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 /// The first flight shows how long the path takes with no queue, so a home uplink must pass it in a moment.
 const RECORDS_FIRST: usize = 32;
+/// A batch has few orderers, and near ones answer first. So no fewer records than this say what a wait should be.
+const RECORDS_JUDGED_MIN: usize = 4 * RECORDS_FIRST;
 const RECORDS_MIN: usize = 8;
 /// Twice what a node runs at once for batches, since as many again may be on the path to it.
 const RECORDS_MAX_A_NODE: usize = 24_576;
@@ -15,7 +17,10 @@ const TAIL_MAX: u32 = 8;
 pub struct Window {
     records: usize,
     records_max: usize,
-    wait: Option<Duration>,
+    stored: usize,
+    wait: Duration,
+    /// How far a batch's own wait usually lies from that.
+    spread: Duration,
     best: Duration,
     /// Batches sent before this say nothing about the window as it is now.
     shrunk: Option<Instant>,
@@ -26,7 +31,9 @@ impl Window {
         Window {
             records: RECORDS_FIRST,
             records_max: RECORDS_MAX_A_NODE * nodes,
-            wait: None,
+            stored: 0,
+            wait: Duration::ZERO,
+            spread: Duration::ZERO,
             best: Duration::MAX,
             shrunk: None,
         }
@@ -40,10 +47,16 @@ impl Window {
         // The longer a batch, the likelier a lost datagram or a far orderer. That is no queue, up to a point.
         let took = (now - sent).saturating_sub(tail.min(self.best.saturating_mul(TAIL_MAX)));
         // Averaged over a window's worth, so that one small or lucky batch doesn't set the standard.
-        let weight = (records as f64 / self.records as f64).min(1.0);
-        let wait = self.wait.map_or(took, |wait| wait.mul_f64(1.0 - weight) + took.mul_f64(weight));
-        self.wait = Some(wait);
-        self.best = self.best.min(wait);
+        self.stored += records;
+        let weight = (records as f64 / self.records.max(RECORDS_JUDGED_MIN).min(self.stored) as f64).min(1.0);
+        let blend = |mean: Duration, new: Duration| mean.mul_f64(1.0 - weight) + new.mul_f64(weight);
+        let wait = blend(self.wait, took);
+        (self.wait, self.spread) = (wait, blend(self.spread, took.abs_diff(wait)));
+        if self.stored < RECORDS_JUDGED_MIN {
+            return;
+        }
+        // The least of many averages is a lucky one.
+        self.best = self.best.min(wait + self.spread / 2);
         if wait <= 2 * self.best + QUEUE_ALLOWANCE {
             // Double each round trip at first, and add a quarter once the limit has been felt.
             let growth = if self.shrunk.is_none() { records } else { records.div_ceil(4) };
@@ -70,6 +83,8 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
     /// The window after 100 round trips to a ring that stores `rate` records a second.
@@ -116,6 +131,29 @@ mod tests {
         let (mut window, now) = (Window::new(1), Instant::now());
         window.handle_stored(1, now, Duration::ZERO, now);
         assert!(settle(window, Duration::from_millis(300), 20_000.0) >= 6000);
+    }
+
+    /// Half a minute in a ring with no queue. A batch takes as long as the farthest of its few orderers.
+    fn among_near_and_far_orderers(seed: u64) -> usize {
+        let (mut window, mut rng, start) = (Window::new(1), fastrand::Rng::with_seed(seed), Instant::now());
+        let (mut flights, mut now) = (BTreeMap::<_, (usize, Instant)>::new(), start);
+        while now < start + Duration::from_secs(30) {
+            while flights.values().map(|(records, _)| records).sum::<usize>() < window.records() {
+                let records = (window.records() / 8).clamp(1, 500);
+                let took = (0..=records / 100).map(|_| rng.u64(40_000..360_000)).max().unwrap();
+                flights.insert(now + Duration::from_micros(took), (records, now));
+            }
+            let (landed, (records, sent)) = flights.pop_first().unwrap();
+            now = landed;
+            window.handle_stored(records, sent, Duration::ZERO, now);
+        }
+        window.records()
+    }
+
+    #[test]
+    fn near_orderers_do_not_make_far_ones_pass_for_a_queue() {
+        let stuck = (0..200).filter(|seed| among_near_and_far_orderers(*seed) < RECORDS_MAX_A_NODE / 2);
+        assert_eq!(Vec::from_iter(stuck), [0; 0]);
     }
 
     #[test]
