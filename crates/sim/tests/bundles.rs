@@ -1,6 +1,6 @@
 //! Writes that share their messages, and what comes between them.
 
-use ringkeep_core::{Id, Mode, Tuning};
+use ringkeep_core::{Id, Message, Mode, Tuning};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const ORDERER: usize = 2;
@@ -118,4 +118,56 @@ fn a_bundled_write_of_a_value_that_travels_in_pieces_has_a_plain_cover() -> Chec
     assert!(ring.wait_for(&puts)?.iter().all(Result::is_ok));
     assert!(ring.world.totals().modes.has(Mode::Parcel));
     assert_all_written(ring, &[], &keys[..2])
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Upset {
+    Nothing,
+    OrdererDies,
+    MemberLeaves,
+    RangeSplits,
+}
+
+/// The kinds of messages in `held`, a bit set, come again after all else, and after a rival's delete.
+fn hold_back(held: u8, upset: Upset) -> Checked {
+    let (mut ring, mut keys) = ring(held.into(), Settings::default())?;
+    keys.truncate(6);
+    keys.sort_by_key(|key| Id::of_key(key.as_bytes()));
+    let kinds: [fn(&Message) -> bool; 4] = [
+        is!(Orderer(Submit(_))),
+        is!(Member(Accepts(_))),
+        is!(Orderer(Accepted { .. })),
+        is!(Entry(Outcomes { .. })),
+    ];
+    (0..kinds.len()).filter(|nth| held >> nth & 1 == 1).for_each(|nth| ring.world.screen(0..10, kinds[nth]));
+    let puts = ring.begin_bundle(ENTRY, &keys);
+    puts.iter().for_each(|put| ring.watch(*put));
+    ring.run_for(60 * MS)?;
+    match upset {
+        Upset::Nothing => {}
+        Upset::OrdererDies => ring.world.destroy(ORDERER),
+        Upset::MemberLeaves => ring.world.leave(ORDERER + 2),
+        Upset::RangeSplits => {
+            let newcomer = ring.world.add(Id::of_key(keys[2].as_bytes()), 9);
+            ring.world.start(newcomer);
+        }
+    }
+    ring.run_for(2 * SECOND)?;
+    let late = ring.world.lift_snares();
+    let rivals = [0, 5].map(|nth| ring.begin_write(1, &keys[nth], false));
+    rivals.iter().for_each(|delete| ring.watch(*delete));
+    ring.run_for(10 * SECOND)?;
+    let answers = Vec::from_iter(puts.iter().chain(&rivals).map(|write| ring.take_watched(*write).unwrap()));
+    assert!(answers.iter().all(Result::is_ok), "{held:04b}, {upset:?}: {answers:?}");
+    assert!(ring.delete(1, &keys[1])?.is_ok());
+    ring.world.deliver(late);
+    ring.run_for(SECOND)?;
+    assert_eq!(ring.version(1, &keys[1])?, None);
+    assert_all_written(ring, &[], &keys[2..5])
+}
+
+#[test]
+fn each_write_of_a_bundle_takes_effect_once_whichever_messages_are_late_in_whichever_upset() -> Checked {
+    let upsets = [Upset::Nothing, Upset::OrdererDies, Upset::MemberLeaves, Upset::RangeSplits];
+    upsets.into_iter().try_for_each(|upset| (0..16).try_for_each(|held| hold_back(held, upset)))
 }
