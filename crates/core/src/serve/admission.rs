@@ -84,6 +84,7 @@ enum Room {
     FurtherWrites,
     Operators,
     Peeks,
+    Pages,
     StuckRange,
 }
 
@@ -116,6 +117,7 @@ pub(super) struct Admission {
     further_writes: usize,
     operators: usize,
     peeks: usize,
+    pages: usize,
     stuck: Stuck,
     /// Whether the queue has had to wait since it was last empty.
     is_blocked: bool,
@@ -203,6 +205,8 @@ impl Admission {
                 Room::FurtherWrites
             }
             (Request::Aged { .. }, _) if self.is_blocked && self.peeks < few => Room::Peeks,
+            // A page waits for its sender's upload cap. To take that for overload would narrow the window for all.
+            (Request::Scan { .. }, _) if env.cx.config.gateway && self.pages < few => Room::Pages,
             (request, _) if request.is_for_records() => return Ok(false),
             _ if self.operators < few => Room::Operators,
             _ => return Ok(false),
@@ -224,6 +228,7 @@ impl Admission {
             Room::FurtherWrites => self.further_writes += 1,
             Room::Operators => self.operators += 1,
             Room::Peeks => self.peeks += 1,
+            Room::Pages => self.pages += 1,
             Room::StuckRange => {}
         }
         let (period, len) = (self.current.number, value_len(&queued.request));
@@ -383,6 +388,7 @@ impl Admission {
             Room::FurtherWrites => self.further_writes -= 1,
             Room::Operators => self.operators -= 1,
             Room::Peeks => self.peeks -= 1,
+            Room::Pages => self.pages -= 1,
             Room::StuckRange => {}
         }
     }
@@ -463,6 +469,27 @@ mod tests {
         admission.current.finished = 100;
         assert_eq!((get(&mut admission, 6, 4), get(&mut admission, 7, 4)), (3, 1));
         assert_eq!(admission.take_followers(Ticket(5)), [Ticket(6)]);
+    }
+
+    #[test]
+    fn a_few_scans_at_a_gateway_take_no_place_in_the_window() {
+        let (mut bench, mut admission) = (Bench::new(), Admission::default());
+        (bench.cx.config.gateway, bench.cx.config.tuning.admission_window) = (true, 2);
+        let arrived = bench.cx.pace.real_now();
+        let mut passes = |admission: &mut Admission, ticket| {
+            let scan = Request::Scan {
+                span: crate::types::Span::ALL,
+                limit: 1,
+                keys_only: false,
+                filter: Default::default(),
+            };
+            admission
+                .lets_pass(&bench.env(), &queued(Ticket(ticket), scan, arrived, arrived + DEADLINE))
+                .unwrap()
+        };
+        assert_eq!([0, 1, 2].map(|ticket| passes(&mut admission, ticket)), [true, true, false]);
+        admission.note_finished(Ticket(0), true);
+        assert!(passes(&mut admission, 3) && admission.current.in_flight == 0);
     }
 
     #[test]
