@@ -20,6 +20,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [One member's answer proves nothing](decisions/one-members-answer-proves-nothing.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Old values are wiped in place, unless a merge writes less](decisions/wiping-in-place.md)
+- 2027-01-10 [No relay to a node that answers](decisions/no-relay-to-a-node-that-answers.md)
 - 2027-01-10 [Gets that allow an age](decisions/gets-that-allow-an-age.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
@@ -148,6 +149,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
 - 2027-01-10 [Seeds that fail in 0.5.0](figures/seeds-that-fail-in-0.5.0.md)
 - 2027-01-10 [Scenarios that fail CI by chance](figures/scenarios-that-fail-ci-by-chance.md)
+- 2027-01-10 [Requests beside faults in 0.5.0](figures/steady-in-0.5.0.md)
 - 2027-01-10 [An independent test of edited rosters, and of the limits](figures/an-independent-test-of-edited-rosters.md)
 - 2027-01-10 [An independent test of 0.5.0](figures/an-independent-test-of-0.5.0.md)
 - 2027-01-10 [An independent test of 0.5.0's first fixes](figures/an-independent-test-of-0.5.0s-first-fixes.md)

@@ -1,36 +1,71 @@
 # Scenarios that fail CI by chance
 
+Release builds of `7c793066`, without and with [the mend on relays](../decisions/no-relay-to-a-node-that-answers.md). The rings had 8 to 12 cores, shared only with work at idle priority.
+
+## Starvation
+
+With a load average of 300 to 580 on 32 cores, 20 of the short suite's 79 scenarios failed, and `internet-orderers-replaced` failed six runs of six. Loading 2,000 keys took up to 24 s. No answer was wrong.
+The same program then passed all 79 on cores of its own, one within its known issue's excuse. So look at the time between "every range in its place" and "start traffic" in a report before reading the rest.
+
+## Counts
+
+Short runs. A ring has 30 s to heal.
+
+| scenario | runs | failed | how near a limit |
+| --- | --- | --- | --- |
+| `internet-ages` | 4 | **1** | One get was refused. See below. |
+| `internet-orderers-replaced`, before the mend | 6 | 0 | Healed in 6.5 to 20.8 s. One run needed its excuse, for 4 requests of the 865 allowed. |
+| The same, after it | 6 | 0 | 7.3 to 17.8 s. One run, for 1 request. |
+| `internet-disk-altered` | 4 | 0 | Healed in up to 18.4 s |
+| `internet-join-storm` | 2 | 0 | 18.1 s |
+| `internet-owner-paused` | 2 | 0 | 14.3 s |
+| `internet-erase`, `internet-import` | 2 each | 0 | 6.7 s |
+| `disk-old-beside-blank` | 9 | 0 | 4.1 s |
+| `upgrade-revocations` | 9 | 0 | 5.2 s |
+| Each of the other 70 | 1 | 0 | 11.3 s. `internet-cut-half` needed its excuse, for 3 requests. |
+
+These are too few runs to call any scenario safe: twelve passes leave room for one failure in five.
+
+## `internet-ages`
+
+A get that allowed 600 s was refused as overload after 2 of its 10 s, 1.4 s after a cut had healed. By reading: its first two members were late, and its plain get was refused by a full line of requests.
+The copies then get one round of questions, but a full uplink sends none, and the refusal stood all the same. Such a round now counts only if it is the third.
+A unit test holds that rule. No story stages the race, so that this was the cause is likely but not shown.
+
 ## `internet-orderers-replaced`
 
-Its busy key keeps the orderer's 10 Mbit/s line about three quarters full. In a bad run a restarted node takes the range back, its line floods, and it calls itself slow. So does each stand-in in turn: five of eight nodes, in one run.
-That is the known issue of a flooded orderer. The scenario's cap then fails CI, by over 2% of requests or by a range that settles late.
+Its busy key keeps the orderer's 10 Mbit/s line about half full, and a takeover fills it. It once failed two full runs of CI in three: the orderer's line flooded, it called itself slow, and so did each stand-in.
+Comparing builds, 36 runs in all, showed none to be worse, and the guess that an excuse for slow disks did it was wrong. [The gauge was at fault](../decisions/a-flood-is-no-slow-line.md), and then the relays.
 
-It did so in two full runs of CI out of three, soon after the rules on hashes, saved notes and rosters had been added. So I compared builds, 8 to 18 rings at once, in release builds.
-
-| build and load | runs | past the cap | failed requests in a run |
-| --- | --- | --- | --- |
-| Before those rules | 10 | 0 | 38 to 264 |
-| With them | 10 | 0 | 42 to 144 |
-| With them switched off | 6 | 0 | 59 to 494 |
-| With them, beside heavy writes to the disk | 5 | 0 | 47 to 61 |
-| The same, with no excuse for a member's slow disk | 5 | 0 | 59 to 388 |
-
-No build was shown to be worse, and my guess at the excuse for slow disks was wrong. One of three other runs with those rules, on a crowded machine, was past the cap too.
-The cap stays. The mend is a line that sheds writes before it floods: the orderer's gauge read three to five times its line.
-
-## `internet-disk-altered`
-
-Two Redis writes were refused when their orderer came back empty in 0.3 s, and its heir took 2.7 s. By reading, `Misgiving::rank` gives the emptied orderer a turn that it does not use, as 0.4.1 does. `internet-disk-wiped` risks the same.
-
-A blank member now takes no turn. In a simulated ring with round trips of 80 ms, a put beside an emptied orderer took 789 to 834 ms in eight seeds, and now takes 521 to 567.
+The nearer limit is now the time to heal. In the simulator's twin of the scenario, a new orderer's first digest differs at most members. Each then pulls, and is compared again in ever smaller parts, a round trip at a step.
+A restart of 50 ms so takes 8 to 10 s to settle. By reading, a busy key's digest can't match while its writes are held to be combined, or go by way of another member. That is not mended.
 
 ## `disk-old-beside-blank`
 
-Once, on a crowded machine, the right disk was taken for old after the wrong one had run. That looks like the known issue of an old disk beside a laggard. It passed the next four runs.
+Once, on a crowded machine, the right disk was taken for old after the wrong one had run. That looks like the known issue of an old disk beside a laggard, and has no mend.
+It did not show in the 9 runs above, nor in 6 starved ones. One of those failed, by refusals for overload.
 
-## `clocks`
+## Mended earlier
 
-Its last newcomer was refused once, as its invitation had "expired". Two of seven clocks were ten years ahead, and the seed's was behind.
-By reading, `weigh` in the transport's hello.rs goes by the first peers to answer, and refuses if all of those call the invitation expired. It should wait for most of those that it asked.
+| scenario | cause | mend |
+| --- | --- | --- |
+| `internet-disk-altered` | Two Redis writes were refused when their orderer came back empty, and its heir took 2.7 s. `Misgiving::rank` gave the emptied orderer a turn that it did not use. | A blank member takes no turn. In eight simulated seeds with round trips of 80 ms, such a put took 789 to 834 ms, and now takes 521 to 567. |
+| `clocks` | A newcomer's invitation was called expired by the first peers to answer, whose clocks were ten years ahead. | It is refused only if two find it expired, and none that answers within 2 s says otherwise. |
 
-It now refuses only if two find it expired and none that answers within 2 s says otherwise.
+## The known issues, at full size
+
+One run each, with the mend. All answers were right, and all rings healed in time.
+
+| scenario | requests that broke promise 9 |
+| --- | --- |
+| `internet-orderers-replaced` | 125 of 102,886 |
+| `internet-bare-quorum` | 13 of 15,813; 7.4% failed or took over 1 s, where it allows 2% |
+| `internet-cut-half`, `internet-handoff-narrow`, `internet-retries-narrow`, `line-throttled`, `line-throttled-three` | None |
+
+All keep their excuses. `internet-cut-half` needed its own in the short run, and two passes don't show that the others are far from failing.
+
+## The full suite was not run to its end
+
+Ten scenarios passed at full size: `marathon-gentle`, `-crowded` and `-rough`, `cut-long`, and the six `upgrade` ones. They made 9,500 range moves.
+Four more marathons were stopped with no verdict, after 6 to 13 minutes, as the whole would have taken hours on those cores.
+`internet-ages-rough` and `internet-ages-clocks` passed three short runs each. The other scenarios outside the short suite have not run on this release's last builds.

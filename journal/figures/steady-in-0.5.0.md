@@ -1,0 +1,75 @@
+# Requests beside faults in 0.5.0
+
+The aim was that requests keep flowing while members die, change or lag. Most single faults now cost no request. A cut still does, and most targets are missed. No run had a wrong answer.
+
+| measure | target | 0.4.1 | 0.5.0 |
+| --- | --- | --- | --- |
+| A cut beside a slow line: failed; failed or over 1 s | 0; 2% | 0.4, 7.0 and 0.5%; 6.9, 21.6 and 13.2% | **1.1, 0.5 and 1.0%; 6.6, 6.6 and 6.3%** |
+| Each single fault but a region's cut: the same, at worst | 0; 0.3% | 0.27%; 2.0% | 0; 0.23% |
+| A region's cut, in that ring | 0; 0.3% | 0.39%; 4.1% | **0.13%; 1.1%** |
+| 20 of 1,000 nodes die: the longest get of their ranges | 450 ms | 424 to 537 | 428, 446 and **539** |
+| Their writes resume, at worst | 0.8 s | 0.97 to 1.32 | **1.10, 0.97 and 1.21** |
+| A region is cut off: failed or over 1 s in the first 10 s, outside it | 3% | | **18%** among [20,000 real nodes](../../docs/scale.md); 0.5% among 1,000 simulated |
+| `ringkeep-sim matrix` | passes | never has | **Not run.** Each of its 60 runs takes over a core-hour, and 15 GB. |
+| Failing seeds | under 1 in 10,000 | 18 in 20,000 | [**19 in 13,700**](seeds-that-fail-in-0.5.0.md) |
+
+The deaths are simulated: `scale --nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none`, seeds 1 to 3, at `7c793066`. The older figures beside them are 0.4.0's.
+The simulated cut is one run of `scale --nodes 1000 --warm-up 5 --ordeal cut --cut-region eu-west --seed 1`.
+
+## Real nodes
+
+The first three rows are of 24 processes and a gateway at R = 7, with the uplinks of `homes.json`, over half behind NAT. A recorded load makes about 170 tries a second, with three hot keys.
+A request counts if its entry node is unharmed and has a quorum in reach, until 15 s after the fault. `ringkeep-sim day` plays the same faults. The builds were `030ce414`, and `7c793066` with the mend on relays, in turn.
+The machine was shared, and other rings ran on the same eight cores.
+
+**The first row shows no sure gain.** IDs are drawn anew, so the cut took three of the hot key's seats in every run of 0.4.1, and only two in two runs of 0.5.0.
+A further run of 0.5.0, with three seats cut, had 4.7% and 19.5%. It is left out of the table because its HTTP/2 client could not start, which need not be why it was worse.
+
+The single faults had one run of each build, with 2,000 to 7,400 requests a fault.
+
+| failed; failed or over 1 s | 0.4.1 | 0.5.0 |
+| --- | --- | --- |
+| kill -9 | 2; 0.18% | 0; 0 |
+| A clean restart | 1; 0.10% | 0; 0.08% |
+| A power cut of two | 1; 0.09% | 0; 0.23% |
+| New addresses | 1; 0.07% | 0; 0 |
+| A slow SD card | 0; 0.03% | 0; 0 |
+| A household's upload | 11; 2.02% | 0; 0.19% |
+| A death, and a newcomer | 1; 0.10% | 0; 0.05% |
+| 30% off for the night | 0; 0.08% | 0; 0.08% |
+| Six joins in 8 s | 0; 0 | 0; 0 |
+| A region cut for 30 s | 15; 4.11% | 5; 1.11% |
+
+## What stops the rest
+
+None of these is shown to be a floor.
+
+**A cut beside a slow line.** The three runs had 740 misses, and 61% were gets. The slow node held the key in 84%.
+
+| when | misses | what the record shows |
+| --- | --- | --- |
+| The cut's first 12 s | 601 | The worst ranges were left with the slow node and other lines of 1 to 3 Mbit/s. Every quorum needs most of those until the dead seats are replaced. |
+| The rest of the cut | 45 | |
+| From its healing on | 94 | Writes are [refused as it heals](../bugs/writes-are-refused-as-a-cut-heals.md). |
+
+Six simulated rings agree on the shape: 308 misses in the first 10 s, 122 from the healing on, and none between. Their share is lower, at 1.2%.
+The mends that would bear on it were not built: choosing seats by uplink, serving through a change of members, and a get that has the members finish a write.
+
+**A region's cut among 20,000.** The simulator has 0.5% where work takes no time. The real nodes shared busy machines, and [an earlier such gap](a-region-on-busy-hosts.md) closed once simulated hosts shared processors too. This one was not traced.
+
+**The longest get** was [traced before](../decisions/gets-while-a-range-mends.md#the-longest-gets-after-deaths): a far reader needs a second round trip. Gets of other ranges took up to 836 ms, and 665 before the deaths.
+
+**Writes that resume** were not traced. By reading, five waits come in a row: the entry node's timeout, the members' patience, their canvass, the heir's promises, and the write. The median of 0.74 to 0.90 s is already at the target for the worst.
+
+## Not kept
+
+The commit "Take a slow orderer's range without waiting for its offer" has an heir claim as soon as it hears the verdict. It also leaves dead members out of timeouts, answers no trial on a full line, and doubts a limit that a foreign queue set.
+Simulated by `day --seeds 0..16`: failed requests, and the share that failed or took over 1 s.
+
+| build | `upload` | `bare` | `bare-busy` |
+| --- | --- | --- | --- |
+| `7c793066` | 0; 0.66% | 166; 1.67% | 383; 4.65% |
+| With that commit | 0; 0.51% | 149; 1.86% | 337; 4.02% |
+| With [fewer relays](../decisions/no-relay-to-a-node-that-answers.md) instead | 0; 0.61% | 204; 1.83% | 348; 4.58% |
+
+It gains in two and loses in one, and one seed's luck moves a share by as much. It adds a second way to take a range, so it stays out.
