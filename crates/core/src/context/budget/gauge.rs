@@ -263,6 +263,8 @@ impl Gauge {
             self.grow(now, delivered, span);
         } else if !is_draining && self.is_foreign(shared_queue) {
             self.bases.iter_mut().flat_map(|base| &mut base.least).for_each(|least| *least += shared_queue);
+            // Its onset passed for this node's own queue, so the line may carry far more.
+            self.limit.iter_mut().for_each(|limit| limit.is_in_doubt = true);
             (self.queues, self.span_start) = Default::default();
         } else if sent > RATE_MIN
             && (!is_draining || self.limit.is_none())

@@ -156,6 +156,8 @@ impl LineJudge {
     pub fn handle(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Sounding) {
         let is_choked = self.was_choked_within(cx.now, REST);
         match (message, &mut self.stage) {
+            // It would come too late to count, and hold up votes.
+            (Sounding::Call { .. }, _) if cx.budget.is_full() => {}
             (Sounding::Call { tag, ballast }, _) => {
                 cx.send_direct(&from.contact, Sounding::Echo { tag, ballast })
             }

@@ -156,7 +156,9 @@ impl Proposal {
             }
         }
         let timeout = |seat: &u8| env.cx.links.timeout(self.roster.seats[usize::from(*seat)].id());
-        let mut timeouts = SmallVec::<[_; 8]>::from_iter(seats.iter().map(timeout));
+        let is_dead = |seat: &u8| env.ring.dead_since(self.roster.seats[usize::from(*seat)].id()).is_some();
+        let mut timeouts = SmallVec::<[_; 8]>::from_iter(seats.iter().filter(|it| !is_dead(it)).map(timeout));
+        let dead = seats.len() - timeouts.len();
         if self.tries > 0 && env.cx.links.policy().paces_writes && self.parcel.is_none() {
             // A vote for a later state counts for this one.
             let is_needless = is_overtaken
@@ -172,11 +174,11 @@ impl Proposal {
         // Until it is chosen, a write waits for no member that a quorum can do without.
         timeouts.sort_unstable();
         let spare = if self.is_chosen() { 0 } else { self.roster.seats.len().saturating_sub(3) / 2 };
-        let timeout = timeouts.iter().rev().nth(spare).copied().unwrap_or_default();
+        let timeout = timeouts.iter().rev().nth(spare.saturating_sub(dead)).copied().unwrap_or_default();
         let timeout = timeout.max(env.cx.links.stranger_timeout() / 2);
         self.resend_at = env.cx.wake_after(backoff(timeout, self.tries / 2) + transfer);
         self.has_met_loss |=
-            self.tries > 0 && !seats.is_empty() && timeouts.len() + 1 < self.roster.seats.len();
+            self.tries > 0 && !seats.is_empty() && timeouts.len() + dead + 1 < self.roster.seats.len();
         self.tries += 1;
     }
 

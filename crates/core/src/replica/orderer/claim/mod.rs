@@ -243,12 +243,15 @@ impl Claim {
         Route { span: self.span, roster: self.roster.clone(), ballot: self.ballot }
     }
 
-    /// How long to wait for a quorum.
+    /// How long to wait for a quorum and a spare, of the members that answer.
     pub fn timeout(&self, env: &Env) -> Duration {
-        let mut timeouts: Vec<_> =
-            self.followers.iter().map(|member| env.cx.links.timeout(member.peer.id())).collect();
-        let quorum_last = (timeouts.len() / 2 + 1).min(timeouts.len() - 1);
-        *timeouts.select_nth_unstable(quorum_last).1
+        let quorum = self.followers.len() / 2 + 1;
+        let is_there = |it: &&Follower| !it.is_silent(env) && env.ring.dead_since(it.peer.id()).is_none();
+        let is_manned = self.followers.iter().filter(is_there).count() >= quorum;
+        let voters = self.followers.iter().filter(|it| is_there(it) || !is_manned);
+        let mut timeouts = Vec::from_iter(voters.map(|member| env.cx.links.timeout(member.peer.id())));
+        let spare = quorum.min(timeouts.len() - 1);
+        *timeouts.select_nth_unstable(spare).1
     }
 
     /// What slow disks may add to the wait for a quorum.
