@@ -45,6 +45,8 @@ pub(super) struct Question {
     has_any_replied: bool,
     has_any_taken: bool,
     ask_at: Time,
+    is_hedging: bool,
+    onward: Option<std::time::Duration>,
     /// While the members are asked too.
     members_until: Time,
 }
@@ -71,6 +73,8 @@ impl Question {
             has_any_replied,
             has_any_taken: false,
             ask_at,
+            is_hedging: false,
+            onward: None,
             members_until: Time::NEVER,
         }
     }
@@ -93,7 +97,7 @@ impl Question {
             self.members_until = Time::NEVER;
             return Step::LeaveMembers;
         }
-        if let Some((silent, _)) = self.tried.last().zip(self.asked_at) {
+        if let Some((silent, _)) = self.tried.last().zip(self.asked_at).filter(|_| !self.is_hedging) {
             env.cx.links.note_unanswered(*silent, now);
         }
         let Some(hub) = choice.nearest(env, self.id, &self.standing, &self.tried).cloned() else {
@@ -103,7 +107,14 @@ impl Question {
         self.tried.push(hub.id());
         let is_hasty = self.tried.len() <= HASTY_TRIES;
         self.asked_at = Some(now);
-        self.ask_at = if is_hasty { now + Path::to(env, &hub).timeout } else { self.timeout_at(env) };
+        let path = Path::to(env, &hub);
+        self.ask_at = if is_hasty { now + path.timeout } else { self.timeout_at(env) };
+        self.is_hedging = false;
+        self.onward = self.standing.to_quorum(&hub);
+        if let Some(patience) = path.patience().filter(|_| self.tried.len() <= x("HX") && !env.ring.is_in_upheaval(env.cx)) {
+            self.ask_at = self.ask_at.min(now + patience);
+            self.is_hedging = true;
+        }
         if self.tried.len() == HASTY_TRIES + 1 {
             Step::HubsFail { has_any_replied: self.has_any_replied, has_any_taken: self.has_any_taken }
         } else {
@@ -127,6 +138,9 @@ impl Question {
         self.has_any_taken = true;
         if self.note_reply(env, from) {
             self.ask_at = self.timeout_at(env) + env.cx.budget.transfer_time(2 * len.unwrap_or(0) as usize);
+            if let Some(onward) = self.onward.filter(|_| x("HY") > 0 && len.is_none() && self.tried.len() == 1) {
+                self.ask_at = self.ask_at.min(env.cx.now + onward + crate::types::ms(x("HY") as u64));
+            }
         }
         if self.offered.len() < OFFERS_MAX {
             self.offered.extend(likely);
@@ -164,4 +178,9 @@ impl Question {
         let have = self.cached.as_ref().map(|record| record.version);
         env.cx.send(hub, ToEntry::Ask { tag: self.tag, id: self.id, have, unused: true, want });
     }
+}
+
+pub fn x(name: &str) -> usize {
+    static V: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|it| it.0.len() == 2).filter_map(|(a, b)| Some((a, b.parse().ok()?))).collect());
+    V.iter().find(|it| it.0 == name).map_or(0, |it| it.1)
 }
