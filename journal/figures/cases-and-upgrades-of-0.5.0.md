@@ -1,0 +1,85 @@
+# The independent cases, and upgrades to 0.5.0
+
+The runs are of a release build of 7c793066, with real processes on a shared machine, unless they name another. None lost a write or gave a wrong answer.
+They found one regression, which is mended: [hashing a range held requests up](../bugs/hashing-a-range-held-requests-up.md), at the switch and after each restart.
+
+## The independent cases
+
+Each is a script that showed one fault in an earlier release.
+
+| cases | result |
+| --- | --- |
+| 282 | Hold as written. Five of them first failed or timed out at a load average of over 300, and held on cores of their own. One first lacked a Python package. |
+| 5 | Mixed a ring with 0.3.0, which is now refused. They hold with 0.4.1 in its place. |
+| 11 | Their set-ups no longer fit. Adapted copies, with the same verdicts, hold. |
+| 6 | Do not hold. |
+
+Those that failed at 0.4.1 are all among the 282.
+
+| does not hold | why |
+| --- | --- |
+| An emptied disk beside an excused seat | [A known issue](../../docs/known-issues.md): the range refuses. |
+| A member that dies during a copy still counts | The same |
+| A starved node answers after its deadline | The same |
+| A script writes and closes at once on a busy node | The same: its writes are refused. |
+| A Redis client that resends by itself | A stated limit |
+| A repair over real TCP | It misses its time, as 0.4.1 mostly does. Against targets of 29 to 37 s, 0.4.1 took 42, 28 and 47 s, 7c793066 took 39 and 33 s, and the build with paced hashing 34, 54 and 36 s. No request failed. It has no row among the known issues, and was not traced. |
+
+| adapted | what had changed | the copy |
+| --- | --- | --- |
+| Four on the switch of 0.4.0: its guard, a bystander, and two with old gateways | That release is refused. | Begins on 0.4.1, and requires 0.5.0. |
+| An office ring that a gateway visits | Private addresses part no hosts. | Passes `--host`, as the changelog says. |
+| An ISBN index of 0.3.0 | The example reads no text entries. | Takes the changelog's step. |
+| The example's edit whose reply is lost | The Python client keeps its connections. | Drops the reply to a put that is not a connection's first request. |
+| A laptop that sleeps during an import | The import is sorted and quicker, and ended before the sleep. | Begins the sleep at the fourth batch. |
+| A seed's name that gains an IPv6 address | It ran `check` at once. A range now waits 4 s before it moves onto a newcomer. | Waits for `check`, which took 3 s in four runs, and no time on 0.4.1. |
+| Every member is renumbered | Eight of ten nodes were a whole ring 1 s after the name was right, and it went on without the other two. | Waits for all ten, within the same two minutes. |
+| A sector that hangs | No table had the keys after 7 s. Why they come later was not traced. | Waits for the table. |
+
+Not run: the case on the Debian package's prompts, and one that needs a changed build of 0.4.1.
+
+## Upgrades under load
+
+A ring of 0.4.1 and its gateway take the changelog's steps, a node at a time. Clients use HTTP, batches, Redis, sets, counters, idempotency keys, listings and the feed, and every try is checked.
+"Failed" leaves out the tries through the node that was restarting.
+
+| ring | tries | wrong | failed |
+| --- | --- | --- | --- |
+| 9 nodes, 7 copies | 58,378 | 0 | 0 |
+| 5 nodes, 3 copies | 42,635 | 0 | 0 |
+| 10 nodes, of which two stay on 0.4.1 until they are shut out, and then return upgraded | 83,728 | 0 | 0 |
+| 9 nodes on `wan.json`, three behind NAT | 28,079 | 0 | 1: a write that had been answered, sent again after 97 s with a fence of 4 s, was refused. Not traced. |
+| 9 nodes, with one fault at a time | 78,117 | 0 | None that the promises forbid |
+| 9 nodes, with 32 overlapping faults and joins | 86,400 | 0 | The same |
+| 9 nodes with 200,000 more records | 76,143 | 0 | About 1,900, at the switch: the regression. Twelve followers had not caught up when the run ended. |
+| 9 nodes, starved of processor time | 54,832 | 0 | About 120 |
+
+| feature | before the switch, through a node of either release | after it |
+| --- | --- | --- |
+| Gets that allow an age | Plain gets | From copies, and none was older than its `Age` |
+| `import` and `export`, by either release's command | Every record, exit 0 | The same |
+| `erase` | Exits 2, names the release or the switch, and deletes nothing | Erases |
+
+## What earlier releases made
+
+Each release ran four nodes with about 3,000 records, some binary, and with sets where it has them. Two nodes were killed and two stopped, and all started on 0.5.0.
+
+| release | disk format | folders, with an ETag | invitation, before and after the switch | exports, each restored into an empty ring | archive |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0, 720acafe | 1 | Whole | Admits | Plain, gzip, piped, in parts: whole | |
+| 0.2.0, a18be245 | 2 | Whole | Admits | Those, zstd, and a chain of changes that 0.5.0 went on with: whole | |
+| 0.3.0, 2b071f94 | 2 | Whole | Admits | The same | |
+| 0.4.0, 39513486 | 3 | Whole | Admits | The same | `history`, `follow`, `revert` and `erase` work. |
+| 0.4.1, 030ce414 | 3 | Whole | Admits | The same | The same |
+
+Three commands did their work and exited 4: the import of 0.1.0's first part, which has no manifest; an undo file of 0.2.0 or 0.3.0, whose deleted keys need `--if-absent`; and a `revert` to just after
+0.4.0 began its archive, which [can't date its first reading](../bugs/an-older-archive-was-always-in-doubt.md).
+
+The formats that are new in 0.5.0 are disk format 4 (1902f7ea) and manifest format 2 (196dc74d). The changelog names both commits.
+
+## The model's long scenarios
+
+32 of the 59 ran to their end, with 73 million states in all, and all are safe. Among them is `heard-fork-withdrawn-seal-and-newcomer`, which the docs still said to fail.
+The rest had no processor time, and so are not checked on this release's rules:
+
+`heard-fork-withdrawn-seal-and-another`, `heard-fork-withdrawn-seal-and-rival`, `fork-of-long-runs`, `fork-of-five`, `heard-fork-and-sweep`, `heard-fork-and-moves`, `heard-fork-of-five`, `purge-move-and-bid`, `reverted-orderer-of-five`, `reverted-orderer-and-restart`, `withdrawn-seal-and-rival`, `withdrawn-seal-of-a-pair`, `own-read-move-and-bid`, `own-read-move-and-restart`, `own-read-and-old-disk`, `two-bids`, `two-bids-and-old-disk`, `two-moves-and-bid`, `two-moves-and-old-disk`, `two-moves-and-blank-disks`, `ended-roster`, `dropped-old-and-blank`, `excused-old-and-blank`, `excused-and-restart`, `excused-and-back`, `four-with-old-and-blank`, `five-with-old-and-blank`.
