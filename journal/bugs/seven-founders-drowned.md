@@ -13,7 +13,7 @@ Their protocol's threads never slept, and their clocks were slowed to the limit.
 Two of them were profiled. Three quarters of the time went into inserting ranges into a set. `raise_misgivings` built the set of all a node's misgivings anew for each of its pieces, which is 420,000 inserts at 650 of each.
 Every probe from a fellow calls it. A node that answers late is doubted on more pieces, so the circle closes. Release 0.4.1 has the same code.
 
-**My wrong guess** was `ask_for_later_rosters`, which is new, and which the profile named. No inquiry was under way; the linker seems to have given its name to code that they share.
+**My wrong guess** was `ask_for_later_rosters`, which is new, and which the profile named. But it inserts no range, and the mended function's own name was in the profile too; the name seems to have gone to code that the two share.
 
 The simulator could not show this, as its work takes no time.
 
@@ -21,7 +21,25 @@ The simulator could not show this, as its work takes no time.
 
 The set is built once for each call. Pieces don't overlap, so the misgivings that are raised are the same.
 
-## The questions for a smaller run
+## A smaller run did not confirm it
 
-1. Does the old build collapse, and the new one not, when nodes join at that rate? It takes thousands of them, which one machine can't hold. The run has 20 machines and 3,200 nodes.
-2. Does an import into thousands of real members keep its pace, now that the gateway sounds its uplink?
+The question was whether the old build collapses, and the new one not, when nodes join at that rate. It takes thousands of them, which one machine can't hold. So 3,200 joined within 14 s, on 20 machines, in plain release builds.
+
+| after the joins | the most ranges on one node: old build | mended | outcome |
+| --- | --- | --- | --- |
+| Nothing | 602 | 355 | Under 60 after about 115 s, and after 70 |
+| 800,000 records are loaded, from second 35 | 151 | 203 | About 100 at second 130, in both |
+| At second 53, nodes with 100 ranges are paused for 4 s | 306 | 121, and none to pause by then | Under 60 by second 70, in both |
+
+Each is one run. No sample had more than three ranges without a quorum, in either build. So ranges pile up at this size too, by chance, but the circle did not close, and **these runs don't tell the builds apart.**
+The mend rests on the profile alone.
+
+## Left
+
+- Ranges still split faster than they are handed over, so a burst of joins leaves hundreds on a few nodes for a minute or two.
+- A probe still costs time in proportion to the node's pieces, so all of them together cost its square. Whether 700 pieces are now borne is not known.
+- No test fails without the mend, as it changes nothing but time.
+
+## One more question for those machines
+
+Do imports and exports keep their pace among thousands of real members, with 0.5.0's last fixes? Puppets never queue or stall, and one machine holds a few hundred real nodes. The same 20 machines answer it, with a gateway and a client.

@@ -77,7 +77,7 @@ The gateway's has run only into 42 nodes, with merging turned off.
 
 ### The answers
 
-At 72c1a8df, one run, of 21 minutes. [Scale](../../docs/scale.md#20000-real-processes) has its figures, and this table the first run's beside them. The load ran for 400 s: `rough` churn from 40 to 80 s, the joins from 95 to 155,
+At 72c1a8df, one run, of 21 minutes. [The last section](#the-second-run-against-the-targets) has its figures, and this table the first run's beside them. The load ran for 400 s: `rough` churn from 40 to 80 s, the joins from 95 to 155,
 three machines destroyed at 160, and the cut from 190 to 280.
 
 | | 22925762, on 800 cores | 72c1a8df, on 1,000 |
@@ -103,3 +103,24 @@ three machines destroyed at 160, and the cut from 190 to 280.
 Before the two gateways' run, that one was offered 19,000, 34,000 and 49,000 a second for 10 s each, while its host took up to half of its time. It refused 8, 12 and 28%. The first were all in two seconds, as its rate rose from 20 MB/s.
 
 **Slips.** That gateway's read-back had too small a window, and the collectors had no entry node of their own. Those held the machines for three more minutes.
+
+### The second run against the targets
+
+Its 32.5 million operations were linearizable, given 141 ms for the clocks, and every written key was read back. Waits are p50 / p99 in ms.
+
+| while | target | measured |
+| --- | --- | --- |
+| `steady` churn: gets; cold keys alone | 140 / 265 | **167 / 368**; 140 / 306 |
+| The same: writes | 160 / 330 | **190 / 376** |
+| Failed or over 1 s: `steady`; `rough` | 0.002%; 0.03% | **0.088%; 0.14%**. Of those, 0 and 209 failed. |
+| 2,000 joins in a minute: failed; p99 of gets | 0; 330 | 0; **497** |
+| Three machines are destroyed: failed | | 2 of 2.0 million |
+| A region of 33 machines is cut off: served from the rest, from 10 s on; p99 of gets | 99.9%; 400 | 99.94%; **576**. Before that, 17% failed or took over 1 s. |
+| Failed or over 1 s in the 45 s after it heals; in the next 75 | 1%; 0.002% | **1.8%; 0.012%** |
+| All requests through two gateways, for 10 s: failed; p99 of gets, of writes | 0; 220, 360 | 0; **666, 674**. After the first 3 s, **286, 384**. |
+| Then through one, beside a follower: served a second | 68,000 | **43,000**. The rest were refused. |
+| Bytes that a node sends a second: median, mean, busiest | 8,000, 10,000, 300,000 | **10,000, 12,900, 494,000** |
+| Addresses that a node meets in 30 s: median, worst | 1,000, 3,000 | 924, **4,831** |
+| The median node's CPU; resident memory | | 1.2% of a core; 34 MiB |
+
+Each gateway shared its eight cores with its load and the emulator. The two-gateway row followed 40 s of other load on one of them. Requests that were lost with their own entry node are not counted.

@@ -97,3 +97,67 @@ The gateway shared its eight cores with its load, the emulation and the tunnels,
 5. What does a region's cut do at the full rate, and where does the processors' time go in its first seconds?
 
 It has the same 125 machines for members, since fewer were crowded when calm, and so that the tables compare. The steps of overload are left out.
+
+### The first try collapsed
+
+The ring was formed in 90 s, as in the first run, and [22% of its keys were left with no quorum](../bugs/seven-founders-drowned.md). That took a third of the run's 530 core-hours.
+The same program then formed a new ring more gently, and all figures below are of that one: 8 machines began, 24 followed at 25 s and the rest at 50, and each spread its starts until second 140.
+
+### The table
+
+At `7c793066`, built as a package is: the `dist` profile, static, and profile-guided. It is one run of 17 minutes. The 125 machines' speeds ran from 0.55 to 1.54 of the median's, and each had 96 to 231 nodes.
+Two more were gateways, and three judged the answers and sent the gateways' load. **All 32.2 million operations were linearizable,** given 210 ms for the clocks, and every written key was read back. No node crashed.
+The columns and the least times are counted as [above](#the-first-run).
+
+| phase | least possible | took: half; 90%; the last | computing | sending | disk | the rig | waiting: for the host; the disk; messages | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Forming | 141 s | 174; 181; 192 s | 16% | 3% | 2% | 7% | 14; 2; 60% | All waited for three seeds. The last five were in Oceania and Asia, far from those, and the very last had 59% stolen. |
+| Loading | 3.3 s | 73; 75; 96 s | 33% | 6% | 11% | 10% | 19; 9; 19% | Slower machines: the last five had 43 to 59% stolen, 4% idle, and commits of 22 to 49 ms, against 5 |
+| Serving: gets, p50 / p99 | 127 / 245 ms | **167 / 478 ms.** Machines' own p99: 353; 501; 2,565 | 20% | 3% | 4% | 10% | 18; 3; 47% | Slower machines, and waiting for them: the last five had 33 to 58% stolen, and a thread queued 1 to 7 ms for each turn, against 0.1 |
+| Serving: writes | 122 / 312 ms | **185 / 609 ms** | | | | | | An orderer on such a machine |
+| Healing, after eu-west was cut off for 45 s | about 1 s | 11; 29; 69 s | 37% | 6% | 5% | 11% | 13; 4; 30% | Not traced. They had 2 to 30% stolen, and one bad second makes a machine last. The load ended after 69 s. |
+| Reading 2.8 million keys back | 10 s | 12; 17; 24 s | 31% | 5% | 1% | 8% | 14; 1; 44% | Round trips, with two gets in flight for each node. Four of the last five had 24 to 65% stolen. |
+
+Serving is seconds 20 to 80 of its load, before the profiler ran. Seconds 40 to 100 give 167 / 489 and 185 / 649.
+
+### What changed
+
+The runs differ in their code, their build and their day's machines, so no row shows what one change gained.
+
+| | first run | second run |
+| --- | --- | --- |
+| Processor time of a request, over the ring | 4.9 ms | **3.6 ms** |
+| The protocol's thread: turns a second; µs in each | 78; 156 | 68; 125 |
+| The median machine was busy, stolen time included | 56% | 45% |
+| Machines with over 30% stolen | 19 | **30** |
+| Gets; writes | 163 / 470; 191 / 674 | 167 / 478; 185 / 609 |
+| Through machines with under 10% stolen: cold gets; writes | 131 / 298; 167 / 513 | 136 / 304; 185 / 419 |
+| Failed or over 1 s: `steady`; `rough` | 0.19% | 0.18%; 0.63% |
+| The median node sent, KB/s; the busiest | 15; 403 | 10.4; 349 |
+| The cut, outside it: failed or over 1 s in the first 10 s | 47% | **18%** |
+| Served from then on; failed or over 1 s | 97.8%; 17% | **99.91%**; 1.2% |
+| Failed or over 1 s in the 45 s after it healed | 7.4% | 1.8% |
+| The most that one gateway served by Redis; its µs a request | 34,000; 106 | 57,000 to 60,000; 62 |
+
+### The answers
+
+1. **The targets are missed again, and my guess was wrong.** No node lacked a position when loading ended, and the tail is as long as it was. The nodes do a quarter less work, but the hosts took more.
+   Gets through the 54 machines with under 10% stolen took 169 / 337, and 0.03% of their requests failed or took over 1 s. Through the 30 with over 30% stolen, that is 193 / 838 and 0.7%.
+   So even the quiet machines miss, though their requests too rest on members on the others. The median is no matter of stalls: all gets are 30 ms behind cold ones on the quiet machines too, which the first run traced to hubs.
+2. **Gets that allow an age** took 46 / 258 ms, against a target of 40 / 185 and the simulator's 35 / 185.
+3. **A gateway does not carry 100,000.** [Scale](../../docs/scale.md#one-gateway) has the steps. At its limit it used 3.6 cores, the emulation and the tunnels 1.8, and 2.7 were idle, with under 1% stolen. No socket dropped a datagram, and its uplink's rate was over twice what it sent.
+   Its eight hatches ran for 1.5 cores' worth, queued for a core as long again, and slept 17,000 times a second. No function of ours had 5% of its time.
+   I suspected virtual cores that are slow to wake, and kept them awake with loops of the lowest priority. It then served 23,000, which settles nothing. **What limits it is not traced.**
+4. **An export ran at 91,000 records a second, and a restore at 2,000.** An import of new records began at 13,000 and fell to about 2,500, so both were stopped early. The gateway's machine was 93% idle or more then, and the members' three quarters.
+   The export had no key twice, and each of the 314,198 records that the import had confirmed, byte for byte. Its other records were only counted, but for the 83,000 that were restored before the later loads.
+5. **A cut still more than doubles the nodes' work,** from 1.2 to 3.0% of a core each, and the median machine is 87% busy for its first 10 s. A node sends 77 datagrams a second, against 58, and more than twice the bytes: copies 9.7 KB/s, news 7.8, ballots 3.7 and heartbeats 3.6.
+   The profile is flat. After the driver's inlined loop, the most are `Absent::within` with 5% of the protocol's thread, the allocator with 5%, new pages with 4%, and spelling out briefs with 3%. No small change removes it.
+
+### What stands in the way
+
+| gap | the measurement that shows it | what it would take |
+| --- | --- | --- |
+| The tail of gets and writes | It follows stolen time, machine by machine. Members' machines were 45% busy. | Machines whose hosts don't take their cores, to know what is left. A write rests on one orderer by design. |
+| The median of gets | 167 ms, where cold keys take 137, as all gets did in 0.4.0's simulation | A trace of why real hubs cost more than simulated ones |
+| A cut's first 10 s | 2.5 times the work, in no one place | Fewer deaths to tell each node one by one, or machines with fewer than 20 nodes to a core |
+| The gateway | A third of its cores idle while it refuses | A count of why its line waits: the window, the budget or the hatches |
