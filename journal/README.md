@@ -212,6 +212,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
 - 2027-01-10 [Edited notes outlived their row](bugs/edited-notes-outlived-their-row.md)
+- 2027-01-10 [Bulk work stuck in a large ring](bugs/bulk-work-stuck-in-a-large-ring.md)
 - 2027-01-10 [Bad memory discredited a sound disk](bugs/bad-memory-discredited-a-sound-disk.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
 - 2027-01-10 [A seal outran a doubt](bugs/a-seal-outran-a-doubt.md)

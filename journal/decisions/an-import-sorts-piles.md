@@ -12,4 +12,8 @@
 Piles depend on timing, so a run that resumes can't cut them again by itself. It makes the listed ones as they were, and keeps the input's order wherever else the interrupted run may have been.
 A pile is in the checkpoint before any of its records is sent. Places within one have no hash, so 0.4.1 refuses such a checkpoint and does not misread it.
 
+**What it broke.** A key's rows became neighbours, so a kill left them in doubt together, and the next run took the first one's value for an edit: 570 of 10,000 repeated keys were named and left, in an independent test.
+A sorted pile now sends only a key's last row that has no condition, and a file's pile grows for 1 s, so a short file is one pile. A row in doubt whose key has a row in an earlier pile is still named and left, as in 0.4.1.
+The ring can't tell that value from an edit that put it back. The killed run's idempotency keys could, but only for five minutes, so that was not built.
+
 **What it gains by itself.** `bench/loopback.py --records 400000 import`, twice each on a busy machine: three nodes took 117 and 125 µs of CPU a record before, and 95 and 86 after. The command took 11 µs either way.
