@@ -8,3 +8,28 @@ Three runs each of `bench/loopback.py` on a quiet 32-core AMD EPYC machine, in t
 | Import, a lone node | 12,500 (12,300 to 12,800) | 62,600 (55,700 to 67,400) |
 
 A lone node had measured no round trip, so it took itself for a home across the internet, and admitted requests by an uplink that they never cross.
+
+## The floor on loopback
+
+Four times 0.4.1 is 162,000 a second, or 6.2 µs a record on the one thread that runs a node's protocol. These are single runs of 600,000 records on the same machine.
+
+| that thread, at a node that | µs a record | so at most |
+| --- | --- | --- |
+| takes the command's requests, and orders a share of them | 19.8 | 51,000 |
+| is a member, and orders a share | 10.0 and 11.9 | 84,000 to 100,000 |
+| is alone | 13.4 | 75,000 |
+
+The command takes 9 to 10 µs, over several threads. So the target is missed even where the command's work at a node is left out, and a lone node is held by its thread and not its disk.
+
+The profile of the first is flat. Ordering takes 26%, which includes storing its own copy. Splitting the index's buckets takes 9%, sending 11%, and receiving 7%. Another 10% goes in the first 10 s to the feed, which reads ahead for the cursor that an import asks for.
+The trial's 22 µs for all three nodes had one stamp and one vote for a bundle, and no conditions, trails or sums. Here each write [keeps its own](../decisions/bundles.md), and all three take 59 to 69 µs.
+The target needs that design, or a node's ranges on several threads. Neither was built.
+
+**Tried.** Allowing a queue of 500 ms, and not 50, gave 54,000 a second for 43,000, since rounds grow longer. Another client's p99 rose from 72 to 286 ms, so it was not kept.
+
+## The floor at a gateway
+
+A record takes 640 to 660 bytes of its line, so 1 Gbit/s allows about 185,000 a second. The rig does not limit what the gateway sends. Its protocol's thread takes 4 to 7 µs a record, and the command 10 to 11 over several threads.
+[Three controllers](../bugs/bulk-work-stuck-in-a-large-ring.md) had to be mended to come near that.
+
+An export has 256 pages on their way. A page takes two round trips and its sender's upload cap, and is no longer than the part of a range that its lane covers. So a ring with few records in each range is listed more slowly than a full one.
