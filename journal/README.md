@@ -148,6 +148,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [Where the time goes at full size](figures/where-the-time-goes.md)
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
 - 2027-01-10 [The independent cases, and upgrades to 0.5.0](figures/cases-and-upgrades-of-0.5.0.md)
+- 2027-01-10 [The figures of 0.5.0](figures/figures-of-0.5.0.md)
 - 2027-01-10 [Seeds that fail in 0.5.0](figures/seeds-that-fail-in-0.5.0.md)
 - 2027-01-10 [Scenarios that fail CI by chance](figures/scenarios-that-fail-ci-by-chance.md)
 - 2027-01-10 [Requests beside faults in 0.5.0](figures/steady-in-0.5.0.md)

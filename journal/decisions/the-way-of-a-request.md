@@ -47,4 +47,6 @@ requests for each member can't be that reason. So a lane has a further place for
 **Lanes that read and send for themselves.** Every packet still passes `ring`, which checks for lost time, hears postmarks and keeps the budget.
 That keeps one path for members, gateways and the simulator.
 
-**Wrong guess:** that four threads could both send and read. They were the limit at 50,000 to 66,000 requests a second, with a third of the cores idle. There are now six.
+**Wrong guess:** that four threads could both send and read. They were the limit at 50,000 to 66,000 requests a second, with a third of the cores idle. There are now eight.
+
+[The figures of 0.5.0](../figures/figures-of-0.5.0.md) have what all this gained: over half again for a gateway, and nothing on six cores.
