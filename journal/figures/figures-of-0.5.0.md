@@ -132,7 +132,7 @@ The other 41 µs and the hatches' excess are [the cache misses of a request that
 
 **HTTP/1.1 through it.** The ports take 51 µs, against 13 by Redis and 23 by HTTP/2, and the kernel's floor is 20. That makes 140, so eight cores end at 57,000.
 Once waits pass 240 ms, 68,000 a second need more than its 16,384 connections. It then closes each new one, the load opens another, and the rate falls.
-In such an overload, the marks that date each connection's bytes were over two fifths of the ports' time. They are a system call or two for each connection, four times a second. One `poll` for all was not tried.
+In an overload on the crowded machine, the marks that date each connection's bytes were over two fifths of the ports' time. They are a system call or two for each connection, four times a second. One `poll` for all was not tried.
 
 **Gets that allow an age.** The model's floor is 34 / 171 on `wan.json` and 42 / 223 between cities, and the simulator gives 185 and 247. So the targets leave no room for a real machine, whose best p99 was 189.
 Through a gateway the floor is 0 / 49. At the full rate its ports rest for up to 8 ms, which a request meets twice, and that fits the median of 18. By Redis a cached answer also waits behind a far one.
