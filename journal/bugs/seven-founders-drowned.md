@@ -39,7 +39,3 @@ The mend rests on the profile alone.
 - Ranges still split faster than they are handed over, so a burst of joins leaves hundreds on a few nodes for a minute or two.
 - A probe still costs time in proportion to the node's pieces, so all of them together cost its square. Whether 700 pieces are now borne is not known.
 - No test fails without the mend, as it changes nothing but time.
-
-## One more question for those machines
-
-Do imports and exports keep their pace among thousands of real members, with 0.5.0's last fixes? Puppets never queue or stall, and one machine holds a few hundred real nodes. The same 20 machines answer it, with a gateway and a client.

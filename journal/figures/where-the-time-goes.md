@@ -161,3 +161,11 @@ The runs differ in their code, their build and their day's machines, so no row s
 | The median of gets | 167 ms, where cold keys take 137, as all gets did in 0.4.0's simulation | A trace of why real hubs cost more than simulated ones |
 | A cut's first 10 s | 2.5 times the work, in no one place | Fewer deaths to tell each node one by one, or machines with fewer than 20 nodes to a core |
 | The gateway | A third of its cores idle while it refuses | A count of why its line waits: the window, the budget or the hatches |
+
+## Bulk work among 3,200, with the last fixes
+
+The question was whether imports and exports now keep their pace among thousands of real members. Puppets never queue or stall, and one machine holds a few hundred real nodes. So 20 machines ran 3,200, beside a gateway and its client, at `20fb1b70`.
+
+[Scale](../../docs/scale.md#bulk-work-through-one-gateway) has the rates. New records went in at 33,000 a second, with the gateway's machine 12% busy and the median member's 32%.
+**Their export went back in at a steady 850.** Without its manifest it ran at 600, shuffled at 17,000, and by 0.4.1's command, which does not sort, at 12,000. So the order is the cause, and not that the keys exist.
+One orderer's line carries about 350 records a second, which suggests that two or three ranges were at work at a time. Two exports, before and after, held exactly the 1.5 million records.
