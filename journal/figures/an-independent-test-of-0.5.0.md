@@ -1,9 +1,75 @@
 # An independent test of 0.5.0
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got while real nodes failed, and checked each record.
-The campaign is under way, on a release build of 7c793066. No write has been lost so far. Four faults are found:
+No acknowledged write was lost or applied twice, and no get was stale. It found [four faults](#what-broke), which are mended.
+The check ran on release builds of 7c793066, e0f0a5a0 and 4d4a4e19, and was repeated on 20fb1b70, after the core's freeze. It says nothing of later commits.
 
-- A killed import that is run again leaves repeated keys on an earlier row, and names them as changed.
-- `erase` does not name a gateway that has been away for two minutes.
-- The feed gives out records that were altered in memory while they waited for a follower.
-- A follower that is held up appends a value after `erase --archive` has ended.
+Rings had 3 to 9 members and a gateway or two, but for one of 12, one of 24 and one of 68. In the recorded loads each node had its own router and file system, so a power cut really lost unsynced bytes.
+The faults were kills, power cuts, pauses, every kind of cut, lossy and narrow lines, joins, leaves, wall clocks wrong by up to 4.6 days, and disks that were emptied, put back, damaged, slow or full.
+The machine was crowded, so nothing here is a figure of speed. The scripts are not in this repository.
+
+## The promises, and how each was checked
+
+| promise | check |
+| --- | --- |
+| [1 to 5](../../docs/promises.md): right answers, saved, deleted, honest failures, old disks | Registers, counters and sets by HTTP/1.1, HTTP/2, batches and Redis, with half of the calls on three keys. Rules on every key, and a search for one order. So each 412 and 503 is held against what was later read, also where an heir gave it. |
+| 6 to 11: strangers, one ring, in step, available | The same records, and the ring's state 45 s after the last fault |
+| 12: the feed | Followers that roam and go back. One that has caught up counts as a read of every key. |
+| 13: altered records | One member's rows edited with fresh checksums. The memory of a running member or gateway edited between requests, and then every kind of read and edit. |
+| 14: ages | Each answer is judged as a plain get that began its own `Age` earlier. With `Age` cut to 0.3 of itself, the check failed in nine ways, as it should. |
+| 15: a liar | One member built with `lies`, which changed its lie every 3 s |
+| [Bundles](../../docs/internals/bundles.md) keep each item's order, condition and idempotency key | Batches of neighbouring keys, sent again whole or in part through other nodes |
+| [An import](../../docs/commands.md#import) stores the last row, or the first with `--if-absent`, resumes, and undoes no edit | Files with repeated keys, under signals and rival edits. The ring, its export and a follower's copy are compared with a separate reading of each file. |
+| [`erase`](../../docs/erasing.md) reports truly, and removes nothing else | After each report, every unnamed node's files are searched and its caches asked. Other keys, set-aside records and a damaged store's other rows must be unchanged. |
+| Old values go within two days | The nodes restart with their wall clocks three days ahead. |
+| [A backup through an outage](../../docs/commands.md#while-a-range-is-down) never passes for whole | Its records, spans and exit codes, in the outage and after it |
+| A reply goes to its own request, and a pipeline keeps its order | Deep pipelines through a gateway with open lanes. Each connection has its own keys, so each reply has one right answer. |
+
+## What was recorded
+
+| | earlier builds | 20fb1b70 |
+| --- | --- | --- |
+| Recorded loads; their faults | 26; over 498 | 5; 90 |
+| Tries; changes followed | 1,740,306; 957,670 | 304,799; 211,504 |
+| Writes sent as neighbours in a batch; tries that sent one again | 460,447; 228,841 | 85,803; 29,451 |
+| Aged answers that were judged, from a copy | 243,948 | 68,200 |
+| Keys that the search decided; that passed only the rules | 15,303; 657 | 3,483; 17 |
+| Loads with a liar; with an upgrade from 0.4.1 and the switch | 5; 2 | 1; 1 |
+| **Wrong answers in those** | **0** | **0** |
+| Rows imported; interruptions; rival edits | 2,825,000; 100; 6,220 | 220,000; 18; 1,570 |
+| Keys erased; disks searched; power cuts in mid-wipe | 1,521; 822; 12 | 362; 177; 2 |
+| Pipelined replies checked | 2,733,997 | 1,642,586 |
+| Gets of one hot key among 68 nodes | 47,772 | not repeated |
+
+One import run of each column had a ring mixed with 0.4.1.
+
+## What broke
+
+| fault | cause | mend |
+| --- | --- | --- |
+| A killed import, run again, left about 570 of 10,000 repeated keys on their first row, and named them as changed. 0.4.1 did not. | The sort put a key's rows in doubt together. | c0e60be2 |
+| `erase` exited 0 beside a gateway that had been paused for 130 s, which then served the value to an aged get. | Members forgot a gateway after 120 s. | e53490cc |
+| The feed gave 295 of 300 records with bytes that memory had altered. | Pages that waited for a follower were not checked. | e1be4823, eb2b13ca |
+| A paused follower appended a value after `erase --archive` had exited 0. | Its reply was already on its way. | 3cd30100 |
+
+Each case holds on 20fb1b70.
+
+## Breaches that are no wrong answer
+
+Twenty of the 31 loads had one. These are not mended:
+
+- **Joins and leaves alone fail keyed writes, with three copies.** With one every 2 to 8 s in a ring of six or seven, 4 to 16% of tries got `cannot_tell` in five runs of five, first tries on ordinary keys too. 0.4.1 had 11 and 12%. That breaks promise 9. One run with seven copies had no failure. Not traced.
+- **A keyed write that is sent again after about a minute may wait out its fence,** and get `overdue` where `cannot_tell` is due. That followed overlapping faults in four loads. Restarting every node did not repeat it.
+- **A Redis read was refused after 5 to 6 s,** past its deadline of 4 s: 51 times, in three loads with overlapping faults. Not traced.
+- **A killed import still leaves keys out, names them and exits 4,** as its page says: a third of the keys of one short `--collect`, and repeated keys in a file that is too short to be sorted.
+- **Followers did not catch up in 45 s** in three loads where 13 of them read 30,000 records or more at once. The guess is the upload cap.
+
+With three copies, two loads and one import left a range waiting for `recover`, after a lost disk and a restart. That is a stated limit. The import was stopped, and is not counted.
+One upgrade restarted a third member of five while two were paused. A few requests failed while the machine was starved, and one in a calm run with a liar.
+The day of 24 nodes on home lines failed 18 writes beside a quorum, of 90,758 tries.
+
+Two reports were the test's own faults: it searched the disk of a node that had left, and a power cut brought back the file with which it had filled a disk.
+
+## Not tried
+
+Freezes that stop a machine's clocks, and snapshots with memory, under these loads. Torn pages in a wipe. An edit of a disk that also forges its hashes. TLS and tokens. Recoveries that may lose writes, but for what they set aside.
