@@ -56,11 +56,11 @@ Each case holds on 20fb1b70.
 
 ## Breaches that are no wrong answer
 
-Twenty of the 31 loads had one. These are not mended:
+Twenty-one of the 31 loads had one. These are not mended:
 
 - **Joins and leaves alone fail keyed writes, with three copies.** With one every 2 to 8 s in a ring of six or seven, 4 to 16% of tries got `cannot_tell` in five runs of five, first tries on ordinary keys too. 0.4.1 had 11 and 12%. That breaks promise 9. One run with seven copies had no failure. Not traced.
-- **A keyed write that is sent again after about a minute may wait out its fence,** and get `overdue` where `cannot_tell` is due. That followed overlapping faults in four loads. Restarting every node did not repeat it.
-- **A Redis read was refused after 5 to 6 s,** past its deadline of 4 s: 51 times, in three loads with overlapping faults. Not traced.
+- **A keyed write that is sent again after about a minute may wait out its fence,** and get `overdue` where `cannot_tell` is due. That followed long faults in four loads. Restarting every node did not repeat it.
+- **A Redis read was refused after 5 s or more,** past its deadline of 4 s: 51 times, in three loads with overlapping faults. Not traced.
 - **A killed import still leaves keys out, names them and exits 4,** as its page says: a third of the keys of one short `--collect`, and repeated keys in a file that is too short to be sorted.
 - **Followers did not catch up in 45 s** in three loads where 13 of them read 30,000 records or more at once. The guess is the upload cap.
 
@@ -68,7 +68,7 @@ With three copies, two loads and one import left a range waiting for `recover`, 
 One upgrade restarted a third member of five while two were paused. A few requests failed while the machine was starved, and one in a calm run with a liar.
 The day of 24 nodes on home lines failed 18 writes beside a quorum, of 90,758 tries.
 
-Two reports were the test's own faults: it searched the disk of a node that had left, and a power cut brought back the file with which it had filled a disk.
+Two reports are put down to the test, by their timing: it searched the disk of a node that had left, and a power cut brought back the file with which it had filled a disk.
 
 ## Not tried
 
