@@ -51,8 +51,13 @@ A ring of 0.4.1 and its gateway take the changelog's steps, a node at a time. Cl
 | 9 nodes on `wan.json`, three behind NAT | 28,079 | 0 | 1: a write that had been answered, sent again after 97 s with a fence of 4 s, was refused. Not traced. |
 | 9 nodes, with one fault at a time | 78,117 | 0 | None that the promises forbid |
 | 9 nodes, with 32 overlapping faults and joins | 86,400 | 0 | The same |
-| 9 nodes with 200,000 more records | 76,143 | 0 | About 1,900, at the switch: the regression. Twelve followers had not caught up when the run ended. |
+| 9 nodes with 200,000 more records | 76,143 | 0 | About 1,900, at the switch: the regression. |
 | 9 nodes, starved of processor time | 54,832 | 0 | About 120 |
+| The first again, on 20fb1b70 | 59,162 | 0 | 0 |
+| With 200,000 more records, on 20fb1b70 | 75,118 | 0 | 0 |
+
+Both runs with 200,000 records also fail the check that every follower catches up within 45 s: twelve, which read the whole ring through one Python process, did not. A ring of 0.4.1 with no upgrade fails it too.
+On 20fb1b70, three nodes with 600,000 records passed the switch with no request over 0.12 s, 0.4.1's data opened whole, and an erasure beside a paused follower left no value.
 
 | feature | before the switch, through a node of either release | after it |
 | --- | --- | --- |
@@ -79,7 +84,7 @@ The formats that are new in 0.5.0 are disk format 4 (1902f7ea) and manifest form
 
 ## The model's long scenarios
 
-32 of the 59 ran to their end, with 73 million states in all, and all are safe. Among them is `heard-fork-withdrawn-seal-and-newcomer`, which the docs still said to fail.
+38 of the 59 ran to their end, with 86 million states in all, and all are safe. Among them is `heard-fork-withdrawn-seal-and-newcomer`, which the docs still said to fail.
 The rest had no processor time, and so are not checked on this release's rules:
 
-`heard-fork-withdrawn-seal-and-another`, `heard-fork-withdrawn-seal-and-rival`, `fork-of-long-runs`, `fork-of-five`, `heard-fork-and-sweep`, `heard-fork-and-moves`, `heard-fork-of-five`, `purge-move-and-bid`, `reverted-orderer-of-five`, `reverted-orderer-and-restart`, `withdrawn-seal-and-rival`, `withdrawn-seal-of-a-pair`, `own-read-move-and-bid`, `own-read-move-and-restart`, `own-read-and-old-disk`, `two-bids`, `two-bids-and-old-disk`, `two-moves-and-bid`, `two-moves-and-old-disk`, `two-moves-and-blank-disks`, `ended-roster`, `dropped-old-and-blank`, `excused-old-and-blank`, `excused-and-restart`, `excused-and-back`, `four-with-old-and-blank`, `five-with-old-and-blank`.
+`heard-fork-withdrawn-seal-and-another`, `heard-fork-withdrawn-seal-and-rival`, `fork-of-long-runs`, `fork-of-five`, `heard-fork-and-sweep`, `heard-fork-and-moves`, `heard-fork-of-five`, `purge-move-and-bid`, `reverted-orderer-of-five`, `two-bids`, `two-bids-and-old-disk`, `two-moves-and-bid`, `two-moves-and-old-disk`, `two-moves-and-blank-disks`, `ended-roster`, `dropped-old-and-blank`, `excused-old-and-blank`, `excused-and-restart`, `excused-and-back`, `four-with-old-and-blank`, `five-with-old-and-blank`.
