@@ -16,7 +16,7 @@ Short runs. A ring has 30 s to heal.
 | `internet-ages` | 4 | **1** | One get was refused. See below. |
 | `internet-orderers-replaced`, before the mend | 6 | 0 | Healed in 6.5 to 20.8 s. One run needed its excuse, for 4 requests of the 865 allowed. |
 | The same, after it | 6 | 0 | 7.3 to 17.8 s. One run, for 1 request. |
-| `internet-disk-altered` | 4 | 0 | Healed in up to 18.4 s |
+| `internet-disk-altered`, on later builds too | 23 | **3** | 3, 6 and 63 requests were refused. See below. |
 | `internet-join-storm` | 2 | 0 | 18.1 s |
 | `internet-owner-paused` | 2 | 0 | 14.3 s |
 | `internet-erase`, `internet-import` | 2 each | 0 | 6.7 s |
@@ -25,6 +25,22 @@ Short runs. A ring has 30 s to heal.
 | Each of the other 70 | 1 | 0 | 11.3 s. `internet-cut-half` needed its excuse, for 3 requests. |
 
 These are too few runs to call any scenario safe: twelve passes leave room for one failure in five.
+
+## `internet-disk-altered`
+
+**It fails about one run in eight, and is not mended.** It passed 4 runs of 4 on the builds above, and 6 of 7 at `20fb1b70`, where the failure was in CI. No answer was wrong.
+
+All three failures came within 7 s of the first restart. The busiest orderer is back after 0.1 s with all of its 1,700 to 2,000 rows altered, and takes its range again ahead of its heir.
+The logs then show writes to it taking 1 to 2.7 s. By reading, it must fetch and mend every row while it orders, on a line of 10 Mbit/s.
+
+| run | what was refused |
+| --- | --- |
+| In CI | Six Redis writes. Five were refused as overload, with over 2 of their 4 s left. |
+| The second | Three Redis writes, after 3 s. The orderer had just called itself slow. |
+| The third | 63 requests. The eight that the report shows all came through one other node, and most were refused at once. Not traced. |
+
+An entry node gives up when a wait would leave under two timeouts, and the queue has lengthened those. Letting its last try need only one was built. The second and third failures were among that build's 12 runs, so it was not kept.
+Not tried: a restarted orderer could leave its turn to its heir, as a blank member does, and get the range back once it is in step.
 
 ## `internet-ages`
 

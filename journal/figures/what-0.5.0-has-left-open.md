@@ -50,7 +50,7 @@ Not begun: a get that finishes a write, serving through a change of members, enc
 ## Tests
 
 - A change to the protocol can still fail one of the 300 seeds by chance: by [a crush](../bugs/a-crush-behind-relays.md), or by a sound node that restarts for lost time.
-- **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** most likely `internet-ages` and `internet-orderers-replaced`. Most of those outside the short suite have not run on the last builds.
+- **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** most likely `internet-disk-altered`, in about one run of eight, and then `internet-ages` and `internet-orderers-replaced`. Most of those outside the short suite have not run on the last builds.
 - A recorded load with only joins and leaves had 7 refusals, against promise 9. They are not traced.
 - About a sixth of the seeds are a real ring, and about ten of CI's scenarios cross an internet. Half of each is the aim.
 - Expected failures still search for their seeds. `RINGKEEP_RECORD=1 cargo nextest run -p ringkeep-sim known_issue` records them.
