@@ -46,7 +46,7 @@ Not tried: a restarted orderer could leave its turn to its heir, as a blank memb
 
 A get that allowed 600 s was refused as overload after 2 of its 10 s, 1.4 s after a cut had healed. By reading: its first two members were late, and its plain get was refused by a full line of requests.
 The copies then get one round of questions, but a full uplink sends none, and the refusal stood all the same. Such a round now counts only if it is the third.
-A unit test holds that rule. No story stages the race, so that this was the cause is likely but not shown.
+A unit test holds that rule, and the scenario has since passed 5 runs of 5. No story stages the race, so that this was the cause is likely but not shown.
 
 ## `internet-orderers-replaced`
 
