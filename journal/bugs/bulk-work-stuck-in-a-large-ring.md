@@ -22,4 +22,8 @@ No answer was wrong. Three controllers each took an import or an export for cong
 
 **The rig misled twice.** Puppets answered no poll, so the gateway spent a fifth of its time on the import's request for a cursor. And their short messages overtook their pages, whose pieces then passed for replays.
 
+**Still open.** With all of these fixes, two imports of three among 20,000 puppets were still slow, and were not traced. So the window's fault was not the only cause of the stuck run, if it was one.
+A restore among real nodes ran at 850 a second, where 0.4.1's command had 12,000 and the same file shuffled 17,000. By reading, an export's piles are dense, so a whole window goes to two or three orderers and never opens. Puppets have no uplinks, and can't show that.
+An import of 64 KiB values on loopback is 42% slower than 0.4.1's, which was not traced either.
+
 **Tests.** `values_for_strangers_fill_the_uplink_and_do_not_flood_it`, `near_orderers_do_not_make_far_ones_pass_for_a_queue`, `a_few_scans_at_a_gateway_take_no_place_in_the_window`.

@@ -30,6 +30,6 @@ The target needs that design, or a node's ranges on several threads. Neither was
 ## The floor at a gateway
 
 A record takes 640 to 660 bytes of its line, so 1 Gbit/s allows about 185,000 a second. The rig does not limit what the gateway sends. Its protocol's thread takes 4 to 7 µs a record, and the command 10 to 11 over several threads.
-[Three controllers](../bugs/bulk-work-stuck-in-a-large-ring.md) had to be mended to come near that.
+[Three controllers](../bugs/bulk-work-stuck-in-a-large-ring.md) had to be mended to come near that, and an import still does so only in some runs.
 
 An export has 256 pages on their way. A page takes two round trips and its sender's upload cap, and is no longer than the part of a range that its lane covers. So a ring with few records in each range is listed more slowly than a full one.
