@@ -201,7 +201,7 @@ fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
 fn a_member_is_sent_no_more_spans_to_hash_than_a_round_trip_has_time_for() -> Checked {
     let [near, far] = [spans_to_hash_at_once(100)?, spans_to_hash_at_once(100 * MS)?];
     assert!(near.iter().all(|spans| (1..=3).contains(spans)), "{near:?}");
-    assert!(far.iter().all(|spans| (4..=12).contains(spans)), "{far:?}");
+    assert!(far.iter().all(|spans| (11..=33).contains(spans)), "{far:?}");
     Ok(())
 }
 

@@ -11,8 +11,8 @@ const FAN_OUT: u64 = 32;
 /// So many requests of a repair may be under way even on a full line.
 const REQUESTS_MIN: usize = 4;
 const BURST_GAP: Duration = ms(30);
-/// What reading and hashing a sketch's rows may take of a node's time.
-pub const LISTING_TIME: Duration = ms(30);
+/// What reading and hashing a sketch's rows takes of a node's time.
+const HASHING_TIME: Duration = ms(10);
 
 pub fn parts_of(span: Span, count: u64) -> Vec<Span> {
     span.divide(count.min(FAN_OUT).next_power_of_two())
@@ -21,7 +21,7 @@ pub fn parts_of(span: Span, count: u64) -> Vec<Span> {
 /// Rule 25 has every row of a range hashed. Requests wait behind each span that is sent before its member is free, so only
 /// as many are under way as a round trip has time for.
 pub fn may_add_hashed_span(env: &Env, under_way: usize) -> bool {
-    LISTING_TIME * under_way as u32 <= env.cx.links.usual_round_trip()
+    HASHING_TIME * under_way as u32 <= env.cx.links.usual_round_trip()
 }
 
 /// The rest go in bursts that the budget has room for, and leave writes the time between.

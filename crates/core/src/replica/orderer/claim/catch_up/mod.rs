@@ -10,7 +10,7 @@ use std::time::Duration;
 use rangemap::RangeInclusiveSet;
 
 use self::state::{Fetch, Survey};
-use super::parts::{LISTING_TIME, may_add_hashed_span, may_add_request, parts_of};
+use super::parts::{may_add_hashed_span, may_add_request, parts_of};
 use super::phase::state::Phase;
 use super::{Claim, Follower};
 use crate::context::links::backoff;
@@ -29,6 +29,8 @@ const SOURCELESS_TRIES: u32 = 5;
 const AGREEMENT_TRIES: u32 = 2;
 /// So many keys are sooner fetched than waited for.
 const FEW_KEYS: usize = 2;
+/// What a listing may add to the wait for each survey behind it.
+const LISTING_TIME: Duration = ms(30);
 
 /// Whether each key of a span is fully held by one of the members or witnesses that replied.
 fn is_covered<'a>(span: Span, replies: impl Iterator<Item = &'a Surveyed>) -> bool {
