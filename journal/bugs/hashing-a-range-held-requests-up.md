@@ -9,9 +9,9 @@ I first blamed a crowded machine. A ring with cores to spare did it too.
 64 spans at a time from each orderer. A digest comes from the index. A hash needs up to 1,024 rows, which is about 10 ms of the node's one thread by the processor time of a whole pass, and requests joined that queue at every hop.
 In the simulator, work takes no time.
 
-**Fix.** One such span is under way, and one more for each 30 ms of the usual round trip. A slow member so slows its orderer, and a far one is still kept busy. No message changes.
+**Fix.** One such span is under way, and one more for each 10 ms of the usual round trip. A slow member so slows its orderer, and a far one is still kept busy. No message changes.
 
-Real nodes on a shared machine, with 200 requests a second, of which 30% write. These are single runs, but for the first row.
+Real nodes on a shared machine, with 200 requests a second, of which 30% write. These are single runs, but for the first row. They allowed 30 ms for a span, which differs from 10 only in the last row.
 
 | ring | event | before: longest get, failed | after |
 | --- | --- | --- | --- |
@@ -30,5 +30,16 @@ So the guide now says to wait for `check` between restarts.
 | A window by the timeout | The timeout grows with the queue that it should prevent. |
 | The same window for every sketch | Not tried. Those are read only where digests differ, and a failover waits for them. |
 | Hashing on other threads | It would need a new kind of fetch in the driver and the simulator. |
+
+**The first window was too narrow.** It allowed 30 ms for a span, and `a_range_settles_under_250_puts_a_second_on_home_lines` then failed one seed of 40. These are the seconds that its range took to settle after its orderer's restart, in the same 40 seeds.
+
+| window | least; median; most |
+| --- | --- |
+| None | 8; 15; 22 |
+| 30 ms for a span | 14; 26; over 45 |
+| The same, with spans of one bucket not counted (commit "Count only long spans against the window for hashing") | 13; 26; 44 |
+| 10 ms, which is what a span takes | 13; 17; 25 |
+
+My guess was that hundreds of short spans filled the window, and the third row shows that they did not. It would have passed the test, by a second. The price of the fourth is a longer queue at a far member, of up to a round trip for each of its orderers. That was not timed on real nodes.
 
 **Test.** `a_member_is_sent_no_more_spans_to_hash_than_a_round_trip_has_time_for`.

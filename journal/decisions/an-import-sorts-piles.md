@@ -17,3 +17,18 @@ A sorted pile now sends only a key's last row that has no condition, and a file'
 The ring can't tell that value from an edit that put it back. The killed run's idempotency keys could, but only for five minutes, so that was not built.
 
 **What it gains by itself.** `bench/loopback.py --records 400000 import`, twice each on a busy machine: three nodes took 117 and 125 µs of CPU a record before, and 95 and 86 after. The command took 11 µs either way.
+
+## The sort undid a restore's spread
+
+An export is in the order of its IDs, so `import` has long read it at up to 512 seams at once. The sort put each arc's records together again, and the window then covered two or three ranges. An orderer's line of 10 Mbit/s carries about 350 records a second.
+No benchmark on one machine showed it, as those had no slow uplinks or imported new keys. These are single runs among 3,200 real nodes, of one export of 1.5 million records, at `20fb1b70`.
+
+| order | records a second |
+| --- | --- |
+| By seams, and then sorted | 850 |
+| From the top, and sorted | 600 |
+| Shuffled, and sorted | 17,000 |
+| By seams, with 0.4.1's command | 12,000 |
+
+So a file with seams now keeps the order in which it is read, which is 0.4.1's. That was tested for its order and its result, and not timed. It gives up the sort's gain for restores.
+The better mend is to give out a bundle's worth of each arc in turn. Hands are read back one at a time, and an export's pile has few arcs in each, so that needs another way of spooling.

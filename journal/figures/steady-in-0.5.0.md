@@ -11,7 +11,7 @@ The aim was that requests keep flowing while members die, change or lag. Most si
 | Their writes resume, at worst | 0.8 s | 0.97 to 1.32 | **1.10, 0.97 and 1.21** |
 | A region is cut off: failed or over 1 s in the first 10 s, outside it | 3% | | **18%** among [20,000 real nodes](../../docs/scale.md); 0.5% among 1,000 simulated |
 | `ringkeep-sim matrix` | passes | never has | **Not run.** Each of its 60 runs takes over a core-hour, and 15 GB. |
-| Failing seeds | under 1 in 10,000 | 18 in 20,000 | [**19 in 13,700**](seeds-that-fail-in-0.5.0.md) |
+| Failing seeds | under 1 in 10,000 | 18 in 20,000 | [**33 in 20,000**](seeds-that-fail-in-0.5.0.md) |
 
 The deaths are simulated: `scale --nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none`, seeds 1 to 3, at `7c793066`. The older figures beside them are 0.4.0's.
 The simulated cut is one run of `scale --nodes 1000 --warm-up 5 --ordeal cut --cut-region eu-west --seed 1`.
