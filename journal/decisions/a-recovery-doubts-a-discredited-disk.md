@@ -18,6 +18,12 @@ The first form asked whether a second copy had the same state. A stale copy woul
 
 With `--doubtful keep` the other copies win, and the discredited record is set aside at every seat, since it may be true.
 
+## A later state refutes nothing
+
+Seed 50018735 lost an acknowledged delete in an intact recovery. The rule took the copy under suspicion for the newest of all. But `--intact` passes damaged copies over, and the damaged orderer had a later, unchosen write.
+That "refuted" the one intact holder. The key was named as in doubt, and `keep` then gave it a laggard's old value, with the delete set aside.
+A rival now refutes only with a state that began by the last stamp that the copy claims. In any other recovery that always holds. The model had not shown it.
+
 ## What can't be told
 
 Take seven members, and a put that four acknowledged. The orderer and two others are lost, with one that missed it. Of the three survivors one has the put, and has restarted.

@@ -467,6 +467,22 @@ fn a_recovery_takes_a_put_that_only_a_member_with_bad_memory_has() -> Checked {
 }
 
 #[test]
+fn a_damaged_orderers_later_write_puts_no_intact_copy_in_doubt() -> Checked {
+    let mut ring = filled(one_network())?;
+    let m = orderer(&mut ring);
+    let (laggard, holder) = ((m + 1) % 3, (m + 2) % 3);
+    ring.world.crash(laggard);
+    assert!(ring.put(m, "k0")?.is_ok());
+    ring.world.crash(holder);
+    ring.begin_write(m, "k0", true);
+    ring.run_for(SECOND / 10)?;
+    ring.world.crash(m);
+    ring.world.replace_disk(m, ring.world.machines[m].disk.salvage());
+    ring.refuse_until_recovered_intact()?;
+    ring.finish()
+}
+
+#[test]
 fn a_member_whose_stamps_alone_were_raised_is_named() -> Checked {
     let mut ring = filled(one_network())?;
     ring.world.crash(0);

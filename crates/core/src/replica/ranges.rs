@@ -155,7 +155,7 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.keys = range.keys.saturating_add(next.keys);
     range.bytes = range.bytes.saturating_add(next.bytes);
     range.tombstones += next.tombstones;
-    range.grave_bytes += next.grave_bytes;
+    range.grave_bytes = range.grave_bytes.saturating_add(next.grave_bytes);
     range.digest = range.digest.wrapping_add(next.digest);
     range.settled &= next.settled;
     range.phase = range.phase.max(next.phase);

@@ -67,6 +67,8 @@ impl<'a> Survivors<'a> {
         traces[rival].record != own.record
             && rivals_date.ballot == date.ballot
             && (since <= rivals_date || is_its_orderer)
+            // An intact recovery passes damaged copies over, so the newest that it heeds may be older than they are.
+            && (rivals_since <= date || !kept("a-later-state-refutes-nothing"))
             && !is_borne_out
     }
 }
