@@ -1,20 +1,24 @@
 # Seeds that fail in 0.5.0
 
-Seeds from 50,001,000 ran with debug assertions, on the core as it was mended: 1,200 at 7c793066, 4,700 on the way from there to eb2b13ca, and 7,800 at eb2b13ca. Each replays only on its own core.
-Besides, 2,400 from 51,000,000 ran with the four twists, and 1,200 from 52,000,000 with rare requests and few faults but altered disks and memory.
-Of the 13,700 plain seeds, one gave a wrong answer, and 18 missed a promise of service, or one in 760.
+Seeds 50,001,000 to 50,021,000 ran with debug assertions, on the core as it was mended: 1,200 at 7c793066, 4,700 on the way from there to eb2b13ca, 9,900 at eb2b13ca, 3,600 at 87960099 and 600 at 20fb1b70. Each replays only on its own core.
+Of those 20,000, one lost a write, one gave a wrong answer, and 33 missed a promise of service, or one in 600.
 
-## Wrong answers
+Besides, 2,400 from 51,000,000 ran with the four twists, and 1,200 from 52,000,000 with rare requests and few faults but altered disks and memory.
+After the last mend below, 1,275 from 53,000,000 all passed. That is too few to show a fault as rare as those two.
+
+## Losses and wrong answers
 
 All are mended, each with a test that fails without its mend.
 
 | seed | fault | mend |
 | --- | --- | --- |
+| 50018735 | An intact recovery put an acknowledged delete in doubt, and undid it when told to keep the key. | [A later state refutes nothing](../decisions/a-recovery-doubts-a-discredited-disk.md#a-later-state-refutes-nothing) |
 | 50001198 | A write was applied twice, after one disk's notes had been edited. | [No unswept row's notes are remembered](../bugs/edited-notes-outlived-their-row.md) |
 | 51000083 and 51000109, `--twist liar` | A liar hid a put beside a laggard. | [Only a later stamp seconds an absence](../decisions/one-members-answer-proves-nothing.md#what-failed) |
 | 51000179, `--twist few-copies` | A follower was told that it had every change. The mend of the feed's waiting pages had brought that in. | [No page stays behind an emptied reply](../bugs/edited-notes-outlived-their-row.md#the-feeds-waiting-pages) |
 
-Four more seeds failed the codec's check, as a parcel's cover kept a flag that is not encoded. That did no harm, and is mended too.
+Three more seeds failed the codec's check, as a parcel's cover kept a flag that is not encoded. In 50017818 a status overflowed on an altered index, which panics only with debug assertions.
+Neither did harm, and both are mended. The overflow has no test but that seed.
 
 ## Open
 
@@ -22,14 +26,17 @@ None of these gave a wrong answer. Those in brackets had a twist.
 
 | seeds | failure | cause |
 | --- | --- | --- |
-| 50001526, 50001858, 50008992, 50010243, 50014442, 50014599 | A request failed after a crush, with hidden nodes | Put with [the crush behind relays](../bugs/a-crush-behind-relays.md) by their plans, and not traced |
-| 50009804, 50009931 | The same with nobody hidden | Not traced |
-| 50004596, 50008294, 50010846, (52000607) | A ring never formed. | [Below](#a-ring-that-never-forms) |
+| 50001526, 50001858, 50008992, 50010243, 50014442, 50014599, 50018833, 50019711, 50020677 | A request failed after a crush, with hidden nodes | Put with [the crush behind relays](../bugs/a-crush-behind-relays.md) by their plans, and not traced |
+| 50009804, 50009931, 50015683 | The same with nobody hidden | Not traced |
+| 50004596, 50008294, 50010846, 50018909, 50019974, (52000607) | A ring never formed. | [Below](#a-ring-that-never-forms) |
 | 50007626, 50009115, (51000336) | A sound node began a new run, as if it had lost time. | Two had just been on lines of a few kbit/s. Not traced further |
-| 50008951, (52000423) | A write was refused in a storm of joins and leaves. | Not traced |
+| 50008951, 50014643, 50016059, 50017248, 50019627, (52000423) | A request failed among storms of joins and leaves, with no other fault. | Not traced |
 | 50007017 | A swap of a long value ended unknown among joins and leaves. | Its orderer bid again with the swap in hand, and no member had the old value. |
 | 50009837 | A leave never ended. | After a power cut, one of three members was blank on a sound disk, as in `a_newcomer_forgets_the_run`. |
 | 50010678 | A healed ring refused a request, in a run with a recovery. | Not traced |
+| 50018280, 50019313 | A healed ring refused a write as overdue, after bad lines and a blackout. | Not traced |
+| 50020671, 50020812 | A range was not in its place in time. | Not traced |
+| 50015031 | A node had a wrong neighbour, with hidden nodes. | Not traced |
 | 50014005 | One span lagged for a follower for over 20 s, and was named so. | Several followers shared a far range, and this one led a poll every 2.6 s. By reading, `Follower::wanted` then always finds another part that is due for its refresh, and those go before a part that is unread. |
 
 ## A ring that never forms
