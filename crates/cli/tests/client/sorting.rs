@@ -1,5 +1,6 @@
 //! An import sends a long input in another order than it reads it.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 
 use ringkeep_core::Id;
@@ -43,6 +44,23 @@ fn a_keys_last_line_wins_or_its_first_if_absent() {
         shell.run(line).exits(0);
         assert_holds_catalog(&node, winner);
     }
+}
+
+#[test]
+fn a_restore_writes_to_many_ranges_at_once_and_resumes() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", catalog()).exits(0);
+    shell.run("export --out all.zst").exits(0);
+    let mut world = node.world();
+    (world.records, world.puts) = Default::default();
+    world.refuse_put = Some(|nth, _| (nth > 1000).then_some(400));
+    drop(world);
+    shell.run("import all.zst").exits(3);
+    let arcs = BTreeSet::from_iter(node.world().records.keys().map(|id| id.0 >> 120));
+    assert!(arcs.len() > 32, "the first thousand records went to {} arcs", arcs.len());
+    node.world().refuse_put = None;
+    shell.run("import all.zst").exits(0);
+    assert_holds_catalog(&node, "last");
 }
 
 #[test]

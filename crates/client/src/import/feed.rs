@@ -114,6 +114,11 @@ impl Source {
         }
     }
 
+    /// Whether it is read in many places at once.
+    pub fn has_stretches(&self) -> bool {
+        self.seams.is_some()
+    }
+
     /// Reads the very bytes that were checked against a manifest.
     pub fn checked(file: Pinned, seams: &[Seam]) -> Source {
         let (size, whole) = (Some(file.len()), Source::piped(file.whole()));

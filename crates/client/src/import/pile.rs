@@ -39,7 +39,7 @@ pub enum Plan {
     Free { arc_bits: u32 },
     /// As an interrupted run had it.
     Again(Sorted),
-    /// An interrupted run may have sent the records before `end` in the input's order.
+    /// The records before `end` keep their order: they are spread already, or an interrupted run may have sent them so.
     InOrder { end: u64 },
 }
 
