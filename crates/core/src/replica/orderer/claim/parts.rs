@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::replica::env::Env;
-use crate::types::{Span, ms};
+use crate::types::{Span, Summary, ms};
 use crate::wire::Class;
 
 /// A span that differs is compared again in up to this many parts.
@@ -22,6 +22,11 @@ pub fn parts_of(span: Span, count: u64) -> Vec<Span> {
 /// as many are under way as a round trip has time for.
 pub fn may_add_hashed_span(env: &Env, under_way: usize) -> bool {
     LISTING_TIME * under_way as u32 <= env.cx.links.usual_round_trip()
+}
+
+/// A short span does not count as one. A busy range is compared again in hundreds of those.
+pub fn is_long_to_hash(env: &Env, summary: Summary) -> bool {
+    summary.buckets(env.cx.config.tuning.bucket_records_max) > 1
 }
 
 /// The rest go in bursts that the budget has room for, and leave writes the time between.

@@ -66,7 +66,7 @@ impl Claim {
             && catch_up.disputed.is_empty()
             && may_add_request(env, catch_up.surveys.len())
             && let Some(&(span, list)) = catch_up.unsurveyed.front()
-            && (may_add_hashed_span(env, catch_up.listings_under_way()) || env.disk.is_swept(span))
+            && (may_add_hashed_span(env, catch_up.long_listings_under_way(env)) || env.disk.is_swept(span))
             && let Some(own) = env.disk.summary(span)
             && let Some(records) = if list { trimmed_records(env, span) } else { Some(Vec::new()) }
         {

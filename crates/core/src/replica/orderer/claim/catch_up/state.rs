@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::super::parts::is_long_to_hash;
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::rules::Recall;
@@ -70,8 +71,11 @@ impl CatchUp {
             && self.fetches.is_empty()
     }
 
-    pub fn listings_under_way(&self) -> usize {
-        self.surveys.iter().filter(|survey| survey.names.is_some()).count()
+    pub fn long_listings_under_way(&self, env: &Env) -> usize {
+        self.surveys
+            .iter()
+            .filter(|survey| survey.names.is_some() && is_long_to_hash(env, survey.own))
+            .count()
     }
 
     pub fn restrict(&mut self, span: Span) {

@@ -10,6 +10,7 @@ pub mod state;
 use std::time::Duration;
 
 use self::state::{Flight, Means, Pulling, Step, Sweeps};
+use super::parts::is_long_to_hash;
 use super::phase::state::Phase;
 use super::{Claim, Follower};
 use crate::context::links::backoff;
@@ -225,7 +226,8 @@ impl Claim {
         while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
             let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
             let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
-            let is_hashed = matches!(step, Step::Sweep { contents: Contents::Hash(_), .. });
+            let is_hashed = matches!(step, Step::Sweep { contents: Contents::Hash(_), .. })
+                && is_long_to_hash(env, summary);
             let messages = self.messages_for(env, span, step, (write_tag, tag), print);
             let follower = &mut self.followers[index];
             let timeout = follower.send(env, messages, &means, is_urgent);

@@ -66,6 +66,7 @@ pub enum Means {
 pub struct Flight {
     pub span: Span,
     pub means: Means,
+    /// Whether the member has many rows to hash for it.
     pub is_hashed: bool,
     pub tag: u64,
     pub print: u64,
