@@ -191,6 +191,17 @@ fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
 }
 
 #[test]
+fn a_last_try_needs_only_one_long_timeout_to_spare() {
+    for (left, end) in [(ms(2900), None), (ms(1500), failed(Failure::Overloaded))] {
+        let (mut case, submit) = Case::put();
+        case.bench.cx.links.note_round_trip(node(0).id(), ms(40));
+        case.bench.cx.links.strain = ms(350);
+        case.bench.go_to(Time(0) + (secs(10) - left));
+        assert_eq!(case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 }), end);
+    }
+}
+
+#[test]
 fn a_quorum_of_receipts_ends_the_write() {
     let (mut case, submit) = Case::put();
     for seat in [0, 1, 1, 2, 3] {

@@ -100,11 +100,14 @@ impl Forward {
                     if is_stranded { self.deferrals.min(2) } else { self.deferrals * u32::from(is_write) };
                 let asked = ms(wait_ms.into());
                 let mut wait = env.cx.jitter(backoff(asked, doublings)).max(asked);
-                let spare = (self.deadline - env.cx.pace.real_now()).saturating_sub(2 * timeout);
+                let left = self.deadline - env.cx.pace.real_now();
+                let mut spare = left.saturating_sub(2 * timeout);
                 // A write that is no part of a flood does not give up with time to spare.
                 if wait >= spare && is_write && self.load.open <= SPARED_WRITES_MAX && !self.has_had_last_try
                 {
                     (wait, self.has_had_last_try) = (asked.max(spare / 2), true);
+                    // The queue that put it off has lengthened the timeout too.
+                    spare = left.saturating_sub(timeout);
                 }
                 (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
                 let is_hopeless = wait >= spare && !is_stranded;
