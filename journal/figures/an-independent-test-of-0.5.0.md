@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got while real nodes failed, and checked each record.
 No acknowledged write was lost or applied twice, and no get was stale. It found [four faults](#what-broke), which are mended.
-The check ran on release builds of 7c793066, e0f0a5a0 and 4d4a4e19, and was repeated on 20fb1b70, after the core's freeze. It says nothing of later commits.
+The check ran on release builds of 7c793066, e0f0a5a0 and 4d4a4e19, and was repeated on 20fb1b70, after the core's freeze. [A shorter one](#after-the-last-fixes) followed the last fixes.
 
 Rings had 3 to 9 members and a gateway or two, but for one of 12, one of 24 and one of 68. In the recorded loads each node had its own router and file system, so a power cut really lost unsynced bytes.
 The faults were kills, power cuts, pauses, every kind of cut, lossy and narrow lines, joins, leaves, wall clocks wrong by up to 4.6 days, and disks that were emptied, put back, damaged, slow or full.
@@ -69,6 +69,19 @@ One upgrade restarted a third member of five while two were paused. A few reques
 The day of 24 nodes on home lines failed 18 writes beside a quorum, of 90,758 tries.
 
 Two reports are put down to the test, by their timing: it searched the disk of a node that had left, and a power cut brought back the file with which it had filled a disk.
+
+## After the last fixes
+
+Another such model ran the same tools on 1f3b58f9, once each, and found no loss or wrong answer.
+
+| run | recorded |
+| --- | --- |
+| Two loads, with seven copies and with three | 141,486 tries under 42 faults, and 85,918 changes followed. The search decided 1,374 keys, and 26 passed only the rules. |
+| Imports and restores | 180,000 rows, and 132,904 restored, under 13 faults and 7 interruptions |
+| The switch, in a ring that holds data | 17,703 requests. None failed, and the longest took 154 ms. |
+| An altered disk | 19,308 rows were altered, and none of 17,600 gets was forged. |
+
+It only read the mend of `recover --intact`. It also read the bound that [the wider window](../bugs/hashing-a-range-held-requests-up.md) changed in its test, and found it as strict: still one to three orderers' windows.
 
 ## Not tried
 
