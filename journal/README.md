@@ -221,6 +221,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
+- 2027-01-10 [A liar had a write applied twice, and another lost](bugs/a-liar-had-a-write-applied-twice.md)
 - 2027-01-10 [A later timeline passed for lost time](bugs/a-later-timeline-passed-for-lost-time.md)
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
 - 2027-01-10 [A broken retry spoke for the first try](bugs/a-broken-retry-spoke-for-the-first-try.md)

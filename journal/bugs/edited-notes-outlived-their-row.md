@@ -17,7 +17,7 @@ A salt covers only a note's ID, tick and whether it applied, so the true note th
 
 **Test.** `edited_notes_are_not_remembered_once_their_record_is_mended`. The earlier story sent the write again while its note was still in the trail.
 
-**Left.** By reading, an orderer that lacks a key's notes takes them, or a denial of a tag, from one running member. So a changed program can have a resent write applied twice. The promises' limits now say so.
+**Left.** By reading, an orderer that lacks a key's notes takes them, or a denial of a tag, from one running member. So a changed program can have a resent write applied twice. That has [since been mended](a-liar-had-a-write-applied-twice.md).
 
 ## The feed's waiting pages
 

@@ -228,7 +228,8 @@ impl World {
         let machine = &mut self.machines[m];
         let Some(lie) = machine.lie else { return };
         // An orderer is believed, so the pages of one are left alone.
-        let (is_page, is_fetched) = (crate::is!(Entry(Outcome { .. })), crate::is!(Orderer(Reply { .. })));
+        let (is_page, is_fetched) =
+            (crate::is!(Entry(Outcome { .. })), crate::is!(Orderer(Reply { reply: Fetched { .. }, .. })));
         let status = packet.messages.iter().any(is_page).then(|| machine.status()).flatten();
         let is_passed = |message: &Message| {
             let Message::Entry(ToEntry::Outcome { outcome: Outcome::Page(page), .. }) = message else {

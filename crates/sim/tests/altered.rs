@@ -220,7 +220,7 @@ fn a_write_that_one_restarted_member_alone_has_kept_is_not_outvoted() -> Checked
 }
 
 /// The version that a put with that idempotency key is told of, if it gets an answer.
-fn put_tagged(ring: &mut Ring, entry: usize, name: u8) -> Checked<Option<Version>> {
+pub fn put_tagged(ring: &mut Ring, entry: usize, name: u8) -> Checked<Option<Version>> {
     let write = Write::new("busy".into(), Change::Put(vec![name].into()), Vec::new());
     let tag = Some(Tag::new(&[name], &write, Duration::from_secs(39)));
     match ring.ask(entry, Request::Write(Write { tag, ..write }))? {

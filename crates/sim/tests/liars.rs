@@ -3,9 +3,9 @@
 use rayon::prelude::*;
 use ringkeep_core::wire::Lie;
 use ringkeep_core::{Id, Request, Response, Span};
-use ringkeep_sim::{Checked, Habits, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Habits, Ring, SECOND, Settings, is};
 
-use crate::altered::{KEYS, filled, internet, key, one_network};
+use crate::altered::{KEYS, filled, internet, key, one_network, put_tagged};
 
 fn for_each_lie(story: impl Fn(Settings, Lie) -> Checked + Sync) {
     let cases =
@@ -67,6 +67,57 @@ fn a_liar_spreads_nothing_by_copies_or_to_a_new_orderer() {
         use_every_key(&mut ring)?;
         ring.world.destroy(1);
         ring.finish()
+    });
+}
+
+/// The liar and the next orderer have missed a put, which the other members are slow to tell of.
+#[test]
+fn a_liar_is_no_quorum_for_a_new_orderer() -> Checked {
+    (0..7).try_for_each(|heir| {
+        let mut ring = filled(internet())?;
+        let orderer = (0..7).find(|m| ring.range_at(*m, "k0").is_some_and(|it| it.ordering)).unwrap();
+        let liar = (0..7).find(|m| ![orderer, heir].contains(m)).unwrap();
+        if heir == orderer {
+            return Ok(());
+        }
+        ring.world.machines[liar].lie = Some(Lie::Chorus);
+        ring.world.screen([heir, liar], is!(Member(Accept(_) | Sweep(_))));
+        assert!(ring.put(heir, "k0")?.is_ok());
+        ring.world.destroy(orderer);
+        let others = (0..7).filter(|m| ![heir, liar].contains(m));
+        ring.world.screen(others, is!(Member(Survey { .. } | Fetch { .. })));
+        ring.run_for(4 * SECOND)?;
+        ring.world.lift_snares();
+        ring.finish()
+    })
+}
+
+/// A newcomer comes to order a busy key, and is told nothing of its earlier writes until the first is sent again.
+#[test]
+fn a_liar_has_no_write_applied_twice_or_answered_otherwise() {
+    for_each_lie(|settings, lie| {
+        let size = usize::from(settings.replicas);
+        (0..size).try_for_each(|liar| {
+            let mut ring = Ring::formed(1, settings.clone(), 0..size)?;
+            let first = put_tagged(&mut ring, 0, 0)?;
+            (1..40).try_for_each(|name| put_tagged(&mut ring, 0, name).map(drop))?;
+            let orderer = (0..size).find(|m| ring.range_at(*m, "busy").is_some_and(|it| it.ordering));
+            if orderer == Some(liar) {
+                return Ok(());
+            }
+            ring.world.machines[liar].lie = Some(lie);
+            ring.world.screen((0..size).filter(|m| *m != liar), is!(Member(Recall { .. } | RecallTag(_))));
+            let heir = ring.join_at(Id::of_key(b"busy"), 9);
+            ring.wait(|ring| ring.range_at(heir, "busy").is_some_and(|it| it.ordering))?;
+            let answer = put_tagged(&mut ring, 0, 0)?;
+            assert!(answer.is_none() || answer == first, "{lie:?} of {liar}: {answer:?} for {first:?}");
+            ring.world.lift_snares();
+            ring.run_for(7 * SECOND)?;
+            // Of three seats, the liar may have one and the newcomer another.
+            let answer = put_tagged(&mut ring, 0, 0)?;
+            assert!(answer == first || answer.is_none() && size == 3, "{lie:?} of {liar}: {answer:?}");
+            Ok(())
+        })
     });
 }
 

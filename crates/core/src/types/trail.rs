@@ -7,7 +7,7 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
 use super::encoded::EncodedList;
 use crate::types::codec::Shared;
-use crate::types::{Edited, Sum, Tick, Version, WriteTag, codec, kept};
+use crate::types::{Edited, Record, Sum, Tick, Version, WriteTag, codec, kept};
 
 /// What a trail may add to a record that is no longer written. A longer one loses its notes.
 pub const RESTING_TRAIL_LEN_MAX: usize = 50;
@@ -69,6 +69,12 @@ impl Note {
     pub fn birth_bound(birth: Tick, tick: Tick) -> Tick {
         let steps = (tick.0.saturating_sub(birth.0).saturating_sub(1) / BIRTH_STEP).min(BIRTH_STEPS_MAX);
         Tick(tick.0 - steps * BIRTH_STEP)
+    }
+
+    /// Before the switch, nothing shows which old record it was.
+    pub(crate) fn was_answered_with(&self, record: &Record) -> bool {
+        self.existed && self.previous.is_none_or(|sum| sum == record.sum())
+            || !kept("a-swaps-old-record-matches-its-note")
     }
 
     pub(crate) fn hash(&self) -> u64 {

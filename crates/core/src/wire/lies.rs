@@ -2,9 +2,15 @@
 
 use bytes::Bytes;
 
-use super::{Content, KeyState, Message, Outcome, Packet, Reply, Report, ToEntry, ToOrderer, ToTransfer};
+use super::{
+    Content, KeyState, Message, Outcome, Packet, Reply, Report, Surveyed, TagQuestion, ToEntry, ToOrderer,
+    ToTransfer,
+};
 use crate::replica::packing;
-use crate::types::{Boot, Record, RecordKind, Version, Vote, is_reserved};
+use crate::types::{Boot, Note, Past, Record, RecordKind, Tick, Trail, Version, Vote, is_reserved};
+
+/// Of the rosters that it is tried in.
+const SEATS_MAX: u8 = 7;
 
 /// Its stamps stay true, so it hides no write from a get whose other members have missed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +36,7 @@ fn forge(record: &mut Record, version: Version) {
 impl Lie {
     pub const ALL: [Lie; 5] = [Lie::Value, Lie::Version, Lie::Absence, Lie::Alone, Lie::Chorus];
 
-    /// Changes a packet's reports, receipts, pages, copies and fetched records, but for those that it `spares`. Returns
+    /// Changes a packet's reports, receipts, pages, copies, notes, promises, surveys and fetched records, but for those that it `spares`. Returns
     /// how many.
     pub fn tell(self, packet: &mut Packet, spares: impl Fn(&Message) -> bool) -> usize {
         let mut changed = 0;
@@ -51,6 +57,15 @@ impl Lie {
         let version = self.version(record.version);
         forge(&mut record, version);
         matches!(self, Lie::Value | Lie::Version).then_some(record)
+    }
+
+    /// Its hash stays the same.
+    fn note(self, note: Note) -> Option<Note> {
+        match self {
+            Lie::Value => Some(Note { tag: None, ..note }),
+            Lie::Version => Some(Note { version: note.version.map(|it| self.version(it)), ..note }),
+            _ => None,
+        }
     }
 
     fn content(self, content: Content) -> Content {
@@ -106,6 +121,33 @@ impl Lie {
             {
                 *record = record.take().and_then(|it| self.record(it));
                 *content = crate::rules::Cell { record: record.clone(), ..Default::default() }.content();
+            }
+            Message::Orderer(ToOrderer::Reply { at, tag, reply: Reply::Surveyed(own) })
+                if self == Lie::Chorus =>
+            {
+                let votes = own.vote.into_iter().flat_map(|vote| self.seats(SEATS_MAX, vote));
+                let reply = |(_, vote)| Reply::Surveyed(Surveyed { vote: Some(vote), ..own.clone() });
+                return votes
+                    .map(|it| ToOrderer::Reply { at: *at, tag: *tag, reply: reply(it) }.into())
+                    .collect();
+            }
+            Message::Orderer(ToOrderer::Recalled { id, excerpt, swapped, is_floor_old }) => {
+                let Some(salt) = excerpt.trail.as_ref().map(|trail| trail.salt) else { return vec![message] };
+                if self == Lie::Chorus {
+                    let (id, names) = (*id, excerpt.notes().filter_map(|note| Some(note.tag?.name())));
+                    let questions = names.flat_map(|name| [TagQuestion { id, name, salt }; 2]);
+                    let deny = |question| ToOrderer::Untried { question, floor: Tick(0), is_floor_old: true };
+                    return questions.map(|question| deny(question).into()).collect();
+                }
+                let notes = excerpt.notes().filter_map(|note| self.note(note)).collect();
+                *excerpt = excerpt.clone().with_trail(Trail::of_excerpt(salt, Tick(0), Tick(0)), notes);
+                swapped.iter_mut().for_each(|(_, old)| forge(old, old.version));
+                *is_floor_old = true;
+            }
+            Message::Orderer(ToOrderer::Reply {
+                reply: Reply::Promised { ticks: Some(report), .. }, ..
+            }) => {
+                report.bounds.past = Past { recent: report.bounds.ceiling, old: report.bounds.ceiling };
             }
             _ => {}
         }

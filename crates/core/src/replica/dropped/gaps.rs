@@ -40,7 +40,7 @@ struct Gap {
     ask_at: Time,
     /// As of the last question.
     asked: Option<Edge>,
-    /// The members as of the first question, who may since have lost their seats. The last to be asked is in front.
+    /// The members as of the first question, who may since have lost their seats. The last to be asked are in front.
     sources: Vec<Contact>,
     misses: usize,
 }
@@ -139,10 +139,22 @@ fn ask(env: &mut Env, id: Id, mut gap: Gap, edge: Edge) {
         }
     }
     if gap.misses < ROUNDS * gap.sources.len() {
-        env.dropped.questions(id, edge.salt).for_each(|question| env.cx.send(&gap.sources[0], question));
+        // An orderer's word would do, but it may be one no longer by the time that it answers.
+        for source in gap.sources.iter().take(1 + usize::from(env.disk.has_sums)) {
+            env.dropped.questions(id, edge.salt).for_each(|question| env.cx.send(source, question));
+        }
         env.dropped.gaps.step_at = env.cx.now + STEP_GAP;
         env.dropped.gaps.put(id, Gap { ask_at: env.cx.now + ASK_GAP, ..gap });
     }
+}
+
+fn is_orderer(env: &Env, key: Id, node: Id) -> bool {
+    env.known_route(key).is_some_and(|it| it.roster.orderer(it.ballot).0.id() == node)
+}
+
+/// That node, if its word on a key's writes needs a second. An orderer could forge the record itself.
+pub(crate) fn speaker(env: &Env, key: Id, node: Id) -> Option<Id> {
+    (env.disk.has_sums && !is_orderer(env, key, node)).then_some(node)
 }
 
 /// The orderer first, as it has missed the fewest writes.
@@ -155,7 +167,7 @@ fn fellows(env: &Env, id: Id) -> Vec<Contact> {
 
 pub(crate) fn answer_recall(env: &mut Env, from: &Contact, id: Id, salt: u64) {
     // No request waits for any other node's question, and it comes again.
-    let is_urgent = env.known_route(id).is_some_and(|it| it.roster.orderer(it.ballot).0.id() == from.id());
+    let is_urgent = is_orderer(env, id, from.id());
     let has_room = env.cx.budget.has_room(Class::Request) && env.cx.uplink.wait_for(0) <= QUEUE_MAX;
     if !is_urgent && !has_room {
         return;

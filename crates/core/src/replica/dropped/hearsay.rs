@@ -71,7 +71,6 @@ impl DroppedNotes {
         (!swapped.is_empty()).then_some(ToOrderer::Recalled { id, excerpt, swapped, is_floor_old: false })
     }
 
-    /// The old record that a swap was answered with needs no second, as the swap's note has its sum.
     pub(super) fn saved_swap(&self, id: Id, swap: &Link) -> Option<&Record> {
         let (chain, len) = self.hearsay.as_ref()?.chain_at(id, swap.salt)?;
         chain.links[len.checked_sub(1)?].previous.as_deref()

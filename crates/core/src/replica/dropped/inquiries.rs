@@ -1,9 +1,13 @@
 //! An orderer that lacks a hot key's notes needs longer to fetch them than a write may wait. Meanwhile it asks the members
-//! about each tag. An answer covers the writes up to a salt, and counts only if the orderer knows all from there on.
+//! about each tag. An answer covers the writes up to a salt, and counts only beside a second, and if the orderer knows
+//! all from there on.
+
+use std::cmp::Reverse;
 
 use rustc_hash::FxHashMap;
 
 use super::{Chain, DroppedNotes, EXCERPT_NOTES};
+use crate::rules::seconding::Seconded;
 use crate::types::{Id, Record, Tick, Time};
 use crate::wire::{TagQuestion, ToOrderer};
 
@@ -12,13 +16,17 @@ const OPEN_MAX: usize = 1 << 17;
 #[derive(Clone, Copy)]
 struct Inquiry {
     salt: u64,
-    /// The best of the answers, as in [`crate::rules::apply::Recalled`].
-    floor: Tick,
-    is_floor_old: bool,
+    /// As in [`crate::rules::apply::Recalled`].
+    floor: Seconded<Reverse<Tick>>,
+    is_floor_old: Seconded<bool>,
     until: Time,
 }
 
 impl Inquiry {
+    fn answer(&self) -> (Tick, bool) {
+        (self.floor.believed().0, self.is_floor_old.believed())
+    }
+
     /// Whether the first `len` links of a chain have all the writes that it leaves out.
     fn fits(&self, chain: &Chain, len: usize) -> bool {
         chain.len_at(self.salt).is_some_and(|at| at <= len)
@@ -34,8 +42,8 @@ impl Inquiries {
     pub fn floor(&self, now: Time, (id, name): (Id, Option<u64>), chain: &Chain, len: usize) -> (Tick, bool) {
         let own = (chain.floor, chain.has_only_old_tags(0, now));
         let told = name.and_then(|name| self.0.get(&(id, name)));
-        told.filter(|told| told.fits(chain, len))
-            .map_or(own, |told| (own.0.min(told.floor), own.1 || told.is_floor_old))
+        let told = told.filter(|told| told.fits(chain, len)).map(Inquiry::answer);
+        told.map_or(own, |told| (own.0.min(told.0), own.1 || told.1))
     }
 
     pub fn tidy(&mut self, now: Time) {
@@ -59,7 +67,8 @@ impl DroppedNotes {
         (chain.salt != 0).then_some(())?;
         // The answer to an earlier question may be only late.
         let earlier = self.inquiries.0.get(&(id, name)).copied().filter(|it| it.fits(chain, len));
-        let inquiry = earlier.unwrap_or(Inquiry { salt, floor: Tick(u64::MAX), is_floor_old: false, until });
+        let (floor, is_floor_old) = (Seconded::new(Reverse(Tick(u64::MAX))), Seconded::new(false));
+        let inquiry = earlier.unwrap_or(Inquiry { salt, floor, is_floor_old, until });
         self.inquiries.0.insert((id, name), Inquiry { until, ..inquiry });
         Some(TagQuestion { id, name, salt: inquiry.salt })
     }
@@ -77,12 +86,18 @@ impl DroppedNotes {
     }
 
     /// Returns whether that was news.
-    pub fn take_denial(&mut self, question: TagQuestion, floor: Tick, is_floor_old: bool) -> bool {
+    pub fn take_denial(
+        &mut self,
+        speaker: Option<Id>,
+        question: TagQuestion,
+        floor: Tick,
+        is_floor_old: bool,
+    ) -> bool {
         let asked = self.inquiries.0.get_mut(&(question.id, question.name));
         let Some(inquiry) = asked.filter(|inquiry| inquiry.salt == question.salt) else { return false };
-        let is_news = floor < inquiry.floor || is_floor_old && !inquiry.is_floor_old;
-        (inquiry.floor, inquiry.is_floor_old) =
-            (inquiry.floor.min(floor), inquiry.is_floor_old || is_floor_old);
-        is_news
+        let before = inquiry.answer();
+        inquiry.floor.hear(speaker, Reverse(floor));
+        inquiry.is_floor_old.hear(speaker, is_floor_old);
+        inquiry.answer() != before
     }
 }

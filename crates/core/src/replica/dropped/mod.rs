@@ -11,6 +11,7 @@ mod hearsay;
 mod inquiries;
 mod saved;
 mod stubs;
+mod words;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,10 +19,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-pub(super) use self::gaps::{answer_recall, close_gaps};
+pub(super) use self::gaps::{answer_recall, close_gaps, speaker};
 pub(crate) use self::saved::key_of_saved_swap;
 use crate::context::Context;
 use crate::rules::apply::Recalled;
+use crate::rules::seconding::floors_over;
 use crate::types::{
     Boot, Id, Note, Past, Record, Tag, Tick, Time, Trail, Version, kept, least_elsewhere, secs,
 };
@@ -52,6 +54,7 @@ pub(crate) struct DroppedNotes {
     gaps: gaps::Gaps,
     inquiries: inquiries::Inquiries,
     saved: saved::Saved,
+    words: words::Words,
     /// What the disk had at the start, until another member has the same.
     hearsay: Option<Box<DroppedNotes>>,
 }
@@ -94,14 +97,6 @@ fn excerpt_of(salt: u64, (floor, birth_floor): (Tick, Tick), notes: Vec<Note>) -
 }
 
 impl Link {
-    /// A chain's two floors, once this is no longer in it.
-    fn raise(&self, (floor, birth_floor): (Tick, Tick)) -> (Tick, Tick) {
-        (
-            self.note.tag.map_or(floor, |_| self.note.tick),
-            birth_floor.max(self.note.born_below.unwrap_or_default()),
-        )
-    }
-
     fn weight(&self) -> usize {
         1 + self.previous.as_ref().map_or(0, |record| 1 + record.len() / NOTE_LEN)
     }
@@ -157,8 +152,8 @@ impl Chain {
 
     /// Some of its links as an excerpt, and whether every tag before them is old.
     fn excerpt(&self, now: Time, salt: u64, Range { start, end }: Range<usize>) -> (Record, bool) {
-        let floors =
-            self.links.range(..start).fold((self.floor, self.birth_floor), |floors, link| link.raise(floors));
+        let earlier = self.links.range(..start).map(|link| &link.note);
+        let floors = earlier.fold((self.floor, self.birth_floor), floors_over);
         let notes = self.links.range(start..end).map(|link| link.note.clone()).collect();
         (excerpt_of(salt, floors, notes), self.has_only_old_tags(start, now))
     }
@@ -187,7 +182,7 @@ impl Chain {
             self.unlist(&link);
             (self.salt, self.since) = (link.salt, link.seen_at);
             self.tagged_by = self.tagged_by.max(link.note.tag.map(|_| link.seen_at));
-            (self.floor, self.birth_floor) = link.raise((self.floor, self.birth_floor));
+            (self.floor, self.birth_floor) = floors_over((self.floor, self.birth_floor), &link.note);
         }
         self.links.shrink_to(2 * self.links.len());
         self.index.shrink_to(2 * self.index.len());
@@ -233,8 +228,8 @@ impl DroppedNotes {
             .for_each(|chain| chain.tagged_by = None);
     }
 
-    /// For another member's excerpt, or one from the disk.
-    pub fn take_excerpt(
+    /// For an excerpt that is believed.
+    fn take_excerpt(
         &mut self,
         cx: &mut Context,
         id: Id,
@@ -252,10 +247,17 @@ impl DroppedNotes {
     pub fn take_in(&mut self, cx: &Context, id: Id, record: &Record, swapped: Vec<(u64, Record)>) {
         self.revive(id);
         self.absorb(id, record, cx.now);
+        self.take_swaps(cx, id, swapped);
+    }
+
+    /// An old record needs no second, as its swap's note has its sum.
+    fn take_swaps(&mut self, cx: &Context, id: Id, swapped: Vec<(u64, Record)>) {
         let Some(chains) = self.keys.get_mut(&id) else { return };
         for (salt, record) in swapped {
             for chain in chains.iter_mut() {
-                if let Some(last) = chain.len_at(salt).and_then(|len| len.checked_sub(1)) {
+                if let Some(last) = chain.len_at(salt).and_then(|len| len.checked_sub(1))
+                    && chain.links[last].note.was_answered_with(&record)
+                {
                     chain.links[last].previous = Some(record.clone().into());
                     self.lens[chain.class()] += chain.links[last].weight() - 1;
                 }
@@ -429,6 +431,7 @@ impl DroppedNotes {
             self.forget_until(Time(time), |_| true, &past);
         }
         self.inquiries.tidy(cx.now);
+        self.words.tidy(cx.now);
         self.stubs.tidy(cx.now, |id| past(id).is_some());
     }
 }
@@ -622,7 +625,7 @@ mod tests {
                         && let Some(ToOrderer::Untried { question, floor, is_floor_old }) =
                             fellow.deny_tag(cx.now, asked)
                     {
-                        orderer.take_denial(question, floor, is_floor_old);
+                        orderer.take_denial(None, question, floor, is_floor_old);
                     }
                     assert!(!is_taken(&mut orderer) || !applied.contains(&name), "seed {seed}");
                     helped += usize::from(!was_taken && is_taken(&mut orderer));

@@ -35,7 +35,8 @@ use self::polls::Polls;
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
 use self::vouching::Vouching;
-use crate::replica::env::Env;
+use super::dropped;
+use super::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
@@ -169,7 +170,8 @@ impl Orderer {
                 _ = self.requests.proposals.handle_unrestored(env, from, seq, was_widest)
             }
             ToOrderer::Recalled { id, excerpt, swapped, is_floor_old } => {
-                env.dropped.take_excerpt(env.cx, id, (&excerpt, is_floor_old), swapped);
+                let speaker = dropped::speaker(env, id, from.id());
+                env.dropped.hear_excerpt(env.cx, (id, speaker), (excerpt, is_floor_old), swapped);
                 self.release(env, Span::point(id));
             }
             ToOrderer::NotesChecked(theirs) => {
@@ -177,7 +179,8 @@ impl Orderer {
                 self.release(env, Span::point(theirs.stretch.id));
             }
             ToOrderer::Untried { question, floor, is_floor_old } => {
-                if env.dropped.take_denial(question, floor, is_floor_old) {
+                let speaker = dropped::speaker(env, question.id, from.id());
+                if env.dropped.take_denial(speaker, question, floor, is_floor_old) {
                     self.release(env, Span::point(question.id));
                 }
             }
@@ -229,14 +232,19 @@ impl Orderer {
         self.requests.take_waiting(span).into_iter().for_each(|job| _ = self.dispatch(env, job));
     }
 
-    fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
+    fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), mut reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
         // A disk that 0.3.0 last wrote holds this roster's records without their trails.
         if claim.roster.keeps_trails()
-            && reply.vote().is_some_and(|vote| !vote.keeps_trails)
+            && reply.vote_mut().is_some_and(|vote| !vote.keeps_trails)
             && kept("a-vote-knows-of-trails")
         {
             return;
+        }
+        // Rule 26. A member whose roster has been edited must still be heard, or it would never be mended.
+        if let Some(vote) = reply.vote_mut().filter(|_| kept("a-reply-comes-from-its-seat")) {
+            let Some(seat) = claim.roster.seat_of(from.id()) else { return };
+            vote.seat = seat;
         }
         if matches!(reply, Reply::Swept(.., Some(echo)) if !claim.awaits(from, (at, tag), echo)) {
             return claim.note_answer(env, from);

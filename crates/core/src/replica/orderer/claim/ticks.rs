@@ -101,8 +101,9 @@ impl Claim {
             return;
         };
         if matches!(self.phase, Phase::Preparing(_)) {
-            self.ticker.ticks.note_promise(report.bounds);
-            self.ticker.dates.note_past(report.bounds.past, env.cx.pace.real_now());
+            let is_sure = from.id() == env.cx.me.id() && vote.fresh || self.roster.size() == 1;
+            let speaker = (self.has_sums && !is_sure).then_some(from.id());
+            self.ticker.note_promise(speaker, report.bounds, env.cx.pace.real_now());
         } else if let Reply::Swept(.., echo) = *reply
             && at <= report.last
         {

@@ -241,7 +241,7 @@ impl Claim {
         flights.any(|flight| (flight.span.first, flight.tag) == (at, tag) && echo.answers(flight.print))
     }
 
-    pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
+    pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), mut reply: Reply) {
         let may_rewrite = self.may_rewrite();
         let is_put_off = self.is_copy_put_off(from.id());
         let Some(follower) = self.follower_mut(from.id()) else { return };
@@ -250,7 +250,7 @@ impl Claim {
         }
         let sweeps = &mut follower.sweeps;
         let Some(Flight { span, means, .. }) = sweeps.land((at, tag), env.cx.now) else { return };
-        follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
+        follower.is_blank |= reply.vote_mut().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
         sweeps.needed_repair |= !matches!(reply, Reply::Swept(..) | Reply::Unhashed);
         if matches!(reply, Reply::Swept(..)) && !follower.in_step {

@@ -11,8 +11,9 @@ use smallvec::SmallVec;
 use self::dates::Dates;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::RingClock;
+use crate::rules::seconding::Seconded;
 use crate::rules::{Ticks, Votes};
-use crate::types::{Boot, Dating, Id, Roster, Span, Tick, TickBounds, Time, Vote, kept, majority};
+use crate::types::{Boot, Dating, Id, Past, Roster, Span, Tick, TickBounds, Time, Vote, kept, majority};
 
 #[derive(Clone, Debug, Default)]
 pub struct Ticker {
@@ -26,6 +27,8 @@ pub struct Ticker {
     /// The likeliest median of all seats, silent ones too. It dates changes.
     dating_lead: Option<i64>,
     pub dates: Dates,
+    /// What promises have said of the recent past, and of the old.
+    pasts: [Seconded<Tick>; 2],
     /// Up to this tick, some key has lost notes that were too young to go.
     pub crowded_to: Tick,
     pub raised_at: RealTime,
@@ -64,6 +67,17 @@ impl Ticker {
         let mut ticker = Ticker { ticks: Ticks::of_epoch(bounds), wound_at: now, ..Ticker::default() };
         ticker.dates.note_past(bounds.past, now);
         ticker
+    }
+
+    /// Rule 26: too late a past would pass a tag that has been tried for one that has not. The speaker is `None` if it
+    /// needs no second.
+    pub fn note_promise(&mut self, speaker: Option<Id>, bounds: TickBounds, now: RealTime) {
+        let [recent, old] = &mut self.pasts;
+        recent.hear(speaker, bounds.past.recent);
+        old.hear(speaker, bounds.past.old);
+        let past = Past { recent: recent.believed(), old: old.believed() };
+        self.ticks.note_promise(TickBounds { past, ..bounds });
+        self.dates.note_past(past, now);
     }
 
     /// From the same run's claim under the roster before.
