@@ -36,6 +36,10 @@ pub use self::exploration::Finding;
 use self::exploration::Subject;
 use self::world::{Event, World};
 
+// In the library, so that the tests have it too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 impl Subject for Bounds {
     type World = World;
     type Event = Event;

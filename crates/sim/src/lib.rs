@@ -51,6 +51,10 @@ pub use twist::Twist;
 pub use violation::{Checked, Violation};
 pub use world::{Clocks, Settings, Snapshot, Snared, World};
 
+// In the library, so that the tests have it too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulated time, and lengths of it.
 pub type Micros = u64;
 pub const MS: Micros = 1_000;

@@ -11,9 +11,6 @@ use ringkeep_sim::{Checked, FaultKind, Options, SECOND, Twist, campaign};
 /// A campaign of this many seeds, with every kind of fault, must reach every mode.
 const BROAD_SEEDS_MIN: u64 = 1_000;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs Ringkeep's protocol under simulated faults, and checks its promises.
 #[derive(Parser)]
 #[command(version)]
