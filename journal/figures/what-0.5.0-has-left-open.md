@@ -58,7 +58,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 
 - A change to the protocol can fail one of the 300 seeds by chance, as one seed in 600 fails.
 - **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** most likely `internet-disk-altered`, in about one run of eight, and then `internet-ages` and `internet-orderers-replaced`. Most of those outside the short suite have not run on the last builds.
-- Under half of the seeds are a real ring, and under half of CI's scenarios cross an internet. Half of each is the aim.
+- Under a fifth of CI's scenarios cross an internet. Half is the aim.
 - Several known issues have no expected-fail test, and say so. The case of a reverted node that is mute passes, and is not in the repository.
 - These have no test that fails without them: a blank member's wait before a break, the wait for a poll that could clear a doubt, the ports' early mark, readiness after lost time, and the route that a lane's undated write is sent.
 - A cut-off node's refusal of a recovered range no longer shows in its story, and was not mended.
