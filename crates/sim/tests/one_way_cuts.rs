@@ -1,10 +1,11 @@
 //! Paths that are cut one way, or between some nodes only, while a quorum is still in reach.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ringkeep_core::{Failure, Filter, Id, Request, Span, is_excused};
 use ringkeep_sim::luck::{Measured, demand_no_worse};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream, is};
 
 const ENTRY: usize = 0;
 
@@ -120,6 +121,31 @@ fn half_of_a_ring_serves_the_ranges_that_it_has_a_quorum_of_though_the_rest_cann
         assert!(longest < WAIT_MAX, "seed {seed}: {longest} µs");
         ring.finish()?;
     }
+    Ok(())
+}
+
+/// Three members of seven have just gone mute. One of the rest is slow, and goes on voting for later puts.
+#[test]
+fn a_bare_quorums_lost_vote_is_asked_for_again_between_the_copies_for_the_silent() -> Checked {
+    let mut longest = Vec::new();
+    for seed in 0..16 {
+        let mut ring = ring_of(seed, Latency::Flat(40 * MS), 7)?;
+        let keys = Vec::from_iter(ring.keys_of(ENTRY).take(1000));
+        ring.world.machines[3].sync_extra = 150 * MS;
+        let puts = Stream::of_puts(&[ENTRY], &keys, 20 * MS);
+        ring.stream(&puts, SECOND)?;
+        ring.world.cuts = vec![Cut::Mute(vec![4, 5, 6])];
+        let mut tags = ring.stream(&puts, 500 * MS)?;
+        let votes = AtomicUsize::new(0);
+        ring.world.snare([ENTRY], move |message| {
+            is!(Orderer(Accepted { vote, .. }) if vote.seat == 3)(message)
+                && [0, 15, 30, 45].contains(&votes.fetch_add(1, Ordering::Relaxed))
+        });
+        tags.extend(ring.stream(&puts, 2 * SECOND)?);
+        longest.push(ring.waits(&tags)?.longest());
+        ring.world.lift_snares();
+    }
+    assert!(longest.iter().sum::<Micros>() / 16 < 700 * MS, "{longest:?}");
     Ok(())
 }
 

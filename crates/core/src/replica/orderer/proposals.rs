@@ -73,6 +73,8 @@ struct Proposal {
     /// When it was, or will be, first sent.
     sent_at: Time,
     last_sent_at: Time,
+    /// The seats that it went to then, as a bit set.
+    last_sent_to: u32,
     tries: u32,
     /// Whether it was sent again after some had answered. Later answers are then likelier to be to that copy.
     has_met_loss: bool,
@@ -165,7 +167,7 @@ impl Proposal {
             seats.retain(|seat| !is_needless && self.seems_lost(env, *seat, paces));
         }
         if !seats.is_empty() {
-            self.last_sent_at = env.cx.now;
+            (self.last_sent_at, self.last_sent_to) = (env.cx.now, seats.iter().map(|seat| 1 << seat).sum());
         }
         let passed_to = self.share_out(env, &mut seats, paces);
         let transfer = self.send_to(env, &seats, &passed_to) + env.cx.budget.wait(Class::Write);
@@ -188,7 +190,10 @@ impl Proposal {
             voted_at <= self.last_sent_at || env.cx.now - voted_at >= env.cx.links.timeout(member);
         let is_wanted =
             !self.is_chosen() || self.tries + 1 >= TRIES_FOR_ALL && env.ring.dead_since(member).is_none();
-        reached > self.last_sent_at || is_silent && is_wanted
+        // Copies for dead members must not put off another's.
+        let was_in_last =
+            self.last_sent_to >> seat & 1 == 1 || !kept("a-lost-vote-is-asked-for-beside-the-dead");
+        reached > if was_in_last { self.last_sent_at } else { self.sent_at } || is_silent && is_wanted
     }
 
     /// Takes out the seats that the others are to pass the first copy on to. The nearest quorum stays.
@@ -328,6 +333,7 @@ impl Proposals {
             previous,
             sent_at: now,
             last_sent_at: now,
+            last_sent_to: 0,
             tries: 0,
             has_met_loss: false,
             resend_at: now,
