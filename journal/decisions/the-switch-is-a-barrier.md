@@ -14,7 +14,9 @@ New messages and rows begin at the second. A node first saves that in its folder
 **Why one walk is enough.** A walk sees the ranges at different times. But an ID's next roster is chosen by its present owner, and an owner that has heard the drain seats no older node. So an ID that was seen clear stays clear.
 That needed one line in the core. Without it, a member of 0.4.1 that comes back is open for the seconds until it has read its notices, and gets seats. In a ring of 20,000 one would do so during most walks. `a_node_that_comes_back_below_the_required_release_gets_no_seat` shows both.
 
-What is left needs two nodes to return at once: one of 0.5.0 that wins a range and seals it before any peer has given it the drain, and an older one that it seats. The others refuse that member, so it is replaced as a dead one is. The command's second wait looks for it too.
+That left two nodes that return at once: one of 0.5.0 that wins a range and seals it before any peer has given it the drain, and an older one that it seats. Notices can take 2 s, and `an_orderer_that_has_missed_the_switch_seats_no_older_node` showed it on its first seed.
+Each promise now names the release that its member requires. An orderer that was away needs promises from a quorum, and the walk saw a quorum that had heard. To have members refuse such a seal would stop the range, as the next orderer must finish it.
+A seal from before the drain that only the absent orderer has may still be finished. The others refuse its older member, so that is replaced as a dead one is. The command's second wait looks for it too.
 
 | option | verdict |
 | --- | --- |

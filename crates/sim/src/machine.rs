@@ -30,6 +30,8 @@ pub struct Machine {
     pub gateway: bool,
     /// What its next run says that it is.
     pub release: Release,
+    /// The notices of the switch don't reach it.
+    pub misses_switch: bool,
     pub disk: Disk,
     pub fate: Fate,
     /// No sync ends before this.
@@ -82,6 +84,7 @@ impl Machine {
             reads_stalled_until: 0,
             sync_extra: 0,
             line: Line::Good,
+            misses_switch: false,
             lie: None,
             lies_told: 0,
             fetches_truly: false,

@@ -1,6 +1,6 @@
 //! A node of a release that this one refuses, in a seat that the release between gave it.
 
-use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings};
 
 const KEYS: usize = 24;
 
@@ -39,6 +39,34 @@ fn a_node_that_comes_back_below_the_required_release_gets_no_seat() -> Checked {
         ring.world.start(3);
         ring.run_for(120 * SECOND)?;
         assert_eq!(!ring.world.machines[3].status().unwrap().ranges.is_empty(), is_seated);
+    }
+    Ok(())
+}
+
+/// Both were off throughout the switch. The orderer has kept its seats for want of another host, and only it talks to
+/// the older node.
+#[test]
+fn an_orderer_that_has_missed_the_switch_seats_no_older_node() -> Checked {
+    let (orderer, older) = (0, 1);
+    for seed in 0..4 {
+        let mut ring = Ring::formed(seed, Settings { switch_from: None, ..Settings::default() }, 0..4)?;
+        ring.fill(KEYS)?;
+        for m in [older, orderer] {
+            ring.world.crash(m);
+            ring.world.machines[m].misses_switch = true;
+            ring.run_for(60 * SECOND)?;
+        }
+        ring.world.settings.switch_from = Some(0);
+        ring.run_for(10 * SECOND)?;
+        ring.world.machines[older].release = "0.4.1".parse().unwrap();
+        ring.world.cuts = vec![Cut::Pair(older, 2), Cut::Pair(older, 3)];
+        [orderer, older].into_iter().for_each(|m| ring.world.start(m));
+        let (key, id) = (ring.keys_of(orderer).next().unwrap(), ring.world.machines[older].id());
+        for _ in 0..300 {
+            ring.run_for(SECOND / 10)?;
+            let members = ring.range_at(orderer, &key).unwrap().members;
+            assert!(members.iter().all(|member| member.id() != id), "seed {seed}");
+        }
     }
     Ok(())
 }

@@ -297,7 +297,7 @@ impl World {
             deadline: settings.deadline,
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
-            requires_0_5: settings.has_heard_of_switch(m, self.now),
+            requires_0_5: settings.has_heard_of_switch(m, self.now) && !machine.misses_switch,
             has_grown: self.first_replicas >= 3 && settings.declares_growth,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }

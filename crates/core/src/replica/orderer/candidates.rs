@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Peer, Time, ms, secs};
+use crate::types::{Id, Intake, Peer, Release, Time, kept, ms, secs};
 use crate::wire::ToMember;
 
 /// How long a volunteer's word is good for.
@@ -17,7 +17,11 @@ const MEMORY: Duration = secs(15);
 
 /// The nodes that this one has asked to take a seat.
 #[derive(Default)]
-pub(super) struct Candidates(FxHashMap<Id, Candidate>);
+pub(super) struct Candidates {
+    asked: FxHashMap<Id, Candidate>,
+    /// The latest that a promise has named. The notice may take seconds longer.
+    release_min: Option<Release>,
+}
 
 struct Candidate {
     unanswered_since: Option<Time>,
@@ -35,7 +39,7 @@ impl Candidates {
     /// A seal can't be undone, so a seat goes only to a node that has just answered.
     pub fn volunteer(&mut self, env: &mut Env, peer: &Peer) -> Option<Peer> {
         let now = env.cx.now;
-        let candidate = self.0.entry(peer.id()).or_insert(Candidate {
+        let candidate = self.asked.entry(peer.id()).or_insert(Candidate {
             unanswered_since: None,
             asked_at: Time(0),
             answer: None,
@@ -61,20 +65,31 @@ impl Candidates {
     }
 
     pub fn handle_volunteer(&mut self, env: &mut Env, peer: Peer) {
-        if let Some(candidate) = self.0.get_mut(&peer.id()) {
+        if let Some(candidate) = self.asked.get_mut(&peer.id()) {
             env.ring.learn(env.cx, &peer);
             (candidate.unanswered_since, candidate.answer) = (None, Some((peer, env.cx.now)));
         }
     }
 
+    /// No member's word can bar this node's own release.
+    pub fn hear_of_release_min(&mut self, release: Option<Release>) {
+        if kept("a-promise-tells-the-required-release") {
+            self.release_min = self.release_min.max(release).min(Some(Release::CURRENT));
+        }
+    }
+
+    pub fn release_min(&self) -> Option<Release> {
+        self.release_min
+    }
+
     pub fn is_shunned(&self, id: Id) -> bool {
-        self.0.get(&id).is_some_and(Candidate::is_shunned)
+        self.asked.get(&id).is_some_and(Candidate::is_shunned)
     }
 
     /// Only an answer ends the shunning. Each try in earnest would hold a range up for as long as the first.
     pub fn retry_shunned(&mut self, env: &mut Env, peers: &[Peer]) {
         for peer in peers.iter().filter(|peer| peer.intake == Intake::Open) {
-            if let Some(candidate) = self.0.get_mut(&peer.id()).filter(|it| it.is_shunned())
+            if let Some(candidate) = self.asked.get_mut(&peer.id()).filter(|it| it.is_shunned())
                 && env.cx.now - candidate.asked_at >= RETRY_GAP
             {
                 candidate.asked_at = env.cx.now;
@@ -84,6 +99,6 @@ impl Candidates {
     }
 
     pub fn tidy(&mut self, now: Time) {
-        self.0.retain(|_, candidate| now - candidate.asked_at < MEMORY);
+        self.asked.retain(|_, candidate| now - candidate.asked_at < MEMORY);
     }
 }

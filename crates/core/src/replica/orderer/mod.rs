@@ -266,7 +266,8 @@ impl Orderer {
         self.stirred.push(at);
         match reply {
             Reply::Alive { vote, peer, .. } => claim.handle_alive(env, from, tag, vote, peer),
-            Reply::Promised { vote, seal_states, time, timeline, .. } => {
+            Reply::Promised { vote, seal_states, time, timeline, release_min, .. } => {
+                self.candidates.hear_of_release_min(release_min);
                 let (now, clock) = (env.cx.pace.real_now(), &mut env.cx.ring_clock);
                 match time {
                     Some(time) if kept("a-promise-tells-the-time") => clock.hear_promise(time, timeline, now),

@@ -114,6 +114,7 @@ impl Case {
                             ticks: None,
                             time: self.members_time,
                             timeline: None,
+                            release_min: None,
                         },
                     )
                 }

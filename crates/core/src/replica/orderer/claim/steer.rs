@@ -169,7 +169,7 @@ impl Claim {
         let situation = self.situation(env, &members);
         let staying = members.iter().filter(|member| !member.is_broken).count();
         let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying);
-        let release_min = env.cx.config.release_min;
+        let release_min = env.cx.config.release_min.max(candidates.release_min());
         let is_available = |peer: &Peer| {
             let is_allowed = !peer.is_outdated() && Some(peer.release()) >= release_min;
             self.fills.is_willing(peer) && is_allowed && !candidates.is_shunned(peer.id())
