@@ -5,6 +5,7 @@ import platform
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 
@@ -111,6 +112,14 @@ def feed(it: Stage) -> bool:
     return False
 
 
+def all_at_once(it: Stage) -> bool:
+    with ThreadPoolExecutor(len(ASKS)) as pool:
+        return any(pool.map(lambda ask: ask(it), ASKS))
+
+
+ASKS = (create, get, batch, listing, mget, scan, export, feed)
+
+
 def follow(it: Stage) -> bool:
     """Whether it has had every put."""
     reply = it.gateway.http("GET", f"/v1/changes?cursor={it.cursor}")
@@ -135,9 +144,11 @@ def stage(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFacto
 @pytest.mark.parametrize(
     ("stage", "role", "ask"),
     [
-        *((3, "owner", ask) for ask in (create, get, batch, listing, mget, scan, export, feed)),
+        *((3, "owner", ask) for ask in ASKS),
         (3, "member", get),
+        (3, "member", all_at_once),
         (7, "owner", create),
+        (7, "member", all_at_once),
     ],
     indirect=["stage"],
     scope="module",

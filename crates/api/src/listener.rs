@@ -309,3 +309,56 @@ impl Client {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+    use prometheus::{IntCounter, IntGauge};
+    use tokio::io::AsyncReadExt;
+    use tokio::sync::{Notify, mpsc};
+
+    use super::*;
+    use crate::Args;
+    use crate::credentials::Source;
+
+    /// The margin is so wide that no routine mark falls within the test.
+    #[tokio::test]
+    async fn what_is_sent_after_dates_are_voided_is_not_dated_before() {
+        let args = Args::from_arg_matches(&Args::augment_args(clap::Command::new("")).get_matches_from([""]));
+        let source = Source { args: args.unwrap(), is_exposed: false };
+        let (first, voided, hour) =
+            (source.read().unwrap(), Arc::new(Notify::new()), Duration::from_secs(3600));
+        let listener = Listener {
+            dates_voided: voided.clone(),
+            credentials: Current::new(source, first),
+            local_users: None,
+            bound_at: Moment::now(),
+            limit: TimeLimit { whole: 4 * hour, margin: hour },
+            clients_max: 1,
+            pool: Pool::default(),
+            metrics: PortMetrics {
+                open: IntGauge::new("a", "a").unwrap(),
+                shed: IntCounter::new("b", "b").unwrap(),
+            },
+        };
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+        let mut sender = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+        let (accepted, mut clients) = mpsc::unbounded_channel();
+        let serve = move |client| {
+            accepted.send(client).ok().unwrap();
+            std::future::pending()
+        };
+        tokio::spawn(listener.run(socket, serve, std::future::pending()));
+        let mut client: Client = clients.recv().await.unwrap();
+        // The listener shares this thread, so it has done all that is due before a sleep ends.
+        sleep(SEARCH_INTERVAL).await;
+        let voided_at = Moment::now();
+        voided.notify_waiters();
+        for _ in 0..2 {
+            sleep(SEARCH_INTERVAL).await;
+        }
+        io::Write::write_all(&mut sender, b"new").unwrap();
+        client.stream.read_u8().await.unwrap();
+        assert!(client.arrival.of_latest_read() >= voided_at);
+    }
+}

@@ -36,7 +36,7 @@ const MARGIN_MAX: Duration = Duration::from_secs(1);
 /// How long a port's requests may take.
 #[derive(Clone, Copy)]
 pub(crate) struct TimeLimit {
-    whole: Duration,
+    pub whole: Duration,
     /// No request begins with less than this left. Such a write would most likely end as "unknown", and this
     /// way it is "not applied".
     pub margin: Duration,
