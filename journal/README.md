@@ -29,6 +29,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [An import sorts piles of its input](decisions/an-import-sorts-piles.md)
 - 2027-01-10 [An erasure asks every node, and removes only what counts for nothing](decisions/an-erasure-asks-every-node.md)
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
+- 2027-01-10 [A write loses the time for which its node was unchecked](decisions/a-write-loses-its-unchecked-time.md)
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A run is first compared by hash](decisions/a-run-is-first-compared-by-hash.md)
 - 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md)

@@ -16,4 +16,5 @@ Word of the time was lost for 1.5 s, in which the range seated the wiped member 
 
 `reseating.rs` models it for up to seven seats, and finds a late write without either half. The waits of `review_doubt` stay: they spare an old disk's range a break, and no answer rests on them now.
 
-**What is left.** Most of the old roster knows the break, but a newcomer and the rest may be a majority of the next. They must then miss every word of it, which is repeated for 3 s and comes with each promise, and outlive all who knew.
+**The next roster must know, not the old.** At first most of the old roster had to know the break, so newcomers and the rest could be a majority of the next. With newcomers in it, the model found that late write, and a story moved a range onto two that had not heard.
+The orderer now counts the seats that it is about to draw up, and polls those that have yet to show the break. No member has to prove its clock anew. A break is heeded so for a minute.

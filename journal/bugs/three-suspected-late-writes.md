@@ -52,7 +52,7 @@ A second reader noted that the Redis port's deadline of 4 s is shorter than the 
 That can't work: after two equal pauses the answer agrees. The only evidence is the time without agreement before the write arrived.
 
 So that evidence now counts sooner. A question must have gone unanswered for 2 s, not 4, which still allows for one lost question and the poll of five hosts after it. A gateway asks every 2 s, not 4. Calm writes lose nothing.
-`two_equal_pauses_just_past_a_short_deadline_begin_no_write_late` stages pauses of 4.3 to 7 s under a deadline of 4 s. What is left is a pause under 4 s, which can only add to a write's other waits, and an entry node whose process was stopped.
+`two_equal_pauses_just_past_a_short_deadline_begin_no_write_late` stages pauses of 4.3 to 7 s under a deadline of 4 s. What is left is a pause under 4 s, which can only add to a write's other waits, and an entry node whose process was stopped. [A later rule](../decisions/a-write-loses-its-unchecked-time.md) charges every write.
 
 ## A leave outran the news of a storm
 

@@ -19,9 +19,7 @@
 
 ## Safety with no model
 
-- The barrier of `require-version`. An older node could be seated briefly after the switch, if it and an orderer that has not heard return at once.
 - Bundles. They have seeds, stories and an independent test.
-- A wiped member vouches for the time again once it is seated again, so [a break must come first](../bugs/five-tests-that-failed-by-chance.md). A member that was blank should prove its clock anew.
 - [21 of the model's 59 long scenarios](cases-and-upgrades-of-0.5.0.md) did not run on this release.
 
 The last tests still found one loss and three wrong answers, [by seeds](seeds-that-fail-in-0.5.0.md) and [by a recorded load](an-independent-test-of-0.5.0.md). All are mended, but few seeds have run since, so more are likely.
@@ -38,7 +36,6 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 | Damaged stores that stay | Only a recovery after the damage matters. Copy set-aside records to the live store. |
 | An unstored retirement | A retirement that is only heard suspends the key, until the log decides. |
 | Offline nodes of a revoked invitation | Store each admission, and sign the roll from that list. |
-| Two equal freezes, now only those [under 4 s](../bugs/three-suspected-late-writes.md) | Ask the time before dating a write after a quiet spell. |
 
 ## Not built
 
@@ -59,8 +56,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 - A change to the protocol can fail one of the 300 seeds by chance, as one seed in 600 fails.
 - **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** most likely `internet-disk-altered`, in about one run of eight, and then `internet-ages` and `internet-orderers-replaced`. Most of those outside the short suite have not run on the last builds.
 - Under a fifth of CI's scenarios cross an internet. Half is the aim.
-- Several known issues have no expected-fail test, and say so. The case of a reverted node that is mute passes, and is not in the repository.
-- These have no test that fails without them: a blank member's wait before a break, the wait for a poll that could clear a doubt, the ports' early mark, readiness after lost time, and the route that a lane's undated write is sent.
+- Several known issues have no expected-fail test, and say so.
 - A cut-off node's refusal of a recovered range no longer shows in its story, and was not mended.
 - The test command has not been run on two cores since it became `cargo nextest`. The matrix was not run. The Grafana dashboard has not been opened in Grafana, and the package's unit has not run under systemd.
 

@@ -21,6 +21,7 @@ pub mod liars;
 pub mod logbook;
 mod member;
 mod orderer;
+pub mod pauses;
 pub mod postmarks;
 pub mod recovery;
 pub mod reseating;

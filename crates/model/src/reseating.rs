@@ -1,8 +1,10 @@
 //! A bare majority has saved a write, and each of them then restarts or is wiped, onto the time of the rest, which were
-//! paused. An older write must be void before any orderer begins it, though the wiped members are seated again.
+//! paused. An older write must be void before any orderer begins it, though the wiped members are seated again,
+//! and newcomers take others' seats.
 //!
 //! `lateness.rs` has the clocks. Here all are level, so only who is proven and who knows of a break matters.
 
+use ringkeep_core::kept;
 use ringkeep_core::rules::lateness::{is_vouched_for, may_seal};
 
 use crate::exploration::{Finding, Subject};
@@ -27,7 +29,11 @@ enum Event {
     Poll(usize, u32),
     /// It gathers promises, and then seats the blank members again.
     Seal(usize, u32),
+    /// The same, and a newcomer on the paused members' time takes the last member's seat.
+    Replace(usize, u32, usize),
     Begin(usize, u32),
+    /// It gathers promises, and does no more.
+    Bid(usize, u32),
 }
 
 struct Reseating;
@@ -54,7 +60,10 @@ impl Subject for Reseating {
     fn list_events(&self, world: &World, events: &mut Vec<Event>) {
         for member in 0..world.members.len() {
             for heard in (0..1 << world.members.len()).filter(|heard| heard >> member & 1 == 1) {
-                events.extend([Event::Poll, Event::Seal, Event::Begin].map(|event| event(member, heard)));
+                events.extend(
+                    [Event::Poll, Event::Bid, Event::Seal, Event::Begin].map(|event| event(member, heard)),
+                );
+                events.extend((0..world.members.len()).map(|leaver| Event::Replace(member, heard, leaver)));
             }
         }
     }
@@ -74,17 +83,21 @@ impl Subject for Reseating {
                     answers().flatten().any(|it| it.knows_a_break) || own.is_in_doubt && !is_vouched;
                 (own.is_proven, own.is_in_doubt) = (true, false);
             }
-            Event::Seal(orderer, heard) => {
+            Event::Seal(orderer, heard) | Event::Replace(orderer, heard, _) => {
                 let own = next.bid(orderer, heard)?;
+                let mut seats = world.members.clone();
+                if let Event::Replace(.., leaver) = event {
+                    let newcomer = Member { is_proven: true, ..Member::default() };
+                    (seats[leaver], next.members[leaver]) = (newcomer, newcomer);
+                }
+                let seats = if kept("the-next-roster-knows-the-breaks") { &seats } else { &world.members };
                 // It may have settled the doubt that these promises raise, by a poll since.
                 let is_in_doubt = own.is_in_doubt && !world.members[orderer].knows_a_break;
-                if may_seal(
-                    is_in_doubt,
-                    world.members.iter().map(|it| it.knows_a_break || !own.knows_a_break),
-                ) {
-                    next.members.iter_mut().for_each(|it| it.is_blank = false);
-                }
+                may_seal(is_in_doubt, seats.iter().map(|it| it.knows_a_break || !own.knows_a_break))
+                    .then_some(())?;
+                next.members.iter_mut().for_each(|it| it.is_blank = false);
             }
+            Event::Bid(orderer, heard) => _ = next.bid(orderer, heard)?,
             Event::Begin(orderer, heard) => {
                 let own = next.bid(orderer, heard)?;
                 // A doubt may end at once, if most members vouch.

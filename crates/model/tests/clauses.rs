@@ -291,10 +291,19 @@ fn a_liar_forges_a_record_if_one_holder_is_enough() {
 
 #[test]
 fn a_write_begins_late_if_a_seal_outruns_a_doubt_or_a_break() {
-    for clause in ["a-doubt-holds-a-seal", "a-break-is-known-before-a-seal"] {
+    for clause in
+        ["a-doubt-holds-a-seal", "a-break-is-known-before-a-seal", "the-next-roster-knows-the-breaks"]
+    {
         let finding = ringkeep_model::reseating::explore(7, 2, move || remove_clause(Some(clause)));
         assert!(finding.fault.is_some(), "safe without {clause}");
     }
+}
+
+#[test]
+fn two_pauses_in_turn_hide_a_deadline_unless_a_write_loses_its_unchecked_time() {
+    let finding =
+        ringkeep_model::pauses::explore(3, || remove_clause(Some("a-write-loses-its-unchecked-time")));
+    assert!(finding.fault.is_some());
 }
 
 #[test]

@@ -122,7 +122,7 @@ impl Machine {
     }
 
     pub fn last_return(&self) -> Option<Time> {
-        self.process.as_ref()?.node.last_return()
+        self.process.as_ref()?.node.last_return().0
     }
 
     pub fn is_leaving(&self) -> bool {

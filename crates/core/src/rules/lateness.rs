@@ -15,8 +15,8 @@ use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
-/// A node that reaches any peer has had an answer about the time within this.
-const UNANSWERED_MAX: Duration = Duration::from_secs(2);
+/// Another host agrees with an idle node's clock well within this.
+pub const CALM_SPELL_MAX: Duration = Duration::from_secs(3);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 
@@ -153,12 +153,20 @@ pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     lead.copied().unwrap_or_default()
 }
 
-/// Takes how long no peer had agreed with an entry node's clock at a write's outset, and how long it had asked in vain.
-/// All of them may have been paused, which hides as much of its own pause. One of the two shows, if a deadline is hidden.
-pub fn lead_over_paused(unchecked: Duration, unanswered: Duration, has_stepped_since: bool) -> Duration {
-    let counts = unanswered > UNANSWERED_MAX && kept("a-write-loses-a-long-unchecked-time")
-        || has_stepped_since && kept("a-paused-write-loses-its-unchecked-time");
-    if counts { unchecked } else { Duration::ZERO }
+/// Takes a spell in which no other host has agreed with a node's clock, and for how much of it the process was stopped.
+/// A stop counts only beside questions that went unanswered. Otherwise every node would refuse writes as it wakes.
+pub fn time_unchecked(spell: Duration, stopped: Duration) -> Duration {
+    let awake = spell.saturating_sub(stopped);
+    if awake <= CALM_SPELL_MAX && kept("a-stopped-process-has-missed-no-answer") { awake } else { spell }
+}
+
+/// Takes how long no other host had agreed with an entry node's clock at a write's outset. All of them may have been
+/// paused for so long, which would hide as much of the node's own pause, and leave no sign.
+///
+/// A calm ring looks the same. So a write that is given less time than a calm spell is spared the difference.
+pub fn lead_over_paused(unchecked: Duration, time_from_arrival: Duration) -> Duration {
+    let lead = unchecked.saturating_sub(CALM_SPELL_MAX.saturating_sub(time_from_arrival));
+    if kept("a-write-loses-its-unchecked-time") { lead } else { Duration::ZERO }
 }
 
 /// For a member that the entry node neither listed nor missed at a write's outset, so that any cut may have lain between
@@ -189,7 +197,7 @@ pub fn is_vouched_for(members: impl ExactSizeIterator<Item = bool>) -> bool {
 }
 
 /// The next roster's majority may have saved none of this one's writes, and would vouch for any time. So an orderer seals
-/// only once its own doubt has ended, and most members know the breaks that it does.
+/// only once its own doubt has ended, and most of the next members know the breaks that it does.
 pub fn may_seal(is_in_doubt: bool, know_its_breaks: impl ExactSizeIterator<Item = bool>) -> bool {
     (!is_in_doubt || !kept("a-doubt-holds-a-seal"))
         && (is_vouched_for(know_its_breaks) || !kept("a-break-is-known-before-a-seal"))

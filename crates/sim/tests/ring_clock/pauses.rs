@@ -200,23 +200,34 @@ fn pause_as_the_rest_wake(first_pause: u64) -> Checked {
 }
 
 fn pause_twice(settings: Settings, first_pause: u64, second_pause: u64) -> Checked {
+    pause_hosts_in_turn(settings, 0, |ring, _| ring.run_for(first_pause), second_pause)
+}
+
+/// The entry node's host has `housemates`, unless it is a gateway's. `first_pause` is given the nodes that are not frozen.
+fn pause_hosts_in_turn(
+    settings: Settings,
+    housemates: usize,
+    first_pause: impl Fn(&mut Ring, &[usize]) -> Checked,
+    second_pause: u64,
+) -> Checked {
     for seed in 0..16 {
-        let (mut ring, key) = ring_with(seed, 0..6, settings.clone())?;
+        let (mut ring, key) = ring_with(seed, (0..6).chain(vec![ENTRY; housemates]), settings.clone())?;
         let gateway = add_gateway(&mut ring);
         let entry = [ENTRY, gateway][seed as usize % 2];
         ring.run_for(10 * SECOND)?;
         assert!(ring.put(entry, &key)?.is_ok());
-        let rest = Vec::from_iter((0..=gateway).filter(|m| *m != entry));
+        let host = ring.world.machines[entry].host;
+        let (own, rest) = (ring.world.select(|it| it.host == host), ring.world.select(|it| it.host != host));
         rest.iter().for_each(|&m| ring.world.freeze(m));
-        ring.run_for(first_pause)?;
+        first_pause(&mut ring, &own)?;
         rest.iter().for_each(|&m| ring.world.resume(m));
         ring.run_for(seed / 2 * 30 * MS)?;
-        ring.world.freeze(entry);
+        own.iter().for_each(|&m| ring.world.freeze(m));
         ring.begin_write(entry, &key, true);
         ring.run_for(second_pause)?;
         assert!(ring.put(ORDERER, &key)?.is_ok());
         let newer = ring.version(ORDERER, &key)?;
-        ring.world.resume(entry);
+        own.iter().for_each(|&m| ring.world.resume(m));
         ring.run_for(20 * SECOND)?;
         assert_eq!(ring.version(ORDERER, &key)?, newer, "a late write undid a newer one, on seed {seed}");
         assert_eq!(ring.put(entry, &key)?.err(), None, "seed {seed}");
@@ -237,10 +248,60 @@ fn an_entry_nodes_pause_that_is_as_long_as_that_of_the_rest_begins_no_write_late
 /// The deadline is the Redis port's.
 #[test]
 fn two_equal_pauses_just_past_a_short_deadline_begin_no_write_late() -> Checked {
-    let settings = Settings { deadline: std::time::Duration::from_secs(4), ..settings() };
     [4300, 5000, 6000, 7000]
         .into_iter()
-        .try_for_each(|pause| pause_twice(settings.clone(), pause * MS, pause * MS + 300 * MS))
+        .try_for_each(|pause| pause_twice(with_deadline(4000), pause * MS, pause * MS + 300 * MS))
+}
+
+fn with_deadline(millis: u64) -> Settings {
+    Settings { deadline: std::time::Duration::from_millis(millis), ..settings() }
+}
+
+/// The deadline is as short as the time that the Redis port gives a write to begin.
+#[test]
+fn two_equal_pauses_too_short_for_a_question_to_be_missed_begin_no_write_late() -> Checked {
+    pause_twice(with_deadline(3100), 3200 * MS, 3300 * MS)
+}
+
+/// Every node sees what it would if the write had been sent as the process woke, and nothing had been frozen.
+#[test]
+#[should_panic(expected = "a late write undid a newer one")]
+fn stated_limit_two_equal_pauses_pass_unseen_by_a_process_that_was_stopped_in_the_first() {
+    let first_pause = |ring: &mut Ring, own: &[usize]| {
+        own.iter().for_each(|&m| ring.world.pause(m));
+        ring.run_for(12 * SECOND)?;
+        own.iter().for_each(|&m| ring.world.resume(m));
+        Ok(())
+    };
+    pause_hosts_in_turn(settings(), 0, first_pause, 12 * SECOND).unwrap()
+}
+
+#[test]
+fn nodes_of_one_host_that_agree_hide_no_pause_of_the_rest() -> Checked {
+    let first_pause = |ring: &mut Ring, own: &[usize]| {
+        let keys =
+            Vec::from_iter(own.iter().filter(|_| own.len() > 1).map(|&m| ring.keys_of(m).next().unwrap()));
+        (0..15).try_for_each(|_| {
+            keys.iter().for_each(|key| _ = ring.begin_write(ENTRY, key, true));
+            ring.run_for(300 * MS)
+        })
+    };
+    pause_hosts_in_turn(with_deadline(4000), 2, first_pause, 4700 * MS)
+}
+
+/// Members, housemates and a gateway, each after a silence.
+#[test]
+fn an_idle_ring_refuses_no_write_however_short_its_deadline() -> Checked {
+    for (seed, deadline) in (0..).zip([1000, 2000, 3100, 4000]) {
+        let (mut ring, key) = ring_with(seed, [0, 0, 0, 1, 2, 3], with_deadline(deadline))?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        for entry in (0..=gateway).cycle().take(70) {
+            ring.run_for(4130 * MS)?;
+            assert_eq!(ring.put(entry, &key)?.err(), None, "through {entry}, with {deadline} ms");
+        }
+    }
+    Ok(())
 }
 
 /// No member tells the gateway who orders the key.

@@ -381,3 +381,108 @@ fn an_old_disk_that_names_its_fellows_forgotten_runs_voids_no_write() -> Checked
         })
     })
 }
+
+/// Whether any node has told the entry node of a break since the snares were last lifted. It then hears the time again.
+fn is_time_broken(ring: &mut Ring) -> Checked<bool> {
+    ring.world.lift_snares();
+    let is_break = is!(Time(wire::TimeCheck::Tell { timeline: Some(it), .. }) if it.ranks().next().is_some());
+    ring.world.screen([ENTRY], is_break);
+    ring.run_for(10 * SECOND)?;
+    Ok(!ring.world.lift_snares().is_empty())
+}
+
+/// The other members of one of its ranges are gone for good, and it hears of their successors only after three seconds.
+#[test]
+fn a_blank_member_waits_to_hear_of_a_newer_roster_before_it_breaks_the_time() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, _) = ring_with(seed, 0..7, Settings { latency: Latency::Flat(MS), ..settings() })?;
+        let (restored, old_disk) = (3, ring.world.machines[3].disk.copy());
+        ring.world.crash(restored);
+        ring.world.start(restored);
+        for gone in 1..3 {
+            ring.run_for(30 * SECOND)?;
+            ring.world.destroy(gone);
+        }
+        ring.run_for(90 * SECOND)?;
+        ring.world.crash(restored);
+        ring.world.replace_disk(restored, old_disk);
+        ring.world.screen([restored], is!(Member(_) | Election(_) | Entry(_)));
+        ring.world.start(restored);
+        ring.run_for(3 * SECOND)?;
+        assert!(!is_time_broken(&mut ring)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The orderer has restarted and been vouched for. Its polls are slow, as one member ignores them. During one it wins its
+/// range back, with a promise from a fellow that has yet to learn the time.
+#[test]
+fn a_doubt_that_comes_during_a_poll_waits_for_the_next() -> Checked {
+    for seed in 0..8 {
+        let settings = Settings { replicas: 7, latency: Latency::Flat(MS), ..settings() };
+        let (mut ring, _) = ring_with(seed, 0..7, settings)?;
+        let (timeless, deaf) = (ORDERER + 1, ORDERER + 2);
+        let screen_time = |ring: &mut Ring| {
+            ring.world.screen([timeless], is!(Time(wire::TimeCheck::Tell { .. })));
+            ring.world.screen([deaf], is!(Time(wire::TimeCheck::Ask { .. })));
+        };
+        [ORDERER, timeless].into_iter().for_each(|m| ring.world.crash(m));
+        [ORDERER, timeless].into_iter().for_each(|m| ring.world.start(m));
+        screen_time(&mut ring);
+        ring.world.screen([ORDERER], is!(Orderer(Reply { reply: Promised { .. }, .. })));
+        ring.run_for(2 * SECOND + seed * 100 * MS)?;
+        let mut promises = ring.world.lift_snares();
+        promises.retain(|it| matches!(it.message(), Message::Orderer(_)));
+        promises
+            .sort_by_key(|it| !is!(Orderer(Reply { reply: Promised { time: None, .. }, .. }))(it.message()));
+        screen_time(&mut ring);
+        ring.world.deliver(promises);
+        ring.run_for(2 * SECOND)?;
+        ring.world.crash(timeless);
+        assert!(!is_time_broken(&mut ring)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Two newcomers would be a majority that had saved no write, and would vouch for any time.
+#[test]
+fn a_range_moves_onto_newcomers_only_once_they_know_of_its_break() -> Checked {
+    for seed in 0..4 {
+        let (mut ring, key) = ring(seed, 0..3)?;
+        (1..3).for_each(|m| ring.world.crash(m));
+        (1..3).for_each(|m| ring.world.start(m));
+        ring.run_for(5 * SECOND)?;
+        let after = ring.world.machines[ORDERER].id().next();
+        let newcomers = [ring.join_at(after, 3), ring.join_at(after.next(), 4)];
+        ring.world.screen(newcomers, is!(Time(_)));
+        let seated_after = |ring: &mut Ring, time| {
+            ring.run_for(time)?;
+            let members = ring.range_at(ORDERER, &key).unwrap().members;
+            let is_seated = |m: &&usize| members.iter().any(|it| it.id() == ring.world.machines[**m].id());
+            Checked::Ok(newcomers.iter().filter(is_seated).count())
+        };
+        assert!(seated_after(&mut ring, 25 * SECOND)? < 2, "seed {seed}");
+        ring.world.lift_snares();
+        assert_eq!(seated_after(&mut ring, 5 * SECOND)?, 2, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// The orderer's part of the table changes as its own lane takes a write. That may be a restart, so the date must name an
+/// epoch. Members send no route to a node that has guessed their orderer, and a lane can't see its node's rosters.
+#[test]
+fn a_lanes_write_that_must_name_an_epoch_asks_for_the_route() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, key) =
+            ring_with(seed, 0..8, Settings { latency: Latency::Flat(MS), ..settings_with_lanes() })?;
+        ring.world.pause(ORDERER);
+        // It shares the orderer's host, and so changes none of its seats.
+        ring.join_at(ring.world.machines[ORDERER].id().next(), ORDERER);
+        ring.run_for((1 + seed) * 50 * MS)?;
+        let put = ring.begin_write(ORDERER, &key, true);
+        ring.world.resume(ORDERER);
+        assert_eq!(ring.wait_for(&[put])?.remove(0).err(), None, "seed {seed}");
+    }
+    Ok(())
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::RingClock;
 use crate::context::pace::RealTime;
+use crate::rules::lateness::lead_over_paused;
 use crate::types::{Id, Span, kept, least_elsewhere, ms, secs};
 use crate::wire::{Date, Outset, Rank, RingTime, Timeline};
 
@@ -12,12 +13,22 @@ const WAY_TIME_UNREMARKED: Duration = ms(1800);
 /// A reading that was given before the clock was set is void afterwards, by so much.
 const SETTING_LEAP: Duration = secs(3600);
 
+/// How long a request had waited when its node was handed it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waited {
+    pub on_this_machine: Duration,
+    /// For a write with a fence, that is since the earliest reading that the fence may rest on.
+    pub since_outset: Duration,
+}
+
 /// When a write must have begun, on the driver's clock with the time that it missed added.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Due {
     by: RealTime,
-    /// From when it reached this machine until `by`, though that was before this run began.
+    /// From its outset until `by`, though that was before this run began.
     time_allowed: Duration,
+    /// From when it reached this machine.
+    time_from_arrival: Duration,
     /// `None` for what only reads.
     keys: Option<Span>,
     /// When it got its ID.
@@ -36,7 +47,9 @@ impl Due {
     /// With the same outset.
     pub fn sooner_by(self, time: Duration) -> Due {
         let by = RealTime::from_micros(self.by.as_micros().saturating_sub(time.as_micros() as u64));
-        Due { by, time_allowed: self.time_allowed.saturating_sub(time), ..self }
+        let [time_allowed, time_from_arrival] =
+            [self.time_allowed, self.time_from_arrival].map(|it| it.saturating_sub(time));
+        Due { by, time_allowed, time_from_arrival, ..self }
     }
 }
 
@@ -46,8 +59,10 @@ impl RingClock {
     }
 
     /// For a write that had `waited` for so long by `now`.
-    pub fn due_after(&self, waited: Duration, now: RealTime, time: RealTime) -> Due {
-        Due { time_allowed: waited + (time - now), ..self.due(time) }
+    pub fn due_after(&self, waited: Waited, now: RealTime, time: RealTime) -> Due {
+        let [time_allowed, time_from_arrival] =
+            [waited.since_outset, waited.on_this_machine].map(|it| it + (time - now));
+        Due { time_allowed, time_from_arrival, ..self.due(time) }
     }
 
     /// What this node tells those that date writes by its own clock. Missed time counts against their writes too.
@@ -73,8 +88,18 @@ impl RingClock {
         self.outset(due).is_broken == Some(true)
     }
 
-    pub(super) fn began(&self, due: Due) -> RingTime {
-        RingTime(self.at(due.by).0.wrapping_sub((self.missed + due.time_allowed).as_micros() as u64))
+    fn before(&self, due: Due, time: Duration) -> RingTime {
+        RingTime(self.at(due.by).0.wrapping_sub((self.missed + time).as_micros() as u64))
+    }
+
+    fn began(&self, due: Due) -> RingTime {
+        self.before(due, due.time_allowed)
+    }
+
+    /// What a write loses, as all other hosts may have been paused until its outset.
+    pub fn unchecked_lead(&self, due: Due) -> Duration {
+        let arrived = self.before(due, due.time_from_arrival);
+        lead_over_paused(self.agreements.most_unchecked(self.began(due), arrived), due.time_from_arrival)
     }
 
     fn outset(&self, due: Due) -> Outset {
@@ -145,4 +170,16 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
         clock.time_until(Id::MIN, &date, now).0.as_secs()
     };
     assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);
+}
+
+#[test]
+fn a_fenced_write_loses_a_spell_that_ended_after_its_earliest_reading() {
+    let (at, mut clock) = (|second| RealTime::default() + secs(second), RingClock::default());
+    clock.lead_life = secs(15);
+    (1..100).chain(106..109).for_each(|second| clock.note_agreement(at(second), || true));
+    let lead_since = |outset: u64| {
+        let waited = Waited { on_this_machine: Duration::ZERO, since_outset: secs(109 - outset) };
+        clock.unchecked_lead(clock.due_after(waited, at(109), at(118))).as_secs()
+    };
+    assert_eq!([0, 105, 107].map(lead_since), [7, 7, 1]);
 }

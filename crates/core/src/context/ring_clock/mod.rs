@@ -4,19 +4,20 @@
 //! peers show this one to have *missed* counts against every write that had arrived by then.
 
 mod ages;
+mod agreements;
 mod dating;
 mod warnings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::agreements::Agreements;
 pub(crate) use self::dating::Due;
+pub use self::dating::Waited;
 use super::config::Config;
 use super::pace::RealTime;
-use crate::rules::lateness::{
-    self, LEAD_UNHEEDED_MICROS, lead_over_paused, may_lead_a_break, may_pass_a_break,
-};
-use crate::types::{Boot, Id, Mark, Span, kept, ms, secs};
+use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS, may_lead_a_break, may_pass_a_break};
+use crate::types::{Boot, Id, Mark, Peer, Span, kept, ms, secs};
 use crate::wire::{Break, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
@@ -58,29 +59,6 @@ impl News {
     }
 }
 
-/// When peers have lately agreed with a clock.
-#[derive(Clone, Debug, Default)]
-struct Agreements {
-    /// The oldest first, and one is older than any write. Each has when the node next asked, unless that was answered.
-    times: Vec<(RingTime, Option<RingTime>)>,
-    /// The time from which it last stepped forward.
-    stepped_from: Option<RingTime>,
-}
-
-impl Agreements {
-    fn add(&mut self, time: RingTime, write_life: Duration) {
-        match self.times.last_mut() {
-            Some((last, asked_at)) if time.lead_over(*last) <= LEAD_UNHEEDED_MICROS => *asked_at = None,
-            _ => {
-                let old =
-                    self.times.partition_point(|it| time.lead_over(it.0) > write_life.as_micros() as i64);
-                self.times.drain(..old.saturating_sub(1));
-                self.times.push((time, None));
-            }
-        }
-    }
-}
-
 /// What a run's clock hands to the next, which takes over its requests.
 #[derive(Clone, Debug)]
 pub struct KeptTime {
@@ -100,11 +78,15 @@ pub(crate) struct RingClock {
     offset: Option<u64>,
     /// Until it is, its corrections are no sign that time was missed.
     is_set: bool,
+    /// It is that of a lost run, which may lag, and no peer has answered since.
+    pub is_inherited: bool,
     timeline: Timeline,
     /// Of each of its breaks.
     news: BTreeMap<Rank, News>,
     /// The timelines that peers have shown, while some break is news.
     shown: BTreeMap<Id, Timeline>,
+    /// A seal waits for these to show that they know of a break. The next poll of the fellows asks them too.
+    pub uninformed: BTreeMap<Id, Peer>,
     /// By then a lead over a broken time is gone, or a cut has cost a write its whole deadline.
     lead_life: Duration,
     /// Whether peers understand [`Timeline::led`].
@@ -207,9 +189,9 @@ impl RingClock {
         self.is_set
     }
 
-    /// Whether this run has the ring's time. One that follows a lost run begins with that one's, which may lag.
+    /// Whether this run has the ring's time.
     pub fn is_learned(&self) -> bool {
-        self.is_set && self.checked_at > RealTime::default()
+        self.is_set && !self.is_inherited
     }
 
     /// Sets it, to a time that has yet to be proven.
@@ -309,16 +291,20 @@ impl RingClock {
         }
     }
 
-    /// Whether an orderer may end a roster that has these `others`. If it lacks only their word, it asks for that.
-    pub fn may_seal(&mut self, span: Span, others: impl Iterator<Item = Id>, now: RealTime) -> bool {
+    /// Whether an orderer may draw up a roster with these seats. If it lacks only their word, it asks for that.
+    pub fn may_seal(&mut self, span: Span, seats: &[Peer], me: Id, now: RealTime) -> bool {
         let (has_news, unheard) = (self.has_fresh_break(now), Timeline::named(self.timeline.name));
-        let knows = |id| {
-            !has_news
-                || self.timeline.covers_all(span, &self.shown.get(&id).unwrap_or(&unheard).outset(|_| true))
+        let knows = |seat: &Peer| {
+            let shown = self.shown.get(&seat.id()).unwrap_or(&unheard);
+            !has_news || seat.id() == me || self.timeline.covers_all(span, &shown.outset(|_| true))
         };
-        let knowing = Vec::from_iter(others.map(knows).chain([true]));
-        let may_seal = lateness::may_seal(self.holds_writes(), knowing.into_iter());
-        self.wants_fellows |= !may_seal;
+        let may_seal = lateness::may_seal(self.holds_writes(), seats.iter().map(knows));
+        if !may_seal {
+            let uninformed =
+                Vec::from_iter(seats.iter().filter(|it| !knows(it)).map(|it| (it.id(), it.clone())));
+            self.uninformed.extend(uninformed);
+            self.wants_fellows = true;
+        }
         may_seal
     }
 
@@ -413,6 +399,7 @@ impl RingClock {
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
         self.offset = Some(kept.time.0.wrapping_sub(now.as_micros()));
         self.open(now);
+        self.is_inherited = true;
         KeptTime {
             timeline: self.timeline,
             news: self.news,
@@ -443,13 +430,9 @@ impl RingClock {
             self.given_up = Some(self.given_up.map_or(before, |it| it.or_later(before)));
         }
         if by > LEAD_UNHEEDED_MICROS {
-            self.agreements.stepped_from = Some(self.at(now + self.drain_time));
-            self.agreements.add(RingTime(before.0.wrapping_add_signed(by)), self.lead_life);
+            self.agreements.step_forward(RingTime(before.0.wrapping_add_signed(by)), self.lead_life);
         }
-        // A step back takes the outsets of writes with it.
-        let Agreements { times, stepped_from } = &mut self.agreements;
-        let times = times.iter_mut().flat_map(|(time, asked_at)| [time].into_iter().chain(asked_at));
-        times.chain(stepped_from).for_each(|it| it.0 = it.0.wrapping_add_signed(by.min(0)));
+        self.agreements.step_back(by.min(0).unsigned_abs());
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
         let (at, life) = (self.at(now), self.lead_life);
         let passed = self.news.values_mut().filter(|it| may_pass_a_break(by) && it.is_within(life, before));
@@ -469,25 +452,27 @@ impl RingClock {
         (self.confirmed, self.is_disputed) = (Some((now, error)), false);
     }
 
-    /// For a moment at which it was not ahead of some peer's. That does not speak for what the sockets held by then.
-    pub fn note_agreement(&mut self, at: RealTime) {
-        self.agreements.add(self.at(at + self.drain_time + Duration::from_micros(1)), self.lead_life);
+    /// For a moment at which it was not ahead of a peer's. That does not speak for what the sockets held by then.
+    /// A peer on this host is paused with it, and shows nothing.
+    pub fn note_agreement(&mut self, at: RealTime, is_elsewhere: impl FnOnce() -> bool) {
+        let time = self.at(at + self.drain_time + Duration::from_micros(1));
+        if self.agreements.would_add(time) && (is_elsewhere() || !kept("only-another-host-checks-a-clock")) {
+            self.agreements.add(time, self.lead_life);
+        }
     }
 
-    pub fn note_question(&mut self, now: RealTime) {
-        let time = self.at(now);
-        self.agreements.times.last_mut().into_iter().for_each(|last| _ = last.1.get_or_insert(time));
+    pub fn time_unchecked(&self, now: RealTime) -> Duration {
+        self.agreements.unchecked_at(self.at(now))
     }
 
-    /// How far ahead of all other nodes it may have been at a write's outset, had they been paused.
-    pub fn unchecked_lead(&self, due: Due) -> Duration {
-        let (began, Agreements { times, stepped_from }) = (self.began(due), &self.agreements);
-        let Some((agreed_at, asked_at)) = times.iter().rfind(|it| began.lead_over(it.0) >= 0) else {
-            return Duration::ZERO;
-        };
-        let since = |time: RingTime| Duration::from_micros(began.lead_over(time).max(0) as u64);
-        let has_stepped = stepped_from.is_some_and(|it| it.lead_over(began) >= 0);
-        lead_over_paused(since(*agreed_at), since(asked_at.unwrap_or(began)), has_stepped)
+    /// The process has not run for so long, and the clock has.
+    pub fn note_stop(&mut self, length: Duration) {
+        self.agreements.note_stop(length);
+    }
+
+    /// When a long spell with no agreement last ended. It is told once every later outset is plainly past it.
+    pub fn resumed_at(&self, now: RealTime) -> Option<RingTime> {
+        self.agreements.resumed_at.filter(|it| self.at(now).lead_over(*it) > 1000)
     }
 
     fn error(&self, now: RealTime) -> Option<Duration> {

@@ -47,9 +47,9 @@ impl RingClock {
     }
 
     /// The votes for any newer write came with postmarks, however slowly this clock has run since its last poll.
-    pub fn hear_postmark(&mut self, postmark: Postmark, now: RealTime) {
+    pub fn hear_postmark(&mut self, postmark: Postmark, is_elsewhere: impl FnOnce() -> bool, now: RealTime) {
         if self.is_set && postmark.is_in_time(self.at(now)) {
-            self.note_agreement(now);
+            self.note_agreement(now, is_elsewhere);
         }
         if self.is_set && postmark.is_after(self.at(now)) && kept("a-later-postmark-holds-a-late-write") {
             let is_later =
@@ -83,7 +83,7 @@ fn a_write_that_is_late_by_a_postmark_waits_for_a_poll_of_the_fellows() {
     let (now, mut clock) = (RealTime::from_micros(1), RingClock { is_set: true, ..RingClock::default() });
     let begin_by = RingTime(5_000_000);
     let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
-    clock.hear_postmark(Postmark::new(Some(RingTime(60_000_000)), None), now);
+    clock.hear_postmark(Postmark::new(Some(RingTime(60_000_000)), None), || true, now);
     assert!(clock.holds_for_postmark(&date, now));
     clock.note_poll(now, true);
     assert!(!clock.holds_for_postmark(&date, now));

@@ -12,11 +12,11 @@ use crate::wire::TimeCheck;
 
 /// A check that joins a heartbeat costs no packet. This is every second one.
 const JOINED_INTERVAL: Duration = ms(1200);
-/// A gateway has no heartbeats. Until it has asked, it can't know that all the rest are paused.
-const GATEWAYS_INTERVAL: Duration = secs(2);
+/// Writes lose the time for which no other host has agreed. Two heartbeats take less than this.
+const UNCHECKED_MAX: Duration = ms(1750);
 /// Neighbours alone could lead one another astray, a little at each step round the ring.
 const RANDOM_INTERVAL: Duration = secs(30);
-/// While the node is not sure of its clock.
+/// While the node is not sure of its clock, or has no heartbeats that could check it.
 const UNSURE_INTERVAL: Duration = secs(1);
 const WANTED_INTERVAL: Duration = ms(250);
 /// A node's writes are refused until it hears of a break. So news is passed on soon, and again, as a round may miss one.
@@ -47,16 +47,17 @@ impl Timekeeper {
             _ if is_telling && cx.ring_clock.has_news_within(age.min(NEWS_LIFE), now) => NEWS_INTERVAL,
             _ if is_telling || cx.ring_clock.wants_check || !cx.ring_clock.is_open() => WANTED_INTERVAL,
             true if neighbour.is_some() => JOINED_INTERVAL,
-            true if cx.config.gateway => GATEWAYS_INTERVAL,
-            true => CHECK_INTERVAL,
-            false => UNSURE_INTERVAL,
+            true if !cx.config.gateway && cx.ring_clock.time_unchecked(now) < UNCHECKED_MAX => CHECK_INTERVAL,
+            _ => UNSURE_INTERVAL,
         };
         if !ring.is_joined() {
             return;
         } else if is_alone(cx, ring) {
             // A member that restarts is alone too, but its fellows may be saving writes, on a time that it doesn't know.
             let is_whole_ring = || cx.is_lone() || slots.holds_all_alone() || !kept("a-member-asks-the-time");
-            if (!cx.ring_clock.is_open() || cx.ring_clock.holds_writes()) && is_whole_ring() {
+            let clock = &cx.ring_clock;
+            if (!clock.is_open() || clock.holds_writes() || clock.is_inherited) && is_whole_ring() {
+                cx.ring_clock.is_inherited = false;
                 if !cx.ring_clock.is_set() {
                     cx.ring_clock.take_up(cx.ring_clock.new_name(cx.me.boot, now), now);
                 }
@@ -74,7 +75,6 @@ impl Timekeeper {
         self.is_member = slots.holds_any();
         // A newcomer's first polls ask no fellows, so they must not use up the time that those have to vouch.
         self.first_poll_at = self.first_poll_at.or(self.is_member.then_some(now));
-        cx.ring_clock.note_question(now);
         match neighbour {
             Some(peer) => self.ask(cx, slots, peer),
             None => self.ask_at_random(cx, ring, slots),
@@ -116,6 +116,9 @@ impl Timekeeper {
     }
 
     pub(super) fn ask_fellows(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
+        for peer in std::mem::take(&mut cx.ring_clock.uninformed).into_values() {
+            self.ask(cx, slots, peer);
+        }
         for seat in slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats) {
             let peer = ring.latest(cx, seat);
             let clock = &cx.ring_clock;

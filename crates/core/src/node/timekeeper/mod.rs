@@ -171,7 +171,7 @@ impl Timekeeper {
                 let lags = cx.ring_clock.at(now).lead_over(time) > LEAD_UNHEEDED_MICROS;
                 if is_proven && !lags && !cx.ring_clock.is_foreign(name) {
                     ring.note_in_time(from.id(), cx.now);
-                    cx.ring_clock.note_agreement(now);
+                    cx.ring_clock.note_agreement(now, || ring.is_on_another_host(from));
                 }
                 if nonce == self.nonce {
                     let (lead, has_lost_seat) = (Lead::default(), has_lost_seat == Some(true));
@@ -229,7 +229,8 @@ impl Timekeeper {
         self.witnesses[at].answer = Some(Answer { lead: Lead { least, most: most.max(least) }, ..answer });
         if answer.is_set && !cx.ring_clock.is_foreign(answer.name) && most >= -LEAD_UNHEEDED_MICROS {
             // On a slow line every answer seems to lag.
-            cx.ring_clock.note_agreement(self.witnesses[at].asked_at);
+            let Witness { peer, asked_at, .. } = &self.witnesses[at];
+            cx.ring_clock.note_agreement(*asked_at, || !peer.shares_host(&cx.me));
         }
         self.witnesses[at].timeline = timeline;
         let rank = |it: &Witness| {
@@ -356,9 +357,10 @@ impl Timekeeper {
 }
 
 impl Node {
-    /// It changes when a peer that was away is back. A write whose time began before that may lose the time apart.
-    pub fn last_return(&self) -> Option<Time> {
-        self.ring.returned_at()
+    /// It changes when a peer that was away is back, or any after a long silence. A write whose time began before that may
+    /// lose the time apart.
+    pub fn last_return(&self) -> (Option<Time>, Option<RingTime>) {
+        (self.ring.returned_at(), self.cx.ring_clock.resumed_at(self.cx.pace.real_now()))
     }
 }
 

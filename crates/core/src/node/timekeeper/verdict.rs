@@ -95,7 +95,9 @@ impl Timekeeper {
         let is_early = unvouched != short_of(&|id| has_vouched(id) || !was_asked(id));
         // A member that has just started has asked them in every poll.
         let since = self.first_poll_at.filter(|_| !clock.is_open()).unwrap_or(doubt.since);
-        let patience = if are_blank || is_early { BLANKS_VOUCHING_TIME } else { VOUCHING_TIME };
+        let may_wait = are_blank && kept("a-blank-member-waits-to-break")
+            || is_early && kept("a-break-waits-for-a-poll-that-could-spare-it");
+        let patience = if may_wait { BLANKS_VOUCHING_TIME } else { VOUCHING_TIME };
         if now >= since + patience || unvouched == short_of(&|id| has_vouched(id) || !has_declined(id)) {
             self.has_news = !clock.is_proven() && !unvouched.is_empty();
             clock.break_time(&unvouched, wall_clock, cx.me.boot, now);
@@ -123,7 +125,9 @@ impl Timekeeper {
         clock.correct(correction, now);
         if correction < 0 {
             // It may still be ahead by as much as the answers took.
-            clock.note_agreement(self.witnesses[0].asked_at);
+            let is_elsewhere =
+                || self.witnesses.iter().any(|it| it.answer.is_some() && !it.peer.shares_host(&cx.me));
+            clock.note_agreement(self.witnesses[0].asked_at, is_elsewhere);
         }
         let is_agreed =
             correction.abs() <= TOLERANCE_MICROS && self.voters().any(|it| it.lead.error_after(0).is_some());
@@ -135,6 +139,7 @@ impl Timekeeper {
             clock.take_up(name.unwrap_or(clock.new_name(cx.me.boot, now)), now);
             self.vouchers.clear();
         }
+        clock.is_inherited = false;
         clock.note_poll(self.witnesses[0].asked_at, self.reach == Reach::Fellows);
         // Neither host's clock need be past the other's.
         let own = clock.at(now);

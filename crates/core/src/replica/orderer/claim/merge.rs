@@ -24,7 +24,8 @@ impl Orderer {
         let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
         let is_alike =
             is_alike && left.era() == right.era() && left.ticker.ticks.may_join(right.ticker.ticks);
-        if !is_alike && (is_spoken_for || !left.is_time_settled(env) || !right.is_time_settled(env)) {
+        let mut is_settled = |claim: &Claim| claim.is_time_settled(env, &claim.roster.seats);
+        if !is_alike && (is_spoken_for || !is_settled(left) || !is_settled(right)) {
             return;
         }
         self.stirred.extend([left.span.first, gone.first]);

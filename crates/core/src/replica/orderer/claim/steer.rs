@@ -276,7 +276,7 @@ impl Claim {
             |seats: &[Peer]| seats.iter().any(needs_word) || self.seat_to_excuse(env, seats).is_some();
         match next_seats {
             Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}
-            Some(_) if !self.is_time_settled(env) => {}
+            Some(seats) if !self.is_time_settled(env, &seats) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest =
@@ -298,15 +298,15 @@ impl Claim {
         is_recent && self.beat.is_confirmed() || !kept("a-quorum-is-heard-before-a-swap")
     }
 
-    /// Whether the ring's clock lets this roster end.
-    pub fn is_time_settled(&self, env: &mut Env) -> bool {
+    /// Whether the ring's clock lets this roster end, for one with these seats.
+    pub fn is_time_settled(&self, env: &mut Env, next: &[Peer]) -> bool {
         let (me, now) = (env.cx.me.id(), env.cx.pace.real_now());
-        let others = self.roster.seats.iter().map(|seat| seat.id()).filter(|id| *id != me);
-        let is_settled = !self.roster.serving || env.cx.ring_clock.may_seal(self.span, others, now);
-        if !is_settled {
-            env.cx.wake_after(TIME_POLL);
+        let seats = if kept("the-next-roster-knows-the-breaks") { next } else { &self.roster.seats };
+        if !self.roster.serving || env.cx.ring_clock.may_seal(self.span, seats, me, now) {
+            return true;
         }
-        is_settled
+        env.cx.wake_after(TIME_POLL);
+        false
     }
 
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds or its permit.

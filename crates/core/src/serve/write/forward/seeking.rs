@@ -6,7 +6,7 @@ use crate::serve::search::{Candidate, likely_orderers};
 use crate::serve::write::attempt::Attempt;
 use crate::serve::write::target::Target;
 use crate::serve::{Env, paths};
-use crate::types::{Id, Neighbourhood, Sender};
+use crate::types::{Id, Neighbourhood, Sender, kept};
 use crate::wire::{Expiry, Read, Report};
 
 const CANVASSES_PER_IDLE_LOOKUP: u32 = 10;
@@ -125,7 +125,12 @@ impl Forward {
         let orderer = match &self.state {
             State::Sent(attempt) => Some(attempt.orderer.boot),
             // Its date may have to name the epoch, and members that agree on the orderer would send no route.
-            _ if self.undated.is_some() && env.likely_route(self.id).is_none() => None,
+            _ if self.undated.is_some()
+                && env.likely_route(self.id).is_none()
+                && kept("an-undated-write-asks-for-a-route") =>
+            {
+                None
+            }
             _ => Target::likely_orderer(env, self.id).map(|orderer| orderer.boot),
         };
         // All must hear of a silence, but a route from each would fill a busy key's members' lines.
