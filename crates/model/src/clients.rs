@@ -1,7 +1,7 @@
 //! What clients have been told, and whether one order of the writes explains it.
 
 use ringkeep_core::wire::{Content, KeyState, SealedState};
-use ringkeep_core::{Boot, Record, Version, rules};
+use ringkeep_core::{Boot, Record, Version, Vote, rules};
 
 use crate::trails::Trails;
 
@@ -83,7 +83,10 @@ impl Clients {
     }
 
     fn answer_from(&mut self, reports: &[KeyState], shown_before: Value) {
-        for content in rules::proof::proven_if_all_are_honest(reports) {
+        // Among three seats, two holders are a quorum, which would hide rule 14. So a seat with no vote seconds each report.
+        let echo = |it: &KeyState| KeyState { vote: Vote { seat: it.vote.seat + 32, ..it.vote }, ..*it };
+        let reports = Vec::from_iter(reports.iter().flat_map(|it| [*it, echo(it)]));
+        for content in rules::proof::proven(&reports) {
             let value = self.value_of(content);
             self.answer(value, shown_before);
         }

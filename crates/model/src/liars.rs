@@ -26,6 +26,8 @@ struct World {
 
 struct Liars {
     size: u8,
+    /// Whether a write must be shown that has a quorum only with the liar's vote.
+    holds_it_to_its_vote: bool,
 }
 
 impl Liars {
@@ -40,16 +42,21 @@ impl Liars {
         sized.map(|((seq, content), size)| KeyState { size, ..self.report(self.size - 1, seq, content) })
     }
 
+    fn is_a_laggards(&self, report: &KeyState) -> bool {
+        *report == self.report(self.size - 1, 0, HISTORY[0])
+    }
+
     fn judge(&self, stamps: &[Option<usize>]) -> Option<&'static str> {
         let (majority, seq) = (usize::from(self.size / 2 + 1), |at: usize| stamps[at].unwrap_or(0));
-        let right = &HISTORY[seq(stamps.len() - majority)..=seq(stamps.len() + 1 - majority)];
+        let oldest = seq(stamps.len() + usize::from(self.holds_it_to_its_vote) - majority);
+        let right = &HISTORY[oldest..=seq(stamps.len() + 1 - majority)];
         let report =
             |at: usize| self.report(at as u8, seq(at), stamps[at].map_or(Content::Unknown, |it| HISTORY[it]));
         (0..1u32 << stamps.len()).find_map(|set| {
             let heard = Vec::from_iter((0..stamps.len()).filter(|at| set >> at & 1 == 1).map(report));
             let is_agreed = heard.len() >= majority
                 && heard.iter().all(|it| it.stamp == heard[0].stamp && it.content != Content::Unknown);
-            self.lies().find_map(|lie| {
+            self.lies().filter(|lie| !self.holds_it_to_its_vote || self.is_a_laggards(lie)).find_map(|lie| {
                 let answers = Vec::from_iter(proven(&[&heard[..], &[lie]].concat()));
                 match answers.iter().all(|answer| right.contains(answer)) {
                     true => (is_agreed && answers.is_empty()).then_some("a liar holds up an honest quorum"),
@@ -88,7 +95,7 @@ impl Subject for Liars {
 /// As [`crate::explore`].
 pub fn explore(size: u8, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
     let stamps = vec![None; usize::from(size - 1)];
-    Liars { size }.explore(World { stamps, broken: None }, 1, prepare)
+    Liars { size, holds_it_to_its_vote: false }.explore(World { stamps, broken: None }, 1, prepare)
 }
 
 #[test]
@@ -97,5 +104,16 @@ fn one_liar_has_one_vote_and_no_more() {
         let finding = explore(size, || ());
         println!("{size} seats: {} states", finding.states);
         assert_eq!((finding.fault, finding.is_complete), (None, true), "{size} seats");
+    }
+}
+
+/// It says just what an honest member would that had missed the write, and a quorum of those must be answered.
+#[test]
+fn stated_limit_a_liar_hides_a_write_that_needed_its_vote() {
+    for size in [3, 5, 7] {
+        let first = World { stamps: vec![Some(0); usize::from(size - 1)], broken: None };
+        let fault = Liars { size, holds_it_to_its_vote: true }.explore(first, 1, || ()).fault;
+        println!("{size} seats: {fault:?}");
+        assert!(fault.is_some_and(|it| it.contains("hides")), "{size} seats");
     }
 }

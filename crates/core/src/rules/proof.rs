@@ -16,66 +16,60 @@ use crate::wire::{Content, KeyState};
 ///
 /// Rule 26: a state counts only from the stamp by which two seats have it. The caller gives each reporter one seat.
 pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
-    prove(reports, kept("a-get-needs-two-holders"))
-}
-
-/// All that [`proven`] gives, and more. Among three seats two holders are a quorum, which would hide rule 14 from a model.
-pub fn proven_if_all_are_honest(reports: &[KeyState]) -> impl Iterator<Item = Content> {
-    prove(reports, false)
-}
-
-fn prove(reports: &[KeyState], needs_two: bool) -> impl Iterator<Item = Content> {
-    let is_proven = move |candidate: &&KeyState| {
-        let ballot = candidate.stamp.ballot;
-        // Rule 22: two histories of a ballot may have given one stamp to two states.
-        let is_twin = |other: &KeyState| {
-            other.stamp == candidate.stamp
-                && ![candidate.content, Content::Unknown].contains(&other.content)
-                && kept("a-stamp-vouches-for-one-state")
-        };
-        let peers = || {
-            let is_of_epoch = move |other: &KeyState| other.stamp.ballot.epoch == ballot.epoch;
-            let of_epoch =
-                reports.iter().filter(move |it| is_of_epoch(it) || !kept("a-get-counts-one-epoch"));
-            of_epoch.filter(|other| !is_twin(other) && has_same_roster(candidate, other))
-        };
-        let is_alike = |other: &&KeyState| {
-            other.stamp.ballot == ballot
-                && other.content == candidate.content
-                && other.content != Content::Absent
-        };
-        let alike = peers().filter(is_alike).map(|other| other.stamp);
-        let (low, high) = alike
-            .fold((candidate.stamp, candidate.stamp), |(low, high), stamp| (low.min(stamp), high.max(stamp)));
-        // Rule 21: another version between two that are alike shows that the ballot stamped two histories.
-        let is_not_past = |other: &&KeyState| {
-            other.stamp <= low
-                || is_alike(other)
-                || other.stamp <= high && !kept("a-get-spans-no-other-version")
-        };
-        let not_past: Votes = peers().filter(is_not_past).map(|other| other.vote).collect();
-        let is_second = |it: &&KeyState| {
-            peers().filter(is_alike).any(|first| first.vote.seat != it.vote.seat && first.stamp <= it.stamp)
-        };
-        let seconded = match candidate.content {
-            _ if !needs_two || candidate.size == 1 => Some(low),
-            Content::Absent => precedes_an_absence(candidate, peers()).then_some(low),
-            _ => peers().filter(is_alike).filter(is_second).map(|it| it.stamp).min(),
-        };
-        let Some(seconded) = seconded else { return false };
-        let has_reached = |other: &&KeyState| {
-            (other.stamp >= seconded || is_alike(other))
-                && (other.stamp.ballot == ballot || !kept("a-get-is-chosen-in-one-ballot"))
-        };
-        let reached: Votes = peers().filter(has_reached).map(|other| other.vote).collect();
-        (not_past.is_quorum(candidate.size) || !kept("a-get-is-not-stale"))
-            && (reached.is_quorum(candidate.size) || !kept("a-get-is-chosen"))
+    let gist = |it: &KeyState| {
+        let seq = (it.content == Content::Absent).then_some(it.stamp.seq);
+        (it.content, it.stamp.ballot, seq, it.size, it.vote.has_excused)
     };
-    reports
-        .iter()
-        .filter(|report| report.content != Content::Unknown)
-        .filter(is_proven)
-        .map(|report| report.content)
+    // As they nearly always do. Any quorum of them then has two holders.
+    let all_agree = reports.windows(2).all(|pair| gist(&pair[0]) == gist(&pair[1]));
+    let is_proven = move |it: &&KeyState| match all_agree {
+        true => reports.iter().map(|it| it.vote).collect::<Votes>().is_quorum(it.size),
+        false => is_proven_among(reports, it),
+    };
+    let candidates = reports.iter().take(if all_agree { 1 } else { reports.len() });
+    candidates.filter(|it| it.content != Content::Unknown).filter(is_proven).map(|it| it.content)
+}
+
+fn is_proven_among(reports: &[KeyState], candidate: &KeyState) -> bool {
+    let ballot = candidate.stamp.ballot;
+    // Rule 22: two histories of a ballot may have given one stamp to two states.
+    let is_twin = |other: &KeyState| {
+        other.stamp == candidate.stamp
+            && ![candidate.content, Content::Unknown].contains(&other.content)
+            && kept("a-stamp-vouches-for-one-state")
+    };
+    let peers = || {
+        let is_of_epoch = move |other: &KeyState| other.stamp.ballot.epoch == ballot.epoch;
+        let of_epoch = reports.iter().filter(move |it| is_of_epoch(it) || !kept("a-get-counts-one-epoch"));
+        of_epoch.filter(|other| !is_twin(other) && has_same_roster(candidate, other))
+    };
+    let is_alike = |other: &&KeyState| {
+        other.stamp.ballot == ballot && other.content == candidate.content && other.content != Content::Absent
+    };
+    let alike = peers().filter(is_alike).map(|other| other.stamp);
+    let (low, high) = alike
+        .fold((candidate.stamp, candidate.stamp), |(low, high), stamp| (low.min(stamp), high.max(stamp)));
+    // Rule 21: another version between two that are alike shows that the ballot stamped two histories.
+    let is_not_past = |other: &&KeyState| {
+        other.stamp <= low || is_alike(other) || other.stamp <= high && !kept("a-get-spans-no-other-version")
+    };
+    let not_past: Votes = peers().filter(is_not_past).map(|other| other.vote).collect();
+    let is_second = |it: &&KeyState| {
+        peers().filter(is_alike).any(|first| first.vote.seat != it.vote.seat && first.stamp <= it.stamp)
+    };
+    let seconded = match candidate.content {
+        _ if candidate.size == 1 || !kept("a-get-needs-two-holders") => Some(low),
+        Content::Absent => precedes_an_absence(candidate, peers()).then_some(low),
+        _ => peers().filter(is_alike).filter(is_second).map(|it| it.stamp).min(),
+    };
+    let Some(seconded) = seconded else { return false };
+    let has_reached = |other: &&KeyState| {
+        (other.stamp >= seconded || is_alike(other))
+            && (other.stamp.ballot == ballot || !kept("a-get-is-chosen-in-one-ballot"))
+    };
+    let reached: Votes = peers().filter(has_reached).map(|other| other.vote).collect();
+    (not_past.is_quorum(candidate.size) || !kept("a-get-is-not-stale"))
+        && (reached.is_quorum(candidate.size) || !kept("a-get-is-chosen"))
 }
 
 /// Whether the next stamp of another seat, at or above, is an absence too, as sweeps leave absences many stamps. One
@@ -122,6 +116,26 @@ mod tests {
 
     fn answer(states: &[(u32, u64, Content)]) -> Option<Content> {
         proven(&reports(states)).next()
+    }
+
+    #[test]
+    fn the_short_way_gives_what_the_long_way_would() {
+        let contents = [value(1), value(2), Content::Absent, Content::Unknown];
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..50_000 {
+            let (size, usual) = (rng.u8(1..=7), contents[rng.usize(..4)]);
+            let mut is_odd = || rng.u8(..12) == 0;
+            let reports = Vec::from_iter((0..size).filter_map(|seat| {
+                let ballot = Ballot { round: is_odd().into(), ..Ballot::first(1) };
+                let (stamp, blank) = (Stamp { ballot, seq: is_odd().into() }, is_odd());
+                let vote = Vote { fresh: !is_odd(), blank, has_excused: is_odd(), ..Vote::fresh(seat) };
+                let content = if is_odd() { value(1) } else { usual };
+                (!is_odd() && !is_odd()).then_some(KeyState { size, vote, stamp, content })
+            }));
+            let long =
+                reports.iter().find(|it| it.content != Content::Unknown && is_proven_among(&reports, it));
+            assert_eq!(proven(&reports).next(), long.map(|it| it.content), "{reports:?}");
+        }
     }
 
     #[test]
