@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::wire::{Outcome, ToEntry};
+use ringkeep_core::wire::{Lie, Outcome, ToEntry};
 use ringkeep_core::{
     Boot, Id, Message, Note, Packet, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec,
 };
@@ -105,6 +105,12 @@ fn record_in(table: Table, row: &[u8]) -> Option<Record> {
 }
 
 impl Machine {
+    /// A run that starts on one can't tell it from an edit.
+    pub(crate) fn has_forged_copy(&self) -> bool {
+        let is_forged = |id| self.record(id).is_some_and(|it| self.forged_copies.contains(&it.exact_name()));
+        !self.forged_copies.is_empty() && self.disk.ids(Table::Records).into_iter().any(is_forged)
+    }
+
     pub fn record(&self, id: Id) -> Option<Record> {
         record_in(Table::Records, &self.disk.synced(Row { table: Table::Records, id })?)
     }
@@ -224,7 +230,7 @@ impl World {
     }
 
     /// Changes a packet that leaves a machine whose program lies.
-    pub(crate) fn tell_lies(&mut self, m: usize, packet: &mut Packet) {
+    pub(crate) fn tell_lies(&mut self, m: usize, to: Id, packet: &mut Packet) {
         let machine = &mut self.machines[m];
         let Some(lie) = machine.lie else { return };
         // An orderer is believed, so the pages of one are left alone.
@@ -240,11 +246,17 @@ impl World {
                 status.iter().flat_map(|it| &it.ranges).filter(|it| first.is_some_and(|id| covers(it, id)));
             held.next().is_some_and(|range| !range.ordering)
         };
+        let true_copies = Lie::copies_in(packet);
         let told =
             lie.tell(packet, |it| is_page(it) && !is_passed(it) || machine.fetches_truly && is_fetched(it));
         machine.lies_told += told;
         if told > 0 {
             self.totals.plights.note(Plight::Lied);
+        }
+        let forged =
+            Vec::from_iter(Lie::copies_in(packet).into_iter().filter(|it| !true_copies.contains(it)));
+        for newcomer in self.machines.iter_mut().filter(|it| it.id() == to && !forged.is_empty()) {
+            newcomer.forged_copies.extend(forged.iter().map(Record::exact_name));
         }
     }
 
@@ -275,9 +287,11 @@ impl World {
         for (m, machine) in self.machines.iter().enumerate().filter(|(_, it)| is_sound(it)) {
             let (id, held, replaced) = (machine.id(), self.forgeries(m), machine.disk.ids(Table::Altered));
             demand!(held.is_empty(), "an altered record has spread", "{id:?} has {held:?}");
-            // A node can't tell a forged copy from one that its own disk has changed.
-            let has_liar = self.machines.iter().any(|it| it.lie.is_some());
-            demand!(replaced.is_empty() || has_liar, "a sound node is named for altered records", "{id:?}");
+            demand!(
+                replaced.is_empty() || machine.may_be_named,
+                "a sound node is named for altered records",
+                "{id:?}"
+            );
         }
         Ok(())
     }

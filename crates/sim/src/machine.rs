@@ -64,6 +64,10 @@ pub struct Machine {
     /// Whether its disk or its memory has ever changed a record.
     pub(crate) was_altered: bool,
     pub(crate) has_edited_slots: bool,
+    /// The exact names of the records that a liar has forged for its copies.
+    pub(crate) forged_copies: std::collections::BTreeSet<ringkeep_core::Version>,
+    /// Whether one of those has looked to it like its own disk's doing.
+    pub(crate) may_be_named: bool,
     /// What a run in quarantine does to its own disk is undone too.
     pub(crate) disk_before_quarantine: Option<Rows>,
     pub(crate) clock: Clock,
@@ -99,6 +103,8 @@ impl Machine {
             boots_on_disk: Vec::new(),
             has_old_disk: false,
             was_altered: false,
+            forged_copies: Default::default(),
+            may_be_named: false,
             has_edited_slots: false,
             clock: Clock::starting_at(0, Time(0)),
             process: None,

@@ -49,6 +49,15 @@ impl Lie {
         changed
     }
 
+    /// The records that a packet copies to another node.
+    pub fn copies_in(packet: &Packet) -> Vec<Record> {
+        let copies = |message: &Message| match message {
+            Message::Transfer(ToTransfer::Chunk(chunk)) => packing::unpack(&chunk.records, chunk.is_deflated),
+            _ => None,
+        };
+        packet.messages.iter().filter_map(copies).flatten().collect()
+    }
+
     fn version(self, version: Version) -> Version {
         if self == Lie::Version { Version { boot: Boot(!version.boot.0), ..version } } else { version }
     }

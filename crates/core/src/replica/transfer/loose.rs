@@ -1,6 +1,6 @@
 //! Where a record with no authority may be stored. This is all of copying that safety rests on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::replica::aside;
 use crate::replica::env::Env;
@@ -40,21 +40,28 @@ pub(crate) fn mark_as_spare(env: &mut Env, span: Span) {
     }
 }
 
-/// Adds `records` to a span and removes those with `stale` fingerprints, wherever that changes nothing that counts.
+/// Adds `records` and `cached` ones to a span and removes those with `stale` fingerprints, wherever that changes nothing that counts.
 /// A chunk may be late, or its source behind, so it changes no key that is dated later. `None` if the records are cold.
 pub(super) fn store(
     env: &mut Env,
     span: Span,
     (records, dates): (&[Record], Option<&Dates>),
+    cached: &[Record],
     stale: &[u32],
     unproven: Option<Unproven>,
 ) -> Option<()> {
     let date_of = |place| dates.map(|dates| *dates.above.get(&place).unwrap_or(&dates.floor));
-    let mut arrived: BTreeMap<Id, _> = (records.iter().enumerate())
+    let mut arrived: BTreeMap<Id, _> = (records.iter().chain(cached).enumerate())
         .map(|(place, record)| (Id::of_key(&record.key), (Some(record.clone()), date_of(place))))
         .collect();
+    let cached = BTreeSet::from_iter(cached.iter().map(|record| Id::of_key(&record.key)));
     for (part, floor) in open_parts(env, span) {
         let mut own = env.disk.dated_cells(part)?;
+        let is_sent = |id| env.disk.swept.contains(id) || env.disk.copied.contains(id);
+        // The usual case, in one entry.
+        if cached.is_empty() && own.iter().all(|(id, (cell, _))| cell.record.is_none() || is_sent(id)) {
+            env.disk.copied.insert(part.range());
+        }
         let is_stale = |id: Id, record: &Record| stale.contains(&fingerprint(id, record));
         let mut changes: BTreeMap<Id, _> = (own.iter())
             .filter(|(id, (cell, _))| cell.record.as_ref().is_some_and(|record| is_stale(**id, record)))
@@ -70,6 +77,11 @@ pub(super) fn store(
                 new.iter().for_each(|record| env.dropped.look_for_gap(env.cx, id, record));
                 env.disk.copy_record(id, old.as_ref(), new, date);
                 env.disk.swept.remove(id..=id);
+                if cached.contains(&id) {
+                    env.disk.copied.remove(id..=id);
+                } else if !env.disk.copied.contains(&id) {
+                    env.disk.copied.insert(id..=id);
+                }
             }
         }
     }
@@ -106,7 +118,7 @@ mod tests {
         env.disk.slots.set(Span::ALL, slot.clone());
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
-        store(env, Span::ALL, (&arrived, None), &[fingerprint(id, &record(1))], None);
+        store(env, Span::ALL, (&arrived, None), &[], &[fingerprint(id, &record(1))], None);
         env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 
@@ -127,9 +139,9 @@ mod tests {
         let (mut bench, id) = (Bench::new(), Id::of_key(b"k"));
         let env = &mut bench.env();
         let later = Dates { above: [(0, dated(7).floor)].into(), ..dated(1) };
-        store(env, Span::ALL, (&[record(2)], Some(&later)), &[], None);
-        store(env, Span::ALL, (&[record(1)], Some(&dated(3))), &[], None);
-        store(env, Span::ALL, (&[], Some(&dated(3))), &[fingerprint(id, &record(2))], None);
+        store(env, Span::ALL, (&[record(2)], Some(&later)), &[], &[], None);
+        store(env, Span::ALL, (&[record(1)], Some(&dated(3))), &[], &[], None);
+        store(env, Span::ALL, (&[], Some(&dated(3))), &[], &[fingerprint(id, &record(2))], None);
         let (cell, date) = env.disk.dated_cells(Span::ALL).unwrap().remove(&id).unwrap();
         assert_eq!((cell.record, date), (Some(record(2)), Some(dated(7).floor)));
     }

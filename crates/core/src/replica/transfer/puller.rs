@@ -279,13 +279,13 @@ impl Puller {
             }
             restep(&mut self.missing, flight.span, Step::Pull);
         }
-        let Some(mut records) = packing::unpack(&records, is_deflated) else { return };
+        let Some(records) = packing::unpack(&records, is_deflated) else { return };
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
-            records.extend(cache.redeem(env, tag, span, &stale));
+            let cached = cache.redeem(env, tag, span, &stale);
             let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.unproven)));
             if parts.all(|(part, unproven)| {
-                loose::store(env, part, (&records, dates.as_ref()), &stale, unproven).is_some()
+                loose::store(env, part, (&records, dates.as_ref()), &cached, &stale, unproven).is_some()
             }) {
                 self.missing.remove(span.range());
                 cache.note_stored(env, tag, span);
