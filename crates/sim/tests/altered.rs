@@ -219,6 +219,36 @@ fn a_write_that_one_restarted_member_alone_has_kept_is_not_outvoted() -> Checked
     ring.finish()
 }
 
+/// Two of the four that have a put are slow to return from a power cut, and a third has been edited.
+#[test]
+fn a_tie_stops_only_its_key_and_ends_when_a_third_holder_returns() -> Checked {
+    for settings in [Settings { replicas: 7, ..one_network() }, internet()] {
+        let mut ring = filled(settings)?;
+        let m = orderer(&mut ring);
+        let [edited, late, later, laggards @ ..] = [1, 2, 3, 4, 5, 6].map(|after| (m + after) % 7);
+        ring.world.screen(laggards, is!(Member(Accept(_) | Sweep(_))));
+        assert!(ring.put(m, "k0")?.is_ok());
+        (0..7).for_each(|m| ring.world.crash(m));
+        ring.world.lift_snares();
+        let id = Id::of_key(b"k0");
+        ring.world.alter_disk(edited, &[id], Alteration::Value, Cover::SumsAndIndex);
+        (0..7).filter(|m| ![late, later].contains(m)).for_each(|m| ring.world.start(m));
+        ring.run_for(40 * SECOND)?;
+        for span in Span::ALL.without(Span::point(id)) {
+            let scan = Request::Scan { span, limit: 100, keys_only: false, filter: Default::default() };
+            assert_eq!(ring.ask(m, scan)?.err(), None);
+        }
+        assert!(ring.get(m, "k0")?.is_err());
+        // Four members are a quorum only once they have been seated again.
+        ring.world.pause(laggards[0]);
+        (1..KEYS).try_for_each(|nth| ring.put(m, &key(nth)).map(|it| assert_eq!(it.err(), None)))?;
+        ring.world.resume(laggards[0]);
+        [late, later].into_iter().for_each(|m| ring.world.start(m));
+        expect_mended(ring, edited)?;
+    }
+    Ok(())
+}
+
 /// The version that a put with that idempotency key is told of, if it gets an answer.
 pub fn put_tagged(ring: &mut Ring, entry: usize, name: u8) -> Checked<Option<Version>> {
     let write = Write::new("busy".into(), Change::Put(vec![name].into()), Vec::new());

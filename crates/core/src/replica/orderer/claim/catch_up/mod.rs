@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
-use self::state::{Fetch, Survey};
+use self::state::{CatchUp, Fetch, Survey};
 use super::parts::{may_add_hashed_span, may_add_request, parts_of};
 use super::phase::state::Phase;
 use super::{Claim, Follower};
@@ -23,6 +23,8 @@ use crate::types::{Id, Record, Span, Time, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
+/// For the member that would break a tie, before a range is cut.
+const TIE_TIME: Duration = secs(3);
 /// By then, two seconds on or more, any witness has announced itself.
 const SOURCELESS_TRIES: u32 = 5;
 /// A survey is sent so often before the first quorum's word must do.
@@ -42,6 +44,11 @@ fn is_covered<'a>(span: Span, replies: impl Iterator<Item = &'a Surveyed>) -> bo
 impl Follower {
     fn may_answer(&self, env: &Env) -> bool {
         !self.is_silent(env) && env.ring.dead_since(self.peer.id()).is_none()
+    }
+
+    /// The last orderer was found silent before this claim began.
+    pub(super) fn is_expected(&self, env: &Env) -> bool {
+        self.may_answer(env) && !env.cx.links.is_unresponsive(self.peer.id(), env.cx.now)
     }
 }
 
@@ -123,6 +130,19 @@ impl Claim {
         }
         self.catch_up = catch_up;
         !env.cx.is_due(self.catch_up.progress_at + STALL_MAX + self.lag(env))
+    }
+
+    /// Rule 25: a key whose holders are evenly split becomes a claim of its own, and keeps its roster and its copies until
+    /// another member tells. So it holds up neither the listing nor the mending of the rest.
+    pub fn split_off_ties(&self, env: &mut Env) -> Option<Vec<Claim>> {
+        let CatchUp { fetches, progress_at, .. } = &self.catch_up;
+        let has_only_ties = self.catch_up.has_only_fetches() && fetches.values().all(|fetch| fetch.is_tied);
+        let is_due = has_only_ties && !fetches.is_empty() && env.cx.is_due(*progress_at + TIE_TIME);
+        (is_due && self.span.first < self.span.last && kept("a-tie-stops-only-its-key")).then_some(())?;
+        let ties = || fetches.keys().map(|id| Span::point(*id));
+        let rest = ties()
+            .fold(vec![self.span], |rest, tie| rest.into_iter().flat_map(|it| it.without(tie)).collect());
+        Some(rest.into_iter().chain(ties()).map(|part| self.restricted(part)).collect())
     }
 
     /// Whether the members that answer have long made a quorum in which nobody has the records.
@@ -253,17 +273,20 @@ impl Claim {
         let is_unheard = |it: &Follower| {
             self.roster.vote_of(&it.peer).is_some_and(|it| !fetch.recall.votes().has(it.seat))
         };
-        // The last orderer was found silent before this claim began.
-        let may_answer =
-            |it: &Follower| it.may_answer(env) && !env.cx.links.is_unresponsive(it.peer.id(), env.cx.now);
         let more_may_come = fetch.tries <= AGREEMENT_TRIES
             && self.electorate == Electorate::AnyQuorum
-            && (self.followers.iter().any(|it| is_unheard(it) && may_answer(it))
+            && (self.followers.iter().any(|it| is_unheard(it) && it.is_expected(env))
                 || !self.witnesses.is_empty());
         let terms = (&*self.roster, &self.electorate, self.ticker.ticks.offered().horizon);
-        let Some(best) = fetch.recall.conclude_warily(terms, more_may_come) else { return };
-        let past = self.ticker.ticks.offered().past.recent;
-        let Some(best) = fetch.recall.with_agreed_notes(best, past, more_may_come) else { return };
+        let (best, past) =
+            (fetch.recall.conclude_warily(terms, more_may_come), self.ticker.ticks.offered().past);
+        let Some(best) =
+            best.and_then(|best| fetch.recall.with_agreed_notes(best, past.recent, more_may_come))
+        else {
+            let is_tied = !more_may_come && fetch.recall.conclude(terms.0, terms.1, terms.2).is_some();
+            self.catch_up.fetches.entry(id).and_modify(|fetch| fetch.is_tied = is_tied);
+            return;
+        };
         if let Phase::Sealing(seal) = &mut self.phase
             && seal.drawn_at.is_none()
             && fetch.recall.shows_forked_seal(&best)

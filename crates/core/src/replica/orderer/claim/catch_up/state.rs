@@ -45,6 +45,8 @@ pub struct Survey {
 pub struct Fetch {
     pub tag: u64,
     pub recall: Recall,
+    /// Whether all have answered that will, and are evenly split on the record.
+    pub is_tied: bool,
     pub resend_at: Time,
     pub tries: u32,
 }
@@ -63,11 +65,12 @@ impl CatchUp {
         self.known.contains(&id)
     }
 
+    pub fn has_only_fetches(&self) -> bool {
+        self.unsurveyed.is_empty() && self.surveys.is_empty() && self.disputed.is_empty()
+    }
+
     pub fn is_done(&self) -> bool {
-        self.unsurveyed.is_empty()
-            && self.surveys.is_empty()
-            && self.disputed.is_empty()
-            && self.fetches.is_empty()
+        self.has_only_fetches() && self.fetches.is_empty()
     }
 
     pub fn listings_under_way(&self) -> usize {
@@ -87,8 +90,13 @@ impl CatchUp {
 
     /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
     pub fn want(&mut self, env: &mut Env, id: Id) {
-        let new =
-            || Fetch { tag: env.cx.next_serial(), recall: Recall::default(), resend_at: Time(0), tries: 0 };
+        let new = || Fetch {
+            tag: env.cx.next_serial(),
+            recall: Recall::default(),
+            is_tied: false,
+            resend_at: Time(0),
+            tries: 0,
+        };
         self.fetches.entry(id).or_insert_with(new);
     }
 }

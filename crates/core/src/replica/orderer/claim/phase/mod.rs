@@ -62,6 +62,8 @@ impl Claim {
             // The survey goes out with the request for promises, and so costs no round trip of its own.
             let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
             return if goes_on { Fate::GoesOn } else { Fate::GivenUp };
+        } else if let Some(parts) = self.split_off_ties(env) {
+            return Fate::Replaced(parts);
         } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
         }
