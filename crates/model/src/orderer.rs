@@ -162,6 +162,7 @@ impl Orderer {
     pub fn conclude(&mut self, clients: &mut Clients, own: Option<Value>) -> Option<Option<Proposal>> {
         match self.phase.clone() {
             Phase::Preparing(promises) => {
+                // To conclude warily only leaves some out, as the network does here.
                 let (_, seal, electorate) = promises.conclude(&self.roster)?.pop()?;
                 self.phase = Phase::Recalling { electorate, seal, recall: Recall::default() };
                 Some(None)

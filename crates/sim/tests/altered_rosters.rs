@@ -138,10 +138,37 @@ fn a_made_up_seal_into_one_seat_is_not_installed() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "a put fails")]
-fn known_issue_a_made_up_seal_stops_writes() {
+fn a_made_up_seal_stops_no_write() -> Checked {
     let edit = |held: Holding, _| sealed(held.clone(), later(&held.roster, |_| true));
-    edit_slots(edit, &[0, 1], |mut ring, _| ring.finish()).unwrap()
+    edit_slots(edit, &[0, 1], |mut ring, _| ring.finish())
+}
+
+/// Machine 0 misses a put to every key, and comes back with made-up seals. The rest are no quorum without it.
+fn finish_made_up_seals(settings: Settings, restarted: &[usize], dead: &[usize]) -> Checked {
+    let mut ring = filled(settings)?;
+    ring.world.crash(0);
+    (0..KEYS).try_for_each(|nth| ring.put(1, &key(nth)).map(drop))?;
+    restarted.iter().chain(dead).for_each(|m| ring.world.crash(*m));
+    ring.world.alter_holdings(0, |held| sealed(held.clone(), later(&held.roster, |_| true)));
+    restarted.iter().chain(&[0]).for_each(|m| ring.world.start(*m));
+    ring.run_for(20 * SECOND)?;
+    for nth in 0..KEYS {
+        ring.put(1, &key(nth))?.map_err(|it| Violation::new("a put fails", it.to_string()))?;
+    }
+    ring.finish()
+}
+
+#[test]
+fn a_made_up_seal_stops_no_write_beside_other_restarts() -> Checked {
+    finish_made_up_seals(one_network(), &[1], &[])?;
+    finish_made_up_seals(one_network(), &[1, 2], &[])?;
+    finish_made_up_seals(internet(), &[1, 2, 3, 4, 5, 6], &[])
+}
+
+#[test]
+#[should_panic(expected = "a put fails")]
+fn known_issue_a_made_up_seal_stops_a_bare_quorum() {
+    finish_made_up_seals(internet(), &[1], &[5, 6]).unwrap()
 }
 
 #[test]

@@ -275,7 +275,7 @@ impl Orderer {
                     _ => {}
                 }
                 let (first, seal_states) = (claim.span.first, self.withdrawals.sift(seal_states));
-                if let Some(parts) = claim.handle_promise((from.boot, tag), vote, seal_states) {
+                if let Some(parts) = claim.handle_promise(env, (from.boot, tag), vote, seal_states) {
                     env.cx.counters.claims += 1;
                     self.claims.remove(&first);
                     parts.into_iter().for_each(|part| self.insert(part));

@@ -183,7 +183,8 @@ impl Claim {
             let (tag, votes) = (preparing.tag, preparing.promises.votes());
             let order = Order { span: self.span, ballot: self.ballot, tag };
             // Any promise ends a wait for the rest that is over, so then all are asked.
-            let asks_all = env.cx.now - preparing.began >= WAIT_FOR_THE_REST;
+            let asks_all =
+                votes.is_quorum(self.roster.size()) || env.cx.now - preparing.began >= WAIT_FOR_THE_REST;
             for (_, follower) in (0..).zip(&self.followers).filter(|(seat, _)| asks_all || !votes.has(*seat))
             {
                 env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
@@ -195,6 +196,7 @@ impl Claim {
     /// With the last promise needed, returns the claim as it goes on: one part for each seal that was found.
     pub fn handle_promise(
         &mut self,
+        env: &Env,
         (from, tag): (Boot, u64),
         vote: Vote,
         seal_states: Vec<(Span, SealState)>,
@@ -206,9 +208,17 @@ impl Claim {
         preparing.promises.add(from, vote, seal_states);
         preparing.promises.pass_over_former_orderer(&self.roster);
 
-        let parts = preparing.promises.conclude(&self.roster)?;
+        let (votes, waited) = (preparing.promises.votes(), env.cx.now - preparing.began);
+        let is_due = |(seat, it): (u8, &Follower)| {
+            !votes.has(seat) && it.is_expected(env) && waited < it.patience(env) + env.lag_of(&it.peer)
+        };
+        let parts = preparing.promises.conclude_warily(
+            &self.roster,
+            self.ballot.boot,
+            (0..).zip(&self.followers).any(is_due),
+        )?;
         // An only member gives its seat to each of its runs.
-        let have_all_restarted = !preparing.promises.votes().has_fresh() || self.roster.size() == 1;
+        let have_all_restarted = !votes.has_fresh() || self.roster.size() == 1;
         if self.roster.keeps_trails() && have_all_restarted {
             self.ticker.begin_era(self.ballot.boot);
         }
