@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::{ASK_GAP, DroppedNotes};
 use crate::context::Context;
+use crate::context::config::REPLICAS_MIN;
 use crate::replica::env::Env;
 use crate::types::{Contact, Id, Record, Time, ms, secs};
 use crate::wire::{Class, ToMember};
@@ -13,6 +14,8 @@ use crate::wire::{Class, ToMember};
 const GAPS_MAX: usize = 1 << 16;
 /// Between two questions, about any keys.
 const STEP_GAP: Duration = ms(5);
+/// Of three members, only the orderer can close a gap: once it is lost, the third has no second.
+const SHORT_ASK_GAP: Duration = ms(200);
 /// How often each member is asked in vain.
 const ROUNDS: usize = 2;
 /// A member that is fetching notes asks again within this time.
@@ -79,6 +82,7 @@ impl DroppedNotes {
         let ask_at = match (self.chain_at(id, salt), self.keys.get(&id).map_or(0, Vec::len)) {
             // Every overload leaves such gaps, and nobody gives this key tags.
             (Some((chain, _)), 2..) if chain.class() == 0 => return,
+            (Some(_), 2..) if cx.config.replicas <= REPLICAS_MIN => cx.now + SHORT_ASK_GAP,
             (Some(_), 2..) => cx.now + ASK_GAP,
             // It has no late accept to wait for.
             _ => cx.now,
