@@ -10,6 +10,7 @@ A superseded entry says so under its title, as `> Superseded by [title](path).`
 Each design: its problem, the options that were tried, and why one was chosen.
 
 - 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md)
+- 2027-01-10 [What one liar, or one edited disk, is left with](decisions/what-one-liar-is-left-with.md)
 - 2027-01-10 [What 20,000 processes asked for](decisions/what-20000-processes-asked-for.md)
 - 2027-01-10 [The way of a request](decisions/the-way-of-a-request.md)
 - 2027-01-10 [The heir settles a write](decisions/the-heir-settles-a-write.md)

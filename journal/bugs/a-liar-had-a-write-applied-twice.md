@@ -18,6 +18,10 @@ The rule's own tests try every excerpt of up to three notes against every true o
 **What failed.** A member first asked the orderer alone, and two others only if that gave nothing. When all three members of a hot key left together, 43 puts got `cannot_tell`. It now always asks two.
 Dropping a vote that names the wrong seat left a member with an edited roster unmended.
 
+**What honest rings pay.** A simulated key took keyed puts for 12 s, and its orderer was destroyed or restarted halfway, in 12 seeds of each kind. No put failed with seven copies at 200 a second,
+nor with three at up to 400 on one network or 200 across an internet that loses 0.5%. At 3% loss, one seed with three copies refused all that followed the death: the heir had a gap, and the third member had no second.
+So with three copies a member now asks the orderer about a gap after 200 ms, where it waited 2 s. The 12 seeds then had no failure, but that window is only shorter, and is a known issue.
+
 | other fix | verdict |
 | --- | --- |
 | A hash chain of dropped notes in the trail, by which one member's excerpt could be checked | It adds 18 bytes and a SHA-256 to each write of a busy key. It can't bear out a denial, or the age of a tag, so those would still need two words. |

@@ -46,4 +46,4 @@ Every figure is the same both ways. The rules on sums and receipts add no wait a
 | Checking an orderer's pages and feed | Any member can bid, and an orderer can write. So a changed one would forge the record itself. That takes signed writes. |
 | Naming the liar | The newcomer that copied from it is named, as it can't tell a forged copy from its own disk's doing. |
 
-[The promises](../../docs/promises.md#changed-programs) list what is left.
+[The promises](../../docs/promises.md#changed-programs) list what is left, and [a later entry](what-one-liar-is-left-with.md) narrows it.

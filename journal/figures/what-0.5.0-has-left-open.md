@@ -31,8 +31,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 
 | limit | the fix |
 | --- | --- |
-| A state that one restarted disk alone has, and a made-up later write | Each run signs its writes and sweeps with a key that never reaches its disk. That is about 100 bytes a write, unmeasured. |
-| A tie of two restarted members stops its range's listing and mending | Copy both variants as disputed, and fail only that key. |
+| A state that one restarted disk alone has, and a made-up later write | Each run signs its writes and sweeps with a key that never reaches its disk. [That costs 12 µs and 64 bytes a write](../decisions/what-one-liar-is-left-with.md#signing), and is not built. |
 | Damaged stores that stay | Only a recovery after the damage matters. Copy set-aside records to the live store. |
 | An unstored retirement | A retirement that is only heard suspends the key, until the log decides. |
 | Offline nodes of a revoked invitation | Store each admission, and sign the roll from that list. |
