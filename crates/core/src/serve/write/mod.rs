@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::bundles::Bundles;
 use self::forward::{Forward, Load, Step};
+pub(super) use self::target::Target;
 use super::Env;
 use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;
