@@ -22,8 +22,24 @@ No answer was wrong. Three controllers each took an import or an export for cong
 
 **The rig misled twice.** Puppets answered no poll, so the gateway spent a fifth of its time on the import's request for a cursor. And their short messages overtook their pages, whose pieces then passed for replays.
 
-**Still open.** With all of these fixes, two imports of three among 20,000 puppets were still slow, and were not traced. So the window's fault was not the only cause of the stuck run, if it was one.
-A restore among real nodes ran at 850 a second, where 0.4.1's command had 12,000 and the same file shuffled 17,000. By reading, an export's piles are dense, so a whole window goes to two or three orderers and never opens. Puppets have no uplinks, and can't show that.
-An import of 64 KiB values on loopback is 42% slower than 0.4.1's, which was not traced either.
-
 **Tests.** `values_for_strangers_fill_the_uplink_and_do_not_flood_it`, `near_orderers_do_not_make_far_ones_pass_for_a_queue`, `a_few_scans_at_a_gateway_take_no_place_in_the_window`.
+
+## The runs that stayed slow
+
+With all of those fixes, two imports of three among 20,000 puppets were still slow. The command's window, the gateway's admission and its flows were then traced side by side.
+Puppets also got an uplink for the bundles that they order. Without one, a full bundle had cost no time, and a restore had looked fine.
+
+| cause | sign | fix |
+| --- | --- | --- |
+| **Admission called every bundle slow.** Writes measure no round trip, so a gateway with no gets knew only its three nearest peers, and allowed 0.25 s. | Its window stood at 21 requests, and the import at 2,300 a second. That is the rate to which 20,000 real nodes had fallen. | Long bundles share the pages' room. The period also allows for the orderers' distance, by their positions. |
+| For the same reason, a far orderer's bundle timed out. | Five reads for each bundle, and second copies | A bundle's timeout adds its orderer's distance. |
+| The checkpoint was synced on the task that takes the answers. | On a busy disk, saves of 0.5 to 3 s passed for a queue, and the window fell from 6,900 to 550. | Saves have a thread, and a barrier holds back what they don't yet allow. |
+| A first pile of 1 s had five records an arc. | Those went as datagrams, so the flows' rate was still 3 MB/s when the second pile came, with a window of 20,000. | A file's pile waits until it is half full. |
+| A full bundle's own time passed for a queue. | In a model with home lines, the window stayed shut in 24 cases of 40. | Until batches are full, the standard follows the most records a second over their wait (6 of the cases by itself). Two turns count as no queue (21). |
+
+With only the checkpoint mended, three runs of six were slow, on a quiet machine.
+
+**Wrong guesses.** The collapses came just as the lanes opened, and the send budget seemed to have been cut. Neither was a cause: the line of bundles opened the lanes.
+Letting the standard follow that ratio at any window failed too. While the gateway's rate grew, the standard rose to 0.96 s, and nothing held the window.
+
+**Tests.** `writes_to_far_orderers_are_not_slow_at_a_node_that_measures_only_near_peers`, `a_long_bundle_takes_no_place_in_the_window`, `the_time_that_a_full_bundle_takes_is_no_queue`.

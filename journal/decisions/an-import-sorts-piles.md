@@ -30,5 +30,20 @@ No benchmark on one machine showed it, as those had no slow uplinks or imported 
 | Shuffled, and sorted | 17,000 |
 | By seams, with 0.4.1's command | 12,000 |
 
-So a file with seams now keeps the order in which it is read, which is 0.4.1's. That was tested for its order and its result, and not timed. It gives up the sort's gain for restores.
-The better mend is to give out a bundle's worth of each arc in turn. Hands are read back one at a time, and an export's pile has few arcs in each, so that needs another way of spooling.
+For a while a file with seams kept the order in which it was read (`c8aa0460`). That gave up bundles, and left an export with no manifest at 600 a second.
+
+## Arcs take turns
+
+Each arc now gives out 64 KiB and waits for the next round. A record's round is known as it is read, from what its arc has had, so hands are kept by round and spooled as before.
+A pile is not full until it has 2,048 arcs or half of all, so an export in a pipe spreads too, as far as the spool reaches.
+
+| option | verdict |
+| --- | --- |
+| Finer arcs, by the input's density | Not built. The order would have stayed a function of the ID, but the density must be guessed before the first spill, and long values give no guess. |
+| Turns that are spans of IDs, cut while the input ascends | Not built. It helps no other skew, such as a shuffled part. |
+| Find seams in a file with no manifest | Not built. A key's last line must win, so the whole file would be parsed twice, and pipes and most compressed files gain nothing. |
+| **Turns by arrival** | Chosen. A key's rows that are in memory together share a turn, so the last still replaces the others. |
+| Turns of 128 KiB | By calculation their wait is 0.8 s, and the window's 73,728 records then allow 93,000 a second. |
+
+An export of 2 billion records with no manifest is the worst case. A pile of 16 GiB then has about 190 neighbouring arcs, and their busiest orderer has several. That is 15,000 to 20,000 a second by calculation. With the manifest it has 512 places or more.
+A checkpoint names its turns' length, so one from before them is made again in its own order, and a build from before them refuses a new one.

@@ -14,15 +14,13 @@ use super::altered::Altered;
 use super::brake::Brake;
 use super::flight::{Answer, CONDITION_FAILED, Flight, Sender, Timing, is_held};
 use super::ledger::{Entry, Ledger};
+use super::pile::{RECORD_LEN, TURN_LEN};
 use super::window::Window;
 use crate::backup::Seen;
 use crate::http::{Client, Foreign, HttpError, Since};
 use crate::words;
 
-const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
-/// The window is split this many ways, so that one slow record holds up little of it.
-const BATCHES_A_WINDOW: usize = 8;
 const BATCHES_IN_FLIGHT_MAX: usize = 192;
 /// In a slow link's queue, a batch must still arrive within the request's timeout.
 const BYTES_A_WINDOW_RECORD: usize = 2048;
@@ -96,9 +94,10 @@ impl Pump {
 
     /// Sends full batches while the window has room, and with `flush`, a short one too.
     pub fn send(&mut self, flush: bool) {
-        let batch_len = (self.window.records() / BATCHES_A_WINDOW).clamp(1, BATCH_RECORDS_MAX);
+        let batch_len = self.window.batch_len();
         let wanted = if flush || !self.ledger.has_room() { 1 } else { batch_len };
         while self.ledger.ready() >= wanted
+            && self.ledger.may_send_next()
             && self.load_in_flight < self.window.records()
             && self.flights.len() < BATCHES_IN_FLIGHT_MAX
             && !self.brake.is_on(Instant::now())
@@ -151,6 +150,8 @@ impl Pump {
         if results.iter().flat_map(|it| &it.outcome.problem).any(|problem| problem.code == "overloaded") {
             self.window.handle_overload(sent, now);
         } else {
+            let len: u64 = entries.iter().map(|entry| RECORD_LEN + entry.len() as u64).sum();
+            self.window.turn = (load as u64 * TURN_LEN / len) as usize;
             self.window.handle_stored(load, sent, tail, now);
         }
         match results.iter().all(|it| it.outcome.status >= 500) {
