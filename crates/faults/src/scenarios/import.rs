@@ -64,6 +64,10 @@ fn upset(trial: &mut Trial, nth: usize) -> Result<()> {
             trial.join().map(drop)
         }
         2 => {
+            // With three copies, a range that lost the dead node could not spare this one too.
+            if trial.ring.options.replicas <= 3 {
+                trial.await_placement(&trial.members(), PATIENCE)?;
+            }
             trial.kill(&[1]);
             trial.run_for(2);
             trial.start(1)
