@@ -22,6 +22,20 @@ The price is that an orderer still keeps a proposal and a session entry for each
 | A chain for the accepts? | No. The orderer sends three copies, and members pass them on, as for any busy orderer. | The ring sends six copies either way, and an import keeps hundreds of orderers busy. |
 | Flows or datagrams? | Flows | A bundle of 50 KB is 42 datagrams, so at 0.5% loss one in five would wait for a timeout (calculated). |
 
+## The reduction
+
+A model of two keys would carry its own code for parting, and so check nothing that the product does. What bundles add is all at the entry node, so `bundle_model.rs` explores that code itself.
+The models assume four things of a lone write's sender, and it checks them for each write of three, in 26,833 histories of four steps.
+
+| the model's guard | checked of each bundled write |
+| --- | --- |
+| Every attempt has the write's ID, and a serial names one request | The same, after `Submit::unbundled`, however often the bundle has parted |
+| `Send` and `BeginAnew` in `endings.rs` | Attempts that may apply share a birth. |
+| `GiveUp` | "Not applied" comes only once every attempt is refused. |
+| `Hear` | A result is the one that an orderer gave for that write. |
+
+Receipts are not among them, as bundles have none. The date's two rules above are left to the seeds.
+
 ## Tests
 
 Two seeds in three send bundles: up to eight neighbouring keys, with conditions and idempotency keys, racing the other clients. `internet-import` feeds an import through kills, joins and a pause while rivals edit what it has just stored.

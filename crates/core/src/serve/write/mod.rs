@@ -1,6 +1,8 @@
 //! Forwarding requests to their keys' orderers: writes above all, but also scans and the rare contested get.
 
 mod attempt;
+#[cfg(test)]
+mod bundle_model;
 mod bundles;
 mod forward;
 mod resends;
