@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::handle::Handle;
 use crate::pinned::Pinned;
 use crate::report::Topic;
-use crate::storage::{self, DAMAGED};
+use crate::storage::{self, Contents, DAMAGED, Engine};
 
 const REVIEW: Duration = Duration::from_secs(60);
 
@@ -25,16 +25,22 @@ fn is_repaired(status: &Status) -> bool {
         && status.replicas >= 3
 }
 
-/// Only a recovery loses acknowledged writes. So a range that never had one, and is in step, needs no old copy.
-fn has_every_write(stretch: &Stretch) -> bool {
+/// Only a recovery loses acknowledged writes. So a range that is in step needs no old copy of a key that has been through
+/// the same `recoveries`.
+fn has_every_write(stretch: &Stretch, id: Id, recoveries: &[(Span, u64)]) -> bool {
+    let latest = |all: &[(Span, u64)]| all.iter().filter(|(span, _)| span.contains(id)).map(|it| it.1).min();
+    let has_same_recoveries = match latest(recoveries) {
+        None => !is_a_recovery_ahead(stretch.epoch, 0),
+        known => stretch.members.iter().all(|member| latest(&member.range.standing.recoveries) == known),
+    };
     stretch.service == Service::Served
         && !stretch.is_recovering
-        && !is_a_recovery_ahead(stretch.epoch, 0)
+        && has_same_recoveries
         && stretch.members.iter().filter(|member| member.range.settled).count() >= stretch.seats.len().max(3)
 }
 
-/// The range of that ID, if its members show that it [has every write](has_every_write).
-async fn whole_range_at(node: &Handle, id: Id) -> Option<Vec<Span>> {
+/// The statuses of the members of that ID's range.
+async fn members_at(node: &Handle, id: Id) -> Option<BTreeMap<Id, Status>> {
     let Response::Located(place) = node.call(Request::Locate { id, by_fingers: false }).await.ok()? else {
         return None;
     };
@@ -49,41 +55,44 @@ async fn whole_range_at(node: &Handle, id: Id) -> Option<Vec<Span>> {
             unasked.insert(*status);
         }
     }
-    let census = Census::take(statuses.values());
-    let stretch = census.stretches.iter().find(|stretch| id.is_within(stretch.start, stretch.end))?;
-    has_every_write(stretch).then(|| stretch.spans())
+    Some(statuses)
 }
 
-async fn are_all_elsewhere(node: &Handle, mut ids: Vec<Id>) -> bool {
+async fn are_all_elsewhere(node: &Handle, mut ids: Vec<Id>, recoveries: &[(Span, u64)]) -> Option<()> {
     while let Some(&id) = ids.first() {
-        let Some(spans) = whole_range_at(node, id).await else { return false };
-        ids.retain(|id| spans.iter().all(|span| !span.contains(*id)));
+        let statuses = members_at(node, id).await?;
+        let census = Census::take(statuses.values());
+        let stretch = census.stretches.iter().find(|stretch| id.is_within(stretch.start, stretch.end))?;
+        let mut within = ids.extract_if(.., |id| id.is_within(stretch.start, stretch.end));
+        within.all(|id| has_every_write(stretch, id, recoveries)).then_some(())?;
     }
-    true
+    Some(())
 }
 
 /// The stores from before the last damage. Nothing shows that the node still has what was rescued from them.
-#[derive(Default)]
 struct EarlierStores {
+    live: Engine,
     /// Each is read once.
-    records: BTreeMap<PathBuf, Option<Vec<Id>>>,
+    contents: BTreeMap<PathBuf, Option<Contents>>,
 }
 
 impl EarlierStores {
     async fn discard_spare(&mut self, data: &Pinned, node: &Handle, status: &Status) -> Option<()> {
         let data = data.clone();
         for store in spawn_blocking(move || storage::earlier_stores(&data)).await.ok()?.ok()? {
-            if !self.records.contains_key(&store) {
-                let path = store.clone();
-                self.records
-                    .insert(store.clone(), spawn_blocking(move || storage::records_in(&path)).await.ok()?);
+            if !self.contents.contains_key(&store) {
+                let (path, live) = (store.clone(), self.live.clone());
+                let read = move || Contents::of(&path).filter(|it| it.are_set_aside_in(&live));
+                self.contents.insert(store.clone(), spawn_blocking(read).await.ok()?);
             }
             // Rows that are too damaged to name their keys were most likely of the node's own ranges.
             let own = status.ranges.iter().map(|range| range.end);
-            if let Some(ids) = &self.records[&store]
-                && are_all_elsewhere(node, ids.iter().copied().chain(own).collect()).await
+            if let Some(Contents { records, recoveries, .. }) = &self.contents[&store]
+                && are_all_elsewhere(node, records.iter().copied().chain(own).collect(), recoveries)
+                    .await
+                    .is_some()
             {
-                self.records.remove(&store);
+                self.contents.remove(&store);
                 spawn_blocking(move || std::fs::remove_dir_all(store)).await.ok()?.ok()?;
             }
         }
@@ -92,8 +101,8 @@ impl EarlierStores {
 }
 
 /// Ends when no damaged store is left.
-pub async fn watch(data: Pinned, boot: Boot, node: Handle) {
-    let (board, mut earlier) = (&node.board, EarlierStores::default());
+pub async fn watch(data: Pinned, live: Engine, boot: Boot, node: Handle) {
+    let (board, mut earlier) = (&node.board, EarlierStores { live, contents: BTreeMap::new() });
     let place = data.given.join(DAMAGED).display().to_string();
     if !board.is_raised(Topic::Damage) {
         board.raise(
@@ -147,8 +156,8 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_store_stays_unless_its_range_is_in_step_and_was_never_recovered() {
-        let is_spare = |doubt: fn(&mut Vec<Status>)| {
+    fn an_earlier_store_stays_unless_its_range_is_in_step_and_was_not_recovered_since() {
+        let is_spare = |doubt: fn(&mut Vec<Status>), recoveries: &[(Span, u64)]| {
             let peer = |n| {
                 Peer::new(PeerInfo::new(
                     Contact { key: NodeKey([n; 32]), addr: ([192, 0, 2, n], 1).into() },
@@ -160,16 +169,29 @@ mod tests {
             (status.ranges[0].members, status.ranges[0].phase) = (members.clone(), RangePhase::Settled);
             let mut statuses = Vec::from_iter(members.into_iter().map(|me| Status { me, ..status.clone() }));
             doubt(&mut statuses);
-            Census::take(&statuses).stretches.iter().all(has_every_write)
+            Census::take(&statuses).stretches.iter().all(|it| has_every_write(it, it.end, recoveries))
         };
-        assert!(is_spare(|_| {}));
+        assert!(is_spare(|_| {}, &[]));
         let doubts: [fn(&mut Vec<Status>); 4] = [
             |statuses| drop(statuses.pop()),
             |statuses| statuses[1].ranges[0].settled = false,
             |statuses| statuses[1].stock.recovering.push(Span::ALL),
             |statuses| statuses.iter_mut().for_each(|status| status.ranges[0].epoch += 1 << 32),
         ];
-        assert_eq!(doubts.map(is_spare), [false; 4]);
+        assert_eq!(doubts.map(|doubt| is_spare(doubt, &[])), [false; 4]);
+
+        const RECOVERY: u64 = 5 << 32;
+        let recover: fn(&mut Vec<Status>) = |statuses| {
+            for range in statuses.iter_mut().map(|status| &mut status.ranges[0]) {
+                (range.epoch, range.standing.recoveries) = (RECOVERY + 1, vec![(Span::ALL, RECOVERY)]);
+            }
+        };
+        // A recovery that knew nothing of the last may have a lower epoch.
+        let known = [RECOVERY, RECOVERY - 1, RECOVERY + 1];
+        assert_eq!(known.map(|at| is_spare(recover, &[(Span::ALL, at)])), [true, false, false]);
+        assert!(!is_spare(recover, &[]) && !is_spare(recover, &[(Span::point(Id::MIN), RECOVERY)]));
+        // Members of an earlier release name no recovery.
+        assert!(!is_spare(doubts[3], &[(Span::ALL, 1 << 32)]));
     }
 
     #[test]

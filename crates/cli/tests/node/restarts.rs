@@ -51,37 +51,45 @@ fn the_scrub_finds_a_flipped_byte_and_the_founder_repairs_itself() {
 #[test]
 fn a_store_that_was_damaged_twice_goes_by_itself_but_not_if_it_may_hold_last_copies() {
     let kept = std::thread::scope(|scope| {
-        [false, true]
-            .map(|is_recovered| scope.spawn(move || is_earlier_store_kept(is_recovered)))
+        [(false, false), (true, false), (false, true), (true, true)]
+            .map(|(before, after)| scope.spawn(move || is_earlier_store_kept(before, after)))
             .map(|it| it.join().unwrap())
     });
-    assert_eq!(kept, [false, true]);
+    assert_eq!(kept, [false, false, true, true]);
 }
 
-/// The first store has every record. The second is ruined, and with `is_recovered` so are the other two nodes' stores.
-fn is_earlier_store_kept(is_recovered: bool) -> bool {
+/// The first store has every record, and the second is ruined. The ring may be recovered from nothing before and after.
+fn is_earlier_store_kept(is_recovered_before: bool, is_recovered: bool) -> bool {
     let place = Place::founded(3);
     let mut ring = place.ring(3);
+    let earlier = place.path("node0/store.damaged.1");
+    let mut lose_stores = |count: u16, keeps_first: bool| {
+        (0..count).for_each(|node| assert!(ring[usize::from(node)].terminate().success()));
+        for node in 0..count {
+            let store = place.path(&format!("node{node}/store"));
+            if node == 0 && keeps_first {
+                std::fs::rename(store, &earlier)
+            } else {
+                std::fs::remove_dir_all(store)
+            }
+            .unwrap();
+        }
+        (0..count).for_each(|node| ring[usize::from(node)] = place.node(node));
+        if count == 3 {
+            place.until("they have met", || {
+                (0..3).all(|node| place.status(node).is_some_and(|it| it.successors.len() >= 2))
+            });
+            place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+        }
+        place.settle(0..3);
+    };
+    if is_recovered_before {
+        lose_stores(3, false);
+    }
     let records = place.load(1, 200);
     place.settle(0..3);
-    let stopped = if is_recovered { 0..3 } else { 0..1 };
-    stopped.clone().for_each(|node| assert!(ring[usize::from(node)].terminate().success()));
-    let earlier = place.path("node0/store.damaged.1");
-    std::fs::rename(place.path("node0/store"), &earlier).unwrap();
-    if is_recovered {
-        [1, 2]
-            .iter()
-            .for_each(|node| std::fs::remove_dir_all(place.path(&format!("node{node}/store"))).unwrap());
-    }
     let began = std::time::Instant::now();
-    ring.extend(stopped.map(|node| place.node(node)));
-    if is_recovered {
-        place.until("they have met", || {
-            (0..3).all(|node| place.status(node).is_some_and(|it| it.successors.len() >= 2))
-        });
-        place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
-    }
-    place.settle(0..3);
+    lose_stores(if is_recovered { 3 } else { 1 }, true);
     // A node looks once a minute.
     std::thread::sleep(std::time::Duration::from_secs(50).saturating_sub(began.elapsed()));
     let is_told = || place.status(0).unwrap().problems.concat().contains("is repaired, but keeps");

@@ -58,6 +58,7 @@ pub(crate) fn report(env: &mut Env, orderer: &Orderer, election: &Election) -> V
             lacks_hosts: holding.roster.serving && orderer.lacks_hosts(env, span),
             is_half_recovered,
             keeps_trails: holding.roster.keeps_trails(),
+            recoveries: holding.roster.sure_recoveries(span),
         };
         let range = RangeStatus {
             start: span.first.previous(),
@@ -169,6 +170,7 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     standing.lacks_hosts |= more.lacks_hosts;
     standing.is_half_recovered |= more.is_half_recovered;
     standing.keeps_trails &= more.keeps_trails;
+    standing.recoveries.extend(more.recoveries);
     if let Some(stall) = &mut range.stall {
         let next = next.stall.unwrap_or_default();
         stall.has_every_write &= next.has_every_write;

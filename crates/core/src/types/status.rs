@@ -177,6 +177,9 @@ pub struct Standing {
     pub is_half_recovered: bool,
     #[cbor(n(7), default)]
     pub keeps_trails: bool,
+    /// The latest recovery of each part that is sure to have had one.
+    #[cbor(n(8), default, skip_if = "Vec::is_empty")]
+    pub recoveries: Vec<(Span, u64)>,
 }
 
 /// Why the members that answer are no quorum.

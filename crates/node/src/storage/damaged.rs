@@ -1,10 +1,11 @@
 //! Damaged stores, which are kept for as long as they might hold the last copy of anything.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ringkeep_core::{Id, Row, Table};
+use ringkeep_core::{Id, Row, Span, Store, Table, recoveries_in_slot};
 use ringkeep_store::{DiskFolder, Error, Key, Keys, Salvaged};
 
 use super::Result;
@@ -126,8 +127,7 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     let knows_earlier_losses = earlier.is_empty() || salvaged.current.contains(key_of(Row::of_blind_spots()));
     let unharmed = if was_whole { &salvaged.unharmed } else { &no_keys };
     report(new, unharmed, if was_whole && knows_earlier_losses { &salvaged.current } else { &no_keys })?;
-    let lacks_set_aside =
-        has_set_aside && salvaged.unharmed.of_kind(Table::SetAside as u8).ne([0..=u128::MAX]);
+    let lacks_set_aside = has_set_aside && !spares_set_aside(&salvaged);
     if lacks_set_aside {
         tracing::warn!(
             "the damage may have hit set-aside records, which have no replicas; tell the ring's operator"
@@ -163,19 +163,59 @@ pub fn discard_salvaged(data: &Path) -> io::Result<Vec<PathBuf>> {
     damaged_stores(data)
 }
 
-/// The IDs of an earlier store's records, in order. `None` if it may have others, or set-aside ones, which have no replicas.
-pub fn records_in(store: &Path) -> Option<Vec<Id>> {
-    if format1::is_at(store).ok()? {
-        return None;
+/// What must be found elsewhere before an earlier store may go.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Contents {
+    /// In order.
+    pub records: Vec<Id>,
+    /// The latest recovery that the records of each span had been through.
+    pub recoveries: Vec<(Span, u64)>,
+    /// The hashes of its set-aside rows, which have no replicas.
+    set_aside: BTreeMap<Id, Id>,
+}
+
+impl Contents {
+    /// `None` if the store may have more than can be read.
+    pub fn of(store: &Path) -> Option<Contents> {
+        if format1::is_at(store).ok()? {
+            return None;
+        }
+        let (mut contents, mut slots, mut has_set_aside) = (Contents::default(), BTreeMap::new(), false);
+        let salvaged = ringkeep_store::salvage(&DiskFolder::lock(store).ok()?, |key, value| {
+            let (id, is_in) = (Id(key.id()), |table| key.kind() == table as u8);
+            has_set_aside |= is_of_set_aside(key);
+            match value {
+                _ if is_in(Table::Records) => contents.records.push(id),
+                _ if is_in(Table::Slots) => {
+                    _ = slots.insert(id, value.map(|row| recoveries_in_slot(id, row)))
+                }
+                Some(row) if is_in(Table::SetAside) => _ = contents.set_aside.insert(id, Id::of_key(row)),
+                None if is_in(Table::SetAside) => _ = contents.set_aside.remove(&id),
+                _ => {}
+            }
+            Ok(())
+        });
+        let salvaged = salvaged.ok().filter(|it| it.failed_reads == 0)?;
+        contents.records.sort_unstable();
+        // A recovery sets records aside, so its slots speak only for a store that still has all of those.
+        if spares_set_aside(&salvaged) {
+            contents.recoveries = slots.into_values().flatten().flatten().collect();
+        } else if has_set_aside {
+            return None;
+        }
+        Some(contents)
     }
-    let (mut ids, mut has_set_aside) = (Vec::new(), false);
-    let salvaged = ringkeep_store::salvage(&DiskFolder::lock(store).ok()?, |key, _| {
-        ids.extend((key.kind() == Table::Records as u8).then(|| Id(key.id())));
-        has_set_aside |= is_of_set_aside(key);
-        Ok(())
-    });
-    ids.sort_unstable();
-    (salvaged.ok()?.failed_reads == 0 && !has_set_aside).then_some(ids)
+
+    /// Salvage has copied them there, unless they could not be read just then.
+    pub fn are_set_aside_in(&self, live: &dyn Store) -> bool {
+        self.set_aside.iter().all(|(&id, hash)| {
+            matches!(live.get(Row { table: Table::SetAside, id }), Ok(Some(row)) if Id::of_key(&row) == *hash)
+        })
+    }
+}
+
+fn spares_set_aside(salvaged: &Salvaged) -> bool {
+    salvaged.unharmed.of_kind(Table::SetAside as u8).eq([0..=u128::MAX])
 }
 
 fn is_of_set_aside(key: Key) -> bool {

@@ -25,7 +25,7 @@ use ringkeep_core::{Batch, Fetch, StoreError, Wipe, Wiped};
 use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
-pub use damaged::{DAMAGED, damaged_stores, discard_salvaged, earlier_stores, records_in, set_aside};
+pub use damaged::{Contents, DAMAGED, damaged_stores, discard_salvaged, earlier_stores, set_aside};
 pub use engine::{Engine, commit, to_core};
 use fetcher::Fetcher;
 use meter::Meter;

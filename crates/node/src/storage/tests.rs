@@ -430,17 +430,35 @@ fn an_earlier_damaged_store_stays_if_a_later_salvage_could_not_read_it_again() {
 }
 
 #[test]
-fn an_earlier_store_names_its_records_unless_some_cannot_be_read_or_were_set_aside() {
+fn an_earlier_store_names_its_records_unless_some_cannot_be_read() {
     let folder = tempdir().unwrap();
     let data = folder.path();
     damage(data);
-    let mut ids = records_in(&data.join(DAMAGED)).unwrap();
+    let mut ids = Contents::of(&data.join(DAMAGED)).unwrap().records;
     ids.dedup();
     assert_eq!(ids, Vec::from_iter(rows(Table::Records, 0..2000).keys().map(|row| row.id)));
     hide(data, &["table"]);
-    assert_eq!(records_in(&data.join(DAMAGED)), None);
+    assert_eq!(Contents::of(&data.join(DAMAGED)), None);
+}
 
-    let other = tempdir().unwrap();
-    commit(&mut open(other.path(), None, false).unwrap().writer, &rows(Table::SetAside, 0..1)).unwrap();
-    assert_eq!(records_in(&other.path().join("store")), None);
+#[test]
+fn an_earlier_stores_set_aside_records_are_spare_once_the_live_store_has_them_all() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    let mut store = open(data, None, false).unwrap();
+    commit(&mut store.writer, &rows(Table::SetAside, 0..5000)).unwrap();
+    store.keeper.flush().unwrap();
+    drop(store);
+    let table = data.join("store.damaged.1").join(file_ending(data, "table").file_name().unwrap());
+    for _ in 0..2 {
+        set_aside(data).unwrap();
+        read_all(data);
+    }
+    let (contents, mut live) =
+        (Contents::of(table.parent().unwrap()).unwrap(), open(data, None, false).unwrap());
+    assert!(contents.are_set_aside_in(&Engine(live.reader.clone())));
+    commit(&mut live.writer, rows(Table::SetAside, 7..8).keys().map(|row| (row, &None))).unwrap();
+    assert!(!contents.are_set_aside_in(&Engine(live.reader.clone())));
+    flip(&table, 500_000);
+    assert_eq!(Contents::of(table.parent().unwrap()), None, "the damage has hit one");
 }
