@@ -1,5 +1,7 @@
 //! Fresh idempotency keys are taken wherever a ring has had no reason to forget.
 
+use std::time::Duration;
+
 use ringkeep_core::{
     Answer, Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, TrailTuning,
     Write, reserved_key,
@@ -175,9 +177,8 @@ fn a_swap_that_reached_only_its_orderers_disk_is_answered_after_a_restart() -> C
 }
 
 /// The vote for the last of them counts for all, so the rest are never sent again.
-fn put_after_a_missed_burst(seconds_until_orderer_dies: u64) -> Checked<Answer> {
-    let mut ring =
-        Ring::formed(0, Settings { latency: Latency::Flat(40 * MS), ..Settings::default() }, 0..5)?;
+fn put_after_a_missed_burst(seconds_until_orderer_dies: u64, settings: Settings) -> Checked<Answer> {
+    let mut ring = Ring::formed(0, Settings { latency: Latency::Flat(40 * MS), ..settings }, 0..5)?;
     let key = ring.keys_of(1).next().unwrap();
     put_for(&mut ring, &key, 5, 0)?;
     let orderer = (0..5).find(|m| ring.range_at(*m, &key).is_some_and(|range| range.ordering)).unwrap();
@@ -196,14 +197,21 @@ fn put_after_a_missed_burst(seconds_until_orderer_dies: u64) -> Checked<Answer> 
 
 #[test]
 fn a_key_takes_them_from_its_next_orderer_though_every_member_missed_a_burst() -> Checked {
-    assert_eq!(put_after_a_missed_burst(4)?.err(), None);
+    assert_eq!(put_after_a_missed_burst(4, Settings::default())?.err(), None);
     Ok(())
 }
 
 #[test]
 #[should_panic(expected = "CannotTell")]
 fn known_issue_a_missed_bursts_notes_die_with_its_orderer() {
-    assert_eq!(put_after_a_missed_burst(0).unwrap().err(), None);
+    assert_eq!(put_after_a_missed_burst(0, Settings::default()).unwrap().err(), None);
+}
+
+#[test]
+fn a_write_with_little_time_hears_that_the_members_cannot_tell_before_it_expires() -> Checked {
+    let settings = Settings { deadline: Duration::from_millis(1500), ..Settings::default() };
+    assert_eq!(put_after_a_missed_burst(0, settings)?, Err(Failure::Tag(TagRefusal::CannotTell)));
+    Ok(())
 }
 
 fn replace_all_members_after_a_burst(is_written_between: bool) -> Checked {

@@ -53,11 +53,16 @@ impl Recalls {
 
 /// Asks as often as the job has time for, since either message may be lost. Returns whether an answer is awaited.
 fn ask_about_tag(env: &mut Env, claim: &Claim, job: &Job, (tip, name): (&Record, u64)) -> bool {
-    if env.dropped.inquiry_ends_at(job.id, name).is_some_and(|until| !env.cx.is_due(until)) {
+    let last = env.dropped.inquiry_ends_at(job.id, name);
+    if last.is_some_and(|until| !env.cx.is_due(until)) {
         return true;
     }
-    let until = env.cx.now + claim.timeout(env).max(INQUIRY_TIME_MIN);
-    let question = (until < job.refuse_at).then(|| env.dropped.inquire((job.id, tip), name, until));
+    let wait = claim.timeout(env).max(INQUIRY_TIME_MIN);
+    let until = env.cx.now + wait;
+    // A write that expired meanwhile would be told only that it was late.
+    let has_time =
+        until < job.refuse_at && (last.is_none() || 2 * wait < job.expires_at - env.cx.pace.real_now());
+    let question = has_time.then(|| env.dropped.inquire((job.id, tip), name, until));
     let Some(question) = question.flatten() else { return false };
     ask_members(env, claim, ToMember::RecallTag(question));
     !env.cx.is_due(until)
