@@ -349,6 +349,18 @@ fn a_pass_stamps_the_orderers_disk_only_once_another_member_has_answered() {
 }
 
 #[test]
+fn fetches_for_requests_leave_a_catch_up_its_own_window() {
+    let mut case = Case::leading();
+    let (claim, env) = (case.orderer.claims.get_mut(&Id::MIN).unwrap(), &mut case.bench.env());
+    let window = env.cx.config.tuning.fetches_in_flight_max;
+    claim.catch_up.known.clear();
+    claim.catch_up.disputed = Vec::from_iter((1000..2000).map(Id));
+    (0..window).for_each(|id| _ = claim.catch_up.want(env, Id(id as u128)));
+    claim.pursue_catch_up(env);
+    assert!((1..=window).contains(&(1000 - claim.catch_up.disputed.len())));
+}
+
+#[test]
 fn a_fetch_that_ends_after_a_write_to_its_key_stores_nothing() {
     use crate::rules::Fetched;
     use crate::types::Stamp;

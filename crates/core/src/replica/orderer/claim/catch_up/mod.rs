@@ -61,13 +61,15 @@ impl Claim {
         let mut catch_up = std::mem::take(&mut self.catch_up);
         let (timeout, nonce, borrows) = (self.timeout(env), self.roster.nonce, false);
         let round_len = self.sources().count() * SHORT_MESSAGE_LEN;
-        while catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
-            && may_add_request(env, catch_up.fetches.len())
+        let mut under_way = catch_up.fetches.values().filter(|fetch| fetch.is_disputed).count();
+        while under_way < env.cx.config.tuning.fetches_in_flight_max
+            && may_add_request(env, under_way)
             && env.disk.room.may_grow_by(1)
             && let Some(id) = catch_up.disputed.pop()
         {
             if !catch_up.knows(id) {
-                catch_up.want(env, id);
+                catch_up.want(env, id).is_disputed = true;
+                under_way += 1;
                 env.cx.budget.expect(round_len);
             }
         }

@@ -44,6 +44,8 @@ pub struct Survey {
 #[derive(Clone, Debug)]
 pub struct Fetch {
     pub tag: u64,
+    /// Otherwise a request has asked for it. Those take none of the catch-up's window, or a steady load would starve it.
+    pub is_disputed: bool,
     pub recall: Recall,
     /// Whether all have answered that will, and are evenly split on the record.
     pub is_tied: bool,
@@ -89,14 +91,15 @@ impl CatchUp {
     }
 
     /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
-    pub fn want(&mut self, env: &mut Env, id: Id) {
+    pub fn want(&mut self, env: &mut Env, id: Id) -> &mut Fetch {
         let new = || Fetch {
             tag: env.cx.next_serial(),
+            is_disputed: false,
             recall: Recall::default(),
             is_tied: false,
             resend_at: Time(0),
             tries: 0,
         };
-        self.fetches.entry(id).or_insert_with(new);
+        self.fetches.entry(id).or_insert_with(new)
     }
 }
