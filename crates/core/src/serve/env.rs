@@ -13,6 +13,11 @@ pub(crate) trait LocalReplica {
 
     /// The newest roster for an ID that it holds, or that a holder has announced to it.
     fn known_route(&self, cx: &Context, id: Id) -> Option<Route>;
+
+    /// Whether its members may then be others than the table suggests.
+    fn may_be_newly_recovered(&self, _: &Context, _: Id) -> bool {
+        false
+    }
 }
 
 pub(crate) struct Env<'a> {
@@ -25,6 +30,11 @@ pub(crate) struct Env<'a> {
 }
 
 impl Env<'_> {
+    /// On the smaller side of a cut, nearly every key is beyond it, unless it was recovered on this side.
+    pub fn is_likely_beyond_a_cut(&self, id: Id) -> bool {
+        self.ring.weather().is_cut_off() && !self.replica.may_be_newly_recovered(self.cx, id)
+    }
+
     pub fn latest(&self, seat: &Peer) -> Peer {
         self.ring.latest(self.cx, seat)
     }

@@ -236,10 +236,10 @@ impl Search {
         such.count() as isize - majority(self.members) as isize
     }
 
-    /// Whether a request that has timed out so often should be refused. On the smaller side of a cut nearly every
-    /// key is beyond it, so only one that lacks a single answer gets a second try.
-    pub fn is_out_of_reach(&self, env: &Env, timeouts: u32) -> bool {
-        env.ring.weather().is_cut_off()
+    /// Whether a request that has timed out so often should be refused. Only one that lacks a single answer gets a
+    /// second try.
+    pub fn is_out_of_reach(&self, env: &Env, id: Id, timeouts: u32) -> bool {
+        env.is_likely_beyond_a_cut(id)
             && timeouts > 0
             && self.answered().count() + usize::from(timeouts == 1) < majority(self.members)
     }

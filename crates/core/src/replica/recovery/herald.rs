@@ -19,6 +19,8 @@ use crate::wire::{Message, Tidings};
 const SHOW_INTERVAL: Duration = secs(1);
 /// A peer's digest stands for so long.
 const AGREEMENT_LIFE: Duration = secs(2);
+/// As long as a node that is cut off keeps its table.
+const NEWS_LIFE: Duration = secs(300);
 const ASK_INTERVAL: Duration = ms(250);
 const LOOK_INTERVAL: Duration = ms(250);
 /// Random peers that are shown a new digest at once. Ordinary traffic reaches the rest.
@@ -36,6 +38,7 @@ pub(crate) struct Herald {
     digests: BTreeMap<u8, u32>,
     digest: u32,
     has_unspread_news: bool,
+    news_at: Option<Time>,
     /// When each peer was last shown this digest, and when it last showed the same.
     shown_at: FxHashMap<Id, Time>,
     agreed_at: FxHashMap<Id, Time>,
@@ -52,6 +55,11 @@ impl Herald {
         let mut herald = Herald::default();
         herald.note(&disk.meta::<Vec<_>>(Meta::Recoveries).unwrap_or_default());
         herald
+    }
+
+    pub fn may_be_newly_recovered(&self, now: Time, id: Id) -> bool {
+        self.news_at.is_some_and(|at| now - at < NEWS_LIFE)
+            && self.known.within(Span::point(id)).next().is_some()
     }
 
     /// Returns whether any is news.
@@ -154,7 +162,7 @@ pub(crate) fn handle_tidings(env: &mut Env, from: &Sender, tidings: Tidings) {
 
 fn take_in(env: &mut Env, words: &[(Span, u64)]) {
     if env.herald.note(words) {
-        env.herald.has_unspread_news = true;
+        (env.herald.has_unspread_news, env.herald.news_at) = (true, Some(env.cx.now));
         env.cx.cache_era += 1;
         end_recovered(env, Span::ALL);
     }

@@ -441,7 +441,7 @@ impl Get {
             return Step::Waiting;
         }
         self.hedge_at = Time::NEVER;
-        if self.search.is_out_of_reach(env, self.retries + 1) {
+        if self.search.is_out_of_reach(env, self.read.id, self.retries + 1) {
             return Step::OutOfReach;
         } else if is_covered {
             (self.state, self.retries) = (State::Retrying, self.retries + 1);

@@ -226,7 +226,7 @@ impl Forward {
         }
         match &mut self.state {
             State::Held => self.set_out(env),
-            State::Seeking { .. } if self.search.is_out_of_reach(env, self.canvasses) => {
+            State::Seeking { .. } if self.search.is_out_of_reach(env, self.id, self.canvasses) => {
                 self.give_up(env, env.why_unavailable(self.id))
             }
             State::Seeking { refuser, .. } => {

@@ -115,7 +115,7 @@ impl Forward {
         self.canvasses += 1;
         // A lookup seldom finds more than a holder can tell, and it goes to the node that is likeliest to be swamped.
         let is_idle =
-            self.has_met_holder || self.search.has_full_lines(env) || env.ring.weather().is_cut_off();
+            self.has_met_holder || self.search.has_full_lines(env) || env.is_likely_beyond_a_cut(self.id);
         let gap = if is_idle { CANVASSES_PER_IDLE_LOOKUP } else { 2 };
         if (!has_hint && !self.has_met_holder || self.canvasses.is_multiple_of(gap))
             && self.search.may_dig(env.cx.now)
