@@ -15,8 +15,9 @@ pub const KNOCK: u8 = 2;
 pub const SEALED_LEN_MAX: usize = 1 + PACKET_LEN_MAX + TAG_LEN;
 /// For a hello, and for a stream's first frame.
 pub const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A welcome can bring megabytes of notices, so each part of this length has that time again.
-const PART_LEN: usize = 64 << 10;
+/// A welcome can bring megabytes of notices, so each part of this length has that time again. All of a newcomer's
+/// seeds send theirs at once, and share its line.
+const PART_LEN: usize = 4 << 10;
 
 pub fn invalid(why: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)

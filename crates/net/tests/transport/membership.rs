@@ -584,8 +584,18 @@ async fn a_ring_with_as_many_notices_as_it_can_hold_admits_a_node() {
 
 #[tokio::test]
 async fn a_welcome_with_many_notices_may_take_its_time_on_a_slow_line() {
+    welcome_in_six_seconds(4000).await;
+}
+
+/// That is a third of 160 kbit/s, or less.
+#[tokio::test]
+async fn a_welcome_may_share_a_slow_line_with_those_of_other_seeds() {
+    welcome_in_six_seconds(250).await;
+}
+
+async fn welcome_in_six_seconds(notices: u128) {
     let ring = Ring::found();
-    for id in 0..4000 {
+    for id in 0..notices {
         decree(&ring.authority, &ring.founder, Decree::ShutOut(Subject::Node(ringkeep_core::Id(id))))
             .unwrap();
     }
