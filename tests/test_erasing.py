@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -160,6 +161,22 @@ def test_erase_removes_just_its_keys_at_once_and_names_a_holder_that_is_away(lab
     assert (said.returncode, said.stdout.count(b"\ndone ") + 1) == (0, 3), said
     assert copies(lab.folder, b"UNLAWFUL") == 0
     assert_catalog_is_whole(node)
+
+
+def test_erase_says_of_a_key_that_is_written_meanwhile_that_its_replicas_hold_it(lab: Lab) -> None:
+    node = lab.form(4)[0]
+    assert node.http("PUT", "/v1/keys/k", b"UNLAWFUL").status == 201
+    # The last rounds wait for a node that is silent.
+    lab.add("--gateway")
+    wait_for(lambda: lab.nodes[4].http("GET", "/v1/keys/k").status == 200, "the gateway")
+    lab.processes[4].kill()
+    with ThreadPoolExecutor() as pool:
+        erasing = pool.submit(erase, node, ["k"], exit_code=4)
+        wait_for(lambda: copies(lab.folder, b"UNLAWFUL") == 0, "the wiping")
+        assert node.http("PUT", "/v1/keys/k", b"again").status == 201
+        report = erasing.result()
+    assert report["present"] == ["k"]
+    assert [holder["problem"] for holder in report["unfinished"]] == 3 * ["holds a key that was written again"]
 
 
 def test_erase_reaches_former_members_caches(lab: Lab) -> None:

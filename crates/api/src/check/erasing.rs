@@ -71,8 +71,11 @@ impl Outcome {
         }
     }
 
-    fn problem(&self) -> Option<&'static str> {
+    fn problem(&self, holds_rewritten: bool) -> Option<&'static str> {
         match self {
+            Outcome::Ended(Erased { is_behind: true, .. }) if holds_rewritten => {
+                Some("holds a key that was written again")
+            }
             Outcome::Ended(Erased { is_behind: true, .. }) => Some("has yet to be sent the deletion"),
             Outcome::Ended(Erased { has_nameless_bytes: true, .. }) => Some(
                 "keeps a damaged store with bytes that may be of any key; only deleting that folder removes them",
@@ -94,8 +97,13 @@ fn members_and_neighbours(walk: &Walk, ids: &[Id], nodes: &BTreeSet<Id>) -> (BTr
     (members, ids.iter().flat_map(after).copied().collect())
 }
 
-/// `ids` must not be empty.
-pub(crate) async fn erase(node: &Handle, own: Contact, ids: Vec<Id>) -> Result<json::Erased, Failure> {
+/// `ids` must not be empty. `find_present` gives those of the keys that have a record by then.
+pub(crate) async fn erase(
+    node: &Handle,
+    own: Contact,
+    ids: Vec<Id>,
+    find_present: impl Future<Output = Vec<json::Blob>>,
+) -> Result<json::Erased, Failure> {
     let walk = Walk::whole_ring(node.clone()).await?;
     let lost = walk.lost.values().map(|lost| &lost.peer);
     let has_left = |peer: &&ringkeep_core::Peer| walk.left.get(&peer.id()) >= Some(&peer.incarnation);
@@ -119,8 +127,14 @@ pub(crate) async fn erase(node: &Handle, own: Contact, ids: Vec<Id>) -> Result<j
         }
     }
 
-    let ((members, neighbours), mut report) =
-        (members_and_neighbours(&walk, &ids, &nodes), json::Erased::default());
+    let mut report = json::Erased::default();
+    if outcomes.values().any(|outcome| outcome.problem(false).is_some()) {
+        // A key that was written meanwhile looks like a deletion that its members have missed.
+        report.present = find_present.await;
+    }
+    let rewritten = Vec::from_iter(report.present.iter().map(|key| Id::of_key(&key.0)));
+    let (holders_of_rewritten, _) = members_and_neighbours(&walk, &rewritten, &nodes);
+    let (members, neighbours) = members_and_neighbours(&walk, &ids, &nodes);
     for ((id, outcome), (_, node)) in outcomes.into_iter().zip(all.into_values()) {
         let Erased { cached, set_aside, in_damaged_stores, .. } =
             if let Outcome::Ended(erased) = outcome { erased } else { Erased::default() };
@@ -129,7 +143,7 @@ pub(crate) async fn erase(node: &Handle, own: Contact, ids: Vec<Id>) -> Result<j
             cached,
             set_aside,
             in_damaged_stores,
-            problem: outcome.problem().map(String::from),
+            problem: outcome.problem(holders_of_rewritten.contains(&id)).map(String::from),
         };
         let is_member = members.contains(&id);
         match outcome {

@@ -53,10 +53,10 @@ pub(super) async fn erase(State(service): Shared, body: Bytes) -> Result<Json<Er
     if absent.is_empty() {
         return Ok(Json(Erased { present, ..Erased::default() }));
     }
-    let erased = check::erase(node, own, absent.iter().map(|key| Id::of_key(&key.0)).collect()).await?;
-    if !erased.unfinished.is_empty() {
-        // A key that was written meanwhile looks like a deletion that its members have missed.
-        present.extend(sort_out(&service, absent).await.map(|(present, _)| present).unwrap_or_default());
-    }
+    let ids = absent.iter().map(|key| Id::of_key(&key.0)).collect();
+    let find_present =
+        async { sort_out(&service, absent).await.map(|(present, _)| present).unwrap_or_default() };
+    let mut erased = check::erase(node, own, ids, find_present).await?;
+    present.append(&mut erased.present);
     Ok(Json(Erased { present, ..erased }))
 }
