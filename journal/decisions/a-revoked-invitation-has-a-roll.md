@@ -18,3 +18,17 @@ A refused node keeps its folder, and its status gives the command that enrols it
 **Cost.** Volunteers who are off at that moment must be enrolled, or join afresh. `--keep-unseen` gives the old behaviour. A roll takes 17 bytes a node, in every node's notices. And as after any shut-out, every pair then shows credentials.
 
 **Tests.** `a_past_members_key_makes_no_node_with_a_revoked_invitation`, which no longer asks that the sleeper stay unasked, and `crates/cli/tests/node/rolls.rs`.
+
+## Stored admissions
+
+A second reader proposed to store each admission, and to sign the roll from that list. That would keep the volunteers who are off. It was weighed, and not built.
+
+| it needs | because |
+| --- | --- |
+| A hidden kind of record that can be listed by invitation | The reserved keys are too few for a key a node. On shared pages, 20,000 joins in 90 s would race for one conditional write. Listings, exports, counts and the feed would all have to pass the new kind over. |
+| A task in every node and gateway that stores its own admission, once the ring serves | A seed can't: it must admit nodes to a ring that has yet to form, or waits for `recover`. |
+| An order between each such write and the revocation | Or a node that was made with no seed stores itself through a member that has not heard. |
+| A way to forget | Every node that ever joined would be on the roll, which takes 17 bytes of every node's notices, and holds 40,000. |
+
+It would also keep every sleeper that a thief had started once. And nodes that have been off since before the upgrade would still be refused, so `--keep` would stay.
+What it saves is one command for each volunteer who was off, whose status gives that command, and whose folder is kept meanwhile.

@@ -119,6 +119,34 @@ fn two_keys_that_retire_each_other_by_force_on_two_sides_of_a_cut_do_not_split_t
     place.fails(&format!("{retire_first} --now"), "was retired");
 }
 
+/// Both retirements are stored, so no reading of the log could tell a node which key is the rightful one.
+#[test]
+#[should_panic(expected = "each side has kept another key")]
+#[ignore = "slow"]
+fn stated_limit_two_keys_that_recover_the_two_sides_of_a_cut_do_not_split_the_ring() {
+    let place = Place::founded(3);
+    let _ring = ring_to_cut(&place, 6);
+    add_second_key(&place);
+    place.until("all know the key", || {
+        (0..6).all(|node| has_decree(&place, node, |it| matches!(it, Decree::AddAuthority(_))))
+    });
+    cut(&place, &[0, 1, 2]);
+    for (node, key, rival) in [(0, "node0", "second"), (3, "second", "node0")] {
+        let (signer, rival) =
+            (format!("--data {key} {}", place.at(node)), place.ok(&format!("authority id --data {rival}")));
+        place.until("its side has stored the retirement", || {
+            place.run(&format!("recover --yes {signer}"));
+            place.run(&format!("authority retire {} --now {signer}", rival.trim())).status.success()
+        });
+    }
+    cut(&place, &[]);
+    let obeys = |node| {
+        place.run(&format!("invite --data second --out late{node} {}", place.at(node))).status.success()
+    };
+    std::thread::sleep(Duration::from_secs(20));
+    assert_eq!(obeys(0), obeys(3), "each side has kept another key");
+}
+
 #[test]
 fn orders_through_two_nodes_that_are_cut_off_together_change_nothing() {
     let place = founded_with_no_log(5);
