@@ -13,6 +13,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [What one liar, or one edited disk, is left with](decisions/what-one-liar-is-left-with.md)
 - 2027-01-10 [What 20,000 processes asked for](decisions/what-20000-processes-asked-for.md)
 - 2027-01-10 [The way of a request](decisions/the-way-of-a-request.md)
+- 2027-01-10 [The log can't judge between two keys](decisions/the-log-cannot-judge-its-own-keys.md)
 - 2027-01-10 [The heir settles a write](decisions/the-heir-settles-a-write.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
@@ -211,6 +212,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Three suspected late writes, of which two were real](bugs/three-suspected-late-writes.md)
 - 2027-01-10 [Seven founders drowned in their own misgivings](bugs/seven-founders-drowned.md)
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
+- 2027-01-10 [Known issues that had no test](bugs/known-issues-that-had-no-test.md)
 - 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)

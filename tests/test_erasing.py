@@ -176,7 +176,9 @@ def test_erase_says_of_a_key_that_is_written_meanwhile_that_its_replicas_hold_it
         assert node.http("PUT", "/v1/keys/k", b"again").status == 201
         report = erasing.result()
     assert report["present"] == ["k"]
-    assert [holder["problem"] for holder in report["unfinished"]] == 3 * ["holds a key that was written again"]
+    assert [holder["problem"] for holder in report["unfinished"]] == 3 * [
+        "holds a key that was written again"
+    ]
 
 
 def test_erase_reaches_former_members_caches(lab: Lab) -> None:

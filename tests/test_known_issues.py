@@ -10,7 +10,7 @@ import socket
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +29,13 @@ def fill(node: Node, keys: list[str], value: bytes) -> None:
     with closing(node.redis(socket_timeout=30)) as client:
         for key in keys:
             assert client.set(key, value)
+
+
+def small_disk(folder: Path, stack: ExitStack) -> Path:
+    folder.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "size=400M", "tmpfs", folder)
+    stack.callback(run, "umount", "--lazy", folder)
+    return folder
 
 
 def connect(port: int) -> socket.socket:
@@ -71,10 +78,7 @@ def test_a_read_that_waits_for_the_file_systems_index_holds_up_no_other_key(
 
 @needs_root
 def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path, stack: ExitStack) -> None:
-    lab, disk = Lab(tmp_path, stack), tmp_path / "n2"
-    disk.mkdir()
-    run("mount", "-t", "tmpfs", "-o", "size=400M", "tmpfs", disk)
-    stack.callback(run, "umount", "--lazy", disk)
+    lab, disk = Lab(tmp_path, stack), small_disk(tmp_path / "n2", stack)
     nodes = lab.form(3)
     fill(nodes[0], [f"k{index}" for index in range(300)], os.urandom(100_000))
     lab.stop(2)
@@ -84,6 +88,45 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
     lab.start(2)
     with the_bug():
         wait_for(nodes[2].is_ready, "the damaged node", 5)
+
+
+@needs_root
+def test_a_reserve_outlasts_a_program_that_takes_all_room(tmp_path: Path, stack: ExitStack) -> None:
+    lab, disk = Lab(tmp_path, stack), small_disk(tmp_path / "n2", stack)
+    node = lab.form(3)[2]
+    # Each restart costs the reserve about 270 KB of its 4 MiB.
+    for _ in range(30):
+        lab.stop(2)
+        with suppress(OSError), (disk / "photos").open("ab", buffering=0) as photos:
+            while True:
+                photos.write(bytes(MIB))
+        lab.processes[2] = lab.start(2)
+        wait_for(lambda: is_listening(node), "its port", 20)
+        wait_for(
+            lambda: node.is_ready() or "it is full" in str(node.http("GET", "/v1/status").json), "a start"
+        )
+        with the_bug():
+            wait_for(node.is_ready, "the node", 2)
+
+
+@needs_root
+@pytest.mark.skipif("RINGKEEP_SLOW" not in os.environ, reason="takes a minute and 1 GB; set RINGKEEP_SLOW")
+def test_a_recovery_fills_no_disk_that_has_room_for_its_records(tmp_path: Path, stack: ExitStack) -> None:
+    lab, disk = Lab(tmp_path, stack), small_disk(tmp_path / "n3", stack)
+    node = lab.form(3)[0]
+    fill(node, [f"k{index}" for index in range(2200)], os.urandom(100_000))
+    for lost in lab.processes[1:]:
+        lost.kill()
+    for _ in range(2):
+        lab.add()
+    wait_for(lambda: node.http("GET", "/v1/check").json["nodes"] == 3, "the newcomers")
+    recover = [RINGKEEP, "recover", "--yes", f"--data={lab.founder}", f"--node={node.url}"]
+    with running(recover, tmp_path / "recover.log") as recovery:
+        while recovery.poll() is None:
+            with the_bug():
+                assert shutil.disk_usage(disk).free > MIB
+            time.sleep(0.002)
+    assert recovery.returncode == 0
 
 
 def test_a_pipeline_of_additions_to_one_set_is_served(lab: Lab) -> None:

@@ -1,5 +1,7 @@
 # A cut-off node refuses a range that was recovered on its side
 
+> [Mended](known-issues-that-had-no-test.md).
+
 - **Found by:** Reading the rules for a cut in a large ring.
 - **How it shows:** The recovered range serves through its owner, and some other nodes of that side refuse it.
 - **Cause:** A cut-off node keeps its table, and gives a request up unless most of the members that the table suggests answer (`is_out_of_reach`).

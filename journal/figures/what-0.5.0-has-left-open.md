@@ -32,9 +32,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 | limit | the fix |
 | --- | --- |
 | A state that one restarted disk alone has, and a made-up later write | Each run signs its writes and sweeps with a key that never reaches its disk. [That costs 12 µs and 64 bytes a write](../decisions/what-one-liar-is-left-with.md#signing), and is not built. |
-| Damaged stores that stay | Only a recovery after the damage matters. Copy set-aside records to the live store. |
-| An unstored retirement | A retirement that is only heard suspends the key, until the log decides. |
-| Offline nodes of a revoked invitation | Store each admission, and sign the roll from that list. |
+| Offline nodes of a revoked invitation | Store each admission, and sign the roll from that list. That [costs more than it saves](../decisions/a-revoked-invitation-has-a-roll.md#stored-admissions). |
 
 ## Not built
 
@@ -55,8 +53,6 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 - A change to the protocol can fail one of the 300 seeds by chance, as one seed in 600 fails.
 - **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** most likely `internet-disk-altered`, in about one run of eight, and then `internet-ages` and `internet-orderers-replaced`. Most of those outside the short suite have not run on the last builds.
 - Under a fifth of CI's scenarios cross an internet. Half is the aim.
-- Several known issues have no expected-fail test, and say so.
-- A cut-off node's refusal of a recovered range no longer shows in its story, and was not mended.
 - The test command has not been run on two cores since it became `cargo nextest`. The matrix was not run. The Grafana dashboard has not been opened in Grafana, and the package's unit has not run under systemd.
 
 ## Size

@@ -203,6 +203,17 @@ async fn reads_that_waited_behind_stuck_commands_get_no_second_deadline() {
     }
 }
 
+/// Its time runs only from when the connection has room for it, or stuck keys would fail the sound ones behind them.
+#[tokio::test]
+#[should_panic(expected = "after its deadline")]
+async fn known_issue_a_read_behind_stuck_and_sound_ones_is_refused_late() {
+    let (ports, began) = (start(&["--resp-deadline", "1s"]), std::time::Instant::now());
+    let pairs: String = (0..6000).map(|number| format!("GET stuck{number}\r\nGET {number}\r\n")).collect();
+    let replies = exchange(ports.resp, pairs).await;
+    assert_eq!(replies.matches("-TRYAGAIN").count() + replies.matches("$-1").count(), 12_000);
+    assert!(began.elapsed() < Duration::from_secs(2), "refused a second after its deadline");
+}
+
 #[tokio::test]
 async fn one_stuck_read_fails_none_of_the_many_behind_it() {
     let ports = start(&["--resp-deadline", "2s"]);

@@ -1,7 +1,9 @@
 //! No write is begun after its deadline, wherever it was held up.
 
+use std::time::Duration;
+
 use ringkeep_core::Failure;
-use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, Violation, is};
+use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Ring, SECOND, Settings, Stream, Violation, is};
 
 /// Lets a put through machine 0 run out of time between `hold` and `release`. Machine 1 owns its key.
 fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut Ring)) -> Checked {
@@ -37,6 +39,25 @@ fn deliver_snared(ring: &mut Ring) {
 fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
     let ring = Ring::formed(1, Settings::default(), 0..4)?;
     abandon_a_put(ring, |ring| ring.world.snare([1], is!(Orderer(Submit(_)))), deliver_snared)
+}
+
+/// The world judges each packet that leaves.
+#[test]
+fn a_node_on_a_throttled_line_sends_no_copy_of_a_write_after_its_deadline() -> Checked {
+    (0..10).try_for_each(|seed| {
+        let (deadline, latency) = (Duration::from_secs(2), Latency::Flat(40 * MS));
+        let settings = Settings { deadline, latency, uplink_mbit_s: Some(10.0), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..5)?;
+        let puts = Stream::of_puts(&[0], &Vec::from_iter(ring.keys_of(1).take(50)), 20 * MS);
+        ring.pad_values_to(500);
+        ring.world.set_line(0, Line::Throttled(16_000));
+        ring.stream(&puts, 10 * SECOND)?;
+        // From now on each is sent again until its time is up.
+        ring.world.screen(1..5, is!(Orderer(Submit(_))));
+        ring.stream(&puts, 10 * SECOND)?;
+        ring.world.lift_snares();
+        ring.finish_quietly()
+    })
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use ringkeep_sim::campaign::{Summary, campaign};
+use ringkeep_sim::luck::assert_every_seed;
 use ringkeep_sim::{Options, Plan, run};
 
 fn passing(seeds: std::ops::Range<u64>) -> Summary {
@@ -45,4 +46,17 @@ fn known_issue_a_ring_behind_relays_stays_overloaded_after_a_crush() {
         run(seed, &options).verdict.err().filter(|violation| violation.kind.contains("Overloaded"))
     });
     assert!(failure.is_none(), "{failure:?}");
+}
+
+/// Any other kind of failure panics with other words.
+#[test]
+#[should_panic(expected = "misses its figures")]
+#[ignore = "slow"]
+fn known_issue_a_rare_seed_misses_a_promise_of_service() {
+    assert_every_seed(6_000, |seed| match run(1_000_000 + seed, &Options::default()).verdict {
+        Err(violation) if (7..=9).any(|number| violation.kind.contains(&format!("promise {number}"))) => {
+            Ok(false)
+        }
+        verdict => verdict.map(|()| true),
+    });
 }

@@ -266,12 +266,12 @@ fn known_issue_gets_may_slow_down_while_members_stop_faster_than_they_are_copied
 }
 
 /// The orderer restarts, and the puts go on.
-fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
+fn does_a_range_settle_on_a_full_line(seed: u64, mbit_s: f64) -> Checked<bool> {
     let settings = Settings {
         replicas: 7,
         latency: Latency::Wan,
         table_capacity: 100,
-        uplink_mbit_s: Some(10.0),
+        uplink_mbit_s: Some(mbit_s),
         ..Settings::default()
     };
     let mut ring = Ring::formed(seed, settings, 0..9)?;
@@ -297,7 +297,13 @@ fn does_a_range_settle_on_a_full_line(seed: u64) -> Checked<bool> {
 
 #[test]
 fn a_range_settles_under_250_puts_a_second_on_home_lines() {
-    assert_every_seed(40, does_a_range_settle_on_a_full_line);
+    assert_every_seed(40, |seed| does_a_range_settle_on_a_full_line(seed, 10.0));
+}
+
+#[test]
+#[should_panic(expected = "misses its figures")]
+fn known_issue_a_range_whose_writes_fill_its_orderers_line_may_not_settle() {
+    assert_every_seed(10, |seed| does_a_range_settle_on_a_full_line(seed, 4.0));
 }
 
 /// Tests the check itself. A closed node's range is not on its orderer, and has nothing to do with the one that is away.

@@ -84,6 +84,28 @@ fn an_ordeal_passes_a_ring_that_recovers_and_names_the_key_of_one_that_does_not(
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "misses its figures")]
+#[ignore = "slow"]
+fn known_issue_requests_wait_after_many_deaths() {
+    assert_every_seed(10, |seed| {
+        let report = run(&format!("--nodes 1000 --seconds 12 --kill 20 --seed {seed}"))?;
+        Ok(report.gets.ms.max <= 450.0 && report.after_kill.unwrap().writes_resume_ms.max <= 800.0)
+    });
+}
+
+#[test]
+#[should_panic(expected = "misses its figures")]
+#[ignore = "slow"]
+fn known_issue_weak_hosts_fall_behind_when_a_region_is_cut_off() {
+    assert_every_seed(5, |seed| {
+        let cut = format!("--nodes 1600 --hosts 48 --cut-region eu-west --seconds 25 --seed {seed}");
+        let missed = |cores| Ok(run(&format!("{cut} {cores}"))?.failed_or_over_1_s_percent);
+        // The keys whose quorums are beyond the cut fail in both.
+        Ok(missed("--cores 2 --weak-hosts 2")? <= missed("--cores 8")? + 0.5)
+    });
+}
+
 /// The flag that names a file of three regions with these shares.
 fn network(name: &str, shares: &str) -> String {
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
