@@ -168,7 +168,7 @@ fn an_orderer_that_was_altered_before_the_switch_is_outvoted_at_it() -> Checked 
     expect_mended(ring, m)
 }
 
-/// For the switch and then a restart: how many spans one member is asked to hash while it answers none.
+/// For the switch and then a restart: the most spans of one range that a member is asked to hash while it answers none.
 fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
     let mut ring =
         filled(Settings { latency: Latency::Flat(round_trip), switch_from: None, ..Settings::default() })?;
@@ -186,7 +186,11 @@ fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
         let snared = ring.world.lift_snares();
         let spans = BTreeSet::from_iter(snared.iter().filter(|it| it.to == 0).map(|it| span(it.message())));
         ring.world.deliver(snared);
-        ring.settle().map(|_| spans.len())
+        // The range across zero is ordered as two.
+        let range = |first: Id| ring.world.machines.iter().filter(|it| it.id() < first).count();
+        let in_range = |nth| spans.iter().flatten().filter(|first| range(**first) == nth).count();
+        let most = (0..=3).map(in_range).fold(0, usize::max);
+        ring.settle().map(|_| most)
     };
     ring.world.settings.switch_from = Some(ring.world.now);
     let at_the_switch = count(&mut ring)?;
@@ -200,8 +204,7 @@ fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
 #[test]
 fn a_member_is_sent_no_more_spans_to_hash_than_a_round_trip_has_time_for() -> Checked {
     let [near, far] = [spans_to_hash_at_once(100)?, spans_to_hash_at_once(100 * MS)?];
-    assert!(near.iter().all(|spans| (1..=3).contains(spans)), "{near:?}");
-    assert!(far.iter().all(|spans| (11..=33).contains(spans)), "{far:?}");
+    assert_eq!([near, far], [[1; 2], [11; 2]]);
     Ok(())
 }
 
