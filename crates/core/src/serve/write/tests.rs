@@ -162,8 +162,9 @@ fn a_busy_orderer_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
 
 #[test]
 fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
-    for (others, has_last_try) in [(0, true), (40, false)] {
+    for (others, has_last_try) in [(0, true), (100, true), (140, false)] {
         let (mut case, mut submit) = Case::put();
+        case.bench.cx.links.note_round_trip(node(0).id(), ms(200));
         let try_again = |case: &mut Case| {
             case.bench.go_to(case.forwards.next_timer());
             let now = case.bench.cx.pace.real_now();
@@ -181,13 +182,24 @@ fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
             case.forwards.begin(&mut case.bench.env(), (), write, RealTime::default() + secs(18));
         }
         let mut end = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 });
-        if has_last_try {
-            assert_eq!(end, None);
+        assert_eq!(end, failed(Failure::Overloaded).filter(|_| !has_last_try));
+        if others == 0 {
             submit = try_again(&mut case);
             end = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 });
+            assert_eq!(end, failed(Failure::Overloaded));
         }
-        assert_eq!(end, failed(Failure::Overloaded));
     }
+}
+
+#[test]
+fn a_write_that_is_put_off_is_not_given_up_for_timeouts_that_a_queue_has_lengthened() {
+    let (mut case, submit) = Case::put();
+    for took in [100, 500, 500, 500, 500, 500] {
+        case.bench.cx.links.note_round_trip(node(0).id(), ms(took));
+    }
+    assert!(case.bench.cx.links.write_timeout(node(0).id()) > secs(1));
+    case.bench.go_to(Time(0) + secs(8));
+    assert_eq!(case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 }), None);
 }
 
 #[test]
