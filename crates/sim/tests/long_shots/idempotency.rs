@@ -236,6 +236,37 @@ fn a_key_takes_them_once_all_its_members_are_replaced_while_it_rests() -> Checke
     replace_all_members_after_a_burst(false)
 }
 
+/// The newcomers take longer to ask for all the notes than to take every seat.
+fn replace_all_members_of_many_busy_keys(seed: u64, do_they_leave: bool) -> Checked {
+    let settings = Settings { latency: Latency::Flat(2 * MS), copy_rate: None, ..Settings::default() };
+    let mut ring = Ring::formed(seed, Settings { tuning: Default::default(), ..settings }, 0..6)?;
+    let keys = Vec::from_iter(ring.keys_of(1).take(400));
+    let put_all = |ring: &mut Ring| {
+        let puts = Vec::from_iter(keys.iter().map(|key| ring.begin_keyed_put(0, key)));
+        let failures = Vec::from_iter(ring.wait_for(&puts)?.into_iter().filter_map(Result::err));
+        assert!(failures.is_empty(), "seed {seed}: {} failed, such as {:?}", failures.len(), failures[0]);
+        Checked::Ok(())
+    };
+    (0..20).try_for_each(|_| put_all(&mut ring))?;
+    for nth in 1..=3 {
+        ring.join_at(ringkeep_core::Id(ring.world.machines[1].id().0 - nth as u128), 6 + nth);
+    }
+    ring.wait(|ring| (1..=3).all(|m| ring.range_at(m, &keys[0]).is_none()))?;
+    (1..=3).filter(|_| do_they_leave).for_each(|m| ring.world.leave(m));
+    ring.run_for(if do_they_leave { 15 * SECOND } else { 0 })?;
+    put_all(&mut ring)
+}
+
+#[test]
+fn many_busy_keys_take_them_as_newcomers_take_every_seat_at_once() -> Checked {
+    (0..3).try_for_each(|seed| replace_all_members_of_many_busy_keys(seed, false))
+}
+
+#[test]
+fn many_busy_keys_take_them_once_the_members_that_newcomers_replaced_have_left() -> Checked {
+    (0..3).try_for_each(|seed| replace_all_members_of_many_busy_keys(seed, true))
+}
+
 /// So many puts a second under fresh keys, none waiting for another. Each must be applied.
 fn pour(ring: &mut Ring, key: &str, seconds: u64, rate: u64) -> Checked {
     let mut puts = Vec::new();
