@@ -37,6 +37,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md)
 - 2027-01-10 [A ring declares that it has grown](decisions/a-ring-declares-that-it-has-grown.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
+- 2027-01-10 [A restarted orderer goes last](decisions/a-restarted-orderer-goes-last.md)
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
 - 2027-01-10 [A manual for a newcomer](decisions/a-manual-for-a-newcomer.md)
 - 2027-01-10 [A flood is no slow line](decisions/a-flood-is-no-slow-line.md)
@@ -212,6 +213,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Three suspected late writes, of which two were real](bugs/three-suspected-late-writes.md)
 - 2027-01-10 [Seven founders drowned in their own misgivings](bugs/seven-founders-drowned.md)
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
+- 2027-01-10 [Newcomers asked newcomers for notes](bugs/newcomers-asked-newcomers-for-notes.md)
 - 2027-01-10 [Known issues that had no test](bugs/known-issues-that-had-no-test.md)
 - 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)

@@ -84,3 +84,18 @@ It costs a refused write up to a second more.
 
 So `internet-cut-half` stays a known issue, and these runs are too few to show a gain, or to unmark the others.
 In the run with 63, nearly all the slow writes that were logged waited for one owner, for seconds. Both failed runs also had requests refused at once, which no last try reaches. Neither was traced further.
+
+## Timeouts say nothing of a later try
+
+Two things kept that last try from happening. A cut leaves a few dozen requests waiting at each node, which passed for a flood. And the try needed two timeouts to be left, which the queues at the healing had lengthened to a second or more.
+So Redis writes were refused after 0.5 to 2 s of their 4. A flood now begins at 128 requests. Below that, a write reckons by round trips with no queue, since the orderer takes it only once its queue has gone.
+
+| short runs, with their disks in memory | dd6c6bf5 | with it |
+| --- | --- | --- |
+| `internet-cut-half`, with no request refused | 2 of 8; the rest refused 1 to 59 | 11 of 12; the other refused 12 |
+| `overload-network` | | 3 of 3 |
+
+The second build also has [a restarted orderer go last](../decisions/a-restarted-orderer-goes-last.md), but no node restarts in these scenarios. A simulated twin refused 4 writes in 32 seeds before, and none after.
+
+The queues have a cause of their own. In the twin, every line is full for the first second after the healing, and over half of that is relayed copies and rosters, for the requests that had been waiting.
+Thinning out the relays to a node that none has reached was built (`104931b7`), and not kept: 24 seeds had 480 requests over 1 s without it, and 469 with it.
