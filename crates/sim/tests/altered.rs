@@ -204,7 +204,9 @@ fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
 #[test]
 fn a_member_is_sent_no_more_spans_to_hash_than_a_round_trip_has_time_for() -> Checked {
     let [near, far] = [spans_to_hash_at_once(100)?, spans_to_hash_at_once(100 * MS)?];
-    assert_eq!([near, far], [[1; 2], [11; 2]]);
+    assert_eq!(near, [1; 2]);
+    // A node that has just started measures its round trips a little longer.
+    assert!(far.iter().all(|spans| (11..=12).contains(spans)), "{far:?}");
     Ok(())
 }
 

@@ -315,9 +315,10 @@ fn a_run_that_its_disk_has_not_recorded_is_not_given_its_seat() -> Checked {
 #[test]
 fn an_orderer_whose_disk_has_not_recorded_its_run_does_not_seat_it() -> Checked {
     let (mut ring, key) = ring_and_key(1, 5, 6)?;
-    ring.world.crash(1);
+    // A member that had not restarted would take its turn first.
+    (1..6).for_each(|m| ring.world.crash(m));
     ring.world.machines[1].stalled_until = ring.world.now + 60 * SECOND;
-    ring.world.start(1);
+    start(&mut ring, 1..6);
     let unrecorded = ring.world.machines[1].status().unwrap().me.boot;
     ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.ordering))?;
     ring.world.crash(4);
