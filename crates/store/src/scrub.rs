@@ -52,7 +52,7 @@ impl Scrub {
         }
         for run in &view.runs {
             // The last row may end well past the budget.
-            let mut left = budget + STRETCH_LEN;
+            let mut left = budget.saturating_add(STRETCH_LEN);
             for table in run.tables_from(self.next) {
                 let start = u64::from(table.block_from(self.next).start);
                 let Some(rest) = left.checked_sub(u64::from(table.listing.rows_len) - start) else {
