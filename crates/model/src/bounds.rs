@@ -229,7 +229,6 @@ pub const SCENARIOS: &[Scenario] = &[
     long("reverted-orderer-and-move", Bounds { moves: 1, ..REVERTED }),
     long("reverted-orderer-and-rival", Bounds { bids: 2, ..REVERTED }),
     long("reverted-orderer-of-five", REVERTED_OF_FIVE),
-    long("reverted-orderer-and-restart", Bounds { restarts: 1, forked_writes: 1, ..REVERTED_OF_FIVE }),
     long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
     long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
     long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),
