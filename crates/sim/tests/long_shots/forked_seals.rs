@@ -67,7 +67,8 @@ fn finish_a_forked_seal(restart_lead: Micros, hide_the_rest: fn(&mut Ring) -> Ch
     ring.world.deliver(vec![handover]);
     ring.run_for(25 * MS)?;
     ring.world.cuts.clear();
-    ring.run_for(600 * MS)?;
+    // Only the orderer shows the seal, so the rival first waits for the fifth promise.
+    ring.run_for(2 * SECOND)?;
     hide_the_rest(&mut ring)?;
     if let Ok(Response::Value(record)) = ring.get(NEWCOMER, &key)? {
         assert_eq!(record.map(|it| it.version), put.version, "a get is stale");
