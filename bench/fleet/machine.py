@@ -26,7 +26,7 @@ from archivist import digest_of_catalog, digest_of_export, write_catalog
 
 BASE_PORT, BUNDLE_PORT, COLLECTOR_PORT = 15000, 14999, 7399
 GATEWAY_MBIT_S = 1000
-BULK_SECONDS_MAX = 100
+BULK_SECONDS_MAX = 150
 SLOW_LINES_KEPT = 150
 COSTS = ["sent_bytes_per_second", "addresses_met_in_30s", "cpu_percent", "rss_mib"]
 
@@ -180,11 +180,11 @@ def catalog() -> None:
 
 
 def bulk() -> None:
-    """Imports the catalog, exports the whole ring and restores that. Takes two places, as `gateway` does.
+    """Takes two places, as `gateway` does, and then `import` of the catalog, `export` or `restore` of that.
 
-    No load may run meanwhile. Later gets show whether the load's records came through unchanged.
+    No load may run from the export on. Later gets show whether the load's records came through unchanged.
     """
-    sender, target = (plan.machines[int(it)] for it in args.words)
+    sender, target = (plan.machines[int(it)] for it in args.words[:2])
     if me == sender:
         os.environ["XDG_STATE_HOME"] = str(args.dir)
         program = ["timeout", BULK_SECONDS_MAX, args.tools / "ringkeep"]
@@ -193,8 +193,8 @@ def bulk() -> None:
             "export": ["export", "--out", args.dir / "export.jsonl"],
             "restore": ["import", args.dir / "export.jsonl"],
         }
-        for name, words in commands.items():
-            began = time.time()
+        for name in args.words[2:]:
+            began, words = time.time(), commands[name]
             process = spawn(name, *program, *words, "--json", "--node", *entrance(target)[1:])
             process.wait()
             mark(name, began, time.time())

@@ -146,6 +146,17 @@ def describe_phase(name: str, began: float, ends: list[tuple[float, Record]]) ->
     describe_last([(end - began, record) for end, record in ends], began, max(most, began + 12))
 
 
+def describe_piles(began: float, ended: float) -> None:
+    """A burst of joins leaves ranges piled up on the first nodes, which must go on serving them."""
+    for at in range(int(began), int(ended), 20):
+        lines = [[line for line in it.watch if at <= line["time"] < at + 20] for it in members]
+        most = max((line["ranges_max"] for own in lines for line in own), default=0)
+        stuck = sum(own[-1]["levels"].get("ranges_without_quorum", 0) for own in lines if own)
+        print(
+            f"  second {at - int(began)}: at most {most:.0f} ranges on a node; {stuck:.0f} reports of no quorum"
+        )
+
+
 def describe_load(name: str, records: list[Record], watched: list[list[Record]], skip: float) -> None:
     began = max(it.marks[name][0] for it in records) + skip
     ended = min(it.marks[name][1] for it in records)
@@ -228,6 +239,7 @@ speeds = [it.gauge["speed"] for it in members]
 print(
     f"speeds: {min(speeds) / statistics.median(speeds):.2f} to {max(speeds) / statistics.median(speeds):.2f}"
 )
+describe_piles(min(it.marks["forming"][0] for it in members), members[0].marks["serving"][0])
 for name in members[0].marks:
     start = min(it.marks[name][0] for it in members)
     if name == "serving":

@@ -96,5 +96,7 @@ with gzip.open(out / "watch.jsonl.gz", "wt") as file:
             line["counted"] = {name: round(count, 3) for name, count in counted.items() if count}
             counted.clear()
             line["levels"] = sum(map(Counter, levels.values()), Counter[str]())
+            held = ([it[name] for name in it if name.startswith("ranges{")] for it in levels.values())
+            line["ranges_max"] = max(map(sum, held), default=0)
             line["known_peers"] = sorted(it.get("known_peers", 0) for it in levels.values())[::16]
         print(json.dumps(line), file=file, flush=True)

@@ -169,3 +169,14 @@ The question was whether imports and exports now keep their pace among thousands
 [Scale](../../docs/scale.md#bulk-work-through-one-gateway) has the rates. New records went in at 33,000 a second, with the gateway's machine 12% busy and the median member's 32%.
 **Their export went back in at a steady 850.** Without its manifest it ran at 600, shuffled at 17,000, and by 0.4.1's command, which does not sort, at 12,000. So the order is the cause, and not that the keys exist.
 One orderer's line carries about 350 records a second, which suggests that two or three ranges were at work at a time. Two exports, before and after, held exactly the 1.5 million records.
+
+## The third run
+
+### The questions, before it
+
+1. Does a ring of 20,000 that forms in 90 s now hold? [3,200 did not tell](../bugs/seven-founders-drowned.md#a-smaller-run-did-not-confirm-it) the mended build from the old one.
+2. Do 20,000 real processes meet the targets for gets, writes and failures, with every answer checked and a region cut off at the full rate?
+3. What does one real gateway carry now, and how fast are an import, an export and a restore through it? Its admission and the command's pace have changed since.
+
+Twice, 125 machines left the second question open: those whose hosts took half of their time had too little left for 160 nodes. Which machines those will be can't be foreseen. In the second run, a machine's stolen time
+while it served had a correlation of 0.2 with its gauge, and 0.5 with that of three minutes before. So this run has 170 machines, of about 118 nodes, which need a quarter of their cores.
