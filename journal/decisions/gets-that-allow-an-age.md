@@ -77,11 +77,83 @@ One run each, with an age of 10 s. Waits are p50 / p99 in ms.
 A Redis answer waits for those before it on its connection. Over HTTP at 3,000 a second, on a busy machine, gets took 30 / 54 and 29 / 68.
 Other such runs had a p99 of 200 to 259. The likely cause is that a gateway among 20,000 waited up to two minutes to measure its position, as one run showed. A reader with no position can't tell which member is nearest.
 
+## The slowest hundredth
+
+Each errand was traced in the simulator, with an age of 10 s. These are percentages of all gets, at or over the p99.
+
+| the get was slow because | 1,000 nodes on `wan.json` | with the rule below | 2,000 on cities | with a rule like it |
+| --- | --- | --- | --- | --- |
+| No member is nearer | 0.41 | 0.80 | 0.22 | 0.67 |
+| **A farther member was asked** | **0.47** | 0.02 | **0.71** | 0.26 |
+| A datagram was lost | 0.10 | 0.15 | 0.05 | 0.05 |
+| The member had no vouch | 0.02 | 0.03 | 0.02 | 0.02 |
+
+I had expected losses and missing vouches. But routes bend, and no positions fit them all. From Oceania, South Asia is 170 ms away and seemed 240 to 295, so readers asked America, at 220.
+
+| way | p99: `wan.json`; cities | bytes a second on `wan.json` |
+| --- | --- | --- |
+| As it was | 185.0; 247.9 | 7,294 |
+| Correct positions by what pings have shown of each place | 183.0; 246.7 | 7,342 |
+| And by what reads have | 176.0; 247.4. Between cities, the errors are those of pairs, not of places. | 7,384 |
+| A reader whose nearest member seems over 130 ms away asks up to two more, within 80 ms of that | 175.3; 240.2 | 7,852 |
+| Over 200 ms: all within 80 | 180.8; 239.0 | 7,299 |
+| **Over 175 ms: all within 80** | **175.3; 237.5** | 7,430 |
+
+Those are single runs of seed 1. With seeds 2 and 3, the last took `wan.json` from 183.5 to 174.7 and from 175.2 to 172.1, for 0 to 2% more bytes. Between cities it costs 7%.
+As it was kept, it leaves out members whose round trip was measured. Those are no guesses, and a queue on the reader's own line must not make it ask seven. The commit `611219a1` has the trials and the trace.
+
+On 600 real processes, `aged` ran alone on a quiet machine, in turn with the commit before. No request failed.
+
+| | p50 / p99 of gets | the mean node's bytes a second | writes |
+| --- | --- | --- | --- |
+| Before | 37.4 / 188; 37.6 / 216; 37.7 / 189 | 7,660; 7,843; 7,788 | 152 / 321; 155 / 320; 153 / 324 |
+| With the rule | 37.2 / **189**; 38.7 / 180; 38.4 / 178 | **7,862; 7,878; 7,930** | 151 / 322; 154 / 323; **185** / 327 |
+
+Each run draws new regions and keys, and I take the writes' 185 for that: the rule touches no write, and a simulated seed's median has moved as far for a changed seat.
+
+### What stops the p99, and the bytes
+
+**The p99** moves in steps. From East Asia, a range with no member nearer than eastern America is 180 ms away, or 189 with jitter and a real machine. Gets with no member under 180 were 0.5% in the simulated ring above,
+and losses add 0.15. But the top key is 9% of a small ring's gets, and East Asia a tenth of its readers. So where that one key falls so, the p99 is on that step whoever is asked. That fits the one run at 189, which was not traced.
+
+**The bytes.** This is what a node sends a second, of 600 simulated ones and before the rule, with each datagram's headers shared among its messages.
+
+| for | bytes | could it go? |
+| --- | --- | --- |
+| Writes: six copies, their receipts, and each sent twice to its orderer | 2,650 | The second sending is 250, and holds the writes' p99. |
+| One question and answer for each get that misses the cache | 1,650 | No |
+| A far reader's second question and answer | 400 | Then 0.2% more of the gets would be over 200 ms, by estimate, which is more than the p99 has to spare. |
+| Postmarks, of 12 bytes each, with their share of the headers | 900 | No. A node that is put back finds out by them. |
+| Vouches, and the beats that confirm them or keep a range | 550 | About 60, by sending no notice of an unchanged state |
+| The ring's upkeep and its clock | 950 | 200 of it ends after a ring's first minute. |
+| In all | 7,100 | |
+
+So this design's floor is 7.1 to 7.4 KB in the simulator, and the rule adds up to 0.14. Real nodes send 0.5 more, which was not traced: they have just joined, and the simulator's start with their positions and tables.
+The two targets pull against each other, and the wait was given the bytes.
+
+## The seat for remote readers
+
+A range's last seat goes to the candidate that leaves the others, as a sample of all readers, nearest to a member. Zones and slow lines still come first. The first trial's code was lost, so it was written again, in `611219a1`.
+These are simulated, with 1,000 nodes and without the rule above.
+
+| | as it is | with the seat |
+| --- | --- | --- |
+| Gets with an age, p99, in three seeds | 185.0; 183.5; 175.2 | 168.7; 170.3; 169.8 |
+| Writes beside them, median | 151.8; 148.0; 150.8 | **174.1**; 149.3; 153.3 |
+| 2,000 on cities: gets with an age; writes | 53.8 / 247.9; 173.8 / 359.7 | 54.2 / 241.3; 176.3 / 362.0 |
+| Plain gets; writes | 129.4 / 244.2; 151.6 / 319.5 | 130.7 / 244.9; 158.5 / 318.2 |
+| Through a gateway: plain gets; writes | 105.1 / 167.1; 126.8 / 206.1 | 105.9 / 178.6; 128.6 / 216.8 |
+| 50 joins: changes of rosters; bytes a second that a node copies | 292; 26 | 329; 32 |
+| eu-west is cut off: failed or over 1 s outside; changes of rosters | 0.11%; 1,638 | 0.14%; 1,847 |
+
+It does not reach 150, likely because a range's 16 candidates are a poor sample of its readers, and often none of them is in Oceania or South America. It gains 2 to 7 ms more than the rule, for every write, every gateway and an eighth more moves.
+Every ring would also move ranges at the upgrade, and releases would disagree on placement until then. It was not kept.
+
 ## What was not kept, or not removed
 
 | | why |
 | --- | --- |
-| The seat for remote readers | On 1,000 nodes it took these gets' p99 from 185 to 170, and gained nothing on cities. It cost every write 5 ms at the median, and a gateway's plain gets and writes 9 to 10 ms at p99. The commit "Give a range's last seat to its remotest readers" has it, and the next removes it. |
+| The seat for remote readers | It was tried twice, and [loses overall](#the-seat-for-remote-readers). |
 | Hubs' rounds and grants stay | Plain gets of a hot key need all of them. These gets share only the choice of a hub, and the word that a key is hot. |
 
 ## What failed

@@ -136,6 +136,6 @@ In an overload on the crowded machine, the marks that date each connection's byt
 
 **Gets that allow an age.** The model's floor is 34 / 171 on `wan.json` and 42 / 223 between cities, and the simulator gives 185 and 247. So the targets leave no room for a real machine, whose best p99 was 189.
 Through a gateway the floor is 0 / 49. At the full rate its ports rest for up to 8 ms, which a request meets twice, and that fits the median of 18. By Redis a cached answer also waits behind a far one.
-The *seat for remote readers* was not tried on real processes, or again since [its one simulated trial](../decisions/gets-that-allow-an-age.md#what-was-not-kept-or-not-removed).
+The slowest gets and the *seat for remote readers* were [looked into later](../decisions/gets-that-allow-an-age.md#the-slowest-hundredth).
 
 **A volunteer's CPU and disk** have [their own entry](../decisions/what-20000-processes-asked-for.md#processor-time): wake-ups with cold caches, and a floor of 2.0 GB a day. The disk was not measured again.

@@ -38,7 +38,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 
 - [For requests beside faults](steady-in-0.5.0.md#what-stops-the-rest): a get that has the members finish a write, serving through a change of members, and seats by uplink. A restarted orderer could also leave its turn to its heir.
 - For uneven machines: readers that know where a range is, members that keep their seats, and shares that follow a node's room.
-- Encoding a record only once, and the seat for remote readers.
+- Encoding a record only once.
 - The modules `pressure` and `fellows`, and a narrow interface for the clock, whose files are only split by job.
 
 ## Promises that were narrowed
