@@ -151,10 +151,8 @@ def describe_piles(began: float, ended: float) -> None:
     for at in range(int(began), int(ended), 20):
         lines = [[line for line in it.watch if at <= line["time"] < at + 20] for it in members]
         most = max((line["ranges_max"] for own in lines for line in own), default=0)
-        stuck = sum(own[-1]["levels"].get("ranges_without_quorum", 0) for own in lines if own)
-        print(
-            f"  second {at - int(began)}: at most {most:.0f} ranges on a node; {stuck:.0f} reports of no quorum"
-        )
+        stuck = sum(own[-1]["levels"].get('ranges{phase="no_quorum"}', 0) for own in lines if own)
+        print(f"  second {at - int(began)}: at most {most:.0f} ranges on a node; {stuck:.0f} with no quorum")
 
 
 def describe_load(name: str, records: list[Record], watched: list[list[Record]], skip: float) -> None:

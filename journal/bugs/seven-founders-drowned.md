@@ -34,8 +34,36 @@ The question was whether the old build collapses, and the new one not, when node
 Each is one run. No sample had more than three ranges without a quorum, in either build. So ranges pile up at this size too, by chance, but the circle did not close, and **these runs don't tell the builds apart.**
 The mend rests on the profile alone.
 
+## It collapsed again
+
+A probe still went through all of a node's pieces, so all of them together cost the square. Now it looks only at its own, and `a_probe_sets_a_founder_to_work_on_one_of_its_hundreds_of_pieces` holds it to that.
+With both mends, at `26bfd9ff`, 20,000 again joined within 90 s, on 170 machines. All were ready after 132 s, and **the ring did not hold.**
+
+| second | the most ranges on one node | the most without a quorum, on one machine |
+| --- | --- | --- |
+| 20 to 40 | 253 | 0 |
+| 60 to 80 | 998 | 1 |
+| 80 to 100 | 1,047 | 394 |
+| 100 to 120 | 1,764 | 859 |
+| 160 to 320, under a load of 29,000 puts a second | 1,140 to 2,016 | 812 to 988 |
+
+65% of those puts were refused, at an even rate to the end. So the quorums were lost before any load, and the load may have kept them lost. It was watched for only 30 s without.
+
+**The processor was no longer what stopped them.** The busiest protocol threads on two of the three machines took 44% of a core, and no function had over 11% of that. But the ring's first three nodes still held two thirds of all IDs,
+mostly under the roster of three that they began with. Their lines of 1.25 MB/s were flooded:
+
+| the first three, in one second at the end | | | |
+| --- | --- | --- | --- |
+| MB of routes that it tried to send | 4.7 | 9.8 | 21.9 |
+| MB of ballots | 0.26 | 0.23 | 3.0 |
+| Addresses that it had met in 30 s | 13,640 | 13,244 | 10,603 |
+| The rate that it had learned for its line, in KB/s | 103 | 32 | 208 |
+
+The founder's packets took 2.3 s to any peer and back. It heard neither of the other two in time, and so could hand nothing over. Which messages the routes were was not traced.
+My guess is reports with a roster, for entry nodes that had asked the 20,000 rightful members in vain, and announcements of each stuck piece.
+
 ## Left
 
-- Ranges still split faster than they are handed over, so a burst of joins leaves hundreds on a few nodes for a minute or two.
-- A probe still costs time in proportion to the node's pieces, so all of them together cost its square. Whether 700 pieces are now borne is not known.
-- No test fails without the mend, as it changes nothing but time.
+- Ranges split faster than they are handed over: by second 40, with 5,000 nodes, the founder had 250. The mend is likely there. A span that waits for its first seven members could move whole, or in a few parts, so that the work doubles its hands at each step.
+- A node tries to send routes far past its line's rate, though they are its least urgent class.
+- No test shows the collapse.

@@ -13,8 +13,6 @@
 
 ## Mends that real nodes have not confirmed at size
 
-- [A restore keeps its spread](../decisions/an-import-sorts-piles.md#the-sort-undid-a-restores-spread). At best that brings back 12,000 records a second, or 46 hours for 2 billion.
-- [Seven founders drowned](../bugs/seven-founders-drowned.md) when 20,000 joined in 90 s. No ring of that size has been formed since the mend.
 - [The window for hashing](../bugs/hashing-a-range-held-requests-up.md) was widened after its timings.
 
 ## Safety with no model
@@ -36,6 +34,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 
 ## Not built
 
+- A bound on how far ranges split ahead of their handing over. Without it, [a ring of 20,000 that forms in 90 s still collapses](../bugs/seven-founders-drowned.md#it-collapsed-again).
 - [For requests beside faults](steady-in-0.5.0.md#what-stops-the-rest): a get that has the members finish a write, serving through a change of members, and seats by uplink. A restarted orderer could also leave its turn to its heir.
 - For uneven machines: readers that know where a range is, members that keep their seats, and shares that follow a node's room.
 - Encoding a record only once.

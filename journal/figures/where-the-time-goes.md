@@ -180,3 +180,29 @@ One orderer's line carries about 350 records a second, which suggests that two o
 
 Twice, 125 machines left the second question open: those whose hosts took half of their time had too little left for 160 nodes. Which machines those will be can't be foreseen. In the second run, a machine's stolen time
 while it served had a correlation of 0.2 with its gauge, and 0.5 with that of three minutes before. So this run has 170 machines, of about 118 nodes, which need a quarter of their cores.
+
+### The answers
+
+At `26bfd9ff`, one run, built as a package is but with the second run's profile. It took 578 core-hours, of which 140 went on the first question. [Scale](../../docs/scale.md#20000-real-processes) has the figures.
+
+1. **No.** [It collapsed again](../bugs/seven-founders-drowned.md#it-collapsed-again), by its first three nodes' lines. The same program then formed a ring in stages: 13 machines began, 24 followed at 25 s and the rest at 50, and each spread its starts until second 135. No node of that ring held over 33 ranges.
+2. **Nearly, when calm.** Most of the earlier tails were the machines'. Cold gets meet their target, failures under `steady` churn meet theirs, and writes miss by 5 ms at p99. All gets miss by 11 and 29 ms, on quiet machines too:
+   through the 113 with under 10% stolen they took 152 / 288. So that gap is the hot keys', and the simulator's hubs cost only 9 ms at the median. `rough` churn and the cut still miss.
+3. **A gateway carries more, and still queues with cores to spare.** A restore runs at 77,000 records a second, where it ran at 2,000.
+
+| | second run | third run |
+| --- | --- | --- |
+| Machines; their time that was stolen; those with over 30% | 125; 18%; 30 | 170; 9%; 10 |
+| The median machine was busy | 45% | 32% |
+| Loading 5 million records: half; 90%; the last | 73; 75; 96 s | 34; 36; 42 s |
+| Gets; cold ones; writes | 167 / 478; 137 / 401; 185 / 609 | 151 / 294; 134 / 260; 160 / 335 |
+| Gets that allow an age | 46 / 258 | 41 / 193 |
+| Failed or over 1 s: `steady`; `rough` | 0.18%; 0.63% | 0.0003%; 0.17% |
+| The cut, outside it: the same in the first 10 s; from then on | 18%; 1.2% | 6.8%; 0.65% |
+| The median machine was busy in those 10 s | 87% | 72% |
+| Healing: half; 90%; the last | 11; 29; 69 s | 4; 21; 66 s |
+| The most that a gateway served by Redis; with ages | 60,000; 117,000 | 84,000; all of 150,000 |
+| Import; export; restore, in records a second | 2,300 to 13,000; 91,000; 2,000 | 91,000; 130,000; 77,000 |
+
+The code and the machines both differ, so no row shows what one change gained. The five machines that healed last had 19 to 58% stolen. The restore was stopped at 81%, to keep the run within its cost.
+At the gateway's limit, its hatches took 1.5 cores, its lanes 1.3, its ports 0.8 and its protocol's thread 0.5. Each queued for a core about as long as it ran, or longer, while a quarter of the machine was idle.
