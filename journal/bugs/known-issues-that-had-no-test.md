@@ -1,6 +1,6 @@
 # Known issues that had no test
 
-Each was staged again. All figures are simulated, but for the disks'.
+Each was staged again. All figures are simulated, but for the disks' and the links'.
 
 ## Mended
 
@@ -20,6 +20,9 @@ Requests that come before word of the recovery are still refused. With a deadlin
 
 One seed had once sent a copy of a write just after its deadline. A story now has every write resent until its time is up, on a throttled line. It passed 60 seeds, and fails at once if ended attempts stay in the queue.
 
+A repair over real links had missed its target of 10 s plus 1.5 times its floor. `ringkeep-load bench links --measure crash --nodes 10` met it on a busy machine: 18 s against 20.5 with 150,000 keys, and 37 against 43 with 400,000.
+That is one run of each, on another rig than the misses, so the issue stays listed.
+
 ## Still open, and now with tests
 
 | issue | what shows it |
@@ -29,3 +32,5 @@ One seed had once sent a copy of a write just after its deadline. A story now ha
 | A recovery fills a disk. | 210 and 220 MB filled one of 400 MiB in four runs of four. 150 and 180 MB left over 30 MB. Its exit code of 4 [had been mended](full-nodes-that-lacked-nothing-were-not-seated.md). |
 | A Redis read is refused late. | A read's time begins when its connection has room for it, unless all before it are stuck. Dating it by its arrival would let stuck keys fail the sound ones behind them. The recorded loads had short pipelines and a starved machine, so theirs may have waited for another reason. |
 | Rare seeds, waits after 20 deaths, and weak hosts in a cut | Large or long simulations, which run only when asked for |
+
+No range that stops until `recover` has a small fix. [Earlier trials](ranges-that-still-stop.md#attempts) lost safety, and a ring that never forms needs a new round of messages.
