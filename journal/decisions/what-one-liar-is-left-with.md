@@ -67,3 +67,8 @@ None is built.
 ## The proof of a get
 
 Reports that all agree now need only be a quorum, and a test compares that with the long way. The main model had its own entry into the rule, without the two holders. It now seconds each report by a seat that has no vote.
+
+## Two seeds in which the liar was the orderer
+
+Seeds 61000358 and 61000362, with `--twist liar`, judged a keyed write anew, and one applied it twice. In both the liar ordered the key as it sent newcomers their notes, with the tags stripped. An orderer's word needs no second, as it could forge the record itself.
+That is the stated limit, so the simulator's liar now spares the notes of keys that it orders, as it does their pages. The change redraws those seeds, so the cause rests on their traces.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::wire::{Lie, Outcome, ToEntry};
+use ringkeep_core::wire::{Lie, Outcome, ToEntry, ToOrderer};
 use ringkeep_core::{
     Boot, Id, Message, Note, Packet, Record, RecordKind, Row, Stamp, Summary, Table, Tick, Trail, codec,
 };
@@ -233,22 +233,27 @@ impl World {
     pub(crate) fn tell_lies(&mut self, m: usize, to: Id, packet: &mut Packet) {
         let machine = &mut self.machines[m];
         let Some(lie) = machine.lie else { return };
-        // An orderer is believed, so the pages of one are left alone.
+        // An orderer is believed, so the pages and notes of one are left alone.
         let (is_page, is_fetched) =
             (crate::is!(Entry(Outcome { .. })), crate::is!(Orderer(Reply { reply: Fetched { .. }, .. })));
-        let status = packet.messages.iter().any(is_page).then(|| machine.status()).flatten();
-        let is_passed = |message: &Message| {
-            let Message::Entry(ToEntry::Outcome { outcome: Outcome::Page(page), .. }) = message else {
-                return false;
-            };
-            let first = page.records.first().map(|record| Id::of_key(&record.key));
-            let mut held =
-                status.iter().flat_map(|it| &it.ranges).filter(|it| first.is_some_and(|id| covers(it, id)));
-            held.next().is_some_and(|range| !range.ordering)
+        let is_excerpt = crate::is!(Orderer(Recalled { .. }));
+        let status = packet
+            .messages
+            .iter()
+            .any(|it| is_page(it) || is_excerpt(it))
+            .then(|| machine.status())
+            .flatten();
+        let orders =
+            |id| status.iter().flat_map(|it| &it.ranges).find(|it| covers(it, id)).map(|it| it.ordering);
+        let is_believed = |message: &Message| match message {
+            Message::Entry(ToEntry::Outcome { outcome: Outcome::Page(page), .. }) => {
+                page.records.first().and_then(|record| orders(Id::of_key(&record.key))) != Some(false)
+            }
+            Message::Orderer(ToOrderer::Recalled { id, .. }) => orders(*id) == Some(true),
+            _ => is_page(message),
         };
         let true_copies = Lie::copies_in(packet);
-        let told =
-            lie.tell(packet, |it| is_page(it) && !is_passed(it) || machine.fetches_truly && is_fetched(it));
+        let told = lie.tell(packet, |it| is_believed(it) || machine.fetches_truly && is_fetched(it));
         machine.lies_told += told;
         if told > 0 {
             self.totals.plights.note(Plight::Lied);
