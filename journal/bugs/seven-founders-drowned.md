@@ -66,4 +66,4 @@ My guess is reports with a roster, for entry nodes that had asked the 20,000 rig
 
 - Ranges split faster than they are handed over: by second 40, with 5,000 nodes, the founder had 250. The mend is likely there. A span that waits for its first seven members could move whole, or in a few parts, so that the work doubles its hands at each step.
 - A node tries to send routes far past its line's rate, though they are its least urgent class.
-- No test shows the collapse.
+- The simulator shows a like spiral when 500 join a ring of eight within 20 s, on lines of 1 Mbit/s: the requests that fail rise steadily to over half. That is `known_issue_a_burst_of_joins_swamps_a_new_ring`. It was not traced to the same messages.
