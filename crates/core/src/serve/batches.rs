@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
@@ -28,6 +29,8 @@ pub(super) struct Wanted {
     pub deadline: RealTime,
 }
 
+type OfOneKey = SmallVec<[Wanted; 1]>;
+
 /// The gets of one range that have come since the node last sent anything.
 struct Gathered {
     span: Span,
@@ -37,8 +40,10 @@ struct Gathered {
 
 struct Batch {
     orderer: Contact,
-    /// By their places in the message, until each is answered.
-    gets: Vec<Option<Wanted>>,
+    /// By their keys' places in the message, until each is answered.
+    gets: Vec<OfOneKey>,
+    /// How many gets it had, and how many of its keys are unanswered.
+    len: usize,
     open: usize,
     sent_at: Time,
     timeout_at: Time,
@@ -70,13 +75,12 @@ fn likely_orderer(env: &Env, id: Id) -> Option<(Span, Peer)> {
 }
 
 impl Batches {
-    /// Whether a batch that is mostly of this key is late. An orderer sends the record once for each get in a batch, so a
+    /// Whether a batch that is mostly of this key is late. An orderer sends the record once for each batch, so a
     /// hot key would fill a line that is slower than it seemed.
     fn is_swamped_by(&self, env: &Env, id: Id) -> bool {
         self.sent.iter().next().is_some_and(|(_, oldest)| {
             env.cx.now - oldest.sent_at > env.cx.config.tuning.near
-                && 2 * oldest.gets.iter().flatten().filter(|get| get.id == id).count()
-                    > oldest.gets.len().max(2)
+                && 2 * oldest.gets.iter().flatten().filter(|get| get.id == id).count() > oldest.len.max(2)
         })
     }
 
@@ -104,38 +108,52 @@ impl Batches {
     /// Sends what has been gathered. A few gets are sooner read from the members.
     pub fn send(&mut self, env: &mut Env) -> bool {
         let has_gathered = !self.gathered.is_empty();
-        while let Some((_, Gathered { orderer, gets, .. })) = self.gathered.pop_first() {
+        while let Some((_, Gathered { orderer, mut gets, .. })) = self.gathered.pop_first() {
             let Some(orderer) = orderer.filter(|_| gets.len() >= env.cx.config.tuning.batch_gets_min) else {
                 self.returned.extend(gets);
                 continue;
             };
             env.cx.modes.note(Mode::SharedCheck);
             let (sent_at, timeout) = (env.cx.now, backoff(env.cx.links.write_timeout(orderer.id()), 1));
-            let mut rest = gets.into_iter();
-            while rest.len() > 0 {
-                let gets: Vec<Option<Wanted>> = rest.by_ref().take(BATCH_LEN_MAX).map(Some).collect();
-                let (batch, ids) = (env.cx.next_serial(), gets.iter().flatten().map(|get| get.id).collect());
+            gets.sort_by_key(|get| get.id);
+            let mut rest = gets.into_iter().peekable();
+            while let len @ 1.. = rest.len() {
+                let mut gets = Vec::<OfOneKey>::with_capacity(len.min(BATCH_LEN_MAX));
+                while gets.len() < BATCH_LEN_MAX
+                    && let Some(id) = rest.peek().map(|get| get.id)
+                {
+                    gets.push(std::iter::from_fn(|| rest.next_if(|get| get.id == id)).collect());
+                }
+                let (batch, ids) = (env.cx.next_serial(), gets.iter().map(|gets| gets[0].id).collect());
                 env.cx.send(&orderer, ToOrderer::GetMany { batch, ids });
                 self.sent.insert(
                     batch,
-                    Batch { orderer, open: gets.len(), gets, sent_at, timeout_at: sent_at + timeout },
+                    Batch {
+                        orderer,
+                        len: len - rest.len(),
+                        open: gets.len(),
+                        gets,
+                        sent_at,
+                        timeout_at: sent_at + timeout,
+                    },
                 );
             }
         }
         has_gathered
     }
 
-    /// Takes out a get that its orderer has answered.
-    pub fn take(&mut self, batch: u64, index: u8) -> Option<Wanted> {
-        let (get, open) = self.sent.update(batch, |batch| {
-            let get = batch.gets.get_mut(usize::from(index))?.take()?;
-            batch.open -= 1;
-            Some((get, batch.open))
-        })??;
+    /// Takes out the gets of a key that their orderer has answered.
+    pub fn take(&mut self, batch: u64, index: u8) -> OfOneKey {
+        let taken = self.sent.update(batch, |batch| {
+            let gets = batch.gets.get_mut(usize::from(index)).map(std::mem::take).unwrap_or_default();
+            batch.open -= usize::from(!gets.is_empty());
+            (gets, batch.open)
+        });
+        let Some((gets, open)) = taken else { return OfOneKey::new() };
         if open == 0 {
             self.sent.remove(batch);
         }
-        Some(get)
+        gets
     }
 
     fn give_up(&mut self, batch: u64) {
@@ -145,8 +163,8 @@ impl Batches {
 
     pub fn handle_declined(&mut self, env: &Env, batch: u64, index: Option<u8>) {
         if let Some(index) = index {
-            let get = self.take(batch, index);
-            self.returned.extend(get);
+            let gets = self.take(batch, index);
+            self.returned.extend(gets);
         } else if let Some(Batch { orderer, .. }) = self.sent.get(batch) {
             self.resting.insert(orderer.id(), env.cx.now + REST);
             self.give_up(batch);
