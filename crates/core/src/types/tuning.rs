@@ -118,7 +118,7 @@ impl Default for Tuning {
             entry_awaited_len_max: 24 << 20,
             admission_window: 256,
             lanes: 0,
-            shift_starts_max: 256,
+            shift_starts_max: 4096,
             lanes_open_at: 1024,
 
             session_generation_len: 1 << 15,
