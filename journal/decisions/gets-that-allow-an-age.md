@@ -100,7 +100,7 @@ I had expected losses and missing vouches. But routes bend, and no positions fit
 | **Over 175 ms: all within 80** | **175.3; 237.5** | 7,430 |
 
 Those are single runs of seed 1. With seeds 2 and 3, the last took `wan.json` from 183.5 to 174.7 and from 175.2 to 172.1, for 0 to 2% more bytes. Between cities it costs 7%.
-As it was kept, it leaves out members whose round trip was measured. Those are no guesses, and a queue on the reader's own line must not make it ask seven. The commit `611219a1` has the trials and the trace.
+As it was kept, it leaves out members whose round trip was measured. Those are no guesses, and a queue on the reader's own line must not make it ask seven. Cities then gave 53.7 / 237.9. The commit `611219a1` has the trials and the trace.
 
 On 600 real processes, `aged` ran alone on a quiet machine, in turn with the commit before. No request failed.
 
