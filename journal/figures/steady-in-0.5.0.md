@@ -53,7 +53,31 @@ None of these is shown to be a floor.
 | From its healing on | 94 | Writes are [refused as it heals](../bugs/writes-are-refused-as-a-cut-heals.md). |
 
 Six simulated rings agree on the shape: 308 misses in the first 10 s, 122 from the healing on, and none between. Their share is lower, at 1.2%.
-The mends that would bear on it were not built: choosing seats by uplink, serving through a change of members, and a get that has the members finish a write.
+The mends that would bear on it were not built: choosing seats by uplink, and serving through a change of members.
+
+**A get that has the members finish a write** would end few of them, and so was not built. It helps only a get that has a quorum's reports and no proof, and takes another round trip to that quorum.
+These are the misses of `day --seeds 0..8`, by a build that noted when each get first had a quorum:
+
+| requests that failed or took over 1 s | `bare` | `bare-busy` |
+| --- | --- | --- |
+| All | 577 | 3,800 |
+| Writes | 405 | 2,153 |
+| Gets with a quorum within 0.5 s, which it could end in time | **55 (10%)** | **61 (2%)** |
+| Gets with a quorum within 1 s, which it could only shorten | 43 | 63 |
+| Gets with a later quorum, or none | 42 | 842 |
+| Other gets, such as those that waited in the line | 32 | 681 |
+
+**The slow member's line is what stops the rest.** Of those misses, 71% and 89% came in the first 10 s. In a twin of `internet-bare-quorum`, that member is in most ranges' only quorum, and its 1 Mbit/s is full for the first 6 s.
+Its modem drops up to half of what it sends until its rate is found. New orderers then fetch the writes that it has missed, through the same line. A round trip to it takes over 0.4 s, so a takeover's four (canvass, promises, fetch and write)
+take 2 s or more, and no write to a cut-off orderer's range can end within 1 s until then. That floor alone is about 1% of the scenario's requests, by reckoning. The rest is not shown to be one.
+
+| that twin, 12 seeds, 30,795 requests in the cut's first 12 s | failed | over 1 s |
+| --- | --- | --- |
+| dd6c6bf5 | 2,023 | 4,632 |
+| With [the later last try](../bugs/writes-are-refused-as-a-cut-heals.md#timeouts-say-nothing-of-a-later-try), and each range's stall judged by its own quorum's pace | 1,863 | 4,955 |
+| With that try, and no stall before 1 s | 2,355 | 5,021 |
+
+Neither change to the stall was kept.
 
 **A region's cut among 20,000.** The simulator has 0.5% where work takes no time. The real nodes shared busy machines, and [an earlier such gap](a-region-on-busy-hosts.md) closed once simulated hosts shared processors too. This one was not traced.
 
