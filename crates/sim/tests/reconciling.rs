@@ -165,3 +165,21 @@ fn repairs_that_orderers_and_rosters_change_under_leave_every_answer_right() -> 
         ring.finish()
     })
 }
+
+#[test]
+fn a_sweep_that_overtook_a_write_ends_at_once_under_any_upload_cap() -> Checked {
+    let mut ring = Ring::formed(0, Settings { copy_rate: Some(5), ..Settings::default() }, 0..3)?;
+    let keys = Vec::from_iter(ring.keys_of(1).take(20));
+    keys.iter().try_for_each(|key| ring.put(1, key).map(drop))?;
+    ring.world.screen([2], is!(Member(Accept(_))));
+    ring.world.snare([2], is!(Member(Survey { .. })));
+    assert!(ring.put(1, &keys[0])?.is_ok());
+    let late = ring.await_snared(2)?;
+    ring.world.deliver(late);
+    ring.world.screen([2], is!(Member(Sweep(_))));
+    ring.run_for(200 * MS)?;
+    let sweeps = ring.world.lift_snares();
+    assert!(!sweeps.is_empty());
+    ring.world.deliver(sweeps);
+    ring.finish()
+}

@@ -289,6 +289,14 @@ impl Claim {
                     sweeps.owed.push_front((span, Means::Digest));
                 }
             }
+            // The digest had overtaken writes. With none to send, it need not wait for the upload cap.
+            Reply::Surveyed(theirs)
+                if !sweeps.is_by_hash
+                    && env.disk.summary(span) == Some(theirs.summary)
+                    && kept("an-empty-repair-waits-for-no-cap") =>
+            {
+                sweeps.owed.push_front((span, Means::Recheck))
+            }
             Reply::Surveyed(theirs) => sweeps.owed.push_front((span, Means::Rewrite(theirs.into()))),
             // Lacking twice, the member is chasing writes; sending everything ends that.
             Reply::Lacks(_) if means != Means::Names(Vec::new()) => {

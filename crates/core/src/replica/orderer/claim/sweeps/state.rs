@@ -53,7 +53,7 @@ pub enum Means {
     Sketch,
     /// Write those keys again, ahead of a digest. Writes stay even if the digest then differs.
     Rewrite(Arc<Surveyed>),
-    /// One more digest, as the last may have overtaken a write that waited for the disk.
+    /// One more digest, as the last may have overtaken a write that waited for the disk, or went by way of another member.
     Recheck,
     /// Name every record of a bucket, and send those that the member has said it lacks. Unlike a digest, this is
     /// taken while a key keeps changing.
