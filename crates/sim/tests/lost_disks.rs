@@ -315,15 +315,20 @@ fn a_run_that_its_disk_has_not_recorded_is_not_given_its_seat() -> Checked {
 #[test]
 fn an_orderer_whose_disk_has_not_recorded_its_run_does_not_seat_it() -> Checked {
     let (mut ring, key) = ring_and_key(1, 5, 6)?;
-    // A member that had not restarted would take its turn first.
-    (1..6).for_each(|m| ring.world.crash(m));
+    // The others' turns would come first, if they knew that a quorum missed the orderer.
+    ring.world.screen(2..6, is!(Election(Opinion { .. } | Probe { canvass: true, .. })));
+    ring.begin_write(0, &key, true);
+    ring.world.crash(1);
     ring.world.machines[1].stalled_until = ring.world.now + 60 * SECOND;
-    start(&mut ring, 1..6);
+    ring.world.start(1);
     let unrecorded = ring.world.machines[1].status().unwrap().me.boot;
     ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.ordering))?;
+    ring.run_for(100 * MS)?;
+    ring.world.lift_snares();
     ring.world.crash(4);
     ring.world.start(4);
     ring.run_for(3 * SECOND)?;
+    assert!(ring.range_at(1, &key).unwrap().ordering);
     assert!(ring.range_at(2, &key).unwrap().members.iter().all(|member| member.boot != unrecorded));
     ring.finish()
 }
