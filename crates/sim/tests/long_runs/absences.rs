@@ -250,7 +250,11 @@ fn are_gets_quick_while_members_stop(seed: u64) -> Checked<bool> {
         let p99 = ring.waits(&tags)?.percentile(99);
         are_quick &= p99 < 500 * MS;
     }
-    ring.finish()?;
+    // The last check's own writes may call for repairs, which take minutes each at this cap.
+    ring.stop_faults();
+    ring.settle()?;
+    ring.clear_away()?;
+    ring.read_back()?;
     Ok(are_quick)
 }
 
