@@ -92,10 +92,12 @@ So Redis writes were refused after 0.5 to 2 s of their 4. A flood now begins at 
 
 | short runs, with their disks in memory | dd6c6bf5 | with it |
 | --- | --- | --- |
-| `internet-cut-half`, with no request refused | 2 of 8; the rest refused 1 to 59 | 11 of 12; the other refused 12 |
+| `internet-cut-half`, with no request refused | 2 of 8; the rest refused 1 to 59 | 11 of 12; the other refused 12. Then, at `e7ec634e`, **5 of 10**; the rest refused 1 to 19. |
 | `overload-network` | | 3 of 3 |
 
 The second build also has [a restarted orderer go last](../decisions/a-restarted-orderer-goes-last.md), but no node restarts in these scenarios. A simulated twin refused 4 writes in 32 seeds before, and none after.
 
 The queues have a cause of their own. In the twin, every line is full for the first second after the healing, and over half of that is relayed copies and rosters, for the requests that had been waiting.
 Thinning out the relays to a node that none has reached was built (`104931b7`), and not kept: 24 seeds had 480 requests over 1 s without it, and 469 with it.
+
+**It stays a known issue.** What is left is of another kind: writes that waited their whole 3 s, and entry nodes whose own lines of requests were full, within 8 s of the healing. The twin shows neither, and they were not traced.

@@ -28,7 +28,10 @@ These are too few runs to call any scenario safe: twelve passes leave room for o
 
 ## `internet-disk-altered`
 
-**It fails about one run in eight, and is not mended.** It passed 4 runs of 4 on the builds above, and 6 of 7 at `20fb1b70`, where the failure was in CI. No answer was wrong.
+**It failed about one run in eight,** until [a restarted orderer left its turn to its heir](../decisions/a-restarted-orderer-goes-last.md). It then passed 21 short runs of 21, with its disks in memory, where `dd6c6bf5` passed 11 of 12 on a disk.
+Five of the 21 took 14 to 18 s to heal, of the 30 allowed, and none of the 12 took over 12 s. With that mend, `internet-ages` and `disk-old-beside-blank` passed 4 runs of 4 each, and `internet-orderers-replaced` 3 of 3, one by its excuse.
+
+Before the mend, it passed 4 runs of 4 on the builds above, and 6 of 7 at `20fb1b70`, where the failure was in CI. No answer was wrong.
 
 All three failures came within 7 s of the first restart. The busiest orderer is back after 0.1 s with all of its 1,700 to 2,000 rows altered, and takes its range again ahead of its heir.
 The logs then show writes to it taking 1 to 2.7 s. By reading, it must fetch and mend every row while it orders, on a line of 10 Mbit/s.
@@ -40,7 +43,6 @@ The logs then show writes to it taking 1 to 2.7 s. By reading, it must fetch and
 | The third | 63 requests. The eight that the report shows all came through one other node, and most were refused at once. Not traced. |
 
 An entry node gives up when a wait would leave under two timeouts, and the queue has lengthened those. Letting its last try need only one was built. The second and third failures were among that build's 12 runs, so it was not kept.
-Not tried: a restarted orderer could leave its turn to its heir, as a blank member does, and get the range back once it is in step.
 
 ## `internet-ages`
 

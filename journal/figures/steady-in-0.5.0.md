@@ -9,7 +9,7 @@ The aim was that requests keep flowing while members die, change or lag. Most si
 | A region's cut, in that ring | 0; 0.3% | 0.39%; 4.1% | **0.13%; 1.1%** |
 | 20 of 1,000 nodes die: the longest get of their ranges | 450 ms | 424 to 537 | 428, 446 and **539** |
 | Their writes resume, at worst | 0.8 s | 0.97 to 1.32 | **1.10, 0.97 and 1.21** |
-| A region is cut off: failed or over 1 s in the first 10 s, outside it | 3% | | **18%** among [20,000 real nodes](../../docs/scale.md); 0.5% among 1,000 simulated |
+| A region is cut off: failed or over 1 s in the first 10 s, outside it | 3% | | **6.8%** among [20,000 real nodes](../../docs/scale.md); 0.5% among 1,000 simulated |
 | `ringkeep-sim matrix` | passes | never has | **Not run.** Each of its 60 runs takes over a core-hour, and 15 GB. |
 | Failing seeds | under 1 in 10,000 | 18 in 20,000 | [**33 in 20,000**](seeds-that-fail-in-0.5.0.md) |
 

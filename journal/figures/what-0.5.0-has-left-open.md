@@ -35,7 +35,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 ## Not built
 
 - A bound on how far ranges split ahead of their handing over. Without it, [a ring of 20,000 that forms in 90 s still collapses](../bugs/seven-founders-drowned.md#it-collapsed-again).
-- [For requests beside faults](steady-in-0.5.0.md#what-stops-the-rest): a get that has the members finish a write, serving through a change of members, and seats by uplink. A restarted orderer could also leave its turn to its heir.
+- [For requests beside faults](steady-in-0.5.0.md#what-stops-the-rest): serving through a change of members, and seats by uplink. A get that has the members finish a write would end only 2 to 10% of the slow requests.
 - For uneven machines: readers that know where a range is, members that keep their seats, and shares that follow a node's room.
 - Encoding a record only once.
 - The modules `pressure` and `fellows`, and a narrow interface for the clock, whose files are only split by job.
@@ -50,7 +50,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 ## Tests
 
 - A change to the protocol can fail one of the 300 seeds by chance, as one seed in 600 fails.
-- **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** most likely `internet-disk-altered`, in about one run of eight, and then `internet-ages` and `internet-orderers-replaced`. Most of those outside the short suite have not run on the last builds.
+- **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** above all on a machine that is short of processor time or has a busy disk. `internet-cut-half` and `internet-orderers-replaced` often need their excuses. Most of those outside the short suite have not run on the last builds.
 - Under a fifth of CI's scenarios cross an internet. Half is the aim.
 - The test command has not been run on two cores since it became `cargo nextest`. The matrix was not run. The Grafana dashboard has not been opened in Grafana, and the package's unit has not run under systemd.
 
