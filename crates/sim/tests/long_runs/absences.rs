@@ -255,7 +255,14 @@ fn are_gets_quick_while_members_stop(seed: u64) -> Checked<bool> {
     ring.settle()?;
     ring.clear_away()?;
     ring.read_back()?;
-    Ok(are_quick)
+    ring.world.check_alterations()?;
+    let give_up = ring.world.now + 600 * SECOND;
+    loop {
+        match ring.clear_away() {
+            Err(violation) if violation.kind == "pieces never merge" && ring.world.now < give_up => {}
+            verdict => return verdict.map(|()| are_quick),
+        }
+    }
 }
 
 #[test]
