@@ -7,18 +7,18 @@ The aim was that requests keep flowing while members die, change or lag. Most si
 | A cut beside a slow line: failed; failed or over 1 s | 0; 2% | 0.4, 7.0 and 0.5%; 6.9, 21.6 and 13.2% | **1.1, 0.5 and 1.0%; 6.6, 6.6 and 6.3%** |
 | Each single fault but a region's cut: the same, at worst | 0; 0.3% | 0.27%; 2.0% | 0; 0.23% |
 | A region's cut, in that ring | 0; 0.3% | 0.39%; 4.1% | **0.13%; 1.1%** |
-| 20 of 1,000 nodes die: the longest get of their ranges | 450 ms | 424 to 537 | 428, 446 and **539** |
-| Their writes resume, at worst | 0.8 s | 0.97 to 1.32 | **1.10, 0.97 and 1.21** |
+| 20 of 1,000 nodes die: the longest get of their ranges | 450 ms | 424 to 537 | 406, **472** and **556** |
+| Their writes resume, at worst | 0.8 s | 0.97 to 1.32 | **1.10, 1.00 and 1.37** |
 | A region is cut off: failed or over 1 s in the first 10 s, outside it | 3% | | **6.8%** among [20,000 real nodes](../../docs/scale.md); 0.5% among 1,000 simulated |
 | `ringkeep-sim matrix` | passes | never has | **Not run.** Each of its 60 runs takes over a core-hour, and 15 GB. |
 | Failing seeds | under 1 in 10,000 | 18 in 20,000 | [**33 in 20,000**](seeds-that-fail-in-0.5.0.md) |
 
-The deaths are simulated: `scale --nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none`, seeds 1 to 3, at `7c793066`. The older figures beside them are 0.4.0's.
+The deaths are simulated: `scale --nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none`, seeds 1 to 3, at `687c5c24`. The older figures beside them are 0.4.0's.
 The simulated cut is one run of `scale --nodes 1000 --warm-up 5 --ordeal cut --cut-region eu-west --seed 1`.
 
 ## Real nodes
 
-The first three rows are of 24 processes and a gateway at R = 7, with the uplinks of `homes.json`, over half behind NAT. A recorded load makes about 170 tries a second, with three hot keys.
+The first three rows predate the last mends. They are of 24 processes and a gateway at R = 7, with the uplinks of `homes.json`, over half behind NAT. A recorded load makes about 170 tries a second, with three hot keys.
 A request counts if its entry node is unharmed and has a quorum in reach, until 15 s after the fault. `ringkeep-sim day` plays the same faults. The builds were `030ce414`, and `7c793066` with the mend on relays, in turn.
 The machine was shared, and other rings ran on the same eight cores.
 
@@ -81,9 +81,9 @@ Neither change to the stall was kept.
 
 **A region's cut among 20,000.** The simulator has 0.5% where work takes no time. The real nodes shared busy machines, and [an earlier such gap](a-region-on-busy-hosts.md) closed once simulated hosts shared processors too. This one was not traced.
 
-**The longest get** was [traced before](../decisions/gets-while-a-range-mends.md#the-longest-gets-after-deaths): a far reader needs a second round trip. Gets of other ranges took up to 836 ms, and 665 before the deaths.
+**The longest get** was [traced before](../decisions/gets-while-a-range-mends.md#the-longest-gets-after-deaths): a far reader needs a second round trip. Other gets took up to 600 ms, and 506 before the deaths.
 
-**Writes that resume** were not traced. By reading, five waits come in a row: the entry node's timeout, the members' patience, their canvass, the heir's promises, and the write. The median of 0.74 to 0.90 s is already at the target for the worst.
+**Writes that resume** were not traced. By reading, five waits come in a row: the entry node's timeout, the members' patience, their canvass, the heir's promises, and the write. The median of 0.77 to 0.90 s is already at the target for the worst.
 
 ## Not kept
 
