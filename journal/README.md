@@ -150,6 +150,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 Measurements and campaigns of tests, as they stood on their day.
 
 - 2027-01-10 [Where the time goes at full size](figures/where-the-time-goes.md)
+- 2027-01-10 [What stops a small ring, and a gateway](figures/what-stops-a-small-ring.md)
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
 - 2027-01-10 [The independent cases, and upgrades to 0.5.0](figures/cases-and-upgrades-of-0.5.0.md)
 - 2027-01-10 [The figures of 0.5.0](figures/figures-of-0.5.0.md)

@@ -6,7 +6,6 @@
 
 | what | 0.4.1 | 0.5.0 | next step |
 | --- | --- | --- | --- |
-| Six cores by the Redis protocol, R = 3; R = 7 | 183,000; 85,000 | 130,000; 65,000, in one calm run | Bisect. [The guess](figures-of-0.5.0.md#what-stops-each-miss) is each row's print, sum and past states. |
 | An import of 64 KiB values | 2,570 | 1,480 | Not traced |
 | An export of 20-byte values | 727,000 | 585,000 | Not traced |
 | A node's memory with 700,000 records | 55 MiB | 80 | 15 of it finds altered rows. |
@@ -37,6 +36,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 - A bound on how far ranges split ahead of their handing over. Without it, [a ring of 20,000 that forms in 90 s still collapses](../bugs/seven-founders-drowned.md#it-collapsed-again).
 - [For requests beside faults](steady-in-0.5.0.md#what-stops-the-rest): serving through a change of members, and seats by uplink. A get that has the members finish a write would end only 2 to 10% of the slow requests.
 - For uneven machines: readers that know where a range is, members that keep their seats, and shares that follow a node's room.
+- [For a small ring's rate](what-stops-a-small-ring.md): even ranges, and flushes that take turns. Most of the comparison with 0.4.1 has not been repeated since.
 - Encoding a record only once.
 - The modules `pressure` and `fellows`, and a narrow interface for the clock, whose files are only split by job.
 
