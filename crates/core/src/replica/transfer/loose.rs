@@ -72,7 +72,10 @@ pub(super) fn store(
             let (Cell { stamp, record: old }, own_date) = own.remove(&id).unwrap_or_default();
             let is_older = date.is_some_and(|date| date < own_date.unwrap_or(stamp));
             let counts = floor.is_some_and(|floor| stamp > floor) && kept("a-copy-spares-accepted-writes");
-            if !counts && !is_older {
+            // Either may be the true one, and the sweep will tell.
+            let is_disputed =
+                old.as_ref().zip(new.as_ref()).is_some_and(|(old, new)| old.is_at_odds_with(new));
+            if !(counts || is_older || is_disputed && env.disk.has_sums) {
                 aside::keep_if_unproven(env, unproven, (id, stamp), old.as_ref(), new.as_ref());
                 new.iter().for_each(|record| dropped::look_for_gap(env, id, record, sources));
                 env.disk.copy_record(id, old.as_ref(), new, date);
@@ -132,6 +135,18 @@ mod tests {
         for slot in [Slot::Fence(4), seat(false, true)] {
             assert_eq!(outcomes(slot, Stamp::first(4), Some(record(1))), [Some(2), None]);
         }
+    }
+
+    #[test]
+    fn a_chunk_with_other_bytes_of_one_version_replaces_nothing_and_names_nobody() {
+        let (mut bench, id) = (Bench::new(), Id::of_key(b"k"));
+        let env = &mut bench.env();
+        env.disk.has_sums = true;
+        env.disk.slots.set(Span::ALL, Slot::Fence(4));
+        env.disk.put_cell(id, None, Cell { stamp: Stamp::first(4), record: Some(record(1)) });
+        store(env, Span::ALL, (&[Record { value: "V".into(), ..record(1) }], None), &[], &[], (None, &[]));
+        let value = env.disk.cell(id).and_then(|cell| cell.record).map(|record| record.value);
+        assert_eq!((value, env.disk.altered()), (Some("v".into()), 0));
     }
 
     #[test]
