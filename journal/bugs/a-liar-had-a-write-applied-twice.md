@@ -28,3 +28,11 @@ So with three copies a member now asks the orderer about a gap after 200 ms, whe
 | Take one word once the others have been silent for a while, as a fetch does | A fetch must, or it would lose a write. Here a refusal loses nothing. |
 
 **Left as it is.** A promise's horizon and ceiling count on one word, as only one member of a quorum may have them. Too high a one has writes refused and the feed sent again, which any member can also do as an orderer.
+
+## What 600 seeds with a liar then found
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 61000332 | One receipt that said "turned down" let the entry node refuse a write that had been applied. Reading had missed it. | That takes two receipts. With one, such a write now ends unknown if its orderer is lost. |
+| 61000327, 61000363, 61000484 | A forged copy replaced a true row of the same version, which named the newcomer. | A copy replaces no such row. The sweep decides. |
+| 61000358, 61000362, 61000436 | The simulator's liar forged notes as the key's orderer, which is a stated limit. | It spares those. |

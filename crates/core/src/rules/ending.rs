@@ -17,7 +17,7 @@ use crate::types::kept;
 pub struct Open {
     /// Its orderer may yet say what became of it.
     pub is_awaited: bool,
-    /// A member's receipt shows that its orderer turned it down. That orderer applies it no second time.
+    /// Two members' receipts show that its orderer turned it down. That orderer applies it no second time.
     pub is_rejected: bool,
 }
 

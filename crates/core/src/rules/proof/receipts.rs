@@ -9,6 +9,7 @@ use crate::types::{Id, Vote, Written, kept};
 pub struct Receipts {
     senders: SmallVec<[Id; 7]>,
     tallies: SmallVec<[Tally; 1]>,
+    rejections: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -26,6 +27,7 @@ impl Receipts {
             return false;
         }
         self.senders.push(sender);
+        self.rejections += usize::from(written.is_rejection());
         let roster = (size, vote.has_excused);
         let is_alike =
             |it: &Tally| (&it.written, it.roster) == (written, roster) || !kept("receipts-must-agree");
@@ -35,6 +37,11 @@ impl Receipts {
         });
         self.tallies[at].votes.add(vote);
         self.tallies[at].votes.is_quorum(size)
+    }
+
+    /// Whether the orderer has turned the write down, though no quorum may have stored that.
+    pub fn show_rejection(&self) -> bool {
+        self.rejections > usize::from(kept("a-rejection-needs-two-receipts"))
     }
 }
 
@@ -55,6 +62,17 @@ mod tests {
     fn the_last_receipt_sets_neither_the_result_nor_the_quorum() {
         assert_eq!(proven([(1, 0, 3, true), (2, 1, 3, false), (3, 2, 3, true)]), [false, false, true]);
         assert_eq!(proven([(1, 0, 7, true), (2, 1, 3, true)]), [false, false]);
+    }
+
+    #[test]
+    fn one_member_does_not_show_that_a_write_was_turned_down() {
+        let written = Written { applied: false, version: None, existed: None, previous: None, edited: None };
+        let mut all = Receipts::default();
+        let shown = [1, 1, 2].map(|sender| {
+            all.add(Id(sender.into()), (7, Vote::fresh(sender)), &written);
+            all.show_rejection()
+        });
+        assert_eq!(shown, [false, false, true]);
     }
 
     #[test]

@@ -25,10 +25,10 @@ impl Forward {
         written: Written,
     ) -> Step {
         let Some(attempt) = self.open_attempt(serial) else { return Step::Waiting };
-        attempt.is_rejected = written.is_rejection();
-        if attempt.receipts.get_or_insert_default().add(from, (size, vote), &written)
-            || !kept("receipts-need-a-quorum")
-        {
+        let receipts = attempt.receipts.get_or_insert_default();
+        let is_proven = receipts.add(from, (size, vote), &written);
+        attempt.is_rejected = receipts.show_rejection();
+        if is_proven || !kept("receipts-need-a-quorum") {
             self.conclude(env, serial, written)
         } else {
             Step::Waiting
