@@ -34,5 +34,6 @@ So with three copies a member now asks the orderer about a gap after 200 ms, whe
 | seeds | cause | fix |
 | --- | --- | --- |
 | 61000332 | One receipt that said "turned down" let the entry node refuse a write that had been applied. Reading had missed it. | That takes two receipts. With one, such a write now ends unknown if its orderer is lost. |
-| 61000327, 61000363, 61000484 | A forged copy replaced a true row of the same version, which named the newcomer. | A copy replaces no such row. The sweep decides. |
+| 61000327, 61000363 | A forged copy replaced a true row of the same version, which named the newcomer. | A copy replaces no such row. The sweep decides. |
+| 61000484 | A copy was called off, and its forged rows came back from the newcomer's own cache. | It is still named, and the limit and the judge say so. |
 | 61000358, 61000362, 61000436 | The simulator's liar forged notes as the key's orderer, which is a stated limit. | It spares those. |

@@ -35,8 +35,8 @@ A fence is not mended. A fresh majority could refute one, as it does a made-up r
 ## The source of a copy
 
 A newcomer was named for the forged rows that it had been sent. But a run guards the rows that it has stored, so it knows that those are not its disk's doing. It now replaces them and is not named.
-After a restart it can't know, since an edit could set any mark on the disk.
-The simulator's judge had excused every sound node in any run with a liar. It now excuses only one that starts on such rows.
+After a restart it can't know, since an edit could set any mark on the disk. Nor can it once it has moved them to its cache, which nothing guards.
+The simulator's judge had excused every sound node in any run with a liar. It now excuses only one that starts on such rows, or has cached them.
 That caught the first form, which marked only spans that had been empty.
 
 ## A tie

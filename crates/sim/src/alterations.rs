@@ -105,10 +105,11 @@ fn record_in(table: Table, row: &[u8]) -> Option<Record> {
 }
 
 impl Machine {
-    /// A run that starts on one can't tell it from an edit.
-    pub(crate) fn has_forged_copy(&self) -> bool {
-        let is_forged = |id| self.record(id).is_some_and(|it| self.forged_copies.contains(&it.exact_name()));
-        !self.forged_copies.is_empty() && self.disk.ids(Table::Records).into_iter().any(is_forged)
+    /// A run that starts on one, or finds it in its cache, can't tell it from an edit.
+    pub(crate) fn has_forged_copy(&self, table: Table) -> bool {
+        let record = |id| record_in(table, &self.disk.synced(Row { table, id })?);
+        let is_forged = |id| record(id).is_some_and(|it| self.forged_copies.contains(&it.exact_name()));
+        !self.forged_copies.is_empty() && self.disk.ids(table).into_iter().any(is_forged)
     }
 
     pub fn record(&self, id: Id) -> Option<Record> {
@@ -229,9 +230,11 @@ impl World {
         count
     }
 
-    /// Changes a packet that leaves a machine whose program lies.
+    /// Changes a packet that leaves a machine whose program lies, and notes one that may take a lie from its cache.
     pub(crate) fn tell_lies(&mut self, m: usize, to: Id, packet: &mut Packet) {
         let machine = &mut self.machines[m];
+        let pulls = packet.messages.iter().any(crate::is!(Transfer(Pull(_))));
+        machine.may_be_named |= pulls && machine.has_forged_copy(Table::Cache);
         let Some(lie) = machine.lie else { return };
         // An orderer is believed, so the pages and notes of one are left alone.
         let (is_page, is_fetched) =

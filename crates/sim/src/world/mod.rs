@@ -343,7 +343,7 @@ impl World {
         trace!(self, "{:?} START machine {m} on {host} at {} {boot:?}", contact.key, contact.addr);
         let machine = &mut self.machines[m];
         machine.starts += 1;
-        machine.may_be_named |= machine.has_forged_copy();
+        machine.may_be_named |= machine.has_forged_copy(ringkeep_core::Table::Records);
         machine.runs.push(boot);
         machine.shut_down_at = None;
         machine.boots_on_disk.push(boot);
