@@ -72,3 +72,9 @@ Reports that all agree now need only be a quorum, and a test compares that with 
 
 Seeds 61000358 and 61000362, with `--twist liar`, judged a keyed write anew, and one applied it twice. In both the liar ordered the key as it sent newcomers their notes, with the tags stripped. An orderer's word needs no second, as it could forge the record itself.
 That is the stated limit, so the simulator's liar now spares the notes of keys that it orders, as it does their pages. The change redraws those seeds, so the cause rests on their traces.
+
+## The first test, again
+
+At e7ec634e, on twelve real nodes across the emulated internet with their folders in memory, one member's rows were edited as in [the first test](one-disks-word-is-not-enough.md).
+None of 30,800 gets and no exported record was forged in two runs, one with `import --if-absent`, and no honest disk had a forgery. In a third, `check` named the node 3 s after its start.
+That entry's simulated runs, at 687c5c24, gave p99s of 243.9, 245.2 and 245.2 ms for gets, and 318.2, 317.9 and 317.1 for writes. Each is within 1 ms of 0.4.1's.
