@@ -72,6 +72,7 @@ Reports that all agree now need only be a quorum, and a test compares that with 
 
 Seeds 61000358 and 61000362, with `--twist liar`, judged a keyed write anew, and one applied it twice. In both the liar ordered the key as it sent newcomers their notes, with the tags stripped. An orderer's word needs no second, as it could forge the record itself.
 That is the stated limit, so the simulator's liar now spares the notes of keys that it orders, as it does their pages. The change redraws those seeds, so the cause rests on their traces.
+Of 700 seeds since, 61000953 still gave a retry a forged version. The liar had begun to hand the range over 13 ms before, and the newcomer still took it for the orderer. That is the same limit, and the simulator does not spare it.
 
 ## The first test, again
 
