@@ -37,3 +37,6 @@ So with three copies a member now asks the orderer about a gap after 200 ms, whe
 | 61000327, 61000363 | A forged copy replaced a true row of the same version, which named the newcomer. | A copy replaces no such row. The sweep decides. |
 | 61000484 | A copy was called off, and its forged rows came back from the newcomer's own cache. | It is still named, and the limit and the judge say so. |
 | 61000358, 61000362, 61000436 | The simulator's liar forged notes as the key's orderer, which is a stated limit. | It spares those. |
+
+Of 600 further seeds, 61000953 failed. The liar had handed the range over 12 ms before it forged notes, to a newcomer that still knew it as the orderer.
+That is the same limit. The simulator's liar goes by its own view, so such a seed still fails.
