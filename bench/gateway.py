@@ -8,7 +8,7 @@ One process plays all the members. Each step is PROTOCOL:RATE, and gets a line w
 the waits in ms as p50/p99, and the gateway's CPU a request, in all and by thread.
 
 A step of import:RECORDS runs that command instead, export:RECORDS then checks them all, and
-restore:RECORDS imports that export.
+restore:RECORDS imports that export. bare:RECORDS does so without its manifest.
 """
 
 import argparse
@@ -23,16 +23,19 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from archivist import digest_of_catalog, digest_of_export, write_catalog
+from archivist import digest_of_catalog, digest_of_export, records_of_catalog, write_catalog
 from meters import middle_rate
 from puppets import HTTP, IP, PORT, RELEASE, enter_network, mebibytes, metrics
 
+BESIDE_SECONDS = 30
 SEED, WARM_UP_SECONDS, JOIN_SECONDS_MAX, SETTLING_SECONDS = 1, 3, 90, 5
 COMMANDS = {
     "import": "import catalog.txt",
     "export": "export --out export.jsonl --prefix /books/",
     "restore": "import export.jsonl",
+    "bare": "import bare.jsonl",
 }
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
@@ -51,6 +54,9 @@ parser.add_argument("--workload", default="catalog")
 parser.add_argument("--max-age", type=int, help="that all gets allow; by Redis it must be 10")
 parser.add_argument("--seconds", type=int, default=8, help="of each step, after a warm-up")
 parser.add_argument("--perf", type=Path, help="a file for perf's record of the last step")
+parser.add_argument(
+    "--beside", type=int, help="requests a second by Redis, beside a last step that is a command"
+)
 args = parser.parse_args()
 
 
@@ -124,15 +130,42 @@ def thread_micros(first: Reading, last: Reading) -> Counter[str]:
     return micros
 
 
-def measure_command(name: str, records: int, profiles: bool) -> str:
+def differences(catalog: Path, export: Path) -> str:
+    wanted = Counter(records_of_catalog(catalog))
+    with export.open(encoding="utf-8") as lines:
+        found = Counter((it["key"], it["value"]) for it in map(json.loads, lines))
+    lacking, extra = ([key for key, _ in it] for it in (wanted - found, found - wanted))
+    return f"the export lacks {len(lacking)}, as {lacking[:20]}, and has {len(extra)} more, as {extra[:20]}"
+
+
+def waits_of(at: int, began: int, ends: int) -> Any:
+    span = [folder / f"summary-{at}", "--from", began, "--to", ends]
+    merge = start(args.rig_cpus, args.tools / "ringkeep-load", "merge", *span, log="load.log")
+    return json.loads(merge.communicate()[0])
+
+
+def show_waits(waits: Any) -> str:
+    def wait(kind: str) -> str:
+        return "/".join(
+            "-" if waits[kind][it] is None else f"{waits[kind][it]:.0f}" for it in ("p50_ms", "p99_ms")
+        )
+
+    return f"gets {wait('gets')}, writes {wait('writes')}"
+
+
+def measure_command(name: str, records: int, is_last: bool) -> str:
     catalog, export = folder / "catalog.txt", folder / "export.jsonl"
     if name == "import":
         write_catalog(catalog, range(records), 500)
+    elif name == "bare":
+        (folder / "bare.jsonl").hardlink_to(export)
+    at = int(time.time() + 1.5)
+    load = begin_load("resp", args.beside, at, BESIDE_SECONDS) if args.beside and is_last else None
     words = [folder / it if "." in it else it for it in COMMANDS[name].split()]
     first, usage = read_at(0), resource.getrusage(resource.RUSAGE_CHILDREN)
     command = start(args.rig_cpus, args.node, *words, "--json", "--node", HTTP, log="command.log")
     record = ["perf", "record", "-F", 499, "--call-graph", "dwarf", "-o", args.perf, "-p", node.pid]
-    perf = start(args.rig_cpus, *record, log="perf.log") if profiles else None
+    perf = start(args.rig_cpus, *record, log="perf.log") if args.perf and is_last else None
     readings = [first]
     while command.poll() is None:
         readings.append(read_at(time.time() + 0.25))
@@ -142,10 +175,19 @@ def measure_command(name: str, records: int, profiles: bool) -> str:
     if perf:
         perf.terminate()
         perf.wait()
-    if command.returncode or (name == "export" and digest_of_export(export) != digest_of_catalog(catalog)):
-        sys.exit(f"WRONG ANSWERS\n{(folder / 'command.log').read_text()}")
+    if command.returncode:
+        sys.exit(f"{name} exited {command.returncode}\n{(folder / 'command.log').read_text()}")
+    if name == "export" and digest_of_export(export) != digest_of_catalog(catalog):
+        sys.exit(f"WRONG ANSWERS: {differences(catalog, export)}")
+    beside = ""
+    if load:
+        load.communicate()
+        least, most = progress[0][1], progress[-1][1]
+        middle = [int(when) for when, sent in progress if 0.25 < (sent - least) / (most - least) < 0.75]
+        waits = waits_of(at, middle[0], middle[-1])
+        beside = f"; beside its middle, {show_waits(waits)}, failed {waits['failures']}"
     submits = max(1, last.tally["submits"] - first.tally["submits"])
-    micros, sent = thread_micros(first, last), last.tally["bytes_out"] - first.tally["bytes_out"]
+    micros, sent = (thread_micros(first, last), last.tally["bytes_out"] - first.tally["bytes_out"])
     threads = " ".join(f"{name} {us / records:.1f}" for name, us in micros.most_common() if us > records / 5)
     return (
         f"{name} {records / json.loads(said)['seconds']:.0f} a second, "
@@ -153,41 +195,33 @@ def measure_command(name: str, records: int, profiles: bool) -> str:
         f"{micros.total() / records:.1f} us ({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; "
         f"command {1e6 * own / records:.1f} us; "
         f"out {sent / records:.0f} B, {records / submits:.1f} records a submit, "
-        f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms"
+        f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms{beside}"
     )
 
 
-def measure(protocol: str, rate: int, profiles: bool) -> str:
+def measure(protocol: str, rate: int, is_last: bool) -> str:
     if protocol in COMMANDS:
-        return measure_command(protocol, rate, profiles)
+        return measure_command(protocol, rate, is_last)
     at = int(time.time() + 1.5)
     began, ends = at + WARM_UP_SECONDS, at + WARM_UP_SECONDS + args.seconds
     load = begin_load(protocol, rate, at, ends - at)
     first = read_at(began)
-    if profiles:
+    if args.perf and is_last:
         record = ["perf", "record", "-g", "-o", args.perf, "-p", node.pid, "sleep", args.seconds - 1]
         start(args.rig_cpus, *record, log="perf.log").wait()
     last = read_at(ends - 0.1)
     load.communicate()
 
-    span = [folder / f"summary-{at}", "--from", began, "--to", ends]
-    merge = start(args.rig_cpus, args.tools / "ringkeep-load", "merge", *span, log="load.log")
-    waits = json.loads(merge.communicate()[0])
+    waits = waits_of(at, began, ends)
     served = (waits["all"]["count"] - waits["all"]["failed"]) / args.seconds
     requests = max(served, 1) * (last.at - first.at)
     micros = thread_micros(first, last)
     each = {name: (count - first.tally[name]) / requests for name, count in last.tally.items()}
-
-    def wait(kind: str) -> str:
-        return "/".join(
-            "-" if waits[kind][it] is None else f"{waits[kind][it]:.0f}" for it in ("p50_ms", "p99_ms")
-        )
-
     threads = " ".join(
         f"{name} {us / requests:.1f}" for name, us in micros.most_common() if us > requests / 5
     )
     return (
-        f"{protocol}:{rate} served {served:.0f}, gets {wait('gets')}, writes {wait('writes')}, "
+        f"{protocol}:{rate} served {served:.0f}, {show_waits(waits)}, "
         f"{micros.total() / requests:.1f} us ({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; "
         f"out {each['datagrams_out']:.2f} of {each['bytes_out']:.0f} B, "
         f"in {each['datagrams_in']:.2f} of {each['bytes_in']:.0f} B, reads {each['reads']:.2f}, "
@@ -236,7 +270,7 @@ with ExitStack() as stack:
     protocol, rate = ("resp", 3000) if steps[0][0] in COMMANDS else steps[0]
     begin_load(protocol, rate // 3, int(time.time() + 1.5), WARM_UP_SECONDS).communicate()
     for number, (protocol, rate) in enumerate(steps, 1):
-        print(measure(protocol, rate, bool(args.perf) and number == len(steps)), flush=True)
+        print(measure(protocol, rate, number == len(steps)), flush=True)
     check = start(args.rig_cpus, args.tools / "ringkeep-load", "check", folder / "histories", log="check.log")
     verdict = check.communicate()[0]
     if check.returncode:
