@@ -30,6 +30,8 @@ const BYTE_TIME: Duration = Duration::from_micros(1);
 const COPIES: u32 = 3;
 /// What a copy has beside the key and the value.
 const ACCEPT_LEN: usize = 200;
+/// A flow is sealed at once, and would hold its member's other replies back until it is due.
+const OUTCOMES_A_DATAGRAM: usize = 24;
 const OVERHEARING_THREADS: usize = 4;
 const TIMELINE: TimelineName = TimelineName(1);
 /// A real state is so old when it is vouched for, by the clocks' errors and the confirmation.
@@ -240,7 +242,9 @@ impl Visit<'_> {
         if len > 0 {
             after += self.copying_time(if is_resent { 0 } else { len });
         }
-        self.reply(me, after, vec![ToEntry::Outcomes { serial, outcomes }.into()]);
+        for outcomes in outcomes.chunks(OUTCOMES_A_DATAGRAM) {
+            self.reply(me, after, vec![ToEntry::Outcomes { serial, outcomes: outcomes.into() }.into()]);
+        }
     }
 
     /// Bundles queue for their orderer's uplink, and for no other member's.

@@ -3,7 +3,8 @@
 //! Each member has its own address, key, session, region and position, and ranges are placed as the product does.
 //! Delay and loss are those of `wan.json`, with the gateway in its first region. Reads and writes are answered from one
 //! shared archive, with the messages that real members send. The overlay's messages go to [real nodes](crate::ring).
-//! There is no churn, no limit on a member's line, no hot-key grant, no long write, and no check of a write's conditions.
+//! There is no churn, no limit on a member's line but for pages and the bundles that it orders,
+//! no hot-key grant, no long write, and no check of a write's conditions.
 
 mod archive;
 mod members;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
-use ringkeep_core::{Id, Packet, Release, Sender, Time};
+use ringkeep_core::{Id, Message, Packet, Release, Sender, Time};
 use ringkeep_net::{Cast, Incoming, Transport, TransportConfig};
 
 use self::stage::{SEED, Stage};
@@ -112,7 +113,9 @@ pub async fn run(options: Options) -> Result<()> {
     let (mut ring, mut wheel) = (Ring::new(stage.peers.clone()), Wheel::new(stage));
     loop {
         tokio::time::sleep(Duration::from_millis(2)).await;
-        while let Some(Incoming::Packet(from, packet)) = seed.try_recv() {
+        while let Some(Incoming::Packet(from, mut packet)) = seed.try_recv() {
+            // Its node would claim a range, with another roster and none of the archive.
+            packet.messages.retain(|it| !matches!(it, Message::Member(_) | Message::Orderer(_)));
             ring.hear_real_node(stage.peers[SEED].id(), from, packet);
         }
         inbox.try_iter().for_each(|(to, from, packet)| ring.hear_real_node(to, from, packet));
