@@ -222,6 +222,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Edited notes outlived their row](bugs/edited-notes-outlived-their-row.md)
 - 2027-01-10 [Bulk work stuck in a large ring](bugs/bulk-work-stuck-in-a-large-ring.md)
 - 2027-01-10 [Bad memory discredited a sound disk](bugs/bad-memory-discredited-a-sound-disk.md)
+- 2027-01-10 [An export that differed among puppets](bugs/an-export-that-differed-among-puppets.md)
 - 2027-01-10 [An empty repair waited for the upload cap](bugs/an-empty-repair-waited-for-the-cap.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
 - 2027-01-10 [A seal outran a doubt](bugs/a-seal-outran-a-doubt.md)

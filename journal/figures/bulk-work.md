@@ -27,9 +27,25 @@ The target needs that design, or a node's ranges on several threads. Neither was
 
 **Tried.** Allowing a queue of 500 ms, and not 50, gave 54,000 a second for 43,000, since rounds grow longer. Another client's p99 rose from 72 to 286 ms, so it was not kept.
 
+## Two that are slower than 0.4.1
+
+These are single profiles of all three protocol threads, on a crowded machine with its stores in memory. Neither was mended.
+
+| work | where the time goes |
+| --- | --- |
+| An import of 64 KiB values: 1,230 µs a record on those threads, against 890 | Splitting the index's buckets takes 29%. It reads half of a bucket back, and since the switch each row that is decoded is hashed. The feed's reading ahead takes 15%, in the first 10 s. SHA-256 is 18% in all, and none of 0.4.1's. |
+| An export of 20-byte values: 3.2 µs, against 1.7 | Decoding rows takes 27%, and checking them against their prints 10%. The rest is flat. |
+
+So the floor is the check of every row that is read. A print of a row's own bytes would make both the hash and the second encoding needless, but the cache's records are checked by that print too.
+Keeping long records' summaries in memory would spare the splits their reads. It was not built: a bounded table would help only an import as short as the benchmark's.
+
 ## The floor at a gateway
 
 A record takes 640 to 660 bytes of its line, so 1 Gbit/s allows about 185,000 a second. The rig does not limit what the gateway sends. Its protocol's thread takes 4 to 7 µs a record, and the command 10 to 11 over several threads.
-[Three controllers](../bugs/bulk-work-stuck-in-a-large-ring.md) had to be mended to come near that, and an import still does so only in some runs.
+[Its controllers](../bugs/bulk-work-stuck-in-a-large-ring.md) had to be mended to come near that.
+
+Two floors are left. The command keeps 73,728 records in hand, and a batch waits 0.4 to 0.5 s for its slowest orderer, which allows 150,000 to 185,000. And all of the gateway's flows are under the transport's one lock, where each message sent and each choice of a piece goes through every open path.
+So the rate follows the bundles' length: 15 records gave 118,000 a second, and a restore's 31 gave 152,000. An index of the paths by peer and by time is the next step.
+A run of 2 million also spends a third of its time on reading the first pile and opening the window.
 
 An export has 256 pages on their way. A page takes two round trips and its sender's upload cap, and is no longer than the part of a range that its lane covers. So a ring with few records in each range is listed more slowly than a full one.

@@ -6,8 +6,8 @@
 
 | what | 0.4.1 | 0.5.0 | next step |
 | --- | --- | --- | --- |
-| An import of 64 KiB values | 2,570 | 1,480 | Not traced |
-| An export of 20-byte values | 727,000 | 585,000 | Not traced |
+| An import of 64 KiB values | 2,570 | 1,480 | [Splits hash each row again.](bulk-work.md#two-that-are-slower-than-041) |
+| An export of 20-byte values | 727,000 | 585,000 | Check a row by a print of its bytes. |
 | A node's memory with 700,000 records | 55 MiB | 80 | 15 of it finds altered rows. |
 
 ## Mends that real nodes have not confirmed at size
@@ -16,7 +16,6 @@
 
 ## Safety with no model
 
-- Bundles. They have seeds, stories and an independent test.
 - [21 of the model's 59 long scenarios](cases-and-upgrades-of-0.5.0.md) did not run on this release.
 
 The last tests still found one loss and three wrong answers, [by seeds](seeds-that-fail-in-0.5.0.md) and [by a recorded load](an-independent-test-of-0.5.0.md). All are mended, but few seeds have run since, so more are likely.

@@ -298,6 +298,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it has few arcs")]
+    fn known_issue_an_export_with_no_manifest_spreads_only_as_far_as_its_spool() {
+        let mut keys = Vec::from_iter((0..20_000).map(|key: u64| key.to_string().into_bytes()));
+        keys.sort_by_cached_key(|key| Id::of_key(key));
+        let mut pile = Pile::new(Plan::for_ring_of(3), Mark::default(), &Spool::in_memory().into());
+        for key in keys {
+            pile.add(Row { key, value: Some(vec![0; 8000]), ..Row::default() }, Mark::default()).unwrap();
+            assert!(!pile.is_complete || pile.arc_lens.len() >= 128, "it has few arcs");
+            if pile.is_complete {
+                break;
+            }
+        }
+    }
+
+    #[test]
     fn a_checkpoint_from_before_turns_keeps_its_order() {
         let noted = r#"{"start":0,"end":{"records":30000,"hash":30000},"arc_bits":8}"#;
         let (_, rows) = sent(Plan::Again(serde_json::from_str(noted).unwrap()), 30_000, |line| line);
