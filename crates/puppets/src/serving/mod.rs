@@ -88,6 +88,11 @@ fn serve(stage: &'static Stage, socket: &Socket, overlay: &ForOverlay) {
     }
 }
 
+/// They have rosters of their own and none of the archive, so they must neither hear of a range nor speak of one.
+fn is_for_real_nodes(message: &Message) -> bool {
+    matches!(message, Message::Overlay(_) | Message::Time(_) | Message::Postmark(_))
+}
+
 /// Prints its counts for each line that it reads, and ends with its input.
 pub async fn run(options: Options) -> Result<()> {
     let release = if options.before_switch { Release::OLDEST_FELLOW } else { Release::SWITCH };
@@ -114,12 +119,12 @@ pub async fn run(options: Options) -> Result<()> {
     loop {
         tokio::time::sleep(Duration::from_millis(2)).await;
         while let Some(Incoming::Packet(from, mut packet)) = seed.try_recv() {
-            // Its node would claim a range, with another roster and none of the archive.
-            packet.messages.retain(|it| !matches!(it, Message::Member(_) | Message::Orderer(_)));
+            packet.messages.retain(is_for_real_nodes);
             ring.hear_real_node(stage.peers[SEED].id(), from, packet);
         }
         inbox.try_iter().for_each(|(to, from, packet)| ring.hear_real_node(to, from, packet));
-        for (from, transmit) in ring.advance(Time(0) + stage.age()) {
+        for (from, mut transmit) in ring.advance(Time(0) + stage.age()) {
+            transmit.packet.messages.retain(is_for_real_nodes);
             match stage.successor(from) {
                 SEED => seed.send(transmit),
                 member => wheel.send(member, &transmit.to, stage.gateways_way(member), &transmit.packet),

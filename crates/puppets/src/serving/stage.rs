@@ -55,7 +55,7 @@ pub struct Stage {
     pub copies_clear_at: Vec<Mutex<Duration>>,
     ids: Vec<Id>,
     regions: Vec<usize>,
-    /// By their successors.
+    /// By their successors. The first one's has a second span, which comes last.
     ranges: Vec<Range>,
     origin: Instant,
     lateness_ms: f64,
@@ -79,7 +79,8 @@ fn positions(wan: &Wan, regions: &[usize]) -> Vec<Position> {
     all
 }
 
-fn range_of(peers: &[Peer], ids: &[Id], successor: usize) -> Range {
+fn range_of(peers: &[Peer], ids: &[Id], place: usize) -> Range {
+    let successor = place % peers.len();
     let clockwise = (successor..successor + SUCCESSORS).map(|it| &peers[it % peers.len()]);
     let members = placement::replicas(clockwise, REPLICAS.into(), |it| !it.intake.is_closed());
     let orderer = placement::orderers(&members)[0];
@@ -90,7 +91,7 @@ fn range_of(peers: &[Peer], ids: &[Id], successor: usize) -> Range {
     let roster = RosterInfo { anchor: ids[successor], lead, ..RosterInfo::first(members) };
     let roster = Roster::new(roster.with_ticks(Some(TickBounds::default())));
     let arc = Span::of_arc(ids[(successor + ids.len() - 1) % ids.len()], ids[successor]);
-    let span = arc.into_iter().next().expect("an arc has a span");
+    let span = arc[place / peers.len()];
     Range { seats, fingerprint, route: Route { span, roster, ballot } }
 }
 
@@ -118,7 +119,7 @@ impl Stage {
             puppets: identities.into_iter().zip(&peers).map(|(it, me)| Puppet::new(it, me).into()).collect(),
             archive: Archive::new(Dataset::new(options.seed, options.keys), !options.before_switch),
             sockets: (0..options.threads).map(|it| Socket::bind(FIRST_PORT + it)).collect::<Result<_>>()?,
-            ranges: (0..peers.len()).map(|successor| range_of(&peers, &ids, successor)).collect(),
+            ranges: (0..=peers.len()).map(|place| range_of(&peers, &ids, place)).collect(),
             tally: Mutex::default(),
             has_met_gateway: false.into(),
             line_clear_at: Mutex::default(),
@@ -143,7 +144,7 @@ impl Stage {
     }
 
     pub fn range(&self, id: Id) -> &Range {
-        &self.ranges[self.successor(id)]
+        &self.ranges[self.ids.partition_point(|it| *it < id)]
     }
 
     /// One draw of the delay between two members.
