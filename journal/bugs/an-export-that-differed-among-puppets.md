@@ -1,18 +1,16 @@
 # An export that differed among puppets
 
-**Found by** the first timings of `bench/gateway.py import:2000000 resp:2000 export:2000000`, at `4cb000b3`. **It is not explained.**
+**Found by** `bench/gateway.py import:2000000 resp:2000 export:2000000`, at `4cb000b3`. **The rig is the likely cause, and that is not proven.**
 
-In one run of three the script said "WRONG ANSWERS" after the export. It then said so both for a digest that differed and for a command that failed, and kept no files. The command had printed no error, and the run's length suggests that the digests were made.
-The export's progress had reached 1,838,435 records at 92%, so no large part was missing. That run's import was the slowest, and the gateway's socket dropped 18,000 datagrams during it.
+In one run of seven the export did not equal the import's file. The script kept no files. That run's import was slow, and the gateway's socket dropped 18,000 datagrams during it.
+Rings of 64 and 100 members with `--lateness-ms` 40 to 400 then showed it once in about thirty runs: 531 of 20,000 records were missing, none was wrong, and the 20 that were named were neighbours by ID.
 
-| tried | result |
-| --- | --- |
-| The same steps four more times on a crowded machine, and once more for a later timing | All equal |
-| Six smaller runs, one with 11,000 drops | All equal |
-| 3 million imported into 20,000 real nodes, and exported | Equal |
-| Reading the serials of bundles and lanes, the flows' parity, the piles and the export's lanes | No fault found |
+**The likely cause.** The overlay's messages go to real nodes, which have the played members' names, rosters of their own and empty stores. The seed also passed on what the gateway relayed through it after a timeout.
+Such a node could acknowledge a range's writes, or list it as empty. Relayed writes were seen to reach those nodes, and refusals to come back. No acknowledgement or page of theirs was caught.
+They now hear and say only what the overlay and the clock need.
 
-**One fault of the rig turned up.** The seed is a real node with an empty store, and it claimed a range when the gateway asked around. Four imports of eight into small rings with late members never ended, one of them stuck on its last 124 records. The seed now hears no request.
-That is unlikely to be the cause: to answer wrongly the seed needs a quorum, which it has only within 24 places of the gateway.
+**Against a fault of the product.** 3 million records that were imported into 20,000 real nodes were exported exactly, and so were those of `internet-import`. Reading the serials, the flows' parity and the piles found nothing.
 
-The script now tells a failed command from a differing export, and names the keys. If they are neighbours by ID, suspect a range's route. If a value differs, suspect a flow, as a write's value has no sum on its way to the orderer.
+**A wrong guess.** Most of those small imports never ended, and the seed was blamed for that too. The rig had no route for the span past its last member. With one, 26 runs of 26 ended.
+
+The script now names the keys that differ.

@@ -45,7 +45,7 @@ A record takes 640 to 660 bytes of its line, so 1 Gbit/s allows about 185,000 a 
 [Its controllers](../bugs/bulk-work-stuck-in-a-large-ring.md) had to be mended to come near that.
 
 Two floors are left. The command keeps 73,728 records in hand, and a batch waits 0.4 to 0.5 s for its slowest orderer, which allows 150,000 to 185,000. And all of the gateway's flows are under the transport's one lock, where each message sent and each choice of a piece goes through every open path.
-So the rate follows the bundles' length: 15 records gave 118,000 a second, and a restore's 31 gave 152,000. An index of the paths by peer and by time is the next step.
+So the rate follows the bundles' length: 15 records gave 118,000 a second, and a restore's 31 gave 152,000. In one profile, sending pieces took a quarter of the sending threads' time, half of that in looking at every path for losses. An index of the paths by peer and by time is the next step.
 A run of 2 million also spends a third of its time on reading the first pile and opening the window.
 
 An export has 256 pages on their way. A page takes two round trips and its sender's upload cap, and is no longer than the part of a range that its lane covers. So a ring with few records in each range is listed more slowly than a full one.

@@ -13,6 +13,7 @@
 ## Mends that real nodes have not confirmed at size
 
 - [The window for hashing](../bugs/hashing-a-range-held-requests-up.md) was widened after its timings.
+- [Other clients' waits beside an import](../../docs/performance.md#through-one-gateway) were four times their target, in a rig that has been mended since. The import's figures on loopback are from before its arcs took turns.
 
 ## Safety with no model
 
