@@ -133,7 +133,7 @@ def thread_micros(first: Reading, last: Reading) -> Counter[str]:
 def differences(catalog: Path, export: Path) -> str:
     wanted = Counter(records_of_catalog(catalog))
     with export.open(encoding="utf-8") as lines:
-        found = Counter((it["key"], it["value"]) for it in map(json.loads, lines))
+        found = Counter[tuple[str, ...]]((it["key"], it["value"]) for it in map(json.loads, lines))
     lacking, extra = ([key for key, _ in it] for it in (wanted - found, found - wanted))
     return f"the export lacks {len(lacking)}, as {lacking[:20]}, and has {len(extra)} more, as {extra[:20]}"
 
