@@ -61,6 +61,11 @@ Played members never left a third of its cores idle, as real ones did, so that i
 **Gets with an age.** Rests are now 0.4 ms at most while a quarter of the answers come from the cache. Of 232,000 gets over HTTP, those that the gateway answered within 5 ms went from 27,000 and 26,000 to 109,000, 81,000 and 125,000, and a request from 85 µs to 93.
 Only 50 to 58% were cached in these short steps, so the median falls between cached and far answers: 23 and 31 ms before, and 30, 36 and 7 after. The p99, 101 to 125 either way, is of far answers, and rests are no part of it.
 
-## What was lost
+## Beside 0.4.1
 
-The full comparison with 0.4.1, with etcd, `wan`, the gateway and `bench/interfaces.py`, ran past its time limit and left no output. There was time to repeat only the searches by Redis.
+The full comparison with 0.4.1, with etcd, `wan`, the gateway and `bench/interfaces.py`, ran past its time limit and left no output. There was time to repeat only the searches by Redis, of `05405995` in turn with 0.4.1, on a calm machine.
+
+| thousands a second, and µs each | 0.5.0 | 0.4.1 |
+| --- | --- | --- |
+| `r7` | 120, 45; 101, 53; 93, 58 | 78, 69; 71, 72; 85, 62 |
+| `r3` | 218, 25; 200, 27; 168, 32 | 154, 35; 154, 32; 200, 27 |
