@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got while real nodes failed, and checked each record.
 No acknowledged write was lost or applied twice, and no get was stale. It found [four faults](#what-broke), which are mended.
-The check ran on release builds of 7c793066, e0f0a5a0 and 4d4a4e19, and was repeated on 20fb1b70, after the core's freeze. [A shorter one](#after-the-last-fixes) followed the last fixes.
+The check ran on release builds of 7c793066, e0f0a5a0 and 4d4a4e19, and was repeated on 20fb1b70, after the core's freeze. Shorter ones followed [the next fixes](#after-the-last-fixes), and [the last](#after-the-mends-for-liars-freezes-and-imports).
 
 Rings had 3 to 9 members and a gateway or two, but for one of 12, one of 24 and one of 68. In the recorded loads each node had its own router and file system, so a power cut really lost unsynced bytes.
 The faults were kills, power cuts, pauses, every kind of cut, lossy and narrow lines, joins, leaves, wall clocks wrong by up to 4.6 days, and disks that were emptied, put back, damaged, slow or full.
@@ -56,7 +56,7 @@ Each case holds on 20fb1b70.
 
 ## Breaches that are no wrong answer
 
-Twenty-one of the 31 loads had one. These are not mended:
+Twenty-one of the 31 loads had one. The first two have since been mended, and the rest not:
 
 - **Joins and leaves alone fail keyed writes, with three copies.** With one every 2 to 8 s in a ring of six or seven, 4 to 16% of tries got `cannot_tell` in five runs of five, first tries on ordinary keys too. 0.4.1 had 11 and 12%. That breaks promise 9. One run with seven copies had no failure. Not traced.
 - **A keyed write that is sent again after about a minute may wait out its fence,** and get `overdue` where `cannot_tell` is due. That followed long faults in four loads. Restarting every node did not repeat it.
@@ -82,6 +82,31 @@ Another such model ran the same tools on 1f3b58f9, once each, and found no loss 
 | An altered disk | 19,308 rows were altered, and none of 17,600 gets was forged. |
 
 It only read the mend of `recover --intact`. It also read the bound that [the wider window](../bugs/hashing-a-range-held-requests-up.md) changed in its test, and found it as strict: still one to three orderers' windows.
+
+## After the mends for liars, freezes and imports
+
+A third such model read each mend and each changed test, and ran the same tools, once each. It found no loss or wrong answer. The rings' disks were in memory, with the same cuts of power.
+
+| build | run | recorded |
+| --- | --- | --- |
+| e7ec634e | Overlapping faults, with seven copies | 60,505 tries under 23 faults |
+| e7ec634e | Only joins and leaves, with three copies | 65,857 tries under 37 of them. None failed, where 4 to 16% had. |
+| e7ec634e | Imports and a restore, with 300 ms for each sync of the checkpoint in one run. The other resumed checkpoints of dd6c6bf5. | 485,000 rows and 75,714 restored, under 33 faults, 12 kills and 709 rival edits. Killed imports named 6,435 keys and left them out. |
+| e7ec634e | The day of 24 nodes on home lines | 95,220 tries. **61 failed beside a quorum,** where the first such run had 18. Not traced. |
+| 39a43367 | One fault at a time, with three copies and 30,000 more records | 53,252 tries under 10 faults |
+| 39a43367 | Pipelines of 3,000 gets of four counters that others raise. Reversed replies fail the check. | 13.1 million gets under 8 faults. None went back. How many had ranks was not counted. |
+| 39a43367 | Pipelines whose replies each have one right answer | 755,840 replies under 7 faults |
+| 39a43367 | Imports and exports through a gateway of 20 members, which loses 4% of its datagrams and stalls | 300,000 rows. All six exports were equal to them. |
+| 21a0a6b1, with the last fixes | Overlapping faults, with seven copies | 56,740 tries under 25 faults |
+| 21a0a6b1 | Imports and restores | 65,000 rows and 39,724 restored, under 8 faults and 684 rival edits. One killed import named 2,707 keys and left them out. |
+
+It missed [a liar's receipt](../bugs/a-liar-had-a-write-applied-twice.md) that had an applied write called refused, which seeds then found. No real ring with a liar was run on these builds.
+
+**Limits.** It could not refute those on two keys that retire each other, on one liar's vote, or on a freeze beside a stopped process or a second machine.
+That [a write with under 3 s is spared](../decisions/a-write-loses-its-unchecked-time.md#what-no-rule-can-tell) is a choice: to refuse such writes would close it.
+
+**Changed tests.** Two were less strict than what they replaced, and were tightened: 1cc78cd8 excused every sound node that was named beside a liar, and a slow story no longer demanded that its last repairs end.
+One restaged story, which it passed, no longer caught its clause, as its author then found. The rest were as strict, 375fd4dd among them, but for two that follow a stated limit: the simulator's liar spares the notes of keys that it orders, and a node may be named for forged rows in its cache.
 
 ## Not tried
 

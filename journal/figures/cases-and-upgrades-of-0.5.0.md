@@ -82,6 +82,35 @@ Three commands did their work and exited 4: the import of 0.1.0's first part, wh
 
 The formats that are new in 0.5.0 are disk format 4 (1902f7ea) and manifest format 2 (196dc74d). The changelog names both commits.
 
+## Repeated after the last mends
+
+On e7ec634e, once each:
+
+| run | result |
+| --- | --- |
+| The 71 cases on imports, late writes, resent writes, seals, old disks and salvage | All hold. One first lacked a Python package, and one is the adapted copy above. |
+| 9 nodes upgrade from 0.4.1 under load, and pass the switch | 58,681 tries. None was wrong, and none failed but through the node that was restarting. |
+| Folders, invitations, exports and archives of 0.4.1, and of dd6c6bf5 | Whole |
+
+On 21a0a6b1, which has the last fixes, ten of those cases hold again, the folders are whole, and the upgrade had no wrong answer in 58,782 tries.
+
+## The whole fault suite
+
+All 128 scenarios ran at full size on eight cores: 99 on dd6c6bf5, and 29 on 24e7418c. With the second runs they made over 15 million requests and 47,000 range moves. **None lost a write or gave a wrong answer, and the suite does not pass.**
+They ran in groups, and after the first 22 with their rings in memory, as other work made the disk's syncs take up to 2.6 s. 104 passed at once.
+
+| first failure | scenarios | a second run |
+| --- | --- | --- |
+| On that disk, or with all eight cores full | `marathon-restarts`, `feed-crowded`, `line-bloated`, `address-other-ring`, `internet-relays-die`, `internet-disk-altered`, and `replace-all` and `address-new` with their twins | Passes |
+| The same | `handoff-cut-link` | Fails with the cores full again, and a third passes. |
+| The same | `handoff-kill-receiver`, its twin, `handoff-freeze-sender`, `handoff-freeze-receiver` and `internet-marathon-restarts` | **Fails:** 111, 3, 1, 31 and 1 requests were refused, of about 300,000 each. |
+| The same | `internet-join-storm`, `internet-upgrade-switch`, `internet-handoff-narrow` | The first had none. The others pass. |
+| A known issue | `internet-cut-half`, with 1 request; `internet-retries-narrow`, with 10; `internet-bare-quorum`, with 46 | The first **fails,** with 19. The others had none. |
+| One entry node refused 466 requests in 4 s, while 100,000 keys were loaded. | `internet-handoff-joiner-dies` | Passes |
+| The scenario broke a stated limit: it restarted one of three members 0.65 s after it had killed another. | `import` | Passes, once it waits between the two. |
+
+Second runs were on 24e7418c or later, with the cores 60 to 90% busy, and none was traced. Beside them `internet-import`, which had passed, **failed** on e7ec634e: 151 requests were refused while it exported and deleted its 144,000 keys.
+
 ## The model's long scenarios
 
 38 of the 59 ran to their end, with 86 million states in all, and all are safe. Among them is `heard-fork-withdrawn-seal-and-newcomer`, which the docs still said to fail.

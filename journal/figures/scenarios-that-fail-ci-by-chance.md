@@ -82,8 +82,6 @@ One run each, with the mend. All answers were right, and all rings healed in tim
 
 All keep their excuses. `internet-cut-half` needed its own in the short run, and two passes don't show that the others are far from failing.
 
-## The full suite was not run to its end
+## The full suite
 
-Ten scenarios passed at full size: `marathon-gentle`, `-crowded` and `-rough`, `cut-long`, and the six `upgrade` ones. They made 9,500 range moves.
-Four more marathons were stopped with no verdict, after 6 to 13 minutes, as the whole would have taken hours on those cores.
-`internet-ages-rough` and `internet-ages-clocks` passed three short runs each. The other scenarios outside the short suite have not run on this release's last builds.
+It has since [run to its end](cases-and-upgrades-of-0.5.0.md#the-whole-fault-suite).

@@ -50,7 +50,7 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 ## Tests
 
 - A change to the protocol can fail one of the 300 seeds by chance, as one seed in 600 fails.
-- **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** above all on a machine that is short of processor time or has a busy disk. `internet-cut-half` and `internet-orderers-replaced` often need their excuses. Most of those outside the short suite have not run on the last builds.
+- **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** above all on a machine that is short of processor time or has a busy disk. `internet-cut-half` and `internet-orderers-replaced` often need their excuses. [At full size](cases-and-upgrades-of-0.5.0.md#the-whole-fault-suite) about ten scenarios refuse some requests, so the whole suite does not pass.
 - Under a fifth of CI's scenarios cross an internet. Half is the aim.
 - The test command has not been run on two cores since it became `cargo nextest`. The matrix was not run. The Grafana dashboard has not been opened in Grafana, and the package's unit has not run under systemd.
 
