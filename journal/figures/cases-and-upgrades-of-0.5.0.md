@@ -113,7 +113,5 @@ Second runs were on 24e7418c or later, with the cores 60 to 90% busy, and none w
 
 ## The model's long scenarios
 
-38 of the 59 ran to their end, with 86 million states in all, and all are safe. Among them is `heard-fork-withdrawn-seal-and-newcomer`, which the docs still said to fail.
-The rest had no processor time, and so are not checked on this release's rules:
-
-`heard-fork-withdrawn-seal-and-another`, `heard-fork-withdrawn-seal-and-rival`, `fork-of-long-runs`, `fork-of-five`, `heard-fork-and-sweep`, `heard-fork-and-moves`, `heard-fork-of-five`, `purge-move-and-bid`, `reverted-orderer-of-five`, `two-bids`, `two-bids-and-old-disk`, `two-moves-and-bid`, `two-moves-and-old-disk`, `two-moves-and-blank-disks`, `ended-roster`, `dropped-old-and-blank`, `excused-old-and-blank`, `excused-and-restart`, `excused-and-back`, `four-with-old-and-blank`, `five-with-old-and-blank`.
+57 of the 58 ran to their end, with 210 million states in all, and all are safe. They ran on the rules of dd6c6bf5 or earlier, before a get was proved in one pass.
+`heard-fork-withdrawn-seal-and-rival` had not ended after two hours of spare processor time. A 59th was `fork-of-five` under another name, as their equal counts of states showed.

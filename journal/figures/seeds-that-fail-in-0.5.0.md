@@ -39,6 +39,21 @@ None of these gave a wrong answer. Those in brackets had a twist.
 | 50015031 | A node had a wrong neighbour, with hidden nodes. | Not traced |
 | 50014005 | One span lagged for a follower for over 20 s, and was named so. | Several followers shared a far range, and this one led a poll every 2.6 s. By reading, `Follower::wanted` then always finds another part that is due for its refresh, and those go before a part that is unread. |
 
+## A second 20,000
+
+These have [a whole table](../../crates/sim/src/plan.rs) in every seed with seven copies and an internet. None of the 20,500 had a loss or a wrong answer, and 33 missed a promise of service. Few were traced.
+
+| core | seeds | a request failed | a range or a leave was late | messages fed on themselves |
+| --- | --- | --- | --- | --- |
+| 73e5bf89, before its rebase onto 87aee4b4 | 4,250 | 60000312, 60002620, 60002627 | 60000423 | 60003897 |
+| 24e7418c | 5,500 | 60004457, 60007592, 60009152 | 60006342, 60008185, 60009528 | |
+| 687c5c24 | 7,600 | 60010018, 60010218, 60011158, 60011238, 60011515, 62000308, 62001181, 62003469, 62004048 | 62001471, 62003299, 62003574 | 60010219 |
+| 21a0a6b1, the last | 3,150 | 64000236, 64000281, 64000857, 64001602, 64001995, 64002351 | 64000732, 64001953, 64003061 | |
+
+The last core's one in 350 may be worse than the others' one in 720, or chance. In 60004457, 60009152 and 62000308, an entry node left a recent break out of a write's date, which made the write void.
+
+On the last core, 2,000 with `--twist liar` had no wrong answer either. One failed a request, and in 63000058 and 63001066 a sound node began a new run.
+
 ## A ring that never forms
 
 The founder installs the first roster of three by itself, and stops before either newcomer has heard. [A restarted node's roster needs a second word](../decisions/a-roster-needs-a-second-word.md), and nobody has one.

@@ -17,9 +17,10 @@
 
 ## Safety with no model
 
-- [21 of the model's 59 long scenarios](cases-and-upgrades-of-0.5.0.md) did not run on this release.
+- [One of the model's 58 long scenarios](cases-and-upgrades-of-0.5.0.md#the-models-long-scenarios) did not end.
+- That a key's earlier writes, a seal and a rejection each need two members' words. They have unit tests, stories and seeds, and no real process has told those lies.
 
-The last tests still found one loss and three wrong answers, [by seeds](seeds-that-fail-in-0.5.0.md) and [by a recorded load](an-independent-test-of-0.5.0.md). All are mended, but few seeds have run since, so more are likely.
+The last tests still found a loss and wrong answers beside one lying member, [by reading and by seeds](../bugs/a-liar-had-a-write-applied-twice.md), so more are likely there. [20,500 plain seeds](seeds-that-fail-in-0.5.0.md#a-second-20000) had none.
 Removed rows and made-up tombstones give no wrong answer, and name nobody.
 
 ## Limits that a second reader refuted
@@ -52,9 +53,9 @@ Each is in [the promises](../../docs/promises.md#limits) as if it had no fix.
 - A change to the protocol can fail one of the 300 seeds by chance, as one seed in 600 fails.
 - **Fault scenarios [may fail CI by chance](scenarios-that-fail-ci-by-chance.md),** above all on a machine that is short of processor time or has a busy disk. `internet-cut-half` and `internet-orderers-replaced` often need their excuses. [At full size](cases-and-upgrades-of-0.5.0.md#the-whole-fault-suite) about ten scenarios refuse some requests, so the whole suite does not pass.
 - Under a fifth of CI's scenarios cross an internet. Half is the aim.
-- The test command has not been run on two cores since it became `cargo nextest`. The matrix was not run. The Grafana dashboard has not been opened in Grafana, and the package's unit has not run under systemd.
+- On two cores, the 897 tests that go by a real clock passed at dd6c6bf5, in 32 minutes. The simulations were not run so. CI takes over 15 minutes. The matrix was not run. The Grafana dashboard has not been opened in Grafana, and the package's unit has not run under systemd.
 
 ## Size
 
-The core has 54,500 lines without tests, where 0.4.1 had 48,935. ring/bridges.rs and election/reunion.rs serve only rings before the switch, and go when 0.4.1 no longer mixes.
+The core has 55,200 lines without tests, where 0.4.1 had 48,935. ring/bridges.rs and election/reunion.rs serve only rings before the switch, and go when 0.4.1 no longer mixes.
 The manual has 20,800 words and the internals 52,400, against aims of 15,000 and 22,000.
