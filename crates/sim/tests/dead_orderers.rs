@@ -50,6 +50,22 @@ fn an_orderer_that_comes_back_empty_takes_no_turn_ahead_of_its_heir() -> Checked
 }
 
 #[test]
+fn an_orderer_that_restarts_at_once_leaves_its_range_to_its_heir_until_it_is_in_step() -> Checked {
+    (0..8).try_for_each(|seed| {
+        let (mut ring, key) = ring(seed, Settings::default())?;
+        let orders = |ring: &mut Ring, m| ring.range_at(m, &key).is_some_and(|range| range.ordering);
+        ring.world.crash(ORDERER);
+        ring.world.start(ORDERER);
+        let put = ring.begin_write(ENTRY, &key, true);
+        ring.wait(|ring| (0..9).any(|m| orders(ring, m)))?;
+        assert!(orders(&mut ring, ORDERER + 1), "seed {seed}");
+        assert!(ring.waits(&[put])?.longest() < SECOND, "seed {seed}");
+        ring.wait(|ring| orders(ring, ORDERER))?;
+        ring.finish()
+    })
+}
+
+#[test]
 fn puts_and_deletes_that_go_to_a_dead_orderer_are_finished_by_the_next() -> Checked {
     assert_eq!(write_to_a_dead_orderer(Settings::default())?, []);
     Ok(())

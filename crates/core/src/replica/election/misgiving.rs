@@ -194,7 +194,13 @@ impl Misgiving {
     fn rank(&self, env: &mut Env, present: Votes) -> u32 {
         let roster = &self.route.roster;
         let orderer = roster.orderer(self.route.ballot).0.id();
-        let line = placement::seated_orderers(roster, |seat| env.latest(seat));
+        let mut line = placement::seated_orderers(roster, |seat| env.latest(seat));
+        // One that has restarted may have every record to fetch. It gets its range back once it is in step.
+        line.sort_by_key(|peer| {
+            let opinion = roster.seat_of(peer.id()).and_then(|seat| self.opinions[usize::from(seat)]);
+            let vote = opinion.map(|(vote, ..)| vote).or_else(|| roster.vote_of(peer));
+            vote.filter(|_| kept("a-restarted-member-goes-last")).map(|vote| (vote.blank, !vote.fresh))
+        });
         let ahead = line.iter().position(|peer| env.cx.is_me(peer)).unwrap_or(0);
         let earlier = line[..ahead].iter().filter_map(|peer| Some((roster.seat_of(peer.id())?, peer)));
         let is_rival = |(seat, peer): &(u8, &Peer)| {
@@ -202,10 +208,7 @@ impl Misgiving {
             let may_yet_answer =
                 peer.id() != orderer && !env.cx.is_due(self.vacant_since + patience(env, peer));
             let is_suited = env.ring.dead_since(peer.id()).is_none() && peer.fitness() == Fitness::Good;
-            // A blank member waits for every other's turn.
-            let is_blank = self.opinions[usize::from(*seat)].is_some_and(|(vote, ..)| vote.blank)
-                && kept("a-blank-member-takes-no-turn");
-            is_suited && !is_blank && (present.has(*seat) || may_yet_answer)
+            is_suited && (present.has(*seat) || may_yet_answer)
         };
         let rivals = earlier.filter(is_rival).count() as u32;
         let is_ill_suited =
