@@ -162,7 +162,7 @@ fn a_busy_orderer_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
 
 #[test]
 fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
-    for (others, has_last_try) in [(0, true), (40, false)] {
+    for (others, has_last_try) in [(0, true), (100, true), (140, false)] {
         let (mut case, mut submit) = Case::put();
         let try_again = |case: &mut Case| {
             case.bench.go_to(case.forwards.next_timer());
@@ -188,6 +188,17 @@ fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
         }
         assert_eq!(end, failed(Failure::Overloaded));
     }
+}
+
+#[test]
+fn a_write_that_is_put_off_is_not_given_up_for_timeouts_that_a_queue_has_lengthened() {
+    let (mut case, submit) = Case::put();
+    for took in [100, 480, 900, 1900, 1900] {
+        case.bench.cx.links.note_round_trip(node(0).id(), ms(took));
+    }
+    assert!(case.bench.cx.links.write_timeout(node(0).id()) > ms(1500));
+    case.bench.go_to(Time(0) + secs(7));
+    assert_eq!(case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 }), None);
 }
 
 #[test]

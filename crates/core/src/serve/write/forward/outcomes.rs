@@ -1,6 +1,8 @@
 //! What a forward makes of its attempts' answers, and how it ends. [`ending`] says what the client may be told.
 
-use super::{Forward, HOLD_STEP, RETRY_MAX, SPARED_WRITES_MAX, State, Step};
+use std::time::Duration;
+
+use super::{Forward, HOLD_STEP, RETRY_MAX, State, Step};
 use crate::context::links::backoff;
 use crate::rules::ending::{Ending, Intent, ending};
 use crate::serve::Env;
@@ -9,6 +11,9 @@ use crate::serve::write::scans;
 use crate::serve::write::target::Target;
 use crate::types::{Failure, Id, Response, Sender, Vote, Written, kept, ms};
 use crate::wire::{Command, Outcome};
+
+/// With no more under way, a write is no part of a flood. A cut leaves a few dozen waiting under a light load.
+const PATIENT_WRITES_MAX: usize = 128;
 
 impl Forward {
     /// A quorum of receipts is as good as the orderer's word, and comes half a round trip sooner.
@@ -81,7 +86,7 @@ impl Forward {
     /// The latest attempt's orderer has answered, and with no write's result.
     fn end_attempt(&mut self, env: &mut Env, from: &Sender, outcome: Outcome) -> Step {
         let State::Sent(attempt) = &self.state else { return Step::Waiting };
-        let (is_write, seeking) = (self.is_write(), State::Seeking { refuser: None, vouched: Some(*from) });
+        let seeking = State::Seeking { refuser: None, vouched: Some(*from) };
         env.cx.budget.withdraw(attempt.serial);
         match outcome {
             Outcome::Page(page) if matches!(self.command, Command::Scan { .. }) => {
@@ -89,26 +94,9 @@ impl Forward {
             }
             Outcome::Page(_) | Outcome::PagePassed(_) | Outcome::Written(_) => Step::Waiting,
             Outcome::Later { wait_ms } => {
-                // A timeout that has not been measured since the orderer's line mended says less than this refusal.
-                let as_seen = 2 * (env.cx.now - attempt.sent_at) + env.cx.links.stranger_timeout();
-                let timeout = env.cx.links.write_timeout(from.id()).min(as_seen);
+                let took = env.cx.now - attempt.sent_at;
                 self.enter(seeking);
-                // Each refusal doubles the wait, so a crowd thins out to what the orderer can take. But a write that
-                // gave up after a change of orderer would end in doubt.
-                let is_stranded = self.resends.is_stranded();
-                let doublings =
-                    if is_stranded { self.deferrals.min(2) } else { self.deferrals * u32::from(is_write) };
-                let asked = ms(wait_ms.into());
-                let mut wait = env.cx.jitter(backoff(asked, doublings)).max(asked);
-                let spare = (self.deadline - env.cx.pace.real_now()).saturating_sub(2 * timeout);
-                // A write that is no part of a flood does not give up with time to spare.
-                if wait >= spare && is_write && self.load.open <= SPARED_WRITES_MAX && !self.has_had_last_try
-                {
-                    (wait, self.has_had_last_try) = (asked.max(spare / 2), true);
-                }
-                (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
-                let is_hopeless = wait >= spare && !is_stranded;
-                if is_hopeless { self.give_up(env, Failure::Overloaded) } else { Step::Waiting }
+                self.come_back(env, from.id(), ms(wait_ms.into()), took)
             }
             Outcome::PageComing { len } => {
                 self.wake_at = env.cx.now + scans::patience(env, len as usize);
@@ -135,6 +123,30 @@ impl Forward {
                 self.date_again(env, orderer)
             }
         }
+    }
+
+    /// The orderer has `asked` for a wait, in a refusal that `took` so long to come.
+    fn come_back(&mut self, env: &mut Env, orderer: Id, asked: Duration, took: Duration) -> Step {
+        // Each refusal doubles the wait, so a crowd thins out to what the orderer can take. But a write that
+        // gave up after a change of orderer would end in doubt.
+        let (is_write, is_stranded) = (self.is_write(), self.resends.is_stranded());
+        let doublings =
+            if is_stranded { self.deferrals.min(2) } else { self.deferrals * u32::from(is_write) };
+        let mut wait = env.cx.jitter(backoff(asked, doublings)).max(asked);
+        let (links, is_patient) = (&env.cx.links, is_write && self.load.open <= PATIENT_WRITES_MAX);
+        let write_time = match is_patient {
+            // The queue that has lengthened the timeouts will have gone when the orderer takes it.
+            true => 2 * links.usual_round_trip(),
+            // A timeout that has not been measured since the orderer's line mended says less than this refusal.
+            false => links.write_timeout(orderer).min(2 * took + links.stranger_timeout()),
+        };
+        let spare = (self.deadline - env.cx.pace.real_now()).saturating_sub(2 * write_time);
+        let spare = if is_patient { spare.min(self.timing.left(env)) } else { spare };
+        if wait >= spare && is_patient && !self.has_had_last_try {
+            (wait, self.has_had_last_try) = (asked.max(spare * 2 / 3), true);
+        }
+        (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
+        if wait >= spare && !is_stranded { self.give_up(env, Failure::Overloaded) } else { Step::Waiting }
     }
 
     /// If new dates are no help, some clock has to be put right first, or to move on.
