@@ -15,6 +15,8 @@ const VOUCHING_INTERVAL: Duration = ms(250);
 /// Relayed copies that were already on their way must not start a new detour.
 const VOUCHING_LIFE: Duration = secs(1);
 const VOUCHINGS_LEN: usize = 128;
+const RELAY_FREELY_FOR: Duration = secs(1);
+const RELAY_GAP_MAX: Duration = secs(2);
 const SILENCE_MIN: Duration = secs(20);
 const UNRESPONSIVE_LIFE: Duration = secs(10);
 const FULL_LINE_LIFE: Duration = secs(3);
@@ -106,6 +108,8 @@ struct Link {
     unanswered: Option<Time>,
     /// When another node finished a write that it had left unanswered, if it has replied to nothing since.
     passed_over: Option<Time>,
+    /// When relays to it began and when the last was sent, if it has not been heard since.
+    relayed: Option<(Time, Time)>,
     /// Until when its line is taken to be full, by its own word.
     full_until: Time,
 }
@@ -176,7 +180,7 @@ impl Links {
         if link.heard.is_none_or(|at| now - at > SILENCE_MIN) {
             link.heard_since = Some(now);
         }
-        (link.heard, link.boot, link.unanswered) = (Some(now), from.boot, None);
+        (link.heard, link.boot, link.unanswered, link.relayed) = (Some(now), from.boot, None, None);
         link
     }
 
@@ -230,6 +234,16 @@ impl Links {
             vouching.next_at = now + VOUCHING_INTERVAL;
             works
         })
+    }
+
+    /// Whether to try a relay to a node now. One that arrives starts a detour for all requests, and a second of them in vain
+    /// shows a death or a whole cut. Those that went on would start a detour between each pair as the cut healed.
+    pub fn take_relay_turn(&mut self, id: Id, now: Time) -> bool {
+        let relayed = &mut self.touch(id).relayed;
+        let (began, last) = relayed.filter(|(_, last)| now - *last < 2 * RELAY_GAP_MAX).unwrap_or((now, now));
+        let is_due = now - last >= (now - began).saturating_sub(RELAY_FREELY_FOR).min(2 * RELAY_GAP_MAX) / 2;
+        *relayed = Some((began, if is_due { now } else { last }));
+        is_due
     }
 
     pub fn note_path_works(&mut self, id: Id, now: Time) {

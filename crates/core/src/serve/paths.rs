@@ -154,7 +154,9 @@ pub(super) fn send_by_relay(
     }
     let me = env.cx.me.id();
     let relays: Vec<Contact> = relays.filter(|relay| ![me, to.id()].contains(&relay.id())).collect();
-    if let Some(relay) = env.cx.rng.choice(relays).filter(|_| to.id() != me) {
+    if let Some(relay) = env.cx.rng.choice(relays).filter(|_| to.id() != me)
+        && env.cx.links.take_relay_turn(to.id(), now)
+    {
         env.cx.send_via(&relay, to, message);
     }
 }
