@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::bearings::Bearings;
 use super::demand::Demand;
 use super::policy::Policy;
 use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, Tuning, ms, prefetch, secs};
@@ -124,6 +125,7 @@ pub(crate) struct Links {
     pub(super) demand: Demand,
     /// This node's own, as the ring has last set it.
     pub position: Option<Position>,
+    bearings: Bearings,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
     /// By how much round trips exceed what positions allow for, as they do under load.
@@ -396,7 +398,7 @@ impl Links {
     /// The round trip to another node: as measured, or else as the two positions have it.
     pub fn round_trip(&self, peer: &PeerInfo) -> Option<Duration> {
         let measured = self.get(peer.id()).estimate.map(|own| Duration::from_micros(own.mean.into()));
-        measured.or_else(|| self.predict(peer))
+        measured.or_else(|| if crate::knob(3) { Some(self.bearings.round_trip(self.position?, peer.position()?)) } else { self.predict(peer) })
     }
 
     /// The lesser of what was measured and what the positions have, which a queue is slowest to move.
@@ -412,7 +414,14 @@ impl Links {
             .filter_map(|(id, link)| Some((*id, Duration::from_micros(link.least?.get().into()))))
     }
 
+    pub fn note_bearing(&mut self, peer: &PeerInfo, took: Duration) {
+        if let Some((own, landmark)) = self.position.zip(peer.position()).filter(|_| took < PATH_MAX) {
+            self.bearings.note(own, landmark, took);
+        }
+    }
+
     pub fn note_prediction_error(&mut self, peer: &PeerInfo, took: Duration) {
+        if !crate::knob(5) { self.note_bearing(peer, took); }
         if let Some(predicted) = self.predict(peer) {
             let excess = took.min(TIMEOUT_MAX).saturating_sub(predicted * 5 / 4);
             Estimate::update(&mut self.unpredicted, excess.as_micros() as u32);

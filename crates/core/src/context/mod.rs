@@ -1,6 +1,7 @@
 //! What every part of a node shares: the time, randomness, and the way out.
 
 mod activity;
+mod bearings;
 pub(crate) mod budget;
 mod bundler;
 pub(crate) mod clocks;

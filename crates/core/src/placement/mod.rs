@@ -74,6 +74,19 @@ fn choose(candidates: &[&Peer], count: usize) -> Set {
     waiting.sort_by_key(|index| own_cost(*index));
     let mut seats = Set::first(1);
     while seats.len() < count {
+        if crate::knob(2) && seats.len() + 1 == count && count >= 7 && !positions.is_empty() {
+            // The last seat goes to whoever leaves the candidates, as a sample of the readers, nearest to a member.
+            let reach = |seats: Set| {
+                let nearest = |it: &Position| seats.iter().map(|at| it.distance_ms(positions[at])).min();
+                positions.iter().map(|it| u64::from(nearest(it).unwrap_or(0)).pow(4)).sum::<u64>()
+            };
+            let line = |index: usize| own_cost(index) / UNFIT_COST;
+            let cost = |index: &&usize| {
+                let seats = seats.with(**index);
+                (line(**index), zones.cost(seats), reach(seats) / 60u64.pow(4), own_cost(**index))
+            };
+            return seats.with(*waiting.iter().min_by_key(cost).expect("more candidates than seats"));
+        }
         let (crowding, mut best) = (zones.cost(seats), (u32::MAX, 0));
         for (at, &index) in waiting.iter().enumerate() {
             if crowding + own_cost(index) >= best.0 {

@@ -267,6 +267,9 @@ impl Search {
     pub fn note_answer(&mut self, env: &mut Env, from: &Sender) {
         for node in self.nodes.iter_mut().filter(|node| node.contact.key == from.contact.key) {
             if let Some(asked_at) = node.first_asked_at.filter(|_| !node.has_answered) {
+                if crate::knob(4) && env.cx.me.id() != from.id() && let Some(peer) = env.ring.clockwise(from.id()).next().filter(|it| it.id() == from.id()) {
+                    env.cx.links.note_bearing(peer, env.cx.pace.stretch(env.cx.now - asked_at));
+                }
                 env.cx.note_reply(from, asked_at);
                 if let Some(expected) = node.path.round_trip.filter(|_| !node.path.is_near) {
                     env.cx

@@ -135,6 +135,13 @@ impl World {
         let Some(uplink) = uplink else { return self.launch(flight) };
         let mut shape = Shape::of(len, bulk);
         shape.bytes += flight.envelope().map_or(0, |_| ENVELOPE_LEN * shape.datagrams);
+        if ringkeep_core::knob(1) && self.now > 16_000_000 {
+            for it in &flight.packet.messages {
+                let name = format!("{it:?}");
+                let name = Vec::from_iter(name.split(|c: char| !c.is_alphabetic()).take(2)).join(".");
+                eprintln!("M {name} {} {} {}", codec::encoded_len(it), (shape.bytes - flight.packet.messages.iter().map(codec::encoded_len).sum::<usize>()) / flight.packet.messages.len(), self.now / 10_000_000);
+            }
+        }
         let news = flight.packet.messages.iter().filter(|message| message.kind() == Kind::News);
         uplink.news_bytes += (news.map(codec::encoded_len).sum::<usize>() * shape.bytes / len) as u64;
         let Some(left) =

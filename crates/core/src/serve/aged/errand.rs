@@ -61,6 +61,8 @@ pub(super) struct Errand {
     /// Not while the uplink has kept its canvass from asking. A full uplink is also what refuses the plain get.
     pub has_done_its_best: bool,
     pub wake_at: Time,
+    pub log: String,
+    pub t0: Time,
 }
 
 impl Timed for Errand {
@@ -108,10 +110,24 @@ impl Errand {
             has_route,
             has_done_its_best: true,
             wake_at,
+            log: String::new(),
+            t0: env.cx.now,
         }
     }
 
+    pub fn note(&mut self, env: &Env, what: &str, to: &Contact) {
+        if crate::knob(0) {
+            self.log += &format!(" {what}:{}:{}", to.addr.port() - 7000, (env.cx.now - self.t0).as_millis());
+        }
+    }
+    pub fn dump(&self, env: &Env) {
+        if crate::knob(0) && !self.waiters.is_empty() {
+            let seats = Vec::from_iter(self.search.nodes.iter().filter(|it| it.is_seated).map(|it| format!("{}/{}", it.contact.addr.port() - 7000, it.path.round_trip.unwrap_or_default().as_millis())));
+            eprintln!("E {} {} {} {} {:?} -{}{}", self.t0.0, self.waiters.len(), env.cx.me.contact.addr.port() - 7000, (env.cx.now - self.t0).as_micros(), self.peek.id, seats.join(","), self.log);
+        }
+    }
     pub fn ask_hub(&mut self, env: &mut Env, hub: &Contact, path: Path) {
+        self.note(env, "hub", hub);
         env.cx.send(hub, ToEntry::Peek(self.peek));
         (self.hub, self.wake_at) = (Some((hub.id(), env.cx.now)), env.cx.now + patience(&path));
     }
@@ -127,12 +143,20 @@ impl Errand {
         let to_quorum = nodes.get(majority(nodes.len()) - 1).and_then(|it| it.path.round_trip);
         self.wake_at = env.cx.now + wait;
         // A second try would end later than a plain get.
-        if wait > FAR
+        if wait > ms(crate::dial(3))
             && self.misses == 0
             && to_next.zip(to_quorum).is_some_and(|(next, quorum)| wait + next > quorum)
         {
             self.misses += 1;
             self.wake_at = env.cx.now + self.ask_one(env).map_or(wait, |it| patience(&it));
+            if let Some(nearest) = path.round_trip.filter(|it| *it > ms(crate::dial(0))) {
+                for _ in 0..crate::dial(2) {
+                    let next = self.search.nodes.iter().find(|it| it.is_unasked() && it.is_seated).and_then(|it| it.path.round_trip);
+                    if next.is_some_and(|it| it < nearest + ms(crate::dial(1))) {
+                        self.ask_one(env);
+                    }
+                }
+            }
         }
         self.misses < MISSES_MAX
     }
@@ -146,7 +170,10 @@ impl Errand {
     fn ask_one(&mut self, env: &mut Env) -> Option<Path> {
         let node = self.search.nodes.iter_mut().find(|it| it.is_unasked())?;
         node.ask(env, ToMember::Peek(self.peek));
-        Some(node.path)
+        let (path, to) = (node.path, node.contact);
+        self.note(env, "ask", &to);
+        if crate::knob(0) { self.log += &format!(":{}:{}", path.round_trip.unwrap_or_default().as_millis(), u8::from(env.cx.links.shortest_round_trips().any(|it| it.0 == to.id()))); }
+        Some(path)
     }
 
     /// The hub or member that was last asked has nothing, or is late. Returns as [`Errand::ask_next_member`].
@@ -193,6 +220,7 @@ impl Errand {
     }
 
     pub fn race(&mut self, env: &Env) {
+        self.note(env, "plain", &env.cx.me.contact);
         (self.stage, self.wake_at) = (Stage::Racing, env.cx.now + env.cx.links.stranger_timeout());
     }
 

@@ -223,6 +223,8 @@ impl AgedGets {
     pub fn handle_peeked(&mut self, env: &mut Env, gets: &mut Gets, from: &Sender, peeked: Peeked) {
         let Peeked { tag, glimpse, direct } = peeked;
         let Some(was_last) = self.errands.update(tag, |it| it.note_answer(env, from)) else { return };
+        let what = match &glimpse { Glimpse::Vouched { .. } => "ok", Glimpse::Unvouched => "unvouched", Glimpse::Elsewhere(None) => "none", _ => "route" };
+        self.errands.update(tag, |it| it.note(env, what, &from.contact));
         let Some(errand) = self.errands.get(tag) else { return };
         let id = errand.peek.id;
         gets.hear_heat(env, id, direct, errand.peek.readers.is_none() && errand.is_member(from.id()));
@@ -279,6 +281,7 @@ impl AgedGets {
             }
         };
         env.cx.modes.note(Mode::VouchedAnswer);
+        errand.dump(env);
         self.cache.put(env.cx, errand.era, errand.peek.id, since, record.as_ref());
         self.finish(tag, |it| Some(it.client.found(age, record.as_ref())));
         Some(())
@@ -357,6 +360,7 @@ impl AgedGets {
         if let (Ok(Response::Value(record)), Some(since)) = (&answer, since) {
             self.cache.put(env.cx, era, id, since, record.as_ref());
         }
+        self.errands.get(tag).inspect(|it| it.dump(env));
         match answer {
             Ok(_) => self.finish(tag, |it| (it.client.ticket == ticket).then(|| answer.clone())),
             Err(failure) => {
