@@ -399,6 +399,10 @@ impl Links {
         measured.or_else(|| self.predict(peer))
     }
 
+    pub fn is_measured(&self, id: Id) -> bool {
+        self.get(id).estimate.is_some()
+    }
+
     /// The lesser of what was measured and what the positions have, which a queue is slowest to move.
     pub fn least_round_trip(&self, peer: &PeerInfo) -> Option<Duration> {
         let measured = self.get(peer.id()).least.map(|least| Duration::from_micros(least.get().into()));

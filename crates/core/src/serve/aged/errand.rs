@@ -21,6 +21,9 @@ const MISSES_MAX: i8 = 2;
 const ROUND_WITHOUT_ROOM_MAX: u32 = 2;
 /// A reader that must wait for longer than this to learn of a loss may ask two members at once.
 const FAR: Duration = ms(100);
+/// Routes this long bend, so positions can be off by [`POSITION_ERROR`]. The few readers with no nearer member make the tail.
+const REMOTE: Duration = ms(175);
+const POSITION_ERROR: Duration = ms(80);
 /// What a state may age on its way here, by two clocks.
 const WAY_AGE: Duration = ms(500);
 
@@ -133,8 +136,20 @@ impl Errand {
         {
             self.misses += 1;
             self.wake_at = env.cx.now + self.ask_one(env).map_or(wait, |it| patience(&it));
+            if let Some(nearest) = path.round_trip.filter(|it| *it > REMOTE) {
+                self.ask_unmeasured_within(env, nearest + POSITION_ERROR);
+            }
         }
         self.misses < MISSES_MAX
+    }
+
+    /// A measured round trip is no guess. It may hold a queue, which more answers would lengthen.
+    fn ask_unmeasured_within(&mut self, env: &mut Env, bound: Duration) {
+        for node in self.search.nodes.iter_mut().filter(|it| it.is_seated && it.is_unasked()) {
+            if node.path.round_trip.is_some_and(|it| it < bound) && !env.cx.links.is_measured(node.id()) {
+                node.ask(env, ToMember::Peek(self.peek));
+            }
+        }
     }
 
     fn sort(&mut self) {
@@ -218,20 +233,51 @@ impl Errand {
     }
 }
 
-#[test]
-fn a_canvass_that_a_full_uplink_held_back_does_not_count_until_the_third() {
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::serve::bench::{Bench, key, node};
     use crate::wire::{AsOf, RingTime, TimelineName};
-    let mut bench = crate::serve::bench::Bench::new();
-    let ring = AsOf { time: RingTime(0), timeline: TimelineName(0) };
-    let now = Now { ring, steady_micros: 0 };
-    let mut errand = Errand::new(&mut bench.env(), crate::serve::bench::key(), ms(5000), now, None, None);
-    errand.canvass(&mut bench.env());
-    assert!(errand.has_done_its_best);
-    errand.race(&bench.env());
-    bench.cx.budget.expect(100_000);
-    let rounds = [(); 3].map(|()| {
+
+    fn errand(bench: &mut Bench) -> Errand {
+        let ring = AsOf { time: RingTime(0), timeline: TimelineName(0) };
+        Errand::new(&mut bench.env(), key(), ms(5000), Now { ring, steady_micros: 0 }, None, None)
+    }
+
+    fn first_asked(trips_ms: [u64; 7], measured: &[u8]) -> Vec<u8> {
+        let mut bench = Bench::new();
+        let mut errand = errand(&mut bench);
+        errand.search.recall(&mut bench.env(), key());
+        for (member, trip) in errand.search.nodes.iter_mut().zip(trips_ms) {
+            member.path.round_trip = Some(ms(trip));
+        }
+        measured
+            .iter()
+            .for_each(|it| bench.cx.links.note_reply(node(*it).id(), ms(trips_ms[usize::from(*it)])));
+        assert!(errand.ask_next_member(&mut bench.env()));
+        bench.sent().into_iter().map(|(to, _)| to).collect()
+    }
+
+    #[test]
+    fn only_a_remote_reader_asks_all_the_members_that_positions_may_have_misplaced() {
+        assert_eq!(first_asked([150, 160, 170, 180, 190, 200, 300], &[]), [0, 1]);
+        let remote = [220, 225, 230, 250, 290, 310, 320];
+        assert_eq!(first_asked(remote, &[]), [0, 1, 2, 3, 4]);
+        assert_eq!(first_asked(remote, &[0, 1, 2, 4]), [0, 1, 3]);
+    }
+
+    #[test]
+    fn a_canvass_that_a_full_uplink_held_back_does_not_count_until_the_third() {
+        let mut bench = Bench::new();
+        let mut errand = errand(&mut bench);
         errand.canvass(&mut bench.env());
-        errand.has_done_its_best
-    });
-    assert_eq!(rounds, [false, false, true]);
+        assert!(errand.has_done_its_best);
+        errand.race(&bench.env());
+        bench.cx.budget.expect(100_000);
+        let rounds = [(); 3].map(|()| {
+            errand.canvass(&mut bench.env());
+            errand.has_done_its_best
+        });
+        assert_eq!(rounds, [false, false, true]);
+    }
 }
