@@ -72,8 +72,8 @@ pub struct Source {
     pub wants_lines: bool,
     /// Should it hold changes, nothing says what they build on.
     pub lacks_base: bool,
-    /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
-    /// orderer at a time.
+    /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top even a long pile of it
+    /// may have few ranges.
     seams: Option<(Pinned, Vec<Seam>)>,
 }
 
@@ -112,11 +112,6 @@ impl Source {
             unchecked: None,
             seams: None,
         }
-    }
-
-    /// Whether it is read in many places at once.
-    pub fn has_stretches(&self) -> bool {
-        self.seams.is_some()
     }
 
     /// Reads the very bytes that were checked against a manifest.

@@ -183,11 +183,7 @@ pub async fn apply(
         let found = base::check(&client, &args, manifest).await.map_err(base::refusal)?;
         returned = rerun.has_base_run_again().then_some(found);
     }
-    // Sorting would gather the stretches again, and so leave all but a few orderers idle.
-    let plan = match source.has_stretches() {
-        true => Plan::InOrder { end: u64::MAX },
-        false => Plan::for_ring_of(client.reach().nodes),
-    };
+    let plan = Plan::for_ring_of(client.reach().nodes);
     let feed = Feed::new(source, &args, progress.clone())?;
     let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
     resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;

@@ -1,8 +1,10 @@
 //! A stretch of the input, and the order in which its records are sent.
 //!
-//! The ring is cut into *arcs* of about a range each. A pile gives out one arc's records together and by ID, so that they
-//! share bundles, and takes the arcs in the order of their reversed bits, so that those under way are far apart.
+//! The ring is cut into *arcs* of about a range each. In each *round*, every arc has a *turn*: a bundle's worth of its
+//! records, by ID. Arcs go in the order of their reversed bits. So however the input is ordered, the bundles under way
+//! are full and far apart.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -22,6 +24,10 @@ const HAND_BITS: u32 = 6;
 /// The piles of small rings fit the memory.
 const ARC_BITS_MIN: u32 = 8;
 const ARC_BITS_MAX: u32 = ARC_BITS_MIN + HAND_BITS;
+/// An arc's share of a full pile is three quarters of this, so keys in no order take one round.
+const TURN_LEN: u64 = 128 << 10;
+/// A pile is not full until it has so many arcs, or half of all. An orderer's line carries a few hundred records a second.
+const ARCS_WANTED: usize = 2048;
 /// Fewer records are all under way at once, whatever their order.
 const SORTED_RECORDS_MIN: u64 = 8192;
 
@@ -30,7 +36,10 @@ const SORTED_RECORDS_MIN: u64 = 8192;
 pub struct Sorted {
     pub start: u64,
     pub end: Mark,
+    /// Under a new name, so that a build which knows no turns refuses the checkpoint.
+    #[serde(rename = "log_arcs", alias = "arc_bits")]
     pub arc_bits: u32,
+    pub turn_len: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +48,7 @@ pub enum Plan {
     Free { arc_bits: u32 },
     /// As an interrupted run had it.
     Again(Sorted),
-    /// The records before `end` keep their order: they are spread already, or an interrupted run may have sent them so.
+    /// The records before `end` keep their order, as an interrupted run may have sent them so.
     InOrder { end: u64 },
 }
 
@@ -49,7 +58,7 @@ impl Plan {
     }
 }
 
-/// The records of some arcs, in the input's order.
+/// The turns of some arcs in one round, in the input's order.
 #[derive(Default)]
 struct Hand {
     spooled: Vec<Piece>,
@@ -60,9 +69,15 @@ struct Hand {
 pub struct Pile {
     plan: Plan,
     arc_bits: u32,
+    turn_len: Option<u64>,
     start: u64,
     end: Mark,
-    hands: Vec<Hand>,
+    /// By round, and then by the first bits of their arcs' rank.
+    hands: BTreeMap<(u64, u8), Hand>,
+    /// By rank.
+    arc_lens: HashMap<u128, u64>,
+    /// The round of each key that is still in memory. Its later rows join it there, where they can replace it.
+    rounds: HashMap<Id, u64>,
     spool: Arc<Spool>,
     shelf: Arc<Shelf>,
     len: u64,
@@ -88,16 +103,20 @@ fn replaced(rows: &[Row], mode: Mode) -> Vec<bool> {
 
 impl Pile {
     pub fn new(plan: Plan, start: Mark, spool: &Arc<Spool>) -> Pile {
-        let arc_bits = match plan {
-            Plan::Free { arc_bits } | Plan::Again(Sorted { arc_bits, .. }) => arc_bits,
-            Plan::InOrder { .. } => ARC_BITS_MIN,
+        let (arc_bits, turn_len) = match plan {
+            Plan::Free { arc_bits } => (arc_bits, Some(TURN_LEN)),
+            Plan::Again(Sorted { arc_bits, turn_len, .. }) => (arc_bits, turn_len),
+            Plan::InOrder { .. } => (ARC_BITS_MIN, None),
         };
         Pile {
             plan,
             arc_bits,
+            turn_len,
             start: start.records,
             end: start,
-            hands: Vec::from_iter((0..1 << HAND_BITS).map(|_| Hand::default())),
+            hands: BTreeMap::new(),
+            arc_lens: HashMap::new(),
+            rounds: HashMap::new(),
             spool: Arc::clone(spool),
             shelf: spool.shelf(),
             len: 0,
@@ -112,7 +131,13 @@ impl Pile {
             self.spill()?;
         }
         let len = RECORD_LEN + (row.key.len() + row.value.as_ref().map_or(0, Vec::len)) as u64;
-        let hand = &mut self.hands[(rank(&row.key, self.arc_bits).0 >> (u128::BITS - HAND_BITS)) as usize];
+        let (arc, id) = rank(&row.key, self.arc_bits);
+        let round = *self.rounds.entry(id).or_insert_with(|| {
+            let arc_len = self.arc_lens.entry(arc).or_default();
+            let before = std::mem::replace(arc_len, *arc_len + len);
+            self.turn_len.and_then(|turn_len| before.checked_div(turn_len)).unwrap_or(0)
+        });
+        let hand = self.hands.entry((round, (arc >> (u128::BITS - HAND_BITS)) as u8)).or_default();
         hand.fresh.push(row);
         (hand.len, self.len, self.fresh_len) = (hand.len + len, self.len + len, self.fresh_len + len);
         self.end = after;
@@ -120,19 +145,20 @@ impl Pile {
             Plan::Again(sorted) => after.records >= sorted.end.records,
             Plan::InOrder { end } => after.records >= end || self.len >= MEMORY_MAX,
             Plan::Free { arc_bits } => {
+                let is_full = self.len >= MEMORY_MAX << (arc_bits - ARC_BITS_MIN)
+                    && self.arc_lens.len() >= ARCS_WANTED.min(1 << (arc_bits - 1));
                 // The pile before it may still be in the spool.
-                let len_max = (MEMORY_MAX << (arc_bits - ARC_BITS_MIN)).min(self.spool.capacity / 2);
-                self.len >= len_max || hand.len >= MEMORY_MAX
+                is_full || self.len >= self.spool.capacity / 2 || hand.len >= MEMORY_MAX
             }
         };
         Ok(())
     }
 
     fn spill(&mut self) -> anyhow::Result<()> {
-        for hand in &mut self.hands {
-            hand.spooled.push(self.shelf.put(codec::encode(&hand.fresh))?);
-            hand.fresh.clear();
+        for hand in self.hands.values_mut().filter(|hand| !hand.fresh.is_empty()) {
+            hand.spooled.push(self.shelf.put(codec::encode(&std::mem::take(&mut hand.fresh)))?);
         }
+        self.rounds.clear();
         self.fresh_len = 0;
         Ok(())
     }
@@ -150,7 +176,8 @@ impl Pile {
             Plan::Again(_) => true,
             Plan::InOrder { .. } => false,
         };
-        is_sorted.then_some(Sorted { start: self.start, end: self.end, arc_bits: self.arc_bits })
+        let Pile { start, end, arc_bits, turn_len, .. } = *self;
+        is_sorted.then_some(Sorted { start, end, arc_bits, turn_len })
     }
 
     /// Gives each record with its place in the order of sending, and the place after it. One key's keep their order.
@@ -163,7 +190,7 @@ impl Pile {
         mut take: impl FnMut(Row, Mark, Mark) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         if self.sorted().is_none() {
-            let mut rows = Vec::from_iter(self.hands.into_iter().flat_map(|hand| hand.fresh));
+            let mut rows = Vec::from_iter(self.hands.into_values().flat_map(|hand| hand.fresh));
             rows.sort_by_key(|row| row.mark);
             let ends = Vec::from_iter(rows.iter().skip(1).map(|row| row.mark).chain([self.end]));
             return rows.into_iter().zip(ends).try_for_each(|(row, after)| {
@@ -173,8 +200,8 @@ impl Pile {
         }
         // Within the pile a place is no place in the input, and has no hash. An earlier release then refuses the checkpoint.
         let place = |records| if records == self.end.records { self.end } else { Mark { records, hash: 0 } };
-        let mut turn = self.start;
-        for Hand { spooled, fresh, .. } in self.hands {
+        let mut next = self.start;
+        for Hand { spooled, fresh, .. } in self.hands.into_values() {
             let mut rows = Vec::new();
             for piece in spooled {
                 rows.extend(
@@ -185,9 +212,9 @@ impl Pile {
             rows.sort_by_cached_key(|row| rank(&row.key, self.arc_bits));
             for (is_replaced, row) in replaced(&rows, mode).into_iter().zip(rows) {
                 if !is_replaced {
-                    take(row, place(turn), place(turn + 1))?;
+                    take(row, place(next), place(next + 1))?;
                 }
-                turn += 1;
+                next += 1;
             }
         }
         Ok(())

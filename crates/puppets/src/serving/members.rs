@@ -24,6 +24,12 @@ const SYNC_TIME: Duration = Duration::from_millis(2);
 const FIRST_SEQ: u64 = 1000;
 /// What the default upload cap allows.
 const PAGE_LEN: usize = 250_000;
+/// What a byte of a bundle takes of that cap.
+const BYTE_TIME: Duration = Duration::from_micros(1);
+/// Its orderer sends so many copies, and a member passes one on.
+const COPIES: u32 = 3;
+/// What a copy has beside the key and the value.
+const ACCEPT_LEN: usize = 200;
 const OVERHEARING_THREADS: usize = 4;
 const TIMELINE: TimelineName = TimelineName(1);
 /// A real state is so old when it is vouched for, by the clocks' errors and the confirmation.
@@ -213,6 +219,7 @@ impl Visit<'_> {
         self.wheel.tally.submits += 1;
         let (stage, me, serial) = (self.stage, self.me, bundle.serial);
         let (mut outcomes, mut after) = (Vec::<SharedOutcome>::new(), Duration::ZERO);
+        let (is_resent, mut len) = (bundle.resend.is_some(), 0);
         for (place, Submit { serial, command, resend, .. }) in bundle.unbundled() {
             let (id, place) = (command.id(), place.unwrap_or_default());
             let range = stage.range(id);
@@ -221,6 +228,7 @@ impl Visit<'_> {
                     if after.is_zero() {
                         after = self.quorum_time(&range.seats);
                     }
+                    len += ACCEPT_LEN + write.key.len() + write.change.payload_len();
                     let version =
                         Version { boot: self.from.boot, serial: serial - resend.map_or(0, |it| it.after) };
                     Outcome::Written(stage.archive.write(id, version, &write).0)
@@ -229,7 +237,18 @@ impl Visit<'_> {
             };
             SharedOutcome::add_to(&mut outcomes, place, outcome);
         }
+        if len > 0 {
+            after += self.copying_time(if is_resent { 0 } else { len });
+        }
         self.reply(me, after, vec![ToEntry::Outcomes { serial, outcomes }.into()]);
+    }
+
+    /// Bundles queue for their orderer's uplink, and for no other member's.
+    fn copying_time(&self, len: usize) -> Duration {
+        let (mut clear_at, now) = (self.stage.copies_clear_at[self.me].lock(), self.stage.age());
+        let one_copy = BYTE_TIME * len as u32;
+        *clear_at = now.max(*clear_at) + COPIES * one_copy;
+        *clear_at - now + one_copy
     }
 
     fn quorum_time(&self, seats: &[usize]) -> Duration {

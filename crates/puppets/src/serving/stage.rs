@@ -51,6 +51,8 @@ pub struct Stage {
     pub line_clear_at: Mutex<Duration>,
     /// The same for each member's own flows. What overtook many pieces would make them pass for replays.
     pub member_clear_at: Vec<Mutex<Duration>>,
+    /// And for the copies that it sends of the bundles that it orders.
+    pub copies_clear_at: Vec<Mutex<Duration>>,
     ids: Vec<Id>,
     regions: Vec<usize>,
     /// By their successors.
@@ -121,6 +123,7 @@ impl Stage {
             has_met_gateway: false.into(),
             line_clear_at: Mutex::default(),
             member_clear_at: Vec::from_iter((0..options.members).map(|_| Mutex::default())),
+            copies_clear_at: Vec::from_iter((0..options.members).map(|_| Mutex::default())),
             origin: Instant::now(),
             lateness_ms: options.lateness_ms,
             peers,

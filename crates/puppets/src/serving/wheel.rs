@@ -9,8 +9,8 @@ use ringkeep_core::{Contact, Packet};
 use super::FIRST_PORT;
 use super::stage::Stage;
 
-/// Of a millisecond each. No way is longer.
-const SLOTS: usize = 2048;
+/// Of a millisecond each. No request waits longer.
+const SLOTS: usize = 16_384;
 
 /// Flows keep to the default upload cap.
 const PIECE_GAP: Duration = Duration::from_micros(1200);
