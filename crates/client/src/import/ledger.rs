@@ -96,6 +96,8 @@ pub struct Ledger {
     unstored: BTreeSet<Mark>,
     held_bytes: usize,
     newest: u64,
+    /// The first place that the checkpoint does not yet allow to be sent.
+    pub barrier: Option<u64>,
 }
 
 impl Ledger {
@@ -139,12 +141,26 @@ impl Ledger {
         }
     }
 
-    /// At least one record if any is ready, and more while they fit.
+    fn may_send(&self, entry: &Entry) -> bool {
+        self.barrier.is_none_or(|barrier| entry.mark.records < barrier)
+    }
+
+    pub fn may_send_next(&self) -> bool {
+        self.ready.front().is_some_and(|entry| self.may_send(entry))
+    }
+
+    /// Whether the barrier should be moved now, so that sending never waits for that.
+    pub fn nears_barrier(&self) -> bool {
+        let beyond = self.barrier.map_or(0, |barrier| (self.newest + 1).saturating_sub(barrier));
+        2 * beyond > self.ready.len() as u64 || !self.ready.is_empty() && !self.may_send_next()
+    }
+
+    /// The next record, and more while they fit.
     pub fn take(&mut self, records_max: usize, bytes_max: usize) -> Vec<Entry> {
         let mut bytes = 0;
         let fitting = self.ready.iter().take(records_max).take_while(|entry| {
             bytes += entry.len();
-            bytes <= bytes_max
+            bytes <= bytes_max && self.may_send(entry)
         });
         let count = fitting.count().max(1).min(self.ready.len());
         self.ready.drain(..count).collect()

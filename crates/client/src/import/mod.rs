@@ -30,6 +30,7 @@ use indicatif::HumanCount;
 use ringkeep_json::{Blob, FeedPlace, Value};
 use serde_json::json;
 use tokio::sync::mpsc::Receiver;
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::Exit;
@@ -189,12 +190,15 @@ pub async fn apply(
     resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;
     rerun.watch_base();
     let earlier = Earlier::new(start.clone(), returned, args.mode);
-    let pump = Pump::new(client, args.patience.limit(), args.mode);
+    let mut pump = Pump::new(client, args.patience.limit(), args.mode);
+    pump.ledger.barrier = resume.as_ref().map(|_| 0);
 
     let mut import = Import {
         mode: args.mode,
         pump,
-        resume,
+        resume: resume.map(Arc::new),
+        saving: JoinSet::new(),
+        next_barrier: 0,
         progress,
         tally,
         size,
@@ -209,6 +213,8 @@ pub async fn apply(
     let (fed, reading) = sorter::spawn(feed, import.start.clone(), earlier, plan, linger);
     let result = import.drive(fed).await;
     import.pump.stop().await;
+    // It must not land on top of the last save, which then shows whether the disk still fails.
+    import.saving.join_next().await;
     import.tally.reverted.get_or_init(|| std::mem::take(&mut import.pump.reverted));
     import.report_outdated();
     import.progress.finish();
@@ -238,7 +244,7 @@ pub async fn apply(
         words::note(&format!("The writes are done, but their summary can't be printed: {error}"));
     }
     // A pipe also ends when its writer fails, and the same command is then run again.
-    import.resume.iter().filter(|_| !is_pipe).try_for_each(Resume::finish)?;
+    import.resume.iter().filter(|_| !is_pipe).try_for_each(|resume| resume.finish())?;
     let exit = verdict(&import.tally, import.read.records);
     Ok(if import.outdated > 0 { Exit::Problems } else { exit })
 }
@@ -302,13 +308,17 @@ fn verdict(tally: &Tally, records: u64) -> Exit {
 struct Import {
     mode: Mode,
     pump: Pump,
-    resume: Option<Resume>,
+    resume: Option<Arc<Resume>>,
+    /// One save at most. It has its own thread, or a slow disk would hold up the answers, and pass for a queue in the ring.
+    saving: JoinSet<anyhow::Result<()>>,
+    /// Where the ledger's barrier goes once that is done.
+    next_barrier: u64,
     progress: Progress,
     tally: Arc<Tally>,
     size: Option<u64>,
     start: Done,
     read: Mark,
-    /// The checkpoint allows for the records before this to be sent.
+    /// The checkpoint allows for the records before this to be sent, once it is saved.
     reach: u64,
     began: Instant,
     /// Lines whose records have changed since their diff or an interrupted run.
@@ -336,7 +346,7 @@ impl Import {
                         return Ok(Exit::Interrupted);
                     }
                     match fed {
-                        Some(Ok(fed)) => self.admit(fed)?,
+                        Some(Ok(fed)) => self.admit(fed),
                         end => ending = Some(end.transpose().map(|_| Exit::Done)),
                     }
                 }
@@ -344,6 +354,10 @@ impl Import {
                     let landed = self.pump.handle_landed(flight?);
                     self.report_outdated();
                     landed?;
+                }
+                Some(result) = self.saving.join_next() => {
+                    result??;
+                    (self.pump.ledger.barrier, saved) = (Some(self.next_barrier), Instant::now());
                 }
                 () = interrupts.next() => return Ok(Exit::Interrupted),
                 _ = ticks.tick() => {
@@ -356,30 +370,36 @@ impl Import {
                         complained = Some(Instant::now());
                     }
                     if saved.elapsed() >= SAVE_INTERVAL {
-                        self.save_running()?;
-                        saved = Instant::now();
+                        self.begin_saving();
                     }
                 }
             }
             self.pump.send(ending.is_some());
+            if self.pump.ledger.nears_barrier() {
+                self.begin_saving();
+            }
         }
     }
 
-    fn admit(&mut self, Fed { entries, after, sorted }: Fed) -> anyhow::Result<()> {
-        let oldest = self.pump.ledger.unstored().next().unwrap_or(self.read);
-        let is_new_pile = sorted.is_some_and(|pile| self.start.note_sorted(pile, oldest));
+    fn admit(&mut self, Fed { entries, after, sorted }: Fed) {
+        let ledger = &mut self.pump.ledger;
+        let oldest = ledger.unstored().next().unwrap_or(self.read);
+        if let Some(pile) = sorted.filter(|pile| self.start.note_sorted(*pile, oldest)) {
+            ledger.barrier = ledger.barrier.map(|barrier| barrier.min(pile.start));
+            self.next_barrier = self.next_barrier.min(pile.start);
+        }
         self.read = after;
-        entries.into_iter().for_each(|entry| self.pump.ledger.admit(entry));
-        if is_new_pile || self.read.records > self.reach {
-            self.reach = self.read.records + UNSAVED_RECORDS_MAX;
-            self.save_running()?;
-        }
-        Ok(())
+        entries.into_iter().for_each(|entry| ledger.admit(entry));
     }
 
-    fn save_running(&self) -> anyhow::Result<()> {
-        let Some(resume) = &self.resume else { return Ok(()) };
-        resume.save_running(self.stored().reaching(self.reach), &self.pump.client)
+    fn begin_saving(&mut self) {
+        let Some(resume) = self.resume.as_ref().filter(|_| self.saving.is_empty()).cloned() else { return };
+        if self.read.records > self.reach {
+            self.reach = self.read.records + UNSAVED_RECORDS_MAX;
+        }
+        self.next_barrier = self.reach;
+        let (done, client) = (self.stored().reaching(self.reach), self.pump.client.clone());
+        self.saving.spawn_blocking(move || resume.save_running(done, &client));
     }
 
     fn report_outdated(&mut self) {

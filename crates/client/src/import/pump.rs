@@ -99,6 +99,7 @@ impl Pump {
         let batch_len = (self.window.records() / BATCHES_A_WINDOW).clamp(1, BATCH_RECORDS_MAX);
         let wanted = if flush || !self.ledger.has_room() { 1 } else { batch_len };
         while self.ledger.ready() >= wanted
+            && self.ledger.may_send_next()
             && self.load_in_flight < self.window.records()
             && self.flights.len() < BATCHES_IN_FLIGHT_MAX
             && !self.brake.is_on(Instant::now())

@@ -1,9 +1,9 @@
 //! Where an import notes how far it has got.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -152,7 +152,7 @@ pub struct Resume {
     job: String,
     pub start: Done,
     /// How long the last save took.
-    save_time: Cell<Duration>,
+    save_nanos: AtomicU64,
     _lock: checkpoint::Lock,
 }
 
@@ -228,16 +228,17 @@ impl Resume {
             let asking = Moment::ask(client, args.prefix.as_ref().map_or(key_prefix, |it| &it.0));
             start.cursor = tokio::time::timeout(CURSOR_WAIT, asking).await.ok().and_then(Result::ok);
         }
-        Ok(Some(Resume { path, job, start, _lock, save_time: Cell::default() }))
+        Ok(Some(Resume { path, job, start, _lock, save_nanos: 0.into() }))
     }
 
     /// For a run that may yet be killed. Its `client` then sends only writes that the next run would outwait.
     pub fn save_running(&self, done: Done, client: &Client) -> anyhow::Result<()> {
         // With time to spare, so that writes need not wait for the next save.
-        let doubt = client.longest_doubt().max(DOUBT_TIME) + 2 * SAVE_INTERVAL + self.save_time.get();
+        let save_time = Duration::from_nanos(self.save_nanos.load(Relaxed));
+        let doubt = client.longest_doubt().max(DOUBT_TIME) + 2 * SAVE_INTERVAL + save_time;
         let began = Since::now();
         self.save(done, doubt)?;
-        self.save_time.set(began.instant.elapsed().min(SAVE_TIME_MAX));
+        self.save_nanos.store(began.instant.elapsed().min(SAVE_TIME_MAX).as_nanos() as u64, Relaxed);
         client.allow_writes(began, doubt);
         Ok(())
     }
@@ -275,13 +276,13 @@ fn the_time_that_a_save_takes_is_not_taken_from_the_writes() {
     let path = folder.path().join("mark");
     let _lock = checkpoint::Lock::take(&path).unwrap();
     let resume =
-        Resume { path, _lock, job: String::new(), start: Done::default(), save_time: Cell::default() };
+        Resume { path, _lock, job: String::new(), start: Done::default(), save_nanos: 0.into() };
     let noted_doubt = || {
         resume.save_running(Done::default(), &client).unwrap();
         checkpoint::load::<Saved>(&resume.path).unwrap().unwrap().doubt
     };
     let first = noted_doubt();
     assert!(noted_doubt() > first);
-    resume.save_time.set(slow);
+    resume.save_nanos.store(slow.as_nanos() as u64, Relaxed);
     assert_eq!(noted_doubt(), first + slow);
 }
