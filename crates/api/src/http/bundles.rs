@@ -15,6 +15,8 @@ use crate::service::Service;
 const WRITES_MIN: usize = 4;
 /// Of keys and values. An orderer's uplink takes three copies or more, and other ranges' bundles wait meanwhile.
 const BYTES_MAX: usize = 96 << 10;
+/// The widest arc that `import` sends together. The node parts it where the ranges end, and a cut here would add another.
+const RANGES_MAX: u128 = 2;
 /// Bundles all begin at once, so a longer batch is left to its sequencer, which keeps to the line's pace.
 const BATCH_BYTES_MAX: usize = 1 << 20;
 
@@ -43,7 +45,7 @@ fn sort_out(items: Vec<Item>, ranges: usize) -> (Vec<Vec<Item>>, Vec<Item>) {
             continue;
         }
         bytes += len_of(action);
-        let fits = bytes <= BYTES_MAX && first.distance_to(id) <= u128::MAX / ranges as u128;
+        let fits = bytes <= BYTES_MAX && first.distance_to(id) / RANGES_MAX <= u128::MAX / ranges as u128;
         match groups.last_mut().filter(|_| fits) {
             Some(group) => group.push(at),
             None => {
@@ -149,9 +151,9 @@ mod tests {
     }
 
     #[test]
-    fn a_bundle_is_no_wider_than_a_range_and_no_longer_than_its_limit() {
+    fn a_bundle_is_no_wider_than_two_ranges_and_no_longer_than_its_limit() {
         let puts = |len| Vec::from_iter((0..500).map(|key| (key, len)));
-        let counts = [(9, 1), (9, 10), (9, 20_000), (9, 0), (1000, 1), (3000, 1)]
+        let counts = [(9, 1), (9, 20), (9, 20_000), (9, 0), (1000, 1), (3000, 1)]
             .map(|(len, ranges)| sorted_out(&puts(len), ranges).0.len());
         assert_eq!(counts, [1, 10, 0, 0, 6, 0]);
     }

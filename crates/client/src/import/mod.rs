@@ -209,8 +209,7 @@ pub async fn apply(
         outdated: 0,
         has_unsure_lines: false,
     };
-    let linger = if size.is_some() { sorter::FILE_LINGER } else { sorter::PIPE_LINGER };
-    let (fed, reading) = sorter::spawn(feed, import.start.clone(), earlier, plan, linger);
+    let (fed, reading) = sorter::spawn(feed, import.start.clone(), earlier, plan, size.is_some());
     let result = import.drive(fed).await;
     import.pump.stop().await;
     // It must not land on top of the last save, which then shows whether the disk still fails.

@@ -19,13 +19,15 @@ use crate::export::{Piece, Shelf, Spool};
 /// What a pile keeps in memory. A hand, which is read back whole, is no longer.
 const MEMORY_MAX: u64 = 24 << 20;
 /// What a record costs there beside its own bytes.
-const RECORD_LEN: u64 = 200;
+pub const RECORD_LEN: u64 = 200;
 const HAND_BITS: u32 = 6;
 /// The piles of small rings fit the memory.
 const ARC_BITS_MIN: u32 = 8;
 const ARC_BITS_MAX: u32 = ARC_BITS_MIN + HAND_BITS;
-/// An arc's share of a full pile is three quarters of this, so keys in no order take one round.
-const TURN_LEN: u64 = 128 << 10;
+/// An orderer's home line takes a fifth of a second for its copies.
+pub const TURN_LEN: u64 = 64 << 10;
+/// What a full pile has for each arc. So keys in no order take one round.
+const ARC_LEN: u64 = TURN_LEN * 3 / 4;
 /// A pile is not full until it has so many arcs, or half of all. An orderer's line carries a few hundred records a second.
 const ARCS_WANTED: usize = 2048;
 /// Fewer records are all under way at once, whatever their order.
@@ -145,7 +147,7 @@ impl Pile {
             Plan::Again(sorted) => after.records >= sorted.end.records,
             Plan::InOrder { end } => after.records >= end || self.len >= MEMORY_MAX,
             Plan::Free { arc_bits } => {
-                let is_full = self.len >= MEMORY_MAX << (arc_bits - ARC_BITS_MIN)
+                let is_full = self.len >= MEMORY_MAX.max(ARC_LEN << arc_bits)
                     && self.arc_lens.len() >= ARCS_WANTED.min(1 << (arc_bits - 1));
                 // The pile before it may still be in the spool.
                 is_full || self.len >= self.spool.capacity / 2 || hand.len >= MEMORY_MAX
@@ -165,6 +167,11 @@ impl Pile {
 
     pub fn may_be_sent(&self) -> bool {
         self.is_complete || !matches!(self.plan, Plan::Again(_))
+    }
+
+    /// Whether its turns are long enough that an arc's messages serve many records.
+    pub fn has_long_turns(&self) -> bool {
+        2 * self.len >= ARC_LEN * self.arc_lens.len() as u64
     }
 
     /// `None` if it keeps the input's order.

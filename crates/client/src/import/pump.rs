@@ -14,6 +14,7 @@ use super::altered::Altered;
 use super::brake::Brake;
 use super::flight::{Answer, CONDITION_FAILED, Flight, Sender, Timing, is_held};
 use super::ledger::{Entry, Ledger};
+use super::pile::{RECORD_LEN, TURN_LEN};
 use super::window::Window;
 use crate::backup::Seen;
 use crate::http::{Client, Foreign, HttpError, Since};
@@ -152,6 +153,8 @@ impl Pump {
         if results.iter().flat_map(|it| &it.outcome.problem).any(|problem| problem.code == "overloaded") {
             self.window.handle_overload(sent, now);
         } else {
+            let len: u64 = entries.iter().map(|entry| RECORD_LEN + entry.len() as u64).sum();
+            self.window.turn = (load as u64 * TURN_LEN / len) as usize;
             self.window.handle_stored(load, sent, tail, now);
         }
         match results.iter().all(|it| it.outcome.status >= 500) {

@@ -18,9 +18,9 @@ use super::resume::Done;
 use crate::export::Spool;
 
 /// How long a pile may grow although it is wanted.
-pub const PIPE_LINGER: Duration = Duration::from_millis(100);
-/// Nobody waits for a file's first lines, and a short file is then one pile.
-pub const FILE_LINGER: Duration = Duration::from_secs(1);
+const PIPE_LINGER: Duration = Duration::from_millis(100);
+/// Nobody waits for a file's first lines, and a short file is then one pile. It also waits for long turns.
+const FILE_LINGER: Duration = Duration::from_secs(1);
 /// With the record limit of 1 MiB, these bound what waits for the ledger.
 const FED_RECORDS_MAX: usize = 128;
 const FED_BYTES_MAX: usize = 256 << 10;
@@ -53,7 +53,7 @@ impl State {
 struct Table {
     state: Mutex<State>,
     changed: Condvar,
-    linger: Duration,
+    is_file: bool,
 }
 
 impl Table {
@@ -90,8 +90,12 @@ impl Table {
     fn take(&self) -> anyhow::Result<Option<Pile>> {
         let state =
             self.wait_until(|it| it.ending.is_some() || it.pile.as_ref().is_some_and(Pile::may_be_sent));
+        let linger = if self.is_file { FILE_LINGER } else { PIPE_LINGER };
         let (mut state, _) =
-            self.changed.wait_timeout_while(state, self.linger, |it| !it.is_complete()).expect(UNPOISONED);
+            self.changed.wait_timeout_while(state, linger, |it| !it.is_complete()).expect(UNPOISONED);
+        while self.is_file && !state.is_complete() && !state.pile.as_ref().is_some_and(Pile::has_long_turns) {
+            (state, _) = self.changed.wait_timeout(state, PIPE_LINGER).expect(UNPOISONED);
+        }
         self.changed.notify_all();
         match state.pile.take().filter(Pile::may_be_sent) {
             Some(pile) => Ok(Some(pile)),
@@ -125,10 +129,10 @@ pub fn spawn(
     start: Done,
     earlier: Earlier,
     plan: Plan,
-    linger: Duration,
+    is_file: bool,
 ) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
     let ((sender, receiver), table) =
-        (mpsc::channel(QUEUED_MAX), Arc::new(Table { linger, ..Table::default() }));
+        (mpsc::channel(QUEUED_MAX), Arc::new(Table { is_file, ..Table::default() }));
     let reading = std::thread::spawn({
         let table = Arc::clone(&table);
         move || {

@@ -21,7 +21,12 @@ pub struct Window {
     wait: Duration,
     /// How far a batch's own wait usually lies from that.
     spread: Duration,
+    /// The wait with no queue. It is not the least, as longer bundles take longer, but that of the most `power`.
     best: Duration,
+    /// Records a second, over their wait. It rises with the window until that builds a queue.
+    power: f64,
+    /// How many records in a row go to one orderer.
+    pub turn: usize,
     /// Batches sent before this say nothing about the window as it is now.
     shrunk: Option<Instant>,
 }
@@ -35,6 +40,8 @@ impl Window {
             wait: Duration::ZERO,
             spread: Duration::ZERO,
             best: Duration::MAX,
+            power: 0.0,
+            turn: 0,
             shrunk: None,
         }
     }
@@ -56,16 +63,20 @@ impl Window {
             return;
         }
         // The least of many averages is a lucky one.
-        self.best = self.best.min(wait + self.spread / 2);
+        let usual = wait + self.spread / 2;
+        let power = self.records as f64 / usual.as_secs_f64().powi(2);
+        if power > self.power {
+            (self.best, self.power) = (usual, power);
+        }
         if wait <= 2 * self.best + QUEUE_ALLOWANCE {
             // Double each round trip at first, and add a quarter once the limit has been felt.
             let growth = if self.shrunk.is_none() { records } else { records.div_ceil(4) };
             self.records = (self.records + growth).min(self.records_max);
-        } else if self.records > RECORDS_FIRST {
+        } else if self.records > RECORDS_FIRST.max(2 * self.turn) {
             self.shrink(self.records * 7 / 8, sent, now);
         } else {
-            // So few records make no queue: the path itself has become slower.
-            self.best = wait;
+            // So few records make no queue, or only the one that any turn makes at its orderer.
+            (self.best, self.power) = (wait, power);
         }
     }
 
@@ -154,6 +165,38 @@ mod tests {
     fn near_orderers_do_not_make_far_ones_pass_for_a_queue() {
         let stuck = (0..200).filter(|seed| among_near_and_far_orderers(*seed) < RECORDS_MAX_A_NODE / 2);
         assert_eq!(Vec::from_iter(stuck), [0; 0]);
+    }
+
+    /// Half a minute in a large ring, in which each turn waits only for its own copies to leave a home line.
+    fn among_orderers_at_home(round_trip: Duration, turn: usize) -> usize {
+        let (mut window, start, record_time) =
+            (Window::new(1), Instant::now(), Duration::from_millis(260) / turn as u32);
+        let (mut flights, mut now, mut next, mut clear_at) = (BTreeMap::new(), start, 0, start);
+        window.turn = turn;
+        while now < start + Duration::from_secs(30) {
+            while flights.values().map(|(records, _)| records).sum::<usize>() < window.records() {
+                let (records, mut copied_at) = ((window.records() / 8).clamp(1, 500), now);
+                for place in next..next + records {
+                    clear_at = if place % turn == 0 { now } else { now.max(clear_at) } + record_time;
+                    copied_at = copied_at.max(clear_at);
+                }
+                next += records;
+                flights.insert((copied_at + round_trip, next), (records, now));
+            }
+            let ((landed, _), (records, sent)) = flights.pop_first().unwrap();
+            now = landed;
+            window.handle_stored(records, sent, Duration::ZERO, now);
+        }
+        window.records()
+    }
+
+    #[test]
+    fn the_time_that_a_full_bundle_takes_is_no_queue() {
+        let cases = (5..300).step_by(15).flat_map(|millis| [(millis, 90), (millis, 280)]);
+        let is_stuck = |&(millis, turn): &(u64, usize)| {
+            among_orderers_at_home(Duration::from_millis(millis), turn) < RECORDS_MAX_A_NODE
+        };
+        assert_eq!(Vec::from_iter(cases.filter(is_stuck)), []);
     }
 
     #[test]
