@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
 use crate::serve::Env;
+use crate::serve::search::guessed_orderer;
 use crate::serve::stuck::Stuck;
 use crate::types::{Failure, Id, Request, Ticket, ms};
 use crate::wire::Class;
@@ -20,6 +21,7 @@ use crate::wire::Class;
 /// The window holds what the ring finishes in this time and so many round trips.
 const WINDOW_TIME: Duration = ms(60);
 const WINDOW_ROUND_TRIPS: u32 = 2;
+const ORDERERS_SAMPLED: usize = 16;
 /// A period is that time, and this much more.
 const PERIOD_SLACK: Duration = ms(190);
 /// It also has a fixed part, for slow disks and first bursts, which is halved so many times at most.
@@ -84,7 +86,8 @@ enum Room {
     FurtherWrites,
     Operators,
     Peeks,
-    Pages,
+    /// Pages and long bundles. They wait for one home's uplink, and no narrower window would make them quicker.
+    Transfers,
     StuckRange,
 }
 
@@ -114,10 +117,8 @@ pub(super) struct Admission {
     open: FxHashMap<Ticket, Begun>,
     /// How many of those are each key's combinable writes.
     writes: FxHashMap<Id, usize>,
-    further_writes: usize,
-    operators: usize,
-    peeks: usize,
-    pages: usize,
+    /// And how many are in each [`Room`].
+    occupants: [usize; Room::StuckRange as usize + 1],
     stuck: Stuck,
     /// Whether the queue has had to wait since it was last empty.
     is_blocked: bool,
@@ -188,27 +189,30 @@ impl Admission {
     }
 
     /// Some requests neither wait nor count against the window: an operator's, those of a [`Stuck`] range, further
-    /// writes of a key, which its orderer combines, and a few gets that allow an age, which cost one short datagram.
+    /// writes of a key, which its orderer combines, transfers, and a few gets that allow an age, which cost one short datagram.
     /// The excess of one key or range is refused, or it would fill the line.
     pub fn lets_pass(&mut self, env: &Env, queued: &Queued) -> Result<bool, Failure> {
         self.keep_period(env);
         let (key, few) = (queued.key(), env.cx.config.tuning.admission_window);
         let writes = key.and_then(|id| self.writes.get(&id).copied()).unwrap_or(0);
+        let (occupants, len) = (self.occupants, value_len(&queued.request));
+        let has_few = |room: Room| occupants[room as usize] < few;
+        let may_transfer = || occupants[Room::Transfers as usize] < few + env.ring.listed_peer_count();
         let room = match (&queued.request, key) {
             (Request::Write(_), _) if writes >= env.cx.config.requests_max / KEY_PARTS => {
                 return Err(Failure::Overloaded);
             }
-            (request, Some(id)) if self.stuck.take(env, id, value_len(request))? => Room::StuckRange,
+            (_, Some(id)) if self.stuck.take(env, id, len)? => Room::StuckRange,
             (Request::Write(_), _)
-                if writes >= BUSY_KEY_WRITES || writes > 0 && self.further_writes < few =>
+                if writes >= BUSY_KEY_WRITES || writes > 0 && has_few(Room::FurtherWrites) =>
             {
                 Room::FurtherWrites
             }
-            (Request::Aged { .. }, _) if self.is_blocked && self.peeks < few => Room::Peeks,
-            // A page waits for its sender's upload cap. To take that for overload would narrow the window for all.
-            (Request::Scan { .. }, _) if env.cx.config.gateway && self.pages < few => Room::Pages,
+            (Request::Aged { .. }, _) if self.is_blocked && has_few(Room::Peeks) => Room::Peeks,
+            (Request::Scan { .. }, _) if env.cx.config.gateway && may_transfer() => Room::Transfers,
+            (Request::Bundle(_), _) if len > UNPACED_LEN_MAX && may_transfer() => Room::Transfers,
             (request, _) if request.is_for_records() => return Ok(false),
-            _ if self.operators < few => Room::Operators,
+            _ if has_few(Room::Operators) => Room::Operators,
             _ => return Ok(false),
         };
         self.note_begun(env, queued, key, room);
@@ -220,16 +224,10 @@ impl Admission {
         if let Some(id) = key.filter(|_| is_combinable) {
             *self.writes.entry(id).or_default() += 1;
         }
-        match room {
-            Room::Window => {
-                self.current.in_flight += 1;
-                self.current.started += 1;
-            }
-            Room::FurtherWrites => self.further_writes += 1,
-            Room::Operators => self.operators += 1,
-            Room::Peeks => self.peeks += 1,
-            Room::Pages => self.pages += 1,
-            Room::StuckRange => {}
+        self.occupants[room as usize] += 1;
+        if room == Room::Window {
+            self.current.in_flight += 1;
+            self.current.started += 1;
         }
         let (period, len) = (self.current.number, value_len(&queued.request));
         self.open.insert(queued.ticket, Begun { room, period, key, len, is_combinable });
@@ -291,7 +289,8 @@ impl Admission {
             true => (self.halvings + 1).min(HALVINGS_MAX),
             false => self.halvings.saturating_sub(u32::from(slow == 0)),
         };
-        self.period = WINDOW_TIME + WINDOW_ROUND_TRIPS * env.cx.links.usual_round_trip() + PERIOD_SLACK;
+        let way = (WINDOW_ROUND_TRIPS * env.cx.links.usual_round_trip()).max(self.way_of_writes(env));
+        self.period = WINDOW_TIME + way + PERIOD_SLACK;
         self.period_ends = env.cx.pace.real_now() + self.period;
         let overdue = self.open.values().filter(|it| it.period < self.current.number).filter_map(|it| it.key);
         let served = self.previous.served.iter().chain(&self.current.served).copied();
@@ -300,6 +299,15 @@ impl Admission {
         self.was_opening = self.outpaces_previous_period();
         let next = Period { number: self.current.number + 1, ..Period::default() };
         self.previous = std::mem::replace(&mut self.current, next);
+    }
+
+    /// The mean round trip to the orderers of a few writes under way. Writes measure none, so a node that sends little
+    /// else knows only those to its nearest peers.
+    fn way_of_writes(&self, env: &Env) -> Duration {
+        let keys = self.open.values().filter(|it| it.len > 0).filter_map(|it| it.key).take(ORDERERS_SAMPLED);
+        let way = |key| env.cx.links.least_round_trip(&*guessed_orderer(env, key)?);
+        let ways = Vec::from_iter(keys.filter_map(way));
+        ways.iter().sum::<Duration>() / ways.len().max(1) as u32
     }
 
     fn window(&self, env: &Env) -> usize {
@@ -376,20 +384,14 @@ impl Admission {
                 self.stuck.note_failed(id, len);
             }
         }
-        match room {
-            Room::Window => {
-                self.current.finished += usize::from(is_served);
-                match self.current.number - period {
-                    0 => self.current.in_flight -= 1,
-                    1 => self.previous.in_flight -= 1,
-                    _ => self.current.slow += usize::from(is_served),
-                }
+        self.occupants[room as usize] -= 1;
+        if room == Room::Window {
+            self.current.finished += usize::from(is_served);
+            match self.current.number - period {
+                0 => self.current.in_flight -= 1,
+                1 => self.previous.in_flight -= 1,
+                _ => self.current.slow += usize::from(is_served),
             }
-            Room::FurtherWrites => self.further_writes -= 1,
-            Room::Operators => self.operators -= 1,
-            Room::Peeks => self.peeks -= 1,
-            Room::Pages => self.pages -= 1,
-            Room::StuckRange => {}
         }
     }
 }

@@ -140,9 +140,11 @@ impl Forward {
             Some(parcel) => parcel.spread(env.cx, &orderer.with_fellows(env, self.id)),
             None => env.cx.time_to_send(self.command.len(), env.cx.config.replicas.into()),
         };
+        // A node that sends only bundles has measured no far path, and a second copy of one is dear.
+        let way = if self.bundled().is_empty() { ms(0) } else { env.cx.links.timeout_for(&orderer.peer) };
         let timeout = env.cx.links.write_timeout(orderer.id());
         self.wake_at =
-            self.after(env, backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout))) + transfer;
+            self.after(env, backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout))) + way + transfer;
     }
 
     pub(super) fn resend(&mut self, env: &mut Env) -> Step {
