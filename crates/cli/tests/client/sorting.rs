@@ -47,20 +47,25 @@ fn a_keys_last_line_wins_or_its_first_if_absent() {
 }
 
 #[test]
-fn a_restore_writes_to_many_ranges_at_once_and_resumes() {
-    let (node, shell) = StandIn::start();
-    shell.run_with_input("import", catalog()).exits(0);
+fn a_restore_sends_full_bundles_to_many_ranges_at_once_and_resumes() {
+    // Each of the 256 arcs has three turns of 16 records.
+    let ((node, shell), value) = (StandIn::start(), "v".repeat(4000));
+    let line = |key| format!("{{\"key\":\"k{key}\",\"value\":\"{value}\"}}\n");
+    shell.run_with_input("import", String::from_iter((0..12_000).map(line))).exits(0);
     shell.run("export --out all.zst").exits(0);
-    let mut world = node.world();
-    (world.records, world.puts) = Default::default();
-    world.refuse_put = Some(|nth, _| (nth > 1000).then_some(400));
-    drop(world);
-    shell.run("import all.zst").exits(3);
-    let arcs = BTreeSet::from_iter(node.world().records.keys().map(|id| id.0 >> 120));
-    assert!(arcs.len() > 32, "the first thousand records went to {} arcs", arcs.len());
-    node.world().refuse_put = None;
-    shell.run("import all.zst").exits(0);
-    assert_holds_catalog(&node, "last");
+    std::fs::copy(shell.path("all.zst"), shell.path("bare.zst")).unwrap();
+    for restore in ["import all.zst", "import bare.zst"] {
+        let mut world = node.world();
+        (world.records, world.puts) = Default::default();
+        world.refuse_put = Some(|nth, _| (nth > 1000).then_some(400));
+        drop(world);
+        shell.run(restore).exits(3);
+        let arcs = BTreeSet::from_iter(node.world().records.keys().map(|id| id.0 >> 120)).len();
+        assert!((48..96).contains(&arcs), "{restore}: the first thousand records went to {arcs} arcs");
+        node.world().refuse_put = None;
+        shell.run(restore).exits(0);
+        assert!((0..12_000).all(|key| node.value(&format!("k{key}")) == value));
+    }
 }
 
 #[test]

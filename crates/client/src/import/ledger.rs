@@ -289,6 +289,15 @@ mod tests {
     }
 
     #[test]
+    fn nothing_passes_the_barrier_which_is_to_move_while_half_of_what_is_ready_can_still_go() {
+        let mut ledger = Ledger { barrier: Some(3), ..Ledger::default() };
+        (0..).zip(["a", "b", "c", "d", "e"]).for_each(|(number, key)| admit(&mut ledger, number, key));
+        assert!(!ledger.nears_barrier());
+        assert_eq!((lines(&ledger.take(2, 100)), ledger.nears_barrier()), (vec![0, 1], true));
+        assert_eq!((lines(&ledger.take(10, 100)), ledger.may_send_next()), (vec![2], false));
+    }
+
+    #[test]
     fn one_stuck_record_holds_the_resume_point_and_bounds_the_lead() {
         let mut ledger = Ledger::default();
         admit(&mut ledger, 7, "stuck");

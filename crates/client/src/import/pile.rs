@@ -236,7 +236,7 @@ mod tests {
     use crate::backup::Seen;
 
     /// Fills a pile with lines whose keys repeat, and returns them as they are sent.
-    fn sent(plan: Plan, count: u64, key_of: fn(u64) -> u64) -> (Option<Sorted>, Vec<Row>) {
+    fn sent(plan: Plan, count: u64, key_of: impl Fn(u64) -> u64) -> (Option<Sorted>, Vec<Row>) {
         let (mut pile, mut rows) = (Pile::new(plan, Mark::default(), &Spool::temporary().into()), Vec::new());
         for line in 0..count {
             let (key, value) = (key_of(line).to_string().into(), Some(vec![line as u8; 1000]));
@@ -275,10 +275,39 @@ mod tests {
 
     #[test]
     fn an_arcs_records_are_together_and_the_first_arcs_are_all_round_the_ring() {
-        let (_, rows) = sent(Plan::for_ring_of(3), 20_000, |line| line);
-        let mut arcs = Vec::from_iter(rows.iter().map(|row| Id::of_key(&row.key).0 >> 120));
-        arcs.dedup();
+        let (_, rows) = sent(Plan::for_ring_of(3), 8500, |line| line);
+        let arcs = Vec::from_iter(arcs_and_runs(&rows).into_iter().map(|(arc, _)| arc));
         assert_eq!((arcs.len(), &arcs[..5]), (256, &[0, 128, 64, 192, 32][..]));
+    }
+
+    fn arcs_and_runs(rows: &[Row]) -> Vec<(u128, usize)> {
+        let arc = |row: &Row| Id::of_key(&row.key).0 >> 120;
+        rows.chunk_by(|one, next| arc(one) == arc(next)).map(|run| (arc(&run[0]), run.len())).collect()
+    }
+
+    #[test]
+    fn an_export_fills_a_pile_until_it_has_half_the_ring_and_each_arc_has_its_turn() {
+        let mut keys = Vec::from_iter(0..80_000);
+        keys.sort_by_cached_key(|key: &u64| Id::of_key(key.to_string().as_bytes()));
+        let (sorted, rows) = sent(Plan::for_ring_of(3), 80_000, |line| keys[line as usize]);
+        let first_round = &arcs_and_runs(&rows)[..127];
+        assert_eq!(BTreeSet::from_iter(first_round.iter().map(|(arc, _)| *arc)), (0..127).collect());
+        assert!(first_round.iter().all(|(_, run)| *run == 55), "{first_round:?}");
+        let (_, again) = sent(Plan::Again(sorted.unwrap()), 80_000, |line| keys[line as usize]);
+        assert_eq!(lines(&again), lines(&rows));
+    }
+
+    #[test]
+    fn a_checkpoint_from_before_turns_keeps_its_order() {
+        let noted = r#"{"start":0,"end":{"records":30000,"hash":30000},"arc_bits":8}"#;
+        let (_, rows) = sent(Plan::Again(serde_json::from_str(noted).unwrap()), 30_000, |line| line);
+        assert!(rows.len() == 30_000 && rows.is_sorted_by_key(|row| rank(&row.key, 8)));
+    }
+
+    #[test]
+    fn a_keys_rows_in_memory_share_a_turn() {
+        let (_, rows) = sent(Plan::for_ring_of(3), 20_000, |line| line % 15_000);
+        assert_eq!(rows.chunk_by(|one, next| one.key == next.key).count(), 15_000);
     }
 
     #[test]

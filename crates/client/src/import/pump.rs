@@ -20,10 +20,7 @@ use crate::backup::Seen;
 use crate::http::{Client, Foreign, HttpError, Since};
 use crate::words;
 
-const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
-/// The window is split this many ways, so that one slow record holds up little of it.
-const BATCHES_A_WINDOW: usize = 8;
 const BATCHES_IN_FLIGHT_MAX: usize = 192;
 /// In a slow link's queue, a batch must still arrive within the request's timeout.
 const BYTES_A_WINDOW_RECORD: usize = 2048;
@@ -97,7 +94,7 @@ impl Pump {
 
     /// Sends full batches while the window has room, and with `flush`, a short one too.
     pub fn send(&mut self, flush: bool) {
-        let batch_len = (self.window.records() / BATCHES_A_WINDOW).clamp(1, BATCH_RECORDS_MAX);
+        let batch_len = self.window.batch_len();
         let wanted = if flush || !self.ledger.has_room() { 1 } else { batch_len };
         while self.ledger.ready() >= wanted
             && self.ledger.may_send_next()

@@ -275,8 +275,7 @@ fn the_time_that_a_save_takes_is_not_taken_from_the_writes() {
     let client = Client::at(([127, 0, 0, 1], 1).into(), None).unwrap();
     let path = folder.path().join("mark");
     let _lock = checkpoint::Lock::take(&path).unwrap();
-    let resume =
-        Resume { path, _lock, job: String::new(), start: Done::default(), save_nanos: 0.into() };
+    let resume = Resume { path, _lock, job: String::new(), start: Done::default(), save_nanos: 0.into() };
     let noted_doubt = || {
         resume.save_running(Done::default(), &client).unwrap();
         checkpoint::load::<Saved>(&resume.path).unwrap().unwrap().doubt

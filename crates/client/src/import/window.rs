@@ -2,6 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+const BATCH_RECORDS_MAX: usize = 500;
+/// The window is split this many ways, so that one slow record holds up little of it.
+const BATCHES: usize = 8;
 /// The first flight shows how long the path takes with no queue, so a home uplink must pass it in a moment.
 const RECORDS_FIRST: usize = 32;
 /// A batch has few orderers, and near ones answer first. So no fewer records than this say what a wait should be.
@@ -21,7 +24,8 @@ pub struct Window {
     wait: Duration,
     /// How far a batch's own wait usually lies from that.
     spread: Duration,
-    /// The wait with no queue. It is not the least, as longer bundles take longer, but that of the most `power`.
+    /// The wait with no queue. Batches grow with the window at first, and longer bundles take longer. So until they are
+    /// full, this follows the most `power`.
     best: Duration,
     /// Records a second, over their wait. It rises with the window until that builds a queue.
     power: f64,
@@ -50,6 +54,10 @@ impl Window {
         self.records
     }
 
+    pub fn batch_len(&self) -> usize {
+        (self.records / BATCHES).clamp(1, BATCH_RECORDS_MAX)
+    }
+
     pub fn handle_stored(&mut self, records: usize, sent: Instant, tail: Duration, now: Instant) {
         // The longer a batch, the likelier a lost datagram or a far orderer. That is no queue, up to a point.
         let took = (now - sent).saturating_sub(tail.min(self.best.saturating_mul(TAIL_MAX)));
@@ -65,7 +73,7 @@ impl Window {
         // The least of many averages is a lucky one.
         let usual = wait + self.spread / 2;
         let power = self.records as f64 / usual.as_secs_f64().powi(2);
-        if power > self.power {
+        if usual < self.best || power > self.power && self.batch_len() < BATCH_RECORDS_MAX {
             (self.best, self.power) = (usual, power);
         }
         if wait <= 2 * self.best + QUEUE_ALLOWANCE {
@@ -150,7 +158,7 @@ mod tests {
         let (mut flights, mut now) = (BTreeMap::<_, (usize, Instant)>::new(), start);
         while now < start + Duration::from_secs(30) {
             while flights.values().map(|(records, _)| records).sum::<usize>() < window.records() {
-                let records = (window.records() / 8).clamp(1, 500);
+                let records = window.batch_len();
                 let took = (0..=records / 100).map(|_| rng.u64(40_000..360_000)).max().unwrap();
                 flights.insert(now + Duration::from_micros(took), (records, now));
             }
@@ -175,7 +183,7 @@ mod tests {
         window.turn = turn;
         while now < start + Duration::from_secs(30) {
             while flights.values().map(|(records, _)| records).sum::<usize>() < window.records() {
-                let (records, mut copied_at) = ((window.records() / 8).clamp(1, 500), now);
+                let (records, mut copied_at) = (window.batch_len(), now);
                 for place in next..next + records {
                     clear_at = if place % turn == 0 { now } else { now.max(clear_at) } + record_time;
                     copied_at = copied_at.max(clear_at);

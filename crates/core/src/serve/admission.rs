@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
 use crate::serve::Env;
-use crate::serve::search::guessed_orderer;
 use crate::serve::stuck::Stuck;
+use crate::serve::write::Target;
 use crate::types::{Failure, Id, Request, Ticket, ms};
 use crate::wire::Class;
 
@@ -305,7 +305,7 @@ impl Admission {
     /// else knows only those to its nearest peers.
     fn way_of_writes(&self, env: &Env) -> Duration {
         let keys = self.open.values().filter(|it| it.len > 0).filter_map(|it| it.key).take(ORDERERS_SAMPLED);
-        let way = |key| env.cx.links.least_round_trip(&*guessed_orderer(env, key)?);
+        let way = |key| env.cx.links.least_round_trip(&Target::likely_orderer(env, key)?.peer);
         let ways = Vec::from_iter(keys.filter_map(way));
         ways.iter().sum::<Duration>() / ways.len().max(1) as u32
     }
@@ -399,8 +399,8 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::serve::bench::Bench;
-    use crate::types::{Time, secs};
+    use crate::serve::bench::{Bench, node};
+    use crate::types::{Change, Time, Write, secs};
 
     const DEADLINE: Duration = secs(4);
 
@@ -492,6 +492,39 @@ mod tests {
         assert_eq!([0, 1, 2].map(|ticket| passes(&mut admission, ticket)), [true, true, false]);
         admission.note_finished(Ticket(0), true);
         assert!(passes(&mut admission, 3) && admission.current.in_flight == 0);
+    }
+
+    #[test]
+    fn writes_to_far_orderers_are_not_slow_at_a_node_that_measures_only_near_peers() {
+        let (mut bench, mut admission, mut ring) = (Bench::new(), Admission::default(), VecDeque::new());
+        bench.cx.links.note_round_trip(node(0).id(), ms(300));
+        (0..100).for_each(|_| bench.cx.links.note_round_trip(Id(1), ms(10)));
+        for ticket in (0..2500).map(Ticket) {
+            bench.go_to(Time(0) + ms(2 * ticket.0));
+            let arrived = bench.cx.pace.real_now();
+            while let Some((_, ticket)) = ring.pop_front_if(|(ends, _)| *ends <= arrived) {
+                admission.note_finished(ticket, true);
+            }
+            let write = Write::new("k".into(), Change::Put("value".into()), Vec::new());
+            let queued = queued(ticket, Request::Bundle(vec![write]), arrived, arrived + DEADLINE);
+            admission.enqueue(queued).unwrap();
+            let begun = std::iter::from_fn(|| admission.poll(&mut bench.env()));
+            ring.extend(begun.map(|(_, queued)| (arrived + ms(450), queued.ticket)));
+        }
+        assert_eq!((admission.halvings, admission.queue.len()), (0, 0));
+    }
+
+    #[test]
+    fn a_long_bundle_takes_no_place_in_the_window() {
+        let (mut bench, mut admission) = (Bench::new(), Admission::default());
+        bench.cx.config.tuning.admission_window = 2;
+        let arrived = bench.cx.pace.real_now();
+        let passed = [(0, 100), (1, 5000), (2, 5000), (3, 5000)].map(|(ticket, len)| {
+            let write = Write::new("k".into(), Change::Put(vec![0; len].into()), Vec::new());
+            let queued = queued(Ticket(ticket), Request::Bundle(vec![write]), arrived, arrived + DEADLINE);
+            admission.lets_pass(&bench.env(), &queued).unwrap()
+        });
+        assert_eq!((passed, admission.current.in_flight), ([false, true, true, false], 0));
     }
 
     #[test]

@@ -38,6 +38,11 @@ impl Bundles {
         self.tags.extend(serials(&forward.serials[known..], forward.bundled()).map(|it| (it, forward.tag())));
     }
 
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.tags.is_empty() && self.tallies.is_empty()
+    }
+
     fn forget(&mut self, forward: &Forward) {
         serials(&forward.serials, forward.bundled()).for_each(|serial| _ = self.tags.remove(&serial));
     }

@@ -1,6 +1,8 @@
 //! Forwarding requests to their keys' orderers: writes above all, but also scans and the rare contested get.
 
 mod attempt;
+#[cfg(test)]
+mod bundle_model;
 mod bundles;
 mod forward;
 mod resends;
@@ -14,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::bundles::Bundles;
 use self::forward::{Forward, Load, Step};
+pub(super) use self::target::Target;
 use super::Env;
 use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;

@@ -9,7 +9,7 @@ use crate::types::{
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOrderer};
 
-const WRITTEN: Written =
+pub(super) const WRITTEN: Written =
     Written { applied: true, version: None, existed: None, previous: None, edited: None };
 
 struct Case {
@@ -282,7 +282,7 @@ fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
 }
 
 /// The route once the member with that number has taken over, in a roster that keeps trails.
-fn route_to(orderer: u8) -> Route {
+pub(super) fn route_to(orderer: u8) -> Route {
     let ballot = Ballot { epoch: 2, round: 1 + u32::from(orderer), seat: orderer, boot: node(orderer).boot };
     let roster = (*route(ballot).roster).clone().with_ticks(Some(TickBounds::default()));
     Route { roster: Roster::new(roster), ..route(ballot) }
