@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use ringkeep_core::{Answer, Failure, Request, Version, Write};
+use ringkeep_core::{Answer, Failure, Rank, Request, Response, Version, Write};
 use ringkeep_node::{Deadline, Mailbox, Moment};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -101,12 +101,21 @@ struct Step {
     state: State,
     /// Whether it started before the step ahead of it had ended.
     overlapped: bool,
+    /// That of its answer.
+    rank: Option<Rank>,
     swap: Option<Box<Swap>>,
 }
 
 impl Step {
     fn new(merged: Merged, permit: &Arc<Permit>) -> Step {
-        Step { merged, permit: permit.clone(), state: State::Waiting, overlapped: false, swap: None }
+        Step {
+            merged,
+            permit: permit.clone(),
+            state: State::Waiting,
+            overlapped: false,
+            rank: None,
+            swap: None,
+        }
     }
 
     fn request(&self) -> Request {
@@ -123,7 +132,20 @@ struct Lane {
     key: Bytes,
     steps: VecDeque<Step>,
     /// What the latest get found, if no write has run since.
-    last_read: Option<Option<Version>>,
+    last_read: Option<Found>,
+}
+
+#[derive(Clone, Copy)]
+struct Found {
+    version: Option<Version>,
+    rank: Option<Rank>,
+}
+
+impl Found {
+    fn may_precede(self, other: Found) -> bool {
+        self.version != other.version
+            && self.rank.zip(other.rank).is_none_or(|(own, other)| !own.follows(other))
+    }
 }
 
 pub(crate) struct Sequencer {
@@ -391,7 +413,11 @@ impl Sequencer {
         else {
             return;
         };
-        let (answer, now) = (answer.unwrap_or(Err(unanswered)), Moment::now());
+        let (answer, rank) = match answer.unwrap_or(Err(unanswered)).map(Response::split_rank) {
+            Ok((response, rank)) => (Ok(response), rank),
+            Err(failure) => (Err(failure), None),
+        };
+        let now = Moment::now();
         let took = now - since;
         match is_stuck {
             true => self.stuck -= 1,
@@ -436,7 +462,7 @@ impl Sequencer {
                 return self.start(at);
             };
             self.value_bytes = self.value_bytes.max(value_bytes(&answer));
-            step.state = State::Answered(answer);
+            (step.state, step.rank) = (State::Answered(answer), rank);
             self.deliver(at, now);
         }
     }
@@ -447,8 +473,8 @@ impl Sequencer {
         while let Some(mut step) = lane.steps.pop_front_if(|step| matches!(step.state, State::Answered(_))) {
             let State::Answered(answer) = std::mem::replace(&mut step.state, State::Waiting) else { break };
             if let Some(measure) = answer.as_ref().ok().and_then(Measure::of) {
-                let read = measure.map(|it| it.version);
-                if step.overlapped && lane.last_read.is_some_and(|earlier| earlier != read) {
+                let read = Found { version: measure.map(|it| it.version), rank: step.rank };
+                if step.overlapped && lane.last_read.is_some_and(|earlier| read.may_precede(earlier)) {
                     // One new read serves every get behind it too, or a busy key would never catch up.
                     while let Some(later) = lane.steps.pop_front_if(|step| step.merged.action.is_get()) {
                         step.merged.absorb(later.merged);

@@ -59,7 +59,7 @@ impl Reply {
 
     fn end(&mut self, answer: Option<Answer>) -> Option<()> {
         match self.0.take()? {
-            Addressee::Future(sender) => sender.send(answer?).ok(),
+            Addressee::Future(sender) => sender.send(answer?.map(|response| response.split_rank().0)).ok(),
             Addressee::Mailbox { letters, number, .. } => {
                 let mut letters = lock(&letters);
                 letters.unread.push_back((number, answer));
@@ -87,7 +87,7 @@ impl Mailbox {
         Reply(Some(Addressee::Mailbox { letters: Arc::clone(&self.0), number, expiry }))
     }
 
-    /// A request's number, and its answer unless none will come. Nothing wakes the caller at a deadline.
+    /// A request's number, and its answer unless none will come. Only here does that keep its rank. Nothing wakes the caller at a deadline.
     pub fn poll_next(&self, cx: &mut Context) -> Poll<(u64, Option<Answer>)> {
         let mut letters = lock(&self.0);
         let letter = letters.unread.pop_front();

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::fs;
 use std::io::{self, ErrorKind, IoSliceMut, Read, Seek};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -45,8 +46,8 @@ pub trait File: Send + Sync {
     /// Makes all of it zeros, keeps its blocks, and syncs it.
     fn blank(&self) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Drops its clean pages from memory, so that the next read of each reaches the device.
-    fn uncache(&self) -> io::Result<()>;
+    /// Drops those of the pages that are clean from memory, so that the next read of each reaches the device.
+    fn uncache(&self, pages: Range<u64>) -> io::Result<()>;
 }
 
 /// Until a folder is synced, each change to its names may be lost in a power cut.
@@ -255,8 +256,9 @@ impl File for DiskFile {
         self.file.sync_data()
     }
 
-    fn uncache(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    fn uncache(&self, pages: Range<u64>) -> io::Result<()> {
+        let len = NonZeroU64::new(pages.end - pages.start);
+        Ok(rustix::fs::fadvise(&self.file, pages.start, len, Advice::DontNeed)?)
     }
 }
 

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 
 use crate::types::{
     Changes, Contact, Doubts, Edit, Edited, Erasure, ErasureState, FeedRefusal, Filter, Follow, Id, LeftOut,
-    Members, Peer, Record, RecoveryOrder, Since, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
+    Members, Peer, Rank, Record, RecoveryOrder, Since, Span, Status, Tag, TagRefusal, Tick, Version, Warrant,
 };
 
 pub const KEY_LEN_MAX: usize = 1024;
@@ -180,7 +180,7 @@ pub const PAGE_LEN_MAX: usize = 512 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// Answered by [`Response::Value`].
+    /// Answered by [`Response::Value`] or [`Response::Ranked`].
     Get { key: Bytes },
     /// A get that can do without the value. Answered by [`Response::Value`], or by [`Response::Long`].
     Measure { key: Bytes },
@@ -250,6 +250,8 @@ impl Request {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
     Value(Option<Record>),
+    /// The same, for a caller that must know which of two overlapping gets has the later state.
+    Ranked(Option<Record>, Rank),
     /// The key has a value of that length, which was not fetched.
     Long {
         version: Version,
@@ -274,12 +276,27 @@ pub enum Response {
 }
 
 impl Response {
+    pub(crate) fn found(record: Option<Record>, rank: Option<Rank>) -> Response {
+        match rank {
+            Some(rank) => Response::Ranked(record, rank),
+            None => Response::Value(record),
+        }
+    }
+
+    /// Takes its rank off, if it has one.
+    pub fn split_rank(self) -> (Response, Option<Rank>) {
+        match self {
+            Response::Ranked(record, rank) => (Response::Value(record), Some(rank)),
+            response => (response, None),
+        }
+    }
+
     /// The bytes of stored values that it carries, if it is about one key.
     pub fn value_len(&self) -> usize {
         match self {
-            Response::Value(Some(record)) | Response::Written(Written { previous: Some(record), .. }) => {
-                record.value.len()
-            }
+            Response::Value(Some(record))
+            | Response::Ranked(Some(record), _)
+            | Response::Written(Written { previous: Some(record), .. }) => record.value.len(),
             Response::Aged(_, response) => response.value_len(),
             _ => 0,
         }

@@ -170,6 +170,8 @@ pub struct World {
     events_this_second: (u64, u64),
     queue: Queue<Happening>,
     answers: VecDeque<(u64, Answer)>,
+    /// Those that answers had, by their tags.
+    pub ranks: FxHashMap<u64, ringkeep_core::Rank>,
     /// How many writes each open bundle has, by its tag. Theirs run on from that.
     bundles: FxHashMap<u64, usize>,
     violation: Option<Violation>,
@@ -212,6 +214,7 @@ impl World {
             events_this_second: (0, 0),
             queue: Queue::new(),
             answers: VecDeque::new(),
+            ranks: FxHashMap::default(),
             bundles: FxHashMap::default(),
             violation: None,
         }

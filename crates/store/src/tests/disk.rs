@@ -244,11 +244,13 @@ impl File for Open {
         Ok(())
     }
 
-    fn uncache(&self) -> io::Result<()> {
+    fn uncache(&self, pages: Range<u64>) -> io::Result<()> {
         let mut state = self.0.state();
         let (rereads, inode) = (state.rereads, &mut state.inodes[self.1]);
         if rereads && inode.dirty.is_empty() {
-            inode.cached = inode.stored.clone();
+            let end = inode.stored.len().min(inode.cached.len()).min(pages.end as usize);
+            let pages = end.min(pages.start as usize)..end;
+            inode.cached[pages.clone()].copy_from_slice(&inode.stored[pages]);
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use super::claim::confirmation::{Answer, Confirmation};
 use super::claim_at;
 use crate::replica::env::Env;
 use crate::rules::proof::orderers_copy_stands;
-use crate::types::{Ballot, Contact, Id, Record, Span, Time, kept, secs};
+use crate::types::{Ballot, Contact, Id, Rank, Record, Span, Time, kept, secs};
 use crate::wire::ToEntry;
 
 /// By then the entry nodes have turned to the members.
@@ -162,8 +162,9 @@ impl Checks {
             };
             for held in check.gets.extract_if(.., stands) {
                 self.held_len -= held.len();
-                let Held { entry, batch, index, record, .. } = held;
-                env.cx.send(&entry, ToEntry::Got { batch, index, record });
+                let Held { entry, batch, index, record, read_at, .. } = held;
+                let rank = Some(Rank::new(check.ballot, read_at));
+                env.cx.send(&entry, ToEntry::Got { batch, index, record, rank });
             }
         }
         self.open.retain(|check| !check.gets.is_empty());

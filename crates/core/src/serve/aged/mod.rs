@@ -354,6 +354,7 @@ impl AgedGets {
         let Some(StandIn { errand: tag, id, era, since }) = self.stand_ins.remove(&ticket) else {
             return Some(answer);
         };
+        let answer = answer.map(|response| response.split_rank().0);
         if let (Ok(Response::Value(record)), Some(since)) = (&answer, since) {
             self.cache.put(env.cx, era, id, since, record.as_ref());
         }
