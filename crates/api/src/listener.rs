@@ -123,6 +123,15 @@ struct Connection {
 }
 
 impl Connection {
+    /// `None` unless it may be closed to make room.
+    fn idleness(&self, now: Instant) -> Option<Use> {
+        let state = match self.activity.get() {
+            Use::Idle(since) => Use::Idle(since.max(self.socket.moved_at())),
+            state => state,
+        };
+        (now - state.idle_since()? >= IDLE_MIN && !self.is_owed_old_values()).then_some(state)
+    }
+
     /// The kernel would drop those that it holds, if the client sent anything after the closing.
     fn is_owed_old_values(&self) -> bool {
         let debt = *self.pool.debt();
@@ -146,7 +155,8 @@ impl Listener {
             Err(error) => return tracing::error!("a client port failed; restart the node: {error}"),
         };
         let (announce_stop, stopping) = watch::channel(());
-        let (mut tasks, mut open, mut search_at) = (JoinSet::new(), Open::new(), Instant::now());
+        let (mut tasks, mut open) = (JoinSet::new(), Open::new());
+        let mut idlest = Idlest { found: Vec::new(), search_at: Instant::now() };
         let mut marking = interval((self.limit.margin / MARKS_A_MARGIN).max(Duration::from_millis(1)));
         marking.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let next_strain = || async {
@@ -187,13 +197,13 @@ impl Listener {
             let Ok((stream, from, connected)) = accepted else {
                 // Most likely the process is out of file descriptors.
                 self.metrics.shed.inc();
-                close_idlest(&mut open, &mut search_at);
+                idlest.close_one(&mut open);
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
             if open.len() >= self.clients_max {
                 self.metrics.shed.inc();
-                if close_idlest(&mut open, &mut search_at).is_none() {
+                if idlest.close_one(&mut open).is_none() {
                     continue;
                 }
             }
@@ -228,20 +238,26 @@ impl Listener {
     }
 }
 
-/// A search looks at every connection, so one that finds none is not repeated before `search_at`.
-fn close_idlest(open: &mut Open, search_at: &mut Instant) -> Option<()> {
-    let now = Some(Instant::now()).filter(|now| now >= search_at)?;
-    let closable = open.iter().filter(|(_, connection)| !connection.is_owed_old_values());
-    let idle = closable.map(|(id, connection)| match connection.activity.get() {
-        Use::Idle(since) => (Use::Idle(since.max(connection.socket.moved_at())), *id),
-        state => (state, *id),
-    });
-    let found =
-        idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min();
-    if found.is_none() {
-        *search_at = now + SEARCH_INTERVAL;
+/// The connections that may be closed to make room. A search looks at every one, so it serves for a while.
+struct Idlest {
+    /// The idlest last.
+    found: Vec<(Use, task::Id)>,
+    search_at: Instant,
+}
+
+impl Idlest {
+    fn close_one(&mut self, open: &mut Open) -> Option<()> {
+        let now = Instant::now();
+        if now >= self.search_at {
+            self.found = Vec::from_iter(open.iter().filter_map(|(id, it)| Some((it.idleness(now)?, *id))));
+            self.found.sort_unstable_by(|one, other| other.cmp(one));
+            self.search_at = now + SEARCH_INTERVAL;
+        }
+        let is_still_idle =
+            |(_, id): &(_, task::Id)| open.get(id).is_some_and(|it| it.idleness(now).is_some());
+        let (_, id) = std::iter::from_fn(|| self.found.pop()).find(is_still_idle)?;
+        open.remove(&id).map(|connection| connection.task.abort())
     }
-    open.remove(&found?.1).map(|connection| connection.task.abort())
 }
 
 /// Frees `excess` bytes from those that have longest kept memory waiting on themselves. Returns how many.

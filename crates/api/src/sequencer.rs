@@ -1,7 +1,8 @@
 //! Runs one client's gets and writes: many keys at once, and each key's in the order given.
 //!
 //! Each key has a lane of steps. A write runs alone, at the head of its lane. Gets overlap, and one
-//! that may have overtaken the get before it is made again. Neighbours that are still waiting may [merge](Merged).
+//! that may have overtaken the get before it is made again, unless their ranks rule that out. Neighbours that are still
+//! waiting may [merge](Merged).
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::pin::Pin;

@@ -13,6 +13,7 @@ use common::{Ports, exchange, start};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ringkeep_core::Id;
+use ringkeep_core::{Ballot, Rank, Record, Response};
 use ringkeep_json::{BatchReply, Listing};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -59,8 +60,53 @@ async fn a_pipeline_acts_as_if_run_one_command_at_a_time() {
 }
 
 #[tokio::test]
+async fn a_get_is_made_again_only_if_its_rank_leaves_its_order_in_doubt() {
+    let rank = |(epoch, read_at)| Rank::new(Ballot::first(epoch), read_at);
+    for (second, is_made_again) in
+        [(Some((1, 6)), false), (Some((1, 4)), true), (Some((2, 6)), true), (None, true)]
+    {
+        let ports = start(&[]);
+        let mut stream = TcpStream::connect(ports.resp).await.unwrap();
+        let answer = async |value: &'static str, ranked: Option<(u64, u64)>| {
+            let reply = loop {
+                sleep(Duration::from_millis(1)).await;
+                if let Some(reply) = ports.archive.lock().unwrap().stuck.pop() {
+                    break reply;
+                }
+            };
+            let version = ports.archive.lock().unwrap().put("stuck", value);
+            let record = Some(Record::new("stuck".into(), value.into(), version));
+            move || {
+                reply
+                    .send(Ok(ranked
+                        .map_or(Response::Value(record.clone()), |it| Response::Ranked(record, rank(it)))))
+            }
+        };
+        let mut open = Vec::new();
+        for (value, ranked) in [("1", Some((1, 5))), ("2", second)] {
+            stream.write_all(b"GET stuck\r\n").await.unwrap();
+            open.push(answer(value, ranked).await);
+        }
+        open.into_iter().for_each(|send| send().unwrap());
+        if is_made_again {
+            (answer("3", None).await)().unwrap();
+        }
+        let mut replies = [0; 14];
+        stream.read_exact(&mut replies).await.unwrap();
+        assert_eq!([replies[4], replies[11]], if is_made_again { *b"13" } else { *b"12" }, "{second:?}");
+    }
+}
+
+#[tokio::test]
 async fn overlapping_gets_never_go_back_in_time() {
+    for ballot in [None, Some(1)] {
+        get_a_key_as_it_changes(ballot).await;
+    }
+}
+
+async fn get_a_key_as_it_changes(ballot: Option<u64>) {
     let ports = start(&[]);
+    ports.archive.lock().unwrap().ballot = ballot;
     let mut stream = TcpStream::connect(ports.resp).await.unwrap();
     stream.set_nodelay(true).unwrap();
     for value in 0..500 {

@@ -159,6 +159,7 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("move-and-old-disk", Bounds { moves: 1, bids: 1, old_disks: 1, ..ONE_PUT }),
     quick("move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, ..ONE_PUT }),
     quick("own-read", Bounds { bids: 1, sweeps: 1, own_reads: 1, ..ONE_PUT }),
+    quick("two-own-reads", Bounds { bids: 1, own_reads: 2, ..ONE_PUT }),
     quick("changed-labels", Bounds { spares: 1, moves: 1, relabellings: 1, ..ONE_PUT }),
     quick("all-on-one-host", Bounds { relabellings: 2, ..ONE_PUT }),
     quick("two-of-five-on-one-host", Bounds { replicas: 5, relabellings: 1, ..ONE_PUT }),

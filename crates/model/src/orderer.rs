@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::rules::descent::Unchosen;
 use ringkeep_core::rules::{self, Electorate, Promises, Recall, Resolve, Ticks, Votes, Withdrawal};
-use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
+use ringkeep_core::{Ballot, Rank, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
 use crate::member::{Kind, Member, Proposal};
@@ -106,8 +106,16 @@ impl Orderer {
             && staying().filter(|seat| self.votes.has(*seat)).count() < enough
     }
 
-    pub fn read_own_copy(&mut self, clients: &Clients) -> Option<()> {
+    pub fn read_own_copy(&mut self, clients: &mut Clients) -> Option<()> {
         let (value, seq) = (self.chosen.and(self.tip())?, self.seq);
+        let rank = |seq| Rank::new(self.ballot, seq);
+        if self
+            .read
+            .as_ref()
+            .is_some_and(|open| rank(seq).follows(rank(open.seq)) && !value.follows(open.value))
+        {
+            clients.broken = Some("a read of higher rank has an earlier state");
+        }
         self.read =
             Some(OwnRead { value, seq, shown_before: clients.shown(), confirmations: Votes::default() });
         Some(())

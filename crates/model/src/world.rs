@@ -331,7 +331,7 @@ impl World {
             }
             Event::ReadOwnCopy(node) => {
                 spend(&mut self.left.own_reads)?;
-                self.orderers[node].as_mut()?.read_own_copy(&self.clients)?;
+                self.orderers[node].as_mut()?.read_own_copy(&mut self.clients)?;
             }
             Event::Confirm { orderer, member } => {
                 self.orderers[orderer].as_mut()?.confirm(&mut self.members[member])?

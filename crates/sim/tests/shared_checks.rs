@@ -25,6 +25,22 @@ fn a_batch_needs_no_member_to_read_the_key() -> Checked {
 }
 
 #[test]
+fn a_get_that_has_overtaken_another_ranks_before_it() -> Checked {
+    let (mut ring, key) = ring_and_key()?;
+    ring.world.snare([1], is!(Orderer(GetMany { .. })));
+    let first = ring.begin_get(0, &key);
+    let held = ring.await_snared(1)?;
+    let second = ring.begin_get(0, &key);
+    let old = ring.wait_for(&[second])?;
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.world.deliver(held);
+    assert_ne!(ring.wait_for(&[first])?, old);
+    let [first, second] = [first, second].map(|tag| ring.world.ranks[&tag]);
+    assert!(first.follows(second) && !second.follows(first), "a rank shows an overtaken get as in order");
+    ring.finish()
+}
+
+#[test]
 fn the_members_answer_when_the_orderer_is_dead() -> Checked {
     let (mut ring, key) = ring_and_key()?;
     ring.world.snare([1], is!(Orderer(GetMany { .. })));

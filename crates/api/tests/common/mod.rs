@@ -9,7 +9,7 @@ use bytes::Bytes;
 use clap::Parser;
 use ringkeep_api::{Args, Server, StartError};
 use ringkeep_core::{
-    Answer, Boot, Change, Failure, Id, Page, Record, Request, Response, Version, Write, Written,
+    Answer, Ballot, Boot, Change, Failure, Id, Page, Rank, Record, Request, Response, Version, Write, Written,
 };
 use ringkeep_node::{Command, Handle, Inbox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -39,6 +39,8 @@ pub struct Archive {
     /// Values that another client puts, one just after each get, under its key.
     pub rivals: Vec<Bytes>,
     pub is_of_0_2_0: bool,
+    /// The epoch under which gets are ranked.
+    pub ballot: Option<u64>,
 }
 
 impl Archive {
@@ -72,7 +74,8 @@ impl Archive {
                 if let Some(value) = self.rivals.pop() {
                     self.put(key, value);
                 }
-                Ok(Response::Value(found))
+                let rank = self.ballot.map(|epoch| Rank::new(Ballot::first(epoch), self.calls as u64));
+                Ok(rank.map_or(Response::Value(found.clone()), |rank| Response::Ranked(found, rank)))
             }
             Request::Write(write) => {
                 let [is_far, is_unheard] = ["far", "unheard"].map(|it| write.key.starts_with(it.as_bytes()));

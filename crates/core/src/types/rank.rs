@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Ballot, kept};
+use crate::types::Ballot;
 
 /// When an orderer read its own copy. Under one ballot that copy only moves forward, so a later read has no earlier state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -19,6 +19,6 @@ impl Rank {
 
     /// Whether this read is known to have found the other's state, or a later one.
     pub fn follows(self, other: Rank) -> bool {
-        self.ballot == other.ballot && (self.read_at >= other.read_at || !kept("a-rank-orders-reads"))
+        self.ballot == other.ballot && self.read_at >= other.read_at
     }
 }

@@ -327,6 +327,43 @@ fn the_scrub_finds_damage_under_a_sound_page_cache() {
 }
 
 #[test]
+fn the_scrub_finds_damage_in_any_stretch_of_a_long_table() {
+    let disk = new_disk();
+    let mut store = crate::open(Box::new(disk.clone()), None, crate::Limits::default()).unwrap();
+    commit(&mut store, &(0..50).map(|n| (key(n), Some(vec![1; 150_000]))).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    disk.state().rereads = true;
+    let table = disk.list().unwrap().into_iter().find(|name| name.ends_with(".table")).unwrap();
+    let len = disk.state().file(&table).stored.len();
+    for place in (0..len).step_by(len / 7).chain([len - 1]) {
+        disk.state().file(&table).stored[place] ^= 1;
+        let mut scrub = Scrub::default();
+        let end =
+            std::iter::repeat_with(|| scrub.step(&store.keeper, 200_000)).find(|step| *step != Ok(false));
+        assert!(matches!(end, Some(Err(Error::Damaged(_)))), "{place}");
+        disk.state().file(&table).stored[place] ^= 1;
+        disk.state().file(&table).cached[place] ^= 1;
+    }
+}
+
+#[test]
+fn the_scrub_leaves_every_row_in_memory() {
+    let folder = tempfile::tempdir_in(".").unwrap();
+    let lock = || Box::new(crate::DiskFolder::lock(folder.path()).unwrap());
+    crate::create(&*lock()).unwrap();
+    let mut store = crate::open(lock(), None, crate::Limits::default()).unwrap();
+    let rows = |numbers: std::ops::Range<_>| numbers.map(|n| (key(n), Some(vec![1; 50_000]))).collect();
+    commit(&mut store, &rows(0..60)).unwrap();
+    store.keeper.flush().unwrap();
+    commit(&mut store, &rows(60..120)).unwrap();
+    let warm =
+        || (0..120).filter(|n| store.reader.get(key(*n), crate::Patience::None, |_| ()).is_ok()).count();
+    let before = warm();
+    assert_eq!(Scrub::default().step(&store.keeper, 1000), Ok(false));
+    assert_eq!(warm(), before);
+}
+
+#[test]
 fn salvage_in_the_middle_of_a_merge_with_no_manifest_brings_no_removed_row_back() {
     salvage_during_merges(|disk| disk.remove("manifest").unwrap());
 }
