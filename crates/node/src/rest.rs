@@ -27,6 +27,9 @@ const STRETCH_MAX: f32 = 4.0;
 /// The longest round is stretched too, up to twice, and by no more than one time for so many open requests. A few
 /// clients that wait for each answer would only be slowed.
 const OPEN_A_STRETCH: f32 = 64.0;
+/// An answer from the cache waits for nothing but rests. So these are short while such answers are one in so many.
+const CACHED_PARTS: u32 = 4;
+const CACHED_REST_MAX: Duration = Duration::from_micros(400);
 
 static PORTS_REST_MICROS: AtomicU64 = AtomicU64::new(0);
 
@@ -52,6 +55,8 @@ pub(crate) struct Rest {
     /// By all requests in this period.
     waited: Duration,
     answers: u32,
+    /// Those of them that had an age.
+    cached: u32,
     /// The thread's whole wait for a processor, if the last period was busy.
     queued: Option<Duration>,
     stretch: f32,
@@ -65,11 +70,12 @@ impl Rest {
     pub fn note_round(
         &mut self,
         now: Time,
-        (open, answers): (usize, usize),
+        (open, answers, cached): (usize, usize, usize),
         queued: impl FnOnce() -> Duration,
     ) -> Duration {
         self.waited += (now - self.noted_at) * self.open;
         (self.noted_at, self.open, self.answers) = (now, open as u32, self.answers + answers as u32);
+        self.cached += cached as u32;
         let period = now - self.period_began;
         if period >= PERIOD {
             let is_busy =
@@ -81,11 +87,15 @@ impl Rest {
             self.stretch = (self.stretch * step).clamp(1.0, STRETCH_MAX);
             let wait = if is_busy { self.waited / self.answers } else { Duration::ZERO };
             let rest = wait.mul_f32(self.stretch) / RESTS_A_WAIT;
-            self.rest = rest.min(wait).min(REST_MAX);
+            let longest = match CACHED_PARTS * self.cached > self.answers {
+                true => CACHED_REST_MAX.mul_f32(self.stretch),
+                false => REST_MAX,
+            };
+            self.rest = rest.min(wait).min(longest);
             PORTS_REST_MICROS.store(self.rest.as_micros() as u64, Ordering::Relaxed);
             let stretch = self.stretch.min(self.waited.div_duration_f32(period) / OPEN_A_STRETCH);
-            self.round = (rest / ROUNDS_A_REST).min(ROUND_MAX.mul_f32(stretch.clamp(1.0, 2.0)));
-            (self.period_began, self.waited, self.answers) = (now, Duration::ZERO, 0);
+            self.round = (rest / ROUNDS_A_REST).min(ROUND_MAX.mul_f32(stretch.clamp(1.0, 2.0))).min(longest);
+            (self.period_began, self.waited, self.answers, self.cached) = (now, Duration::ZERO, 0, 0);
         }
         self.round
     }
@@ -105,7 +115,7 @@ mod tests {
     fn rest_with(open: usize, answers_a_round: usize, queued: u64) -> Rest {
         let mut rest = Rest::default();
         for round in 1..=10_000 {
-            rest.note_round(Time(100 * round), (open, answers_a_round), || {
+            rest.note_round(Time(100 * round), (open, answers_a_round, 0), || {
                 Duration::from_micros(queued * round)
             });
         }
@@ -132,6 +142,18 @@ mod tests {
             [200, 20_000].map(|open| rest_with(open, 5, 0).rest),
             [Duration::from_millis(2), REST_MAX]
         );
+    }
+
+    #[test]
+    fn rests_are_short_while_many_answers_come_from_the_cache() {
+        let rests = [1, 2].map(|cached| {
+            let mut rest = Rest::default();
+            for round in 1..=10_000 {
+                rest.note_round(Time(100 * round), (20_000, 5, cached), Duration::default);
+            }
+            (rest.rest.as_micros(), rest.round.as_micros())
+        });
+        assert_eq!(rests, [(8000, 1500), (400, 400)]);
     }
 
     #[test]
