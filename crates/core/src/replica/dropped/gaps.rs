@@ -2,6 +2,7 @@
 //! the members who have them. It may be new, or have been away, or have missed a burst.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{ASK_GAP, DroppedNotes};
@@ -11,6 +12,7 @@ use crate::types::{Contact, Id, Record, Time, ms, secs};
 use crate::wire::{Class, ToMember};
 
 const GAPS_MAX: usize = 1 << 16;
+const SOURCES_MAX: usize = 12;
 /// Between two questions, about any keys.
 const STEP_GAP: Duration = ms(5);
 /// How often each member is asked in vain.
@@ -40,8 +42,8 @@ struct Gap {
     ask_at: Time,
     /// As of the last question.
     asked: Option<Edge>,
-    /// The members as of the first question, who may since have lost their seats. The last to be asked are in front.
-    sources: Vec<Contact>,
+    /// The members as of each record that has come, since all may have lost their seats by this key's turn.
+    sources: Arc<[Contact]>,
     misses: usize,
 }
 
@@ -49,6 +51,8 @@ struct Gap {
 pub(super) struct Gaps {
     keys: BTreeMap<Id, Gap>,
     queue: BTreeSet<(Time, Id)>,
+    /// A copy brings many keys with the same.
+    last_sources: Arc<[Contact]>,
     step_at: Time,
     in_demand_until: Time,
 }
@@ -65,25 +69,21 @@ impl Gaps {
 }
 
 impl DroppedNotes {
-    /// Call it with each record that comes from another node: in an accept once that is observed, a repair or a copy.
-    pub fn look_for_gap(&mut self, cx: &Context, id: Id, record: &Record) {
-        let is_full = record.has_full_trail(cx.config.trails.notes_max);
-        let Some(salt) = record.trail.as_ref().filter(|_| is_full).map(|trail| trail.salt) else { return };
-        if let Some(gap) = self.gaps.keys.get_mut(&id) {
-            gap.salt = salt;
-            return;
-        }
-        if self.lacks_before(cx.now, id, salt).is_none() || self.gaps.keys.len() >= GAPS_MAX {
-            return;
-        }
-        let ask_at = match (self.chain_at(id, salt), self.keys.get(&id).map_or(0, Vec::len)) {
+    /// When to ask about the writes that led to a salt, if at all.
+    fn first_question_at(&mut self, now: Time, id: Id, salt: u64) -> Option<Time> {
+        self.lacks_before(now, id, salt).filter(|_| self.gaps.keys.len() < GAPS_MAX)?;
+        match (self.chain_at(id, salt), self.keys.get(&id).map_or(0, Vec::len)) {
             // Every overload leaves such gaps, and nobody gives this key tags.
-            (Some((chain, _)), 2..) if chain.class() == 0 => return,
-            (Some(_), 2..) => cx.now + ASK_GAP,
+            (Some((chain, _)), 2..) if chain.class() == 0 => None,
+            (Some(_), 2..) => Some(now + ASK_GAP),
             // It has no late accept to wait for.
-            _ => cx.now,
-        };
-        self.gaps.put(id, Gap { salt, ask_at, asked: None, sources: Vec::new(), misses: 0 });
+            _ => Some(now),
+        }
+    }
+
+    /// The nodes that may have the notes which this one has yet to fetch.
+    pub fn sources(&self, id: Id) -> &[Contact] {
+        self.gaps.keys.get(&id).map_or(&[], |gap| &gap.sources)
     }
 
     /// Of the writes that led to a salt, if fresh tags may lie before it. A key's first write is from zero.
@@ -115,6 +115,29 @@ impl DroppedNotes {
     }
 }
 
+/// Call it with each record that comes from another node: in an accept once that is observed, a repair or a copy.
+/// A newcomer knows no members but the `copied_from`.
+pub(crate) fn look_for_gap(env: &mut Env, id: Id, record: &Record, copied_from: &[Contact]) {
+    let is_full = record.has_full_trail(env.cx.config.trails.notes_max);
+    let Some(salt) = record.trail.as_ref().filter(|_| is_full).map(|trail| trail.salt) else { return };
+    let new = |ask_at| Gap { salt, ask_at, asked: None, sources: Arc::default(), misses: 0 };
+    let known = env.dropped.gaps.take(id);
+    let Some(gap) = known.or_else(|| env.dropped.first_question_at(env.cx.now, id, salt).map(new)) else {
+        return;
+    };
+    let mut sources = gap.sources.to_vec();
+    for source in fellows(env, id).iter().chain(copied_from) {
+        if sources.len() < SOURCES_MAX && sources.iter().all(|it| it.id() != source.id()) {
+            sources.push(*source);
+        }
+    }
+    let gaps = &mut env.dropped.gaps;
+    if *gaps.last_sources != *sources {
+        gaps.last_sources = sources.into();
+    }
+    gaps.put(id, Gap { salt, sources: gaps.last_sources.clone(), ..gap });
+}
+
 /// Asks the question that is due.
 pub(crate) fn close_gaps(env: &mut Env) {
     while let Some(&(ask_at, id)) = env.dropped.gaps.queue.first()
@@ -130,17 +153,13 @@ pub(crate) fn close_gaps(env: &mut Env) {
 }
 
 fn ask(env: &mut Env, id: Id, mut gap: Gap, edge: Edge) {
-    match gap.asked.replace(edge) {
-        None => gap.sources = fellows(env, id),
-        Some(last) if edge.is_beyond(last) => {}
-        Some(_) => {
-            gap.misses += 1;
-            gap.sources.rotate_left(1);
-        }
+    if gap.asked.replace(edge).is_some_and(|last| !edge.is_beyond(last)) {
+        gap.misses += 1;
     }
     if gap.misses < ROUNDS * gap.sources.len() {
         // An orderer's word would do, but it may be one no longer by the time that it answers.
-        for source in gap.sources.iter().take(1 + usize::from(env.disk.has_sums)) {
+        let count = gap.sources.len().min(1 + usize::from(env.disk.has_sums));
+        for source in gap.sources.iter().cycle().skip(gap.misses).take(count) {
             env.dropped.questions(id, edge.salt).for_each(|question| env.cx.send(source, question));
         }
         env.dropped.gaps.step_at = env.cx.now + STEP_GAP;

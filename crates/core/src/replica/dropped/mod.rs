@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-pub(super) use self::gaps::{answer_recall, close_gaps, speaker};
+pub(super) use self::gaps::{answer_recall, close_gaps, look_for_gap, speaker};
 pub(crate) use self::saved::key_of_saved_swap;
 use crate::context::Context;
 use crate::rules::apply::Recalled;

@@ -34,7 +34,9 @@ impl Recalls {
         let is_new = |last: &Question| last.salt != salt && (known > last.known || env.cx.now >= last.until);
         if self.0.get(&job.id).is_none_or(is_new) {
             self.0.insert(job.id, Question { salt, known, until: env.cx.now + 2 * timeout });
-            env.dropped.questions(job.id, salt).for_each(|question| ask_members(env, claim, question));
+            env.dropped
+                .questions(job.id, salt)
+                .for_each(|question| ask_members(env, claim, job.id, question));
         }
         let until = self.0[&job.id].until;
         match &job.command {
@@ -59,14 +61,15 @@ fn ask_about_tag(env: &mut Env, claim: &Claim, job: &Job, (tip, name): (&Record,
     let until = env.cx.now + claim.timeout(env).max(INQUIRY_TIME_MIN);
     let question = (until < job.refuse_at).then(|| env.dropped.inquire((job.id, tip), name, until));
     let Some(question) = question.flatten() else { return false };
-    ask_members(env, claim, ToMember::RecallTag(question));
+    ask_members(env, claim, job.id, ToMember::RecallTag(question));
     !env.cx.is_due(until)
 }
 
-fn ask_members(env: &mut Env, claim: &Claim, question: ToMember) {
-    for member in &claim.followers {
-        if !env.cx.is_me(&member.peer) {
-            env.cx.send(&member.peer.contact, question.clone());
-        }
+/// Former ones too, as the present ones may all be as new as this node.
+fn ask_members(env: &mut Env, claim: &Claim, key: Id, question: ToMember) {
+    let present = claim.followers.iter().filter(|it| !env.cx.is_me(&it.peer)).map(|it| &it.peer.contact);
+    let former = env.dropped.sources(key).iter().filter(|it| claim.roster.seat_of(it.id()).is_none());
+    for member in Vec::from_iter(present.chain(former).copied()) {
+        env.cx.send(&member, question.clone());
     }
 }

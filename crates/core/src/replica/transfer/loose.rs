@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::replica::aside;
 use crate::replica::env::Env;
+use crate::replica::{aside, dropped};
 use crate::rules::{Cell, Slot};
-use crate::types::{Id, Record, Span, Stamp, digest_of, kept};
+use crate::types::{Contact, Id, Record, Span, Stamp, digest_of, kept};
 use crate::wire::{Dates, Unproven};
 
 /// A short name for one version of one key. If two collide, a record stays wrong until the sweep mends it.
@@ -47,7 +47,7 @@ pub(super) fn store(
     span: Span,
     (records, dates): (&[Record], Option<&Dates>),
     stale: &[u32],
-    unproven: Option<Unproven>,
+    (unproven, sources): (Option<Unproven>, &[Contact]),
 ) -> Option<()> {
     let date_of = |place| dates.map(|dates| *dates.above.get(&place).unwrap_or(&dates.floor));
     let mut arrived: BTreeMap<Id, _> = (records.iter().enumerate())
@@ -67,7 +67,7 @@ pub(super) fn store(
             let counts = floor.is_some_and(|floor| stamp > floor) && kept("a-copy-spares-accepted-writes");
             if !counts && !is_older {
                 aside::keep_if_unproven(env, unproven, (id, stamp), old.as_ref(), new.as_ref());
-                new.iter().for_each(|record| env.dropped.look_for_gap(env.cx, id, record));
+                new.iter().for_each(|record| dropped::look_for_gap(env, id, record, sources));
                 env.disk.copy_record(id, old.as_ref(), new, date);
                 env.disk.swept.remove(id..=id);
             }
@@ -106,7 +106,7 @@ mod tests {
         env.disk.slots.set(Span::ALL, slot.clone());
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
-        store(env, Span::ALL, (&arrived, None), &[fingerprint(id, &record(1))], None);
+        store(env, Span::ALL, (&arrived, None), &[fingerprint(id, &record(1))], (None, &[]));
         env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 
@@ -127,9 +127,9 @@ mod tests {
         let (mut bench, id) = (Bench::new(), Id::of_key(b"k"));
         let env = &mut bench.env();
         let later = Dates { above: [(0, dated(7).floor)].into(), ..dated(1) };
-        store(env, Span::ALL, (&[record(2)], Some(&later)), &[], None);
-        store(env, Span::ALL, (&[record(1)], Some(&dated(3))), &[], None);
-        store(env, Span::ALL, (&[], Some(&dated(3))), &[fingerprint(id, &record(2))], None);
+        store(env, Span::ALL, (&[record(2)], Some(&later)), &[], (None, &[]));
+        store(env, Span::ALL, (&[record(1)], Some(&dated(3))), &[], (None, &[]));
+        store(env, Span::ALL, (&[], Some(&dated(3))), &[fingerprint(id, &record(2))], (None, &[]));
         let (cell, date) = env.disk.dated_cells(Span::ALL).unwrap().remove(&id).unwrap();
         assert_eq!((cell.record, date), (Some(record(2)), Some(dated(7).floor)));
     }

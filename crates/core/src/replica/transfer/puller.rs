@@ -283,9 +283,10 @@ impl Puller {
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
             records.extend(cache.redeem(env, tag, span, &stale));
-            let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.unproven)));
-            if parts.all(|(part, unproven)| {
-                loose::store(env, part, (&records, dates.as_ref()), &stale, unproven).is_some()
+            let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job)));
+            if parts.all(|(part, job)| {
+                loose::store(env, part, (&records, dates.as_ref()), &stale, (job.unproven, &job.sources))
+                    .is_some()
             }) {
                 self.missing.remove(span.range());
                 cache.note_stored(env, tag, span);
