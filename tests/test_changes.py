@@ -332,6 +332,16 @@ def test_a_third_revert_doubts_neither_of_the_others(named: Node, key: str, tmp_
     assert as_admin(named.url, *revert).returncode == 0
 
 
+def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
+    for writer in ("editor", "vandal"):
+        assert named.http("PUT", f"/v1/keys/{key}", writer.encode(), signed(writer)).status < 300
+        revert = archived(named, key, tmp_path / "a")
+    assert as_admin(named.url, "erase", key, f"--archive={tmp_path / 'a'}").returncode == 0
+    reverted = as_admin(named.url, *revert)
+    assert (reverted.returncode, "it has been erased" in reverted.stderr) == (4, True)
+    assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).status == 404
+
+
 def test_revert_names_a_key_whose_value_it_never_saw(named: Node, key: str, tmp_path: Path) -> None:
     """No node keeps a replaced value, so the last archived one is all that can go back."""
 

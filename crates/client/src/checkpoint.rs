@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
@@ -25,8 +27,8 @@ pub struct Lock {
 
 impl Lock {
     pub fn take(checkpoint: &Path) -> anyhow::Result<Lock> {
-        let path = checkpoint.with_added_extension("lock");
         let trouble = || format!("can't save progress to {}", checkpoint.display());
+        let path = behind_links(checkpoint).with_context(trouble)?.with_added_extension("lock");
         loop {
             let file = fs::File::options().append(true).create(true).open(&path).with_context(trouble)?;
             match file.try_lock() {
@@ -88,7 +90,7 @@ pub fn save(path: &Path, state: &impl Serialize) -> anyhow::Result<()> {
 
 /// Replaces the file whole, so that a crash leaves the old contents or the new. Once it returns, a power cut leaves the new.
 pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
-    let usual = fs::Permissions::from_mode(0o644);
+    let (path, usual) = (&behind_links(path)?, fs::Permissions::from_mode(0o644));
     let mut file = tempfile::Builder::new().permissions(usual).tempfile_in(folder_of(path))?;
     file.write_all(contents)?;
     file.as_file().sync_data()?;
@@ -103,7 +105,7 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     missing.into_iter().try_for_each(sync_name)
 }
 
-fn sync_name(path: &Path) -> io::Result<()> {
+pub fn sync_name(path: &Path) -> io::Result<()> {
     match fs::File::open(folder_of(path))?.sync_all() {
         // Some shared folders have no such call.
         Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
@@ -112,10 +114,22 @@ fn sync_name(path: &Path) -> io::Result<()> {
 }
 
 pub fn remove(path: &Path) -> anyhow::Result<()> {
-    match fs::remove_file(path).and_then(|()| sync_name(path)) {
+    match behind_links(path).and_then(|path| fs::remove_file(&path).and_then(|()| sync_name(&path))) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("can't remove {}", path.display())),
     }
+}
+
+/// The name to rename or remove, so that a file which was moved and linked to stays where it is. It need not exist.
+pub fn behind_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..LINKS_MAX {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        path = folder_of(&path).join(path.read_link()?);
+    }
+    Err(rustix::io::Errno::LOOP.into())
 }
 
 pub fn folder_of(path: &Path) -> &Path {

@@ -28,7 +28,7 @@ const CHUNKS_MAX: usize = 256;
 #[command(group = clap::ArgGroup::new("many").args(["prefix", "from"]).multiple(true))]
 pub struct Args {
     /// 1 to 1,024 bytes. Put `--` before one that starts with a dash
-    #[arg(required_unless_present = "many", conflicts_with_all = ["many", "dry_run", "InputOptions"])]
+    #[arg(required_unless_present = "many", conflicts_with_all = ["many", "dry_run", "Trust", "InputOptions"])]
     key: Option<OsString>,
     /// Remove only this version, from `get --json`; exits 5 if it has changed
     #[arg(long, value_name = "VERSION", conflicts_with = "many")]
@@ -45,6 +45,8 @@ pub struct Args {
     /// Don't ask before removing a prefix
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    trust: Trust,
     #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
@@ -66,12 +68,12 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         dry_run: args.dry_run,
         checkpoint: None,
         restart: true,
-        trust: Trust { ignore_manifest: true },
+        trust: args.trust,
         patience: args.patience,
         input: InputOptions { wants_keys: true, ..args.input },
     };
     if args.from.is_some() {
-        return import::apply(client, import::Source::open(&job.file)?, job, None, json).await;
+        return import::apply_file(client, job, false, json).await;
     }
     let prefix = job.prefix.clone().expect("clap asks for a key, --from or --prefix");
     if !(args.yes || args.dry_run) {

@@ -320,8 +320,8 @@ fn the_parts_of_an_export_add_up_to_the_whole() {
     let (_node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 3000)).exits(0);
     let parts = (1..=7).map(|part| {
-        shell.run(&format!("export --part {part}/7 --out part")).exits(0);
-        unmarked(&shell.read("part"))
+        shell.run(&format!("export --part {part}/7 --out part{part}")).exits(0);
+        unmarked(&shell.read(&format!("part{part}")))
     });
     assert_eq!(parts.collect::<String>(), shell.run("export").exits(0).records());
 }

@@ -311,3 +311,42 @@ fn an_exported_set_has_a_field_that_plain_records_lack() {
     shell.run("export --out again").exits(0);
     assert_eq!(shell.read("again"), line);
 }
+
+#[test]
+fn only_an_export_that_covers_a_backup_replaces_it() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("book/", 200) + &records("film/", 200)).exits(0);
+    for (old, other) in
+        [("--part 1/4", "--part 2/4"), ("--prefix book/", "--prefix film/"), ("--part 1/2", "--prefix film/")]
+    {
+        shell.run(&format!("export --out kept {old} --allow-shrink")).exits(0);
+        let before = shell.read("kept");
+        shell.run(&format!("export --out kept {other}")).exits(2).says("--allow-shrink");
+        assert_eq!(shell.read("kept"), before);
+        shell.run("export --out kept").exits(0);
+    }
+}
+
+#[test]
+fn a_chain_holds_together_when_a_file_is_moved_and_linked_to() {
+    for moved in ["full", "monday"] {
+        let (_node, shell) = with_backup(10);
+        shell.run("export --out monday --since full").exits(0);
+        fs::create_dir(shell.path("disk")).unwrap();
+        for name in [moved, &format!("{moved}.manifest")] {
+            fs::rename(shell.path(name), shell.path(&format!("disk/{name}"))).unwrap();
+        }
+        symlink(format!("disk/{moved}"), shell.path(moved)).unwrap();
+        shell.run("verify monday").exits(0);
+        shell.run("export --out full").exits(2).says("monday can't be restored");
+    }
+}
+
+#[test]
+fn an_unfinished_export_behind_a_link_takes_no_backups_place() {
+    let (_node, shell) = with_backup(10);
+    shell.write("moved", "");
+    symlink("moved", shell.path("full.partial")).unwrap();
+    shell.run("export --out full").exits(2).says("symbolic link");
+    assert!(!shell.path("full").is_symlink());
+}

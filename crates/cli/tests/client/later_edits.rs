@@ -224,3 +224,63 @@ fn an_earlier_releases_undo_file_brings_records_back_only_if_told_to() {
     assert_eq!(node.value("k"), "old");
     shell.run("import undo").exits(0);
 }
+
+#[test]
+fn a_later_line_undoes_no_edit_of_a_key_that_an_earlier_one_stored() {
+    let Ring { shell, nodes: _nodes } = &Ring::start(3);
+    for (key, flag, edit, left) in [
+        ("a", "", "put a edited", "edited"),
+        ("b", " --if-absent", "delete b", ""),
+        ("c", " --collect", "delete c", ""),
+    ] {
+        let (line, other) = (format!("import --checkpoint {key}{flag}"), format!("other-{key}"));
+        let start = lines(&[(key, "1"), (&other, "1"), (&other, "2"), (&other, "3")]);
+        run_piped(shell, &line, &start).exits(0);
+        shell.run(edit).exits(0);
+        let whole = start + &lines(&[(key, "1"), (key, "2"), (&other, "4")]);
+        // The second run takes the lines that the first held back for done.
+        for _ in 0..2 {
+            run_piped(shell, &line, &whole)
+                .exits(4)
+                .says(&format!("\"{key}\" has changed"))
+                .says("Left 1 key");
+            assert_eq!(shell.run(&format!("get {key}")).text(), left);
+        }
+    }
+    let others = ["a", "b", "c"].map(|key| shell.run(&format!("get other-{key}")).text());
+    assert_eq!(others, ["4", "1", "1\n2\n3\n4\n"]);
+}
+
+#[test]
+fn a_line_that_gave_way_to_an_unsent_one_does_not_pass_for_stored() {
+    let (node, shell) = StandIn::start();
+    shell.write("in", lines(&[("k", "1"), ("k", "2"), ("k", "3")]));
+    node.world().refuse_put = Some(|_, put| (put.value.bytes == b"3"[..]).then_some(400));
+    shell.run("import in").exits(3).says("Stopped with 1 record done");
+    node.world().refuse_put = None;
+    shell.run("import in").exits(0);
+    assert_eq!(node.value("k"), "3");
+}
+
+#[test]
+fn a_line_in_doubt_brings_back_no_key_that_was_deleted_before_its_run_began() {
+    let ((node, shell), line) = (StandIn::start(), "import --checkpoint mark");
+    run_piped(&shell, line, lines(&[("k", "1")])).exits(0);
+    node.world().records.clear();
+    let mut saved: serde_json::Value = serde_json::from_str(&shell.read("mark")).unwrap();
+    saved["state"]["reach"] = 10_000.into();
+    shell.write("mark", saved.to_string());
+    run_piped(&shell, line, lines(&[("k", "1"), ("k", "2")])).exits(4).says("line 2 is left out");
+    assert!(node.world().records.is_empty());
+}
+
+#[test]
+fn a_checkpoint_that_was_moved_and_linked_to_stays_where_it_is() {
+    let (node, shell) = StandIn::start();
+    std::os::unix::fs::symlink("moved", shell.path("mark")).unwrap();
+    run_piped(&shell, "import --checkpoint moved", records("k", 1)).exits(0);
+    run_piped(&shell, "import --checkpoint mark", records("k", 2)).exits(0);
+    shell.run_with_input("import", lines(&[("k1", "edited")])).exits(0);
+    run_piped(&shell, "import --checkpoint moved", records("k", 2)).exits(4);
+    assert!(node.value("k1") == "edited" && shell.path("mark").is_symlink());
+}

@@ -2,6 +2,7 @@
 
 mod against_faults;
 mod against_rings;
+mod archives;
 mod backups;
 mod caps;
 mod chains;

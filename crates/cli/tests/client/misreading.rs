@@ -336,3 +336,26 @@ fn a_page_of_the_rings_log_that_0_3_0_exported_is_no_bad_line() {
     shell.run_with_input("import", format!("{}{page}\n", records("k", 2))).exits(0);
     assert_eq!(node.world().records.len(), 2);
 }
+
+#[test]
+fn nothing_is_deleted_by_an_export_that_is_cut_or_damaged() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 10)).exits(0);
+    shell.run("export --out list").exits(0);
+    let whole = shell.read("list");
+    let cut = String::from_iter(whole.split_inclusive('\n').take(4));
+    shell.write("list", whole.replace("\"k1\"", "\"k2\""));
+    shell.run("delete --from list").exits(2).says("damaged");
+    for name in ["list", "bare"] {
+        shell.write(name, &cut);
+        shell.run(&format!("delete --from {name}")).exits(2).says("cut short");
+    }
+    assert_eq!(node.world().records.len(), 10);
+    // A pipe shows it only at its end.
+    for piped in ["", &cut] {
+        run_piped(&shell, "delete --from -", piped).exits(4).says("cut short");
+    }
+    shell.run("delete --from list --ignore-manifest").exits(0).says("4 keys");
+    shell.write("list", whole);
+    shell.run("delete --from list").exits(0).says("10 keys");
+}

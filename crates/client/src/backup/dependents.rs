@@ -134,7 +134,8 @@ pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let Ok(target) = export.canonicalize() else { return Ok(BTreeSet::new()) };
     let home = folder_of(&target);
     let listed = folders_listed_in(&home.join(LIST_NAME))?;
-    let mut folders: BTreeSet<_> = listed.into_iter().chain([home.to_owned()]).collect();
+    let mut folders: BTreeSet<_> =
+        listed.into_iter().chain([home.to_owned(), folder_of(export).canonicalize()?]).collect();
     for file in files_in(home)? {
         folders.extend(folder_marked_by(&file, &target)?);
     }

@@ -211,7 +211,12 @@ impl Manifest {
     /// same folder comes first. A namesake there does not, nor does a file that `is_later` in the chain.
     pub fn find_base(&self, own: &Path, is_later: impl Fn(&Path) -> bool) -> Option<PathBuf> {
         let made_at = &self.since.as_ref()?.file;
-        let beside = folder_of(&followed(own)).join(made_at.file_name().unwrap_or_default());
+        let [by_file, by_link] =
+            [&followed(own), own].map(|it| folder_of(it).join(made_at.file_name().unwrap_or_default()));
+        // Changes may have been moved away from their base, and linked back.
+        let is_by_link =
+            by_link != by_file && !self.may_build_on_file(&by_file) && self.may_build_on_file(&by_link);
+        let beside = if is_by_link { by_link } else { by_file };
         if made_at.is_relative() {
             return Some(beside);
         }

@@ -179,10 +179,6 @@ impl Part {
         (own - 1) * of_theirs <= (theirs - 1) * of && theirs * of <= own * of_theirs
     }
 
-    pub fn is_smaller_than(self, other: Part) -> bool {
-        self.of > other.of
-    }
-
     pub fn span(self) -> Span {
         let start = |index: u32| Id(u128::MAX / u128::from(self.of) * u128::from(index));
         let last = if self.number == self.of { Id::MAX } else { start(self.number).previous() };

@@ -85,12 +85,7 @@ impl Args {
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let started = Instant::now();
     let name = args.out.clone().filter(|_| !args.prints_records());
-    if let Some(link) = name.as_ref().filter(|name| name.is_symlink()) {
-        anyhow::bail!(
-            "{} is a symbolic link, and not a regular file; name the file that it leads to",
-            link.display()
-        );
-    }
+    name.iter().try_for_each(|name| args.safeguards.refuse_links(name))?;
     let packing = name.as_deref().map(Packing::of).transpose()?.unwrap_or_default();
     let ring = client.ring().await?;
     let _base_lock = args.since.as_deref().and_then(dependents::build_on);

@@ -29,7 +29,7 @@ pub struct Safeguards {
     /// Carry on with an interrupted export, however long ago it stopped
     #[arg(long, requires = "out", conflicts_with = "restart")]
     resume: bool,
-    /// Replace FILE even with an export that is empty, under half its size, or of only keys, changes or a share of its records
+    /// Replace FILE even with an export that is empty, under half its size, of only keys or changes, or lacks its part or prefix
     #[arg(long, requires = "out")]
     allow_shrink: bool,
     /// Leave out the ranges that can't be read, name them in the manifest, and exit 4. A later run fills them in
@@ -42,6 +42,26 @@ pub struct Safeguards {
 }
 
 impl Safeguards {
+    /// These files are renamed together, which one on another disk can't be.
+    pub fn refuse_links(self, name: &Path) -> anyhow::Result<()> {
+        if name.is_symlink() {
+            // An export to its target would not see the changes that lie beside the link.
+            self.check_dependents(name)?;
+            bail!(
+                "{} is a symbolic link, and not a regular file; name the file that it leads to",
+                name.display()
+            );
+        }
+        match [partial(name), Manifest::path(name)].into_iter().find(|it| it.is_symlink()) {
+            Some(link) => bail!(
+                "{} is a symbolic link. To use another disk, move all of {}* there, and name that place with --out",
+                link.display(),
+                name.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
     fn check_dependents(self, name: &Path) -> anyhow::Result<()> {
         if self.allow_orphans {
             return Ok(());
@@ -273,6 +293,7 @@ impl Output {
         {
             checkpoint::remove(&progress(&self.name))?;
             let advice = match manifest.missing.is_empty() {
+                true if old.is_some_and(|old| old.scope != manifest.scope) => "Is --out the right name?",
                 true => "Is --node in the right ring?",
                 false => "Choose another --out, as it may have the last copy of what is unavailable.",
             };

@@ -47,9 +47,8 @@ pub fn shortfall(name: &Path, old: Option<Manifest>, new: &Manifest) -> anyhow::
         return Ok(None);
     }
     let was = old.as_ref().map(Kind::of).or_else(|| Kind::by_first_line(&file)).unwrap_or(Kind::Records);
-    let is_narrower = match &old {
-        Some(old) if new.scope.part.is_smaller_than(old.scope.part) => true,
-        Some(old) => old.scope.covers(&new.scope) && old.scope != new.scope,
+    let lacks_scope = match &old {
+        Some(old) => !new.scope.covers(&old.scope),
         None => new.scope.part != Part::WHOLE || !new.scope.prefix.0.is_empty(),
     };
     let lacks_more = !old.as_ref().map_or(new.missing.is_empty(), |old| old.missing.covers(&new.missing));
@@ -60,7 +59,7 @@ pub fn shortfall(name: &Path, old: Option<Manifest>, new: &Manifest) -> anyhow::
     Ok(match Kind::of(new) {
         Kind::Keys if was != Kind::Keys => Some("keys".into()),
         Kind::Changes if was != Kind::Changes => Some("changes".into()),
-        _ if is_narrower => Some(new.scope.to_string()),
+        _ if lacks_scope => Some(new.scope.to_string()),
         _ if lacks_more => Some(format!("what is outside {}", new.missing)),
         Kind::Changes if has_fewer => {
             Some(format!("changes that leave {}", count(new.records_in_ring(), "record")))

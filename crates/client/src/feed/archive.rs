@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Line;
 use super::index::{Index, REREAD, hash_of};
+use crate::checkpoint::behind_links;
 
 const FORMAT: u32 = 1;
 const CURSOR_FILE: &str = "cursor.json";
@@ -90,7 +91,8 @@ fn load_place(folder: &Path) -> anyhow::Result<Option<Place>> {
 
 fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     // One name will do under the lock, and leaves no litter after a kill.
-    let draft = path.with_file_name("draft");
+    let path = behind_links(path)?;
+    let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all(contents)?;
     file.sync_data()?;
@@ -100,13 +102,16 @@ fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
 /// While it lasts, `follow` adds no line.
 pub(super) struct Turn {
     folder: PathBuf,
+    /// The lines before this are whole, unless they have been damaged since.
+    end: Spot,
     _lock: File,
 }
 
 impl Turn {
     pub fn take(folder: &Path) -> anyhow::Result<Turn> {
         let name = folder.display();
-        load_place(folder)?.with_context(|| format!("{name} is no folder of `ringkeep follow --out`"))?;
+        let Place { end, .. } =
+            load_place(folder)?.with_context(|| format!("{name} is no folder of `ringkeep follow --out`"))?;
         let lock = match File::open(folder.join(TURN_FILE)) {
             // Release 0.4.1 takes no turns, so it must not be running.
             Err(error) if error.kind() == ErrorKind::NotFound => lock_folder(folder).with_context(|| {
@@ -116,7 +121,7 @@ impl Turn {
                 opened.and_then(|it| it.lock().map(|()| it)).with_context(|| format!("can't lock {name}"))?
             }
         };
-        Ok(Turn { folder: folder.into(), _lock: lock })
+        Ok(Turn { folder: folder.into(), end, _lock: lock })
     }
 
     /// A running `follow` then drops the reply that is on its way, which may have a value from before the erasure.
@@ -126,6 +131,15 @@ impl Turn {
             opened => opened.and_then(|turn| turn.set_len(turn.metadata()?.len() + 1)),
         }
         .with_context(|| format!("can't write to {}", self.folder.display()))
+    }
+
+    pub fn files(&self) -> io::Result<impl Iterator<Item = PathBuf>> {
+        Ok(segments(&self.folder)?.into_iter().map(|number| segment_path(&self.folder, number)))
+    }
+
+    /// Whether the cursor counts the line that begins there.
+    pub fn counts(&self, segment: u32, offset: u64) -> bool {
+        Spot { segment, offset } < self.end
     }
 
     /// The first file from that number on that may have a line of one of the keys, whether or not the cursor counts it.
@@ -220,11 +234,12 @@ impl Writer {
 
     fn write_unless_scrubbed(&mut self, end: Spot, lines: &[u8]) -> anyhow::Result<Option<Spot>> {
         let scrubs = self.turn.metadata()?.len();
-        let is_scrubbed = std::mem::replace(&mut self.scrubs, scrubs) != scrubs;
-        if lines.is_empty() {
-            return Ok(Some(end));
+        // Even an empty reply is dropped, so that the next is not one that the node has read ahead.
+        match std::mem::replace(&mut self.scrubs, scrubs) != scrubs {
+            true => Ok(None),
+            false if lines.is_empty() => Ok(Some(end)),
+            false => self.write_lines(end, lines).map(Some),
         }
-        (!is_scrubbed).then(|| self.write_lines(end, lines)).transpose()
     }
 
     fn write_lines(&self, mut end: Spot, lines: &[u8]) -> anyhow::Result<Spot> {
@@ -503,6 +518,8 @@ mod tests {
         assert_eq!([append(torn.as_bytes()), append(&line("b", 10))], [false, true]);
         assert_eq!((revisions(folder, "a"), revisions(folder, "b")), ((1..=9).collect(), (1..=10).collect()));
         assert_eq!(modified(), before);
+        scrub();
+        assert_eq!([append(b""), append(b"")], [false, true], "the node may have read ahead");
 
         // As release 0.4.1 would hold it.
         fs::remove_file(folder.join(TURN_FILE)).unwrap();

@@ -68,6 +68,8 @@ pub(super) struct Case {
     /// Such a state was a deletion, or the writer's own may have found the key gone.
     pub may_have_been_gone: bool,
     pub was_reread: bool,
+    /// Its values have been taken out of the archive, and it has had none since.
+    pub is_erased: bool,
     /// A reread since the latest state may lack one of the writer's deletions.
     is_reread_blind: bool,
     /// Of the runs whose writes the lines have yet to reach.
@@ -162,6 +164,9 @@ impl Cases {
     ) {
         let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) else { return };
         let state = State::of(change);
+        if !change.deleted {
+            case.is_erased = spot.is_some() && change.value.is_none();
+        }
         if case.latest.as_ref() != Some(&state) {
             let is_blamed = blame == Blame::Writer;
             let missed_since_revert = case.take_receipt(&state).filter(|_| !is_blamed);

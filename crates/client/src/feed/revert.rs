@@ -200,6 +200,9 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         else {
             if case.may_be_mixed {
                 doubtful += 1;
+            } else if case.was_ever_blamed && case.is_erased {
+                doubtful += 1;
+                words::note(&format!("{key} is left as it is: it has been erased"));
             } else if case.was_ever_blamed {
                 overtaken += 1;
                 words::note(&format!("{key} is left as it is: it has changed since"));

@@ -1,28 +1,55 @@
 //! The records that an interrupted import stored or may have, and that the ring no longer holds.
 //!
-//! Nothing tells an edit from a loss, so they are named and not written. Only a key's last line counts.
+//! Nothing tells an edit from a loss, so they are named and not written. A key that differs from one of its lines is
+//! *held*: its later lines are only compared too, until the ring turns out to have one that an earlier run sent.
 
 use std::io;
 
+use anyhow::Context;
+
+use super::Mode;
+use super::key_set::KeySet;
 use super::ledger::Entry;
 use super::repeats::Repeats;
 use crate::words;
 
-/// Every line that was done from the first such record on, marked with whether it is one.
-#[derive(Default)]
-pub struct Altered(Option<Repeats>);
+const NO_ROOM: &str = "can't note which records have changed; is there room in TMPDIR?";
+
+pub struct Altered {
+    mode: Mode,
+    held: KeySet,
+    /// Every line that was done from the first such record on, marked with whether it is one.
+    lines: Option<Repeats>,
+}
 
 impl Altered {
-    pub fn note(&mut self, entry: &Entry, is_altered: bool) -> io::Result<()> {
-        if is_altered {
-            self.0.get_or_insert_with(Repeats::new);
-        }
-        self.0.as_mut().map_or(Ok(()), |lines| lines.add(entry.line, &entry.key, is_altered.into()))
+    pub fn new(mode: Mode) -> Altered {
+        Altered { mode, held: KeySet::default(), lines: None }
     }
 
-    /// Returns how many there are.
+    pub fn holds(&mut self, key: &[u8]) -> anyhow::Result<bool> {
+        self.held.contains(key).context(NO_ROOM)
+    }
+
+    /// For each line that is done.
+    pub fn note(&mut self, entry: &Entry, is_altered: bool) -> anyhow::Result<()> {
+        // Where lines add up, a later one makes up for none that is missing.
+        let is_held =
+            is_altered || entry.is_held_back || self.mode == Mode::Collect && self.holds(&entry.key)?;
+        if is_held {
+            self.lines.get_or_insert_with(Repeats::new);
+        }
+        let Some(lines) = &mut self.lines else { return Ok(()) };
+        self.held.set(&entry.key, is_held).context(NO_ROOM)?;
+        match self.mode {
+            Mode::Collect if !is_altered => Ok(()),
+            _ => lines.add(entry.line, &entry.key, is_altered.into()).context(NO_ROOM),
+        }
+    }
+
+    /// Returns how many keys differ from their last lines.
     pub fn report(&self) -> io::Result<u64> {
-        let Some(lines) = &self.0 else { return Ok(0) };
+        let Some(lines) = &self.lines else { return Ok(0) };
         let mut altered = 0;
         lines.each_last(&mut |line, key, is_altered| {
             altered += is_altered;

@@ -47,6 +47,7 @@ impl Earlier {
             line,
             mark,
             is_in_doubt,
+            is_held_back: false,
             trouble: Trouble::default(),
         })
     }

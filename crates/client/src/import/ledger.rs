@@ -45,6 +45,8 @@ pub struct Entry {
     pub was_stored: bool,
     /// An interrupted run may have stored it, and `seen` keeps it from undoing what came after.
     pub is_in_doubt: bool,
+    /// No run has sent it, but its key has changed since an earlier line. It is compared as if it were stored.
+    pub is_held_back: bool,
     pub trouble: Trouble,
 }
 
@@ -65,9 +67,12 @@ impl Entry {
         [self.was_stored, self.value.is_some() && !self.was_stored, first_try.is_some(), goes_without_key]
     }
 
-    /// Whether a later line of its key makes it needless. One that may be left out replaces no write.
+    /// Whether a later line of its key makes it needless. One that may be left out replaces no write, and only the
+    /// last that an interrupted run has sent shows whether the key was edited since.
     fn gives_way_to(&self, later: &Entry) -> bool {
-        self.was_stored && !self.is_in_doubt || later.seen.is_none() && !later.is_in_doubt
+        let is_surely_stored = |it: &Entry| it.was_stored && !it.is_in_doubt && it.seen.is_none();
+        let is_unsent = |it: &Entry| !it.was_stored && !it.is_in_doubt;
+        is_surely_stored(later) || is_unsent(self) && is_unsent(later) && later.seen.is_none()
     }
 
     /// What it adds to a set.
@@ -90,7 +95,7 @@ pub struct Ledger {
     busy: HashMap<Bytes, VecDeque<Entry>>,
     /// Whether a key's lines add up.
     collects: bool,
-    /// The lines that have been folded into the entry at a mark.
+    /// The lines that the entry at a mark has taken in or replaced. They are done only when it is.
     folded: BTreeMap<Mark, Vec<Mark>>,
     retries: BTreeMap<(Instant, u64), Entry>,
     unstored: BTreeSet<Mark>,
@@ -114,7 +119,7 @@ impl Ledger {
         self.unstored.first().copied()
     }
 
-    /// Every other record that was admitted is stored, or replaced by a line after it.
+    /// Every other record that was admitted is stored, or replaced by a later line that is.
     pub fn unstored(&self) -> impl ExactSizeIterator<Item = Mark> {
         self.unstored.iter().copied()
     }
@@ -135,8 +140,14 @@ impl Ledger {
             Slot::Occupied(mut slot) => {
                 let gives_way = |earlier: &mut Entry| !self.collects && earlier.gives_way_to(&entry);
                 let replaced = Vec::from_iter(std::iter::from_fn(|| slot.get_mut().pop_back_if(gives_way)));
+                for earlier in replaced {
+                    self.held_bytes -= earlier.len();
+                    let mut marks = self.folded.remove(&earlier.mark).unwrap_or_default();
+                    marks.push(earlier.mark);
+                    marks.extend(self.folded.remove(&entry.mark).into_iter().flatten());
+                    self.folded.insert(entry.mark, marks);
+                }
                 slot.get_mut().push_back(entry);
-                replaced.iter().for_each(|it| self.forget(it));
             }
         }
     }
@@ -242,6 +253,7 @@ mod tests {
             mark,
             was_stored: false,
             is_in_doubt: false,
+            is_held_back: false,
             trouble: Trouble::default(),
         });
     }
@@ -257,8 +269,11 @@ mod tests {
         let batch = ledger.take(10, 100);
         assert_eq!(lines(&batch), [0, 2]);
         batch.into_iter().for_each(|entry| ledger.handle_stored(&entry));
-        assert_eq!(ledger.oldest().map(|mark| mark.records), Some(3));
-        assert_eq!(lines(&ledger.take(10, 100)), [3]);
+        assert_eq!(Vec::from_iter(ledger.unstored().map(|mark| mark.records)), [1, 3]);
+        let batch = ledger.take(10, 100);
+        assert_eq!(lines(&batch), [3]);
+        ledger.handle_stored(&batch[0]);
+        assert_eq!((ledger.oldest(), ledger.held_bytes), (None, 0));
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod earlier;
 mod extent;
 mod feed;
 mod flight;
+mod key_set;
 mod ledger;
 mod pile;
 mod pump;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use anyhow::bail;
 use futures_util::FutureExt;
 use indicatif::HumanCount;
 use ringkeep_json::{Blob, FeedPlace, Value};
@@ -36,7 +38,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::Exit;
 use crate::backup::{Change, Line, Manifest, Part, Pinned, Seen, Trust, prefix_parser};
 use crate::http::Client;
-use crate::input::{Format, InputOptions};
+use crate::input::{Format, InputOptions, Reader};
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
@@ -119,18 +121,25 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         Args { if_absent: true, .. } => Mode::IfAbsent,
         _ => Mode::Overwrite,
     };
-    let mut job = Job { mode, ..args.job };
+    apply_file(client, Job { mode, ..args.job }, args.ignore_base, json).await
+}
+
+/// For a file or pipe that the user has named, which may be an export that is not whole.
+pub async fn apply_file(client: Client, mut job: Job, ignore_base: bool, json: bool) -> anyhow::Result<Exit> {
     let mut source = Source::open(&job.file)?;
     let file = source.size.map(|_| Pinned::open(&job.file)).transpose()?;
     let manifest =
         file.as_ref().and_then(|file| Manifest::checked(file, job.trust).transpose()).transpose()?;
     let name = job.file.display().to_string();
-    let is_restore = !(job.dry_run || mode != Mode::Overwrite || job.input.key_field.is_some());
-    let wants_base = is_restore && !args.ignore_base;
+    let is_restore = !(job.dry_run || job.mode != Mode::Overwrite || job.input.key_field.is_some());
+    let wants_base = is_restore && !ignore_base;
     source.lacks_base = manifest.is_none() && wants_base;
     source.may_end_early = manifest.is_none() && !job.trust.ignore_manifest;
     // A quiet night's changes are empty, and `--ignore-base` asks after no missing ones.
-    source.wants_lines = job.input.may_read_an_export() && !args.ignore_base;
+    source.wants_lines = job.input.may_read_an_export() && !ignore_base;
+    if let Some(file) = file.as_ref().filter(|_| job.mode == Mode::Delete && source.may_end_early) {
+        ensure_whole(file, &job)?;
+    }
     if let Some((file, manifest)) = file.zip(manifest.as_ref()) {
         // Whatever its name says.
         job.input.format.get_or_insert(Format::Jsonl);
@@ -159,6 +168,23 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         return Ok(if exit == Exit::Done { Exit::Problems } else { exit });
     }
     Ok(exit)
+}
+
+/// Part of a backup is worth storing, but a damaged list may name other keys than those that are meant to go.
+fn ensure_whole(file: &Pinned, job: &Job) -> anyhow::Result<()> {
+    // The next reading reports whatever stops this one.
+    let Ok(mut reader) = Reader::new(file.whole(), &job.file, &job.input) else { return Ok(()) };
+    while let Ok(next) = reader.next_line() {
+        match (next, reader.export_fault()) {
+            (Some(_), _) => {}
+            (None, None) => break,
+            (None, Some(fault)) => bail!(
+                "{} is an export that {fault}. To use it all the same, pass --ignore-manifest",
+                job.file.display()
+            ),
+        }
+    }
+    Ok(())
 }
 
 /// With the manifest of `changes`, the ring must hold what they build on.
@@ -361,7 +387,7 @@ impl Import {
                 () = interrupts.next() => return Ok(Exit::Interrupted),
                 _ = ticks.tick() => {
                     self.pump.ledger.handle_time(Instant::now());
-                    self.pump.send(true);
+                    self.pump.send(true)?;
                     self.show_progress();
                     let is_due = complained.is_none_or(|at| at.elapsed() >= TROUBLE_INTERVAL);
                     if let Some(trouble) = self.pump.trouble.take().filter(|_| is_due) {
@@ -373,7 +399,7 @@ impl Import {
                     }
                 }
             }
-            self.pump.send(ending.is_some());
+            self.pump.send(ending.is_some())?;
             if self.pump.ledger.nears_barrier() {
                 self.begin_saving();
             }

@@ -156,9 +156,11 @@ impl Pile {
         Ok(())
     }
 
+    /// After a failure the pile is still whole, as it must be: it is sent, and a checkpoint counts its places.
     fn spill(&mut self) -> anyhow::Result<()> {
         for hand in self.hands.values_mut().filter(|hand| !hand.fresh.is_empty()) {
-            hand.spooled.push(self.shelf.put(codec::encode(&std::mem::take(&mut hand.fresh)))?);
+            hand.spooled.push(self.shelf.put(codec::encode(&hand.fresh))?);
+            hand.fresh = Vec::new();
         }
         self.rounds.clear();
         self.fresh_len = 0;
@@ -237,12 +239,21 @@ mod tests {
 
     /// Fills a pile with lines whose keys repeat, and returns them as they are sent.
     fn sent(plan: Plan, count: u64, key_of: impl Fn(u64) -> u64) -> (Option<Sorted>, Vec<Row>) {
-        let (mut pile, mut rows) = (Pile::new(plan, Mark::default(), &Spool::temporary().into()), Vec::new());
+        sent_through(Spool::temporary(), plan, count, key_of)
+    }
+
+    fn sent_through(
+        spool: Spool,
+        plan: Plan,
+        count: u64,
+        key_of: impl Fn(u64) -> u64,
+    ) -> (Option<Sorted>, Vec<Row>) {
+        let (mut pile, mut rows) = (Pile::new(plan, Mark::default(), &spool.into()), Vec::new());
         for line in 0..count {
             let (key, value) = (key_of(line).to_string().into(), Some(vec![line as u8; 1000]));
             let [mark, after] = [line, line + 1].map(|records| Mark { records, hash: records });
-            pile.add(Row { key, value, line, mark, ..Row::default() }, after).unwrap();
-            if pile.is_complete {
+            if pile.add(Row { key, value, line, mark, ..Row::default() }, after).is_err() || pile.is_complete
+            {
                 break;
             }
         }
@@ -271,6 +282,17 @@ mod tests {
         }
         let (_, again) = sent(Plan::Again(sorted.unwrap()), u64::MAX, |line| line % 9000);
         assert_eq!(lines(&again), lines(&rows));
+    }
+
+    #[test]
+    fn a_pile_whose_spill_has_failed_is_sent_as_the_next_run_makes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let spool = Spool::within(folder.path().into());
+        folder.close().unwrap();
+        let (sorted, rows) = sent_through(spool, Plan::for_ring_of(2048), 70_000, |line| line);
+        assert!(rows.len() < 70_000, "nothing failed");
+        let (_, again) = sent(Plan::Again(sorted.unwrap()), u64::MAX, |line| line);
+        assert!(lines(&again) == lines(&rows));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
 use tokio::task::JoinSet;
@@ -73,7 +73,7 @@ impl Pump {
             kept: 0,
             outdated: Vec::new(),
             bad: Vec::new(),
-            altered: Altered::default(),
+            altered: Altered::new(mode),
             reverted: HashSet::new(),
             settled: HashSet::new(),
             mode,
@@ -93,7 +93,7 @@ impl Pump {
     }
 
     /// Sends full batches while the window has room, and with `flush`, a short one too.
-    pub fn send(&mut self, flush: bool) {
+    pub fn send(&mut self, flush: bool) -> anyhow::Result<()> {
         let batch_len = self.window.batch_len();
         let wanted = if flush || !self.ledger.has_room() { 1 } else { batch_len };
         while self.ledger.ready() >= wanted
@@ -103,8 +103,13 @@ impl Pump {
             && !self.brake.is_on(Instant::now())
         {
             let mut entries = self.ledger.take(batch_len, self.batch_bytes_max);
-            for entry in entries.iter_mut().filter(|it| it.is_in_doubt && self.settled.contains(&it.key)) {
-                (entry.seen, entry.was_stored, entry.is_in_doubt) = (None, false, false);
+            for entry in &mut entries {
+                if entry.is_in_doubt && self.settled.contains(&entry.key) {
+                    (entry.seen, entry.was_stored, entry.is_in_doubt) = (None, false, false);
+                }
+                if !entry.was_stored && self.altered.holds(&entry.key)? {
+                    (entry.was_stored, entry.is_held_back) = (true, !entry.is_in_doubt);
+                }
             }
             self.load_in_flight += load(&entries);
             self.turn += 1;
@@ -118,6 +123,7 @@ impl Pump {
                 };
             }
         }
+        Ok(())
     }
 
     /// Sends no more. A batch that is answered meanwhile leaves no doubt to wait out, and is not sent by the next run.
@@ -233,12 +239,7 @@ impl Pump {
         if self.mode == Mode::Revert && !entry.was_stored && !is_refused && !differs {
             self.reverted.insert(entry.key.clone());
         }
-        // Where lines add up, a later one makes up for none that is missing.
-        if is_altered || self.mode != Mode::Collect {
-            self.altered
-                .note(&entry, is_altered)
-                .context("can't note which records have changed; is there room in TMPDIR?")?;
-        }
+        self.altered.note(&entry, is_altered)?;
         self.kept += u64::from(is_refused && !differs && self.mode == Mode::IfAbsent);
         if differs && !is_altered {
             let is_unsure = is_missing && matches!(entry.seen, Some(Seen::AbsentSince(_)));
