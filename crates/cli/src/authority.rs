@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ringkeep_core::REPLICAS_MIN;
+use ringkeep_core::{REPLICAS_MIN, Release};
 use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
@@ -48,7 +48,9 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
 /// Until this is signed, a node can't refute an edited disk that claims to have the only copy of a range.
 pub async fn declare_growth(signer: &Signer) -> anyhow::Result<()> {
     let notices = signer.notices().await?;
-    if !is_past_switch(&notices) || notices.iter().any(|notice| notice.decree() == Some(Decree::Grown)) {
+    if !is_past_switch(&notices, Release::SWITCH)
+        || notices.iter().any(|notice| notice.decree() == Some(Decree::Grown))
+    {
         return Ok(());
     }
     let ring = survey(signer).await?;

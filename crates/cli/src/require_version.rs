@@ -14,17 +14,17 @@ use crate::signer::{Signer, SignerArgs};
 
 const POLL: Duration = Duration::from_secs(1);
 const NAMED_MAX: usize = 10;
-const NOT_UPGRADED: &str = "the node at --node runs a release before 0.5.0; upgrade it, or name another";
+const NOT_UPGRADED: &str = "the node at --node runs an older release; upgrade it, or name another";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:
-  ringkeep require-version 0.5.0 --data ./founder
+  ringkeep require-version 0.5.1 --data ./founder
 
 Nodes of earlier versions hand their ranges over, take no more, and ask to be upgraded. They keep what no other \
 host can take.
 
-For 0.5.0 the command waits until they hold none, and then shuts them out, gateways too, until they are upgraded. \
-That turns on the protections that `ringkeep status` lists. No node can then go back to 0.4.1.")]
+From 0.5.0 on, the command waits until they hold none, and then shuts them out, gateways too, until they are upgraded. \
+That turns on the protections that `ringkeep status` lists. No node can then go back to an earlier version.")]
 pub struct Args {
     /// The earliest version that may take part. It can be raised later, but not lowered
     #[arg(value_name = "VERSION")]
@@ -60,7 +60,7 @@ pub async fn run(Args { release, now, wait, signer }: Args) -> anyhow::Result<()
 
     let ring = survey(&signer).await?;
     let shuts_out = release >= Release::SWITCH;
-    ensure!(!shuts_out || ring.switch.is_some(), NOT_UPGRADED);
+    ensure!(!shuts_out || signer.release().await? >= Some(release), NOT_UPGRADED);
     if !now && required != Some(release) {
         ensure_few_are_older(&ring, release)?;
     }
@@ -68,15 +68,15 @@ pub async fn run(Args { release, now, wait, signer }: Args) -> anyhow::Result<()
     let (older, nodes) = (count_older(&ring, release), ring.nodes);
     say!("The ring gives ranges only to {release} or later from now on. {older} of {nodes} nodes are older.");
     if shuts_out {
-        let barrier = Barrier { signer: &signer, began: Instant::now(), wait, gateways: Vec::new() };
-        barrier.shut_out_older(is_past_switch(&notices)).await?;
+        let barrier = Barrier { signer: &signer, release, began: Instant::now(), wait, gateways: Vec::new() };
+        barrier.shut_out_older(is_past_switch(&notices, release)).await?;
         declare_growth(&signer).await?;
     }
     Ok(())
 }
 
-pub fn is_past_switch(notices: &[Notice]) -> bool {
-    notices.iter().any(|notice| notice.decree() == Some(Decree::ShutOutBefore(Release::SWITCH)))
+pub fn is_past_switch(notices: &[Notice], switch: Release) -> bool {
+    notices.iter().any(|notice| matches!(notice.decree(), Some(Decree::ShutOutBefore(it)) if it >= switch))
 }
 
 fn ensure_few_are_older(ring: &Ring, release: Release) -> anyhow::Result<()> {
@@ -95,6 +95,7 @@ fn ensure_few_are_older(ring: &Ring, release: Release) -> anyhow::Result<()> {
 /// and no owner would seat one again.
 struct Barrier<'a> {
     signer: &'a Signer,
+    release: Release,
     began: Instant,
     wait: Duration,
     /// Those that have been named.
@@ -106,12 +107,12 @@ impl Barrier<'_> {
         if !is_begun {
             self.until_clear(|switch| switch.nodes_seating_older).await.context("nobody is shut out yet")?;
         }
-        self.signer.decree(Decree::ShutOutBefore(Release::SWITCH)).await?;
+        self.signer.decree(Decree::ShutOutBefore(self.release)).await?;
         let everywhere = self.until_clear(|switch| switch.nodes_serving_older).await;
         everywhere.context("the order to shut older nodes out is in force, and spreading")?;
         say!(
             "The ring requires {} or later. Older nodes and gateways are refused until they are upgraded.",
-            Release::SWITCH
+            self.release
         );
         Ok(())
     }
@@ -123,6 +124,8 @@ impl Barrier<'_> {
             let obstacle = match survey(self.signer).await {
                 Ok(ring) => {
                     let switch = ring.switch.as_ref().context(NOT_UPGRADED)?;
+                    let counted = switch.version.as_deref().map_or(Ok(Release::SWITCH), str::parse);
+                    ensure!(counted.is_ok_and(|counted| counted >= self.release), NOT_UPGRADED);
                     self.name_gateways(switch);
                     find_obstacle(ring.ranges_without_quorum, switch, count_unaware(switch))
                 }

@@ -71,13 +71,10 @@ fn describe(status: &Status) -> Vec<String> {
     if status.ready && !(status.takes_ranges || status.leaving || is_gateway) {
         lines.push("It takes no new ranges, to stay within its caps.".into());
     }
-    if let Some(awaiting) = status.process.as_ref().map(|it| &it.awaiting_switch).filter(|it| !it.is_empty())
-    {
-        lines.push(
-            "These protections begin once the ring's operator has run `ringkeep require-version 0.5.0`:"
-                .into(),
-        );
-        lines.extend(awaiting.iter().map(|protection| format!("  - {protection}")));
+    if let Some(process) = status.process.as_ref().filter(|it| !it.awaiting_switch.is_empty()) {
+        let command = format!("ringkeep require-version {}", process.version);
+        lines.push(format!("These protections begin once the ring's operator has run `{command}`:"));
+        lines.extend(process.awaiting_switch.iter().map(|protection| format!("  - {protection}")));
     }
     if status.problems.is_empty() {
         lines.push("Nothing needs attention.".into());

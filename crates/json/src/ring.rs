@@ -83,9 +83,12 @@ pub struct Ring {
     pub elapsed_ms: u64,
 }
 
-/// How far `ringkeep require-version 0.5.0` has come. A node of an earlier release is "older".
+/// How far `ringkeep require-version` has come. A node of an earlier release is "older".
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Switch {
+    /// The latest that has been required, and at least 0.5.0. A node of 0.5.0 leaves it out, and means 0.5.0.
+    #[serde(default)]
+    pub version: Option<String>,
     /// The ranges that have an older member, or of which an older node has yet to give up its copy.
     pub ranges_on_older_nodes: u64,
     /// The first 100 of those nodes, whether or not they answer.

@@ -122,7 +122,7 @@ pub struct Process {
     /// Whether its folder had an authority key when it started, or when it left.
     #[serde(default)]
     pub has_authority_key: bool,
-    /// The protections that the ring lacks until `ringkeep require-version 0.5.0`, in plain words.
+    /// The protections that the ring lacks until `ringkeep require-version`, in plain words.
     #[serde(default)]
     pub awaiting_switch: Vec<String>,
     #[serde(default)]

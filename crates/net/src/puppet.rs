@@ -24,7 +24,7 @@ impl Cast {
     pub fn new(folder: &Path, replicas: u8, lineage: Lineage, required: Release) -> Cast {
         let authority = Authority::found(replicas);
         let mut ledger = Ledger::new(authority.ring());
-        let switch = (required >= Release::SWITCH).then_some(Decree::ShutOutBefore(Release::SWITCH));
+        let switch = (required >= Release::SWITCH).then_some(Decree::ShutOutBefore(required));
         for decree in
             [Decree::RaiseReplicas(replicas), Decree::RequireRelease(required)].into_iter().chain(switch)
         {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use ringkeep_core::{
-    Contact, Id, Lineage, NodeKey, Record, Row, Span, Store, StoreError, Table, decode_set_aside,
+    Contact, Id, Lineage, NodeKey, Record, Release, Row, Span, Store, StoreError, Table, decode_set_aside,
 };
 use ringkeep_net::{Authority, Identity};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,10 @@ const FORMAT: u32 = 2;
 const FORMAT_WITH_TRAILS: u32 = 3;
 /// The node has heard that its ring requires 0.5.0, so it may have rows that 0.4.1 would misread.
 const FORMAT_PAST_SWITCH: u32 = 4;
+/// The same for 0.5.1, and rows that 0.5.0 would misread.
+const FORMAT_LATEST: u32 = 5;
+const SWITCH_FORMATS: [(Release, u32); 2] =
+    [(Release::SWITCH, FORMAT_PAST_SWITCH), (Release::SWITCH_0_5_1, FORMAT_LATEST)];
 const STATE_FILE: &str = "state.json";
 const STATE_DRAFT: &str = "state.json.new";
 const REMOVALS_A_BATCH: usize = 10_000;
@@ -104,7 +108,7 @@ impl Folder {
         Identity::found(&folder.identity_path(), &authority)?;
         folder
             .save(|state| {
-                (state.stage, state.format, state.is_founder) = (Stage::Founding, FORMAT_PAST_SWITCH, true)
+                (state.stage, state.format, state.is_founder) = (Stage::Founding, FORMAT_LATEST, true)
             })
             .map_err(Error::at(path))?;
         if let Err(error) = Folder::permit_founding(path) {
@@ -272,9 +276,16 @@ impl Folder {
         self.raise_format(FORMAT_WITH_TRAILS)
     }
 
-    /// Call it before the core is told so, and before the store takes a row that 0.4.1 would misread.
-    pub(crate) fn pass_switch(&mut self) -> Result<(), StoreError> {
-        self.raise_format(FORMAT_PAST_SWITCH)
+    /// Call it before the core is told so, and before the store takes a row that an earlier release would misread.
+    pub(crate) fn pass_switch(&mut self, oldest_fellow: Release) -> Result<(), StoreError> {
+        let last = SWITCH_FORMATS.iter().rfind(|(release, _)| *release <= oldest_fellow);
+        last.map_or(Ok(()), |(_, format)| self.raise_format(*format))
+    }
+
+    /// The release of the last switch that the folder has passed.
+    pub(crate) fn oldest_fellow(&self) -> Release {
+        let last = SWITCH_FORMATS.iter().rfind(|(_, format)| *format <= self.state.format);
+        last.map_or(Release::OLDEST_FELLOW, |(release, _)| *release)
     }
 
     pub(crate) fn is_past_switch(&self) -> bool {
@@ -384,8 +395,8 @@ fn read_state_in(folder: &Path, given: &Path) -> Result<Option<State>, Error> {
         Error::at(&path)(io::Error::other(format!("damaged ({error}); join again with an empty folder")))
     };
     match serde_json::from_slice::<Header>(&bytes).map_err(damaged)?.format {
-        1..=FORMAT_PAST_SWITCH => serde_json::from_slice(&bytes).map_err(damaged),
-        found => Err(Error::Format { path: given.into(), found, known: FORMAT_PAST_SWITCH }),
+        1..=FORMAT_LATEST => serde_json::from_slice(&bytes).map_err(damaged),
+        found => Err(Error::Format { path: given.into(), found, known: FORMAT_LATEST }),
     }
 }
 

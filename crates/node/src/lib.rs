@@ -50,4 +50,3 @@ pub use reply::{Mailbox, Reply};
 pub use report::{Report, Traffic};
 pub use rest::rest_ports;
 pub use runner::Runner;
-pub use switch::AWAITING_SWITCH;

@@ -25,8 +25,8 @@ pub struct Report {
     pub has_left: bool,
     /// Its folder had an authority key when it started, or when it left.
     pub has_authority_key: bool,
-    /// See [`crate::AWAITING_SWITCH`]. False until the node knows its ring.
-    pub awaits_switch: bool,
+    /// The earliest release that the ring talks to. `None` until the node knows its ring.
+    pub oldest_fellow: Option<ringkeep_core::Release>,
     /// The size of the data folder.
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,

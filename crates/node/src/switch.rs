@@ -1,7 +1,11 @@
-//! What a ring that began before 0.5.0 goes without, until `ringkeep require-version 0.5.0` has shut 0.4.1 out.
+//! What an upgraded ring goes without, until `ringkeep require-version` has shut the earlier releases out.
+
+use ringkeep_core::Release;
+
+use crate::Report;
 
 /// The protections that need a message or a row which 0.4.1 would misread, or that any node of 0.4.1 would undo.
-pub const AWAITING_SWITCH: &[&str] = &[
+const AWAITING_0_5_0: &[&str] = &[
     "a record that one node's disk or memory has altered is not served or spread",
     "any node that has heard of a recovery stops the range's old members, a gateway or a newcomer too",
     "a revoked invitation makes no new node, even with a past member's key",
@@ -10,3 +14,18 @@ pub const AWAITING_SWITCH: &[&str] = &[
     "a write that waited at a paused node is refused, even if that node heard of its members' restart at second hand",
     "a member's slow clock dates no write for `revert` while another member is down",
 ];
+
+/// The same for 0.5.0.
+const AWAITING_0_5_1: &[&str] = &[];
+
+impl Report {
+    /// Whether the ring still talks to releases before that one. False until the node knows its ring.
+    pub fn awaits(&self, switch: Release) -> bool {
+        self.oldest_fellow.is_some_and(|oldest| oldest < switch)
+    }
+
+    pub fn awaited_protections(&self) -> impl Iterator<Item = &'static str> {
+        let switches = [(Release::SWITCH, AWAITING_0_5_0), (Release::SWITCH_0_5_1, AWAITING_0_5_1)];
+        switches.into_iter().filter(|(switch, _)| self.awaits(*switch)).flat_map(|(_, list)| list).copied()
+    }
+}

@@ -215,6 +215,9 @@ impl Story {
         if let Some(wait) = plan.switch_after {
             ring.world.settings.switch_from = Some(ring.world.now + wait);
         }
+        if let Some(wait) = plan.switch_0_5_1_after {
+            ring.world.settings.switch_0_5_1_from = Some(ring.world.now + wait);
+        }
         plan.followers.iter().for_each(|habits| _ = ring.start_follower(habits.clone()));
         let mut faults = Faults::new(ring, plan, &replay);
         faults.run(halt_at)?;

@@ -1,4 +1,4 @@
-//! What a ring still owes to nodes of releases before 0.5.0.
+//! What a ring still owes to nodes of releases before the one that it requires.
 
 use ringkeep_core::census::Census;
 use ringkeep_core::{Guest, HostCondition, Peer, Release};
@@ -14,8 +14,10 @@ pub(super) fn describe_guest(guest: &Guest) -> json::Peer {
 }
 
 pub(super) fn survey(walk: &Walk, census: &Census) -> Switch {
+    let required = walk.seen.values().filter_map(|seen| seen.status.vitals.as_ref()?.host.release_min);
+    let release = required.fold(Release::SWITCH, Release::max).min(Release::CURRENT);
     // A seat has its member as it was when seated.
-    let is_older = |peer: &&Peer| walk.named.get(&peer.id()).unwrap_or(peer).release() < Release::SWITCH;
+    let is_older = |peer: &&Peer| walk.named.get(&peer.id()).unwrap_or(peer).release() < release;
     let (mut holders, mut ranges_on_older_nodes) = (Vec::new(), 0);
     for stretch in &census.stretches {
         let before = holders.len();
@@ -25,12 +27,14 @@ pub(super) fn survey(walk: &Walk, census: &Census) -> Switch {
     let count_below = |floor: fn(&HostCondition) -> Option<Release>| {
         let upgraded = walk.seen.values().map(|seen| &seen.status).filter(|it| !is_older(&&it.me));
         let floors = upgraded.map(|status| floor(&status.vitals.as_ref()?.host));
-        floors.filter(|floor| *floor < Some(Release::SWITCH)).count() as u64
+        floors.filter(|floor| *floor < Some(release)).count() as u64
     };
+    let is_older_guest = |guest: &&Guest| guest.release.map_or(guest.is_older, |its| its < release);
     Switch {
+        version: Some(release.to_string()),
         ranges_on_older_nodes,
         older_holders: json::Peer::list(distinct(holders.into_iter()).into_iter().take(LISTED_MAX)),
-        older_gateways: walk.gateways().filter(|guest| guest.is_older).map(describe_guest).collect(),
+        older_gateways: walk.gateways().filter(is_older_guest).map(describe_guest).collect(),
         nodes_seating_older: count_below(|host| host.release_min),
         nodes_serving_older: count_below(|host| host.oldest_fellow),
     }

@@ -109,7 +109,8 @@ impl Walk {
     fn note_guest(&mut self, guest: Guest) {
         let known = self.guests.entry(guest.contact.id()).or_insert(guest);
         let latest = if guest.seconds_ago < known.seconds_ago { guest } else { *known };
-        *known = Guest { invitation: known.invitation.or(guest.invitation), ..latest };
+        let release = latest.release.or(known.release.max(guest.release));
+        *known = Guest { invitation: known.invitation.or(guest.invitation), release, ..latest };
     }
 
     pub fn census(&self) -> Census<'_> {

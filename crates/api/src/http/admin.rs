@@ -153,11 +153,7 @@ fn describe(service: &Service, status: &core::Status, report: &Report) -> Status
         outage,
         has_left: Some(report.has_left),
         has_authority_key: report.has_authority_key,
-        awaiting_switch: ringkeep_node::AWAITING_SWITCH
-            .iter()
-            .filter(|_| report.awaits_switch)
-            .map(|it| it.to_string())
-            .collect(),
+        awaiting_switch: report.awaited_protections().map(String::from).collect(),
     });
     let (relaying, traffic) = (&mut process.relaying, report.traffic);
     relaying.advice.clone_from(&report.port_advice);

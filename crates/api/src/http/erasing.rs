@@ -40,7 +40,7 @@ pub(super) async fn erase(State(service): Shared, body: Bytes) -> Result<Json<Er
     }
     keys.iter().try_for_each(|key| check_key(&key.0))?;
     let node = &service.node;
-    if node.report().awaits_switch {
+    if node.report().awaits(ringkeep_core::Release::SWITCH) {
         let detail = "erasing needs every node to run 0.5.0; run `ringkeep require-version 0.5.0` first";
         return Err(Refusal::new(StatusCode::CONFLICT, "mixed_ring", detail));
     }

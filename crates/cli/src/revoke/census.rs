@@ -54,6 +54,10 @@ impl Census {
             .map(|(_, peer)| peer.id.0)
     }
 
+    pub fn is_past_switch(&self) -> bool {
+        self.decrees.iter().any(|decree| matches!(decree, Decree::ShutOutBefore(_)))
+    }
+
     pub fn has_decree(&self, decree: Decree) -> bool {
         self.decrees.contains(&decree)
     }

@@ -4,7 +4,7 @@
 //! was admitted in time and has been away since. So both are refused, until the operator vouches for the latter.
 
 use anyhow::ensure;
-use ringkeep_core::{Id, Release};
+use ringkeep_core::Id;
 use ringkeep_net::{Decree, InvitationId};
 
 use super::census::Census;
@@ -42,7 +42,7 @@ impl Args {
     ) -> anyhow::Result<()> {
         if self.keep_unseen {
             return Ok(());
-        } else if !census.has_decree(Decree::ShutOutBefore(Release::SWITCH)) {
+        } else if !census.is_past_switch() {
             say!(
                 "With a past member's key it can still make nodes. Run this again after `ringkeep require-version 0.5.0`."
             );

@@ -207,7 +207,7 @@ fn a_retirement_keeps_the_revocations_that_only_a_forgotten_node_has_heard() {
 pub fn founded_with_no_log(replicas: u8) -> Place {
     let place = Place::founded(replicas);
     edit(&place, "node0/node.key", |key| key["ledger"]["notices"].as_array_mut().unwrap().truncate(1));
-    let state = place.read("node0/state.json").replace(r#""format": 4"#, r#""format": 2"#);
+    let state = place.read("node0/state.json").replace(r#""format": 5"#, r#""format": 2"#);
     std::fs::write(place.path("node0/state.json"), state).unwrap();
     assert!(!has_decree(&place, 0, |it| matches!(it, Decree::RequireRelease(_))));
     place

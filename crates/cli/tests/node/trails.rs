@@ -15,7 +15,7 @@ fn a_new_rings_first_roster_keeps_trails() {
     place.until("it is up", || place.status(0).is_some_and(|status| !status.ranges.is_empty()));
     let status = place.status(0).unwrap();
     assert_eq!((status.ranges[0].epoch, status.trails), (1, Some(true)));
-    assert!(place.read("node0/state.json").contains(r#""format": 4"#));
+    assert!(place.read("node0/state.json").contains(r#""format": 5"#));
 }
 
 #[test]
@@ -40,6 +40,12 @@ fn an_upgraded_ring_keeps_trails_unasked_and_passes_the_switch_only_when_told_to
     place.ok(&format!("require-version 0.5.0 --data node0 {at}"));
     assert!(!awaits_switch() && place.read("node0/state.json").contains(r#""format": 4"#));
     drop(founder);
+    let founder = place.ring(1);
+    assert!(!awaits_switch() && place.read("node0/state.json").contains(r#""format": 4"#));
+
+    place.ok(&format!("require-version 0.5.1 --data node0 {at}"));
+    drop(founder);
     let _founder = place.ring(1);
-    assert!(!awaits_switch());
+    assert!(!place.ok(&format!("status {at}")).contains("require-version"));
+    assert!(place.read("node0/state.json").contains(r#""format": 5"#));
 }

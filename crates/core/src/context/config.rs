@@ -35,6 +35,8 @@ pub struct Config {
     /// Whether the ring has shut out the releases before 0.5.0, which is never undone. Until then the node begins no
     /// message or row that they would misread. It takes both forms at all times, as nodes hear of this one by one.
     pub requires_0_5: bool,
+    /// The same for the releases before 0.5.1. It implies `requires_0_5`.
+    pub requires_0_5_1: bool,
     /// Whether the ring's authority has signed that no range has under three seats, or ever will.
     pub has_grown: bool,
     /// Nodes of earlier releases get no seat, even before they have heard that they are to take none.
@@ -68,6 +70,12 @@ impl Config {
         self.requests_max * if self.gateway { GATEWAY_REQUESTS_TIMES } else { 1 }
     }
 
+    /// Turns on what every switch up to that release begins.
+    pub fn pass_switch(&mut self, oldest_fellow: Release) {
+        self.requires_0_5 |= oldest_fellow >= Release::SWITCH;
+        self.requires_0_5_1 |= oldest_fellow >= Release::SWITCH_0_5_1;
+    }
+
     /// Of any roster that serves.
     pub(crate) fn seats_min(&self) -> u8 {
         if self.has_grown && kept("a-grown-ring-has-no-small-roster") { REPLICAS_MIN } else { 1 }
@@ -90,6 +98,7 @@ impl Config {
             was_member: false,
             read_only: false,
             requires_0_5: false,
+            requires_0_5_1: false,
             has_grown: false,
             release_min: None,
             relay_terms: RelayTerms::default(),

@@ -46,6 +46,10 @@ impl Release {
     pub const OLDEST_FELLOW: Release = Release(4 << 8 | 1);
     /// See [`crate::Config::requires_0_5`].
     pub const SWITCH: Release = Release(5 << 8);
+    /// See [`crate::Config::requires_0_5_1`].
+    pub const SWITCH_0_5_1: Release = Release(5 << 8 | 1);
+    /// A new ring starts past it.
+    pub const LAST_SWITCH: Release = Release::SWITCH_0_5_1;
     pub const CURRENT: Release = Release(
         number(env!("CARGO_PKG_VERSION_MAJOR")) << 16
             | number(env!("CARGO_PKG_VERSION_MINOR")) << 8

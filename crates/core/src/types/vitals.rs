@@ -72,4 +72,6 @@ pub struct Guest {
     /// Whether it runs a release before [`Release::SWITCH`].
     #[n(2)] pub is_older: bool,
     #[n(3)] pub seconds_ago: u32,
+    /// Nodes of 0.5.0 don't tell.
+    #[n(4)] pub release: Option<Release>,
 }

@@ -236,7 +236,7 @@ fn ensure_refused(trial: &mut Trial, nodes: &[usize], keys: &[ringkeep_load::Key
 fn awaits_switch(trial: &mut Trial, via: usize) -> Result<bool> {
     let output = trial.command(via, &["status"])?;
     ensure!(output.status.success(), "{output:?}");
-    Ok(String::from_utf8_lossy(&output.stdout).contains("require-version 0.5.0"))
+    Ok(String::from_utf8_lossy(&output.stdout).contains("a revoked invitation makes no new node"))
 }
 
 /// Runs a command that must succeed, or else fail with those words.

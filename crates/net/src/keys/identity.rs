@@ -58,7 +58,8 @@ impl Identity {
         identity.ring_secret = Some(Secret::random());
         // No signature covers the count in an invitation or in this file, so the ring keeps a signed one.
         let count = Decree::RaiseReplicas(replicas);
-        let switch = [Decree::RequireRelease(Release::SWITCH), Decree::ShutOutBefore(Release::SWITCH)];
+        let switch =
+            [Decree::RequireRelease, Decree::ShutOutBefore].map(|decree| decree(Release::LAST_SWITCH));
         for decree in
             [count].into_iter().chain(switch).chain((replicas >= REPLICAS_MIN).then_some(Decree::Grown))
         {
@@ -159,7 +160,7 @@ impl Identity {
 
     /// The earliest release that this node talks to.
     pub fn oldest_fellow(&self) -> Release {
-        if self.ledger.is_past_switch() { Release::SWITCH } else { Release::OLDEST_FELLOW }
+        self.ledger.oldest_fellow()
     }
 
     pub fn notices(&self) -> &[Notice] {

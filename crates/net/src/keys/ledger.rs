@@ -169,9 +169,9 @@ impl Ledger {
         self.release_min
     }
 
-    /// Whether the ring has shut out the releases before [`Release::SWITCH`].
-    pub fn is_past_switch(&self) -> bool {
-        self.shuts_out_before >= Some(Release::SWITCH)
+    /// The earliest release that is not shut out.
+    pub fn oldest_fellow(&self) -> Release {
+        self.shuts_out_before.into_iter().fold(Release::OLDEST_FELLOW, Release::max)
     }
 
     /// Whether nodes of 0.4.1 store revocations in the ring too.

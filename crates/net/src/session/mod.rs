@@ -54,7 +54,7 @@ const FRAGMENTED_LEN_MAX: usize = 3 * (ROOM_MAX - FRAGMENT_HEADER_LEN);
 const OPENINGS_A_TICK: u8 = 2;
 /// By then every table has heard of this node's run and address.
 const LISTED_AFTER: Tick = 30 * TICKS_A_SECOND;
-const COUNTER_MAX: u32 = 0xf000_0000;
+const COUNTER_MAX: u32 = 0xff00_0000;
 const RETIRED_MAX: usize = 4096;
 const PAIR_SECRETS_MAX: usize = 1024;
 

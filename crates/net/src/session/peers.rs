@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use ringkeep_core::{Boot, Contact, Guest, NodeKey, Release};
 
 use super::datagram::{Header, SessionId, name_of};
-use super::releases::FIRST_COUNTER;
+use super::releases::{FIRST_COUNTER, draw_session};
 use super::width::Width;
 use super::{Recent, ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
-use crate::crypto::{Purpose, Secret, random};
+use crate::crypto::{Purpose, Secret};
 use crate::keys::{Acquaintance, Credential, InvitationId};
 use crate::wire::{AddrBytes, SCOUTS_MARK, addr_from};
 
@@ -100,7 +100,7 @@ impl Peer {
     }
 
     pub fn renew_session(&mut self) {
-        (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), FIRST_COUNTER);
+        (self.session, self.counter) = (draw_session(), FIRST_COUNTER);
         (self.is_acknowledged, self.openings) = (false, 0);
     }
 }
@@ -298,6 +298,7 @@ impl Sessions {
             invitation: peer.invitation.map(u64::from),
             is_older: peer.release()? < Release::SWITCH,
             seconds_ago: silence / TICKS_A_SECOND,
+            release: peer.release(),
         })
     }
 

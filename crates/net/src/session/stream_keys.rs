@@ -2,8 +2,9 @@
 
 use ringkeep_core::NodeKey;
 
+use super::releases::draw_salt;
 use super::{Sessions, Tick};
-use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, random};
+use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret};
 use crate::wire::{Introduction, Salt};
 
 pub const PREFACE_LEN: usize = Introduction::LEN + MAC_LEN;
@@ -15,7 +16,7 @@ fn cipher(secret: &Secret, from: &NodeKey, to: &NodeKey, salt: &Salt) -> Cipher 
 impl Sessions {
     /// The preface and key for our direction of a stream.
     pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
-        let (salt, me, credential): (Salt, _, _) = (random(), self.me, self.membership.credential());
+        let (salt, me, credential): (Salt, _, _) = (draw_salt(), self.me, self.membership.credential());
         self.peer(to, now)?;
         let cipher = cipher(&self.pair_secret(to, now)?, &me.key, to, &salt);
         let mut preface = Vec::new();

@@ -555,6 +555,28 @@ fn a_full_table_holds_six_megabytes() {
 }
 
 #[test]
+fn a_run_of_0_5_0_is_heard_until_the_switch_of_0_5_1() {
+    use ringkeep_core::Release;
+    let ring = Ring::new();
+    for oldest in [Release::SWITCH, Release::SWITCH_0_5_1] {
+        for counter in [releases::FIRST_COUNTER_OF_0_5_0, 0xf000_0008, releases::FIRST_COUNTER] {
+            let (mut a, mut b) = (ring.start(1), ring.start(2));
+            b.membership.learn(ring.authority.sign_decree(Decree::ShutOutBefore(oldest))).unwrap();
+            a.peer(&b.me.key, 1).unwrap().counter = counter;
+            let release = if counter == releases::FIRST_COUNTER { Release::CURRENT } else { Release::SWITCH };
+            assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"ask")).payloads() == [b"ask"], release >= oldest);
+            assert_eq!(b.release_of(&a.me.key, 1), Some(release));
+
+            let preface = a.begin_stream(&b.me.key, 1).unwrap().0.try_into().unwrap();
+            let mut introduction = b.accept_stream(&preface, 1).unwrap().0;
+            assert_eq!(introduction.release(), Release::CURRENT);
+            introduction.salt = [7; 16];
+            assert_eq!(introduction.release(), Release::SWITCH);
+        }
+    }
+}
+
+#[test]
 fn a_run_before_0_4_1_is_never_heard_nor_one_of_0_4_1_after_the_switch() {
     use ringkeep_core::Release;
     let ring = Ring::new();

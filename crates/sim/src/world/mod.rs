@@ -85,11 +85,21 @@ pub struct Settings {
     pub wrong_position_percent: u8,
     /// When the first node hears that the ring requires 0.5.0. The rest do within 3 s. At zero, it is founded so.
     pub switch_from: Option<Micros>,
+    /// The same for 0.5.1. No node hears of it before the switch of 0.5.0.
+    pub switch_0_5_1_from: Option<Micros>,
 }
 
 impl Settings {
-    fn has_heard_of_switch(&self, m: usize, now: Micros) -> bool {
-        self.switch_from.is_some_and(|from| now >= from + from.min(m as u64 % 4 * crate::SECOND))
+    /// The last that the machine has heard of.
+    fn switch_heard(&self, m: usize, now: Micros) -> Option<ringkeep_core::Release> {
+        use ringkeep_core::Release;
+        let has_heard = |from: Micros| now >= from + from.min(m as u64 % 4 * crate::SECOND);
+        let switches = [(self.switch_from, Release::SWITCH), (self.switch_0_5_1_from, Release::SWITCH_0_5_1)];
+        switches
+            .into_iter()
+            .take_while(|(from, _)| from.is_some_and(has_heard))
+            .last()
+            .map(|(_, release)| release)
     }
 }
 
@@ -116,6 +126,7 @@ impl Default for Settings {
             wrong_position_percent: 0,
             trails: TrailTuning::default(),
             switch_from: Some(0),
+            switch_0_5_1_from: Some(0),
         }
     }
 }
@@ -289,6 +300,7 @@ impl World {
         }
         // A large ring's gateways have eight cores.
         let lanes = if machine.gateway && self.shared_ring.is_some() { 4 } else { settings.tuning.lanes };
+        let switch = settings.switch_heard(m, self.now).filter(|_| !machine.misses_switch);
         Config {
             lineage: self.lineage,
             shared_ring: self.shared_ring.clone(),
@@ -300,7 +312,8 @@ impl World {
             deadline: settings.deadline,
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
-            requires_0_5: settings.has_heard_of_switch(m, self.now) && !machine.misses_switch,
+            requires_0_5: switch.is_some(),
+            requires_0_5_1: switch >= Some(ringkeep_core::Release::SWITCH_0_5_1),
             has_grown: self.first_replicas >= 3 && settings.declares_growth,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
