@@ -7,19 +7,12 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use clap::Parser;
-use ringkeep_node::{Moment, Runner};
+use ringkeep_node::Moment;
 
 use crate::harness::Place;
 
 const GATEWAY: u16 = 1;
 const INCREMENT: &str = r#"{"increment":1}"#;
-
-#[derive(Parser)]
-struct Line {
-    #[command(flatten)]
-    node: ringkeep_node::Args,
-}
 
 fn send_increment(place: &Place, earlier_requests: &str, headers: &str) -> TcpStream {
     let mut stream = TcpStream::connect(("127.0.0.1", place.base_port + 3 * GATEWAY)).unwrap();
@@ -44,12 +37,7 @@ fn fence_in(place: &Place, millis: u64) -> String {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_gateway_that_has_missed_time_begins_no_write_that_it_held_and_takes_no_earlier_write_id() {
     let place = Place::founded(1);
-    let data = format!("--data={}", place.path("node0").display());
-    let listen = format!("--listen=127.0.0.1:{}", place.base_port + 2);
-    let (runner, _handle) =
-        Runner::new(Line::parse_from(["node", &data, &listen, "--host=member"]).node).unwrap();
-    let (stop, stopped) = tokio::sync::watch::channel(false);
-    let member = std::thread::spawn(|| runner.run(stopped));
+    let _member = place.embed(0, "--host=member");
     let _gateway = place.spawn(&format!("{} --gateway", place.node_line(GATEWAY, GATEWAY)), "gateway");
     let takes_writes = || matches!(place.send(GATEWAY, "PUT /v1/keys/other", ""), 201 | 204);
     place.until("the gateway serves", || place.status(GATEWAY).is_some() && takes_writes());
@@ -75,6 +63,4 @@ async fn a_gateway_that_has_missed_time_begins_no_write_that_it_held_and_takes_n
         send_increment(&place, "", &format!("Ringkeep-Until: {fence}\r\nRingkeep-Write-Id: 5eed\r\n"));
     assert_eq!([held, second_copy].map(last_status), [504, 503]);
     assert_eq!(place.http_status(GATEWAY, "/v1/keys/count"), 404);
-    stop.send(true).unwrap();
-    member.join().unwrap().unwrap();
 }

@@ -10,7 +10,9 @@ use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use clap::Parser;
 use ringkeep_json::Status;
+use ringkeep_node::{Handle, Runner};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -115,6 +117,21 @@ impl Place {
 
     pub fn node(&self, index: u16) -> Process {
         self.spawn(&self.node_line(index, index), &format!("node{index}"))
+    }
+
+    /// Runs a node with no client ports on a thread of this process, named `ring`. It needs a runtime.
+    pub fn embed(&self, slot: u16, flags: &str) -> Embedded {
+        #[derive(Parser)]
+        struct Line {
+            #[command(flatten)]
+            node: ringkeep_node::Args,
+        }
+        let (data, peer) = (self.path(&format!("node{slot}")), self.base_port + 3 * slot + 2);
+        let line = format!("node --data={} --listen=127.0.0.1:{peer} {flags}", data.display());
+        let (runner, handle) = Runner::new(Line::parse_from(line.split_whitespace()).node).unwrap();
+        let (stop, stopped) = tokio::sync::watch::channel(false);
+        let thread = std::thread::Builder::new().name("ring".into()).spawn(|| runner.run(stopped).unwrap());
+        Embedded { handle, stop, thread: Some(thread.unwrap()) }
     }
 
     pub fn ring(&self, nodes: u16) -> Vec<Process> {
@@ -223,6 +240,22 @@ impl Drop for Place {
             if std::thread::panicking() && file.extension().is_some_and(|extension| extension == "log") {
                 eprintln!("{}:\n{}", file.display(), fs::read_to_string(&file).unwrap_or_default());
             }
+        }
+    }
+}
+
+/// Stopped when dropped.
+pub struct Embedded {
+    pub handle: Handle,
+    stop: tokio::sync::watch::Sender<bool>,
+    thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl Drop for Embedded {
+    fn drop(&mut self) {
+        self.stop.send_replace(true);
+        if !std::thread::panicking() {
+            self.thread.take().unwrap().join().unwrap();
         }
     }
 }

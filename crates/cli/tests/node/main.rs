@@ -14,6 +14,7 @@ mod leaving;
 mod liars;
 mod limits;
 mod orders;
+mod pauses;
 mod recovery;
 mod restarts;
 mod retirements;
