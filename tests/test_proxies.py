@@ -48,6 +48,8 @@ def test_a_receipt_has_the_request_the_status_the_body_and_the_version(node: Nod
         version = reply.headers.get("ETag", "").strip('"')
         wanted = f"a-1 {reply.status} {zlib.crc32(reply.body):08x} {version}"
         assert reply.headers["Ringkeep-Receipt"] == wanted.strip()
+    aged = node.http("GET", f"/v1/keys/{key}", None, {"Ringkeep-Request-Id": "a-2", "Ringkeep-Max-Age": "9"})
+    assert aged.headers["Ringkeep-Receipt"] == f"a-2 404 {zlib.crc32(aged.body):08x} max-age=9"
     for bad in ["", "a b", "é", "a" * 65]:
         assert node.http("GET", "/v1/status", None, {"Ringkeep-Request-Id": bad}).status == 400
 

@@ -133,6 +133,25 @@ def test_a_batch_that_partly_fails_raises_with_each_outcome(client: Client, key:
     assert codes == ["condition_failed", "key_length", "too_large"]
 
 
+def test_an_item_that_no_node_could_parse_is_refused_alone(client: Client, key: str) -> None:
+    with pytest.raises(BatchError, match="1 of 2") as raised:
+        client.put_many([Put(f"{key}/none", set[str]()), Put(key, "1", if_absent=1)])  # type: ignore[arg-type]
+    assert isinstance(raised.value.outcomes[0], RefusedError)
+    with pytest.raises(BatchError, match="1 of 2") as raised:
+        client.increment_many([Increment(key, 2**63), Increment(key)])
+    assert isinstance(raised.value.outcomes[0], RefusedError)
+    assert raised.value.outcomes[1] == 2
+
+
+def test_a_batch_with_an_item_of_another_kind_changes_nothing(client: Client, key: str) -> None:
+    old, new = f"{key}/old", f"{key}/new"
+    client.put_many([Put(old, "a"), Put(new, "b")])
+    for odd in [Put(new, "a"), new, Delete(new, if_version=7)]:  # type: ignore[arg-type]
+        with pytest.raises(TypeError):
+            client.delete_many([Delete(old), odd])  # type: ignore[list-item]
+    assert [it and it.value for it in client.get_many([old, new])] == [b"a", b"b"]
+
+
 def test_bad_input_is_refused_and_writes_nothing(client: Client, key: str) -> None:
     calls: list[tuple[type[Exception], Call]] = [
         (RefusedError, lambda: client.put(key, bytes(MIB + 1))),
@@ -145,6 +164,7 @@ def test_bad_input_is_refused_and_writes_nothing(client: Client, key: str) -> No
         (TypeError, lambda: client.get_many(key)),
         (TypeError, lambda: client.put(key, 5)),  # type: ignore[arg-type]
         (ValueError, lambda: client.put(key, "v", if_version="")),
+        (ValueError, lambda: Client(ca_file=f"/{key}")),
         (ValueError, lambda: Client("127.0.0.1:7400")),
         (ValueError, lambda: Client(token="a\r\nb")),
     ]

@@ -4,16 +4,17 @@ import random
 import signal
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from http.client import HTTPConnection
+from itertools import islice
 from threading import Event
 
 import pytest
 from harness import Node, Reply, Ring, free_ports, wait_for
 from lab import Lab
-from relay import Passing, Relay
+from relay import Passing, Relay, at_writes
 from ringkeep import (
     BatchError,
     Client,
@@ -26,11 +27,6 @@ from ringkeep import (
     UnavailableError,
     WrongKindError,
 )
-
-
-def at_first_write(decide: Callable[[Passing], Reply | None]) -> Callable[[Passing], Reply | None]:
-    turns = iter([decide])
-    return lambda request: (next(turns, Passing.forward) if request.is_write else Passing.forward)(request)
 
 
 def lose_reply(request: Passing) -> None:
@@ -53,7 +49,7 @@ def test_a_write_whose_reply_is_lost_gets_its_first_answer_from_another_node(
         request.forward()
         ring.nodes[2].http("PUT", f"/v1/keys/{key}", b"100")
 
-    with Relay(ring.nodes[0], at_first_write(lose_it_and_write_over)) as relay:
+    with Relay(ring.nodes[0], at_writes(lose_it_and_write_over)) as relay:
         assert write(Client([relay.url, ring.nodes[1].url]), key) == result
     assert ring.nodes[2].http("GET", f"/v1/keys/{key}").body == b"100"
 
@@ -61,7 +57,7 @@ def test_a_write_whose_reply_is_lost_gets_its_first_answer_from_another_node(
 def test_a_try_that_a_proxy_holds_back_changes_nothing_and_is_soon_void(node: Node, key: str) -> None:
     held: list[Passing] = []
     node.http("PUT", f"/v1/keys/{key}", b"text")
-    with Relay(node, at_first_write(held.append)) as relay, pytest.raises(WrongKindError):
+    with Relay(node, at_writes(held.append)) as relay, pytest.raises(WrongKindError):
         Client(relay.url, timeout=2).increment(key)
     node.http("PUT", f"/v1/keys/{key}", b"1")
     held[0].forward()
@@ -92,10 +88,35 @@ def test_no_write_is_sent_again_after_a_sleep_that_outlasts_patience(
     node: Node, key: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     woke_at = time.time() + 3600
-    sleep = at_first_write(lambda _: monkeypatch.setattr(time, "time", lambda: woke_at))
+    sleep = at_writes(lambda _: monkeypatch.setattr(time, "time", lambda: woke_at))
     with Relay(node, sleep) as relay, pytest.raises(OutcomeUnknownError):
         Client(relay.url).increment(key)
     assert node.http("GET", f"/v1/keys/{key}").status == 404
+
+
+def test_a_step_of_the_wall_clock_ends_no_get(node: Node, key: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    stepped_to = time.time() + 3600
+    with Relay(node, lambda _: monkeypatch.setattr(time, "time", lambda: stepped_to)) as relay:
+        assert Client([relay.url, node.url]).get(key) is None
+
+
+def test_a_client_that_is_closed_during_a_write_says_what_became_of_it(node: Node, key: str) -> None:
+    def close(request: Passing) -> Reply:
+        client.close()
+        return request.forward()
+
+    def close_and_lose_reply(request: Passing) -> None:
+        close(request)
+
+    with Relay(node, at_writes(close_and_lose_reply, close)) as relay:
+        with pytest.raises(OutcomeUnknownError, match="closed"):
+            (client := Client(relay.url)).increment(key)
+        with pytest.raises(BatchError) as raised:
+            (client := Client(relay.url)).increment_many([Increment(key)] * 17)
+    *counts, last = raised.value.outcomes
+    assert (counts, isinstance(last, UnavailableError)) == (list(range(2, 18)), True)
+    with pytest.raises(ValueError, match="closed"):
+        next(client.follow())
 
 
 def test_a_write_that_reached_no_node_is_not_in_doubt(key: str) -> None:
@@ -116,29 +137,131 @@ def test_a_refusal_after_a_lost_reply_leaves_the_write_in_doubt(
             request.forward()
             relay.node = locked
 
-        relay.decide = at_first_write(lose_it_and_lock)
+        relay.decide = at_writes(lose_it_and_lock)
         client = Client(relay.url)
         with pytest.raises(OutcomeUnknownError, match="bad_token"):
             client.increment(key)
     assert small_ring.nodes[0].http("GET", f"/v1/keys/{key}").body == b"1"
 
 
+def break_off(request: Passing) -> Reply:
+    with closing(HTTPConnection("127.0.0.1", request.node.http_port)) as upstream:
+        upstream.request(request.method, request.path, (request.body or b"")[:-1], request.headers)
+        upstream.sock.shutdown(socket.SHUT_WR)
+        reply = upstream.getresponse()
+        return Reply(reply.status, reply.headers, reply.read())
+
+
 def test_a_later_try_that_breaks_off_does_not_speak_for_the_first(node: Node, key: str) -> None:
-    def break_off(request: Passing) -> Reply:
-        with closing(HTTPConnection("127.0.0.1", node.http_port)) as upstream:
-            upstream.request(request.method, request.path, (request.body or b"")[:-1], request.headers)
-            upstream.sock.shutdown(socket.SHUT_WR)
-            reply = upstream.getresponse()
-            return Reply(reply.status, reply.headers, reply.read())
-
-    turns: Iterator[Callable[[Passing], Reply | None]] = iter([lose_reply, break_off])
-
-    def decide(request: Passing) -> Reply | None:
-        return next(turns, Passing.forward)(request) if request.is_write else request.forward()
-
-    with Relay(node, decide) as relay, suppress(OutcomeUnknownError):
+    with Relay(node, at_writes(lose_reply, break_off)) as relay:
         assert Client(relay.url).increment(key) == 1
-    assert (next(turns, None), node.http("GET", f"/v1/keys/{key}").body) == (None, b"1")
+    assert node.http("GET", f"/v1/keys/{key}").body == b"1"
+
+
+def unknown(request: Passing) -> Reply:
+    """Applies a batch, and answers as a node does whose members fell silent meanwhile."""
+    items = len(request.forward().json["results"])
+    problem = {"status": 504, "code": "outcome_unknown", "detail": "silence"}
+    return request.forge({"results": [{"status": 504, "problem": problem}] * items})
+
+
+def test_nor_does_it_speak_for_an_item_of_unknown_outcome(node: Node, key: str) -> None:
+    with Relay(node, at_writes(unknown, break_off)) as relay:
+        assert Client(relay.url).increment_many([Increment(key)]) == [1]
+    assert node.http("GET", f"/v1/keys/{key}").body == b"1"
+
+
+def test_no_write_overtakes_an_item_of_unknown_outcome(node: Node, key: str) -> None:
+    def no_room(request: Passing) -> Reply:
+        problem = {"status": 507, "code": "no_room", "detail": "full"}
+        return request.forge({"results": [{"status": 507, "problem": problem}]})
+
+    with Relay(node, at_writes(unknown, no_room)) as relay, pytest.raises(BatchError) as raised:
+        Client(relay.url).put_many([Put(key, "a" * 999_999), Put(key, "b")])
+    assert [type(it) for it in raised.value.outcomes] == [OutcomeUnknownError, UnavailableError]
+
+
+def test_a_batch_goes_on_while_its_items_are_being_settled(node: Node, key: str) -> None:
+    lengths = []
+
+    def settle_ten(request: Passing) -> Reply:
+        if not request.is_write:
+            return request.forward()
+        results = request.forward().json["results"]
+        lengths.append(len(results))
+        problem = {"status": 504, "code": "outcome_unknown", "detail": "silence"}
+        return request.forge(
+            {"results": results[:10] + [{"status": 504, "problem": problem}] * len(results[10:])}
+        )
+
+    with Relay(node, settle_ten) as relay:
+        counts = Client(relay.url, timeout=30, patience=0).increment_many([Increment(key)] * 40)
+    assert (counts, lengths) == (list(range(1, 41)), [16, 6, 16, 6, 8])
+
+
+def test_a_batch_turns_from_a_node_that_may_not_write(small_ring: Ring, key: str) -> None:
+    def read_only(request: Passing) -> Reply:
+        problem = {"status": 403, "code": "read_only", "detail": "a read-only invitation"}
+        refused = {"results": [{"status": 403, "problem": problem}]}
+        return request.forge(refused) if request.is_write else request.forward()
+
+    with Relay(small_ring.nodes[0], read_only) as relay:
+        with pytest.raises(BatchError, match="RefusedError"):
+            Client(relay.url).increment_many([Increment(key)])
+        assert Client([relay.url, small_ring.nodes[1].url]).increment_many([Increment(key)]) == [1]
+
+
+def test_with_no_patience_calls_still_leave_a_dead_node(node: Node, key: str) -> None:
+    client = Client([Node(free_ports(1)).url, node.url], patience=0)
+    with pytest.raises(UnavailableError):
+        client.get(key)
+    assert client.get(key) is None
+
+
+def test_one_keys_failure_sends_no_other_call_to_a_frozen_node(node: Node, key: str) -> None:
+    reached_spare, thawed, spared = Event(), Event(), []
+
+    def freeze(request: Passing) -> None:
+        spared.append(request.path)
+        reached_spare.set()
+        thawed.wait(60)
+
+    def fail_one_key(request: Passing) -> Reply | None:
+        return None if request.path.endswith("/down") and not thawed.is_set() else request.forward()
+
+    with Relay(node, fail_one_key) as near, Relay(node, freeze) as spare, ThreadPoolExecutor() as pool:
+        client = Client([near.url, spare.url], timeout=5)
+        failing = pool.submit(client.get, "down")
+        assert reached_spare.wait(60)
+        assert client.get(key) is None
+        thawed.set()
+        assert (failing.result(), spared) == (None, ["/v1/keys/down"])
+
+
+def test_a_follower_that_lags_keeps_away_from_a_frozen_node(
+    node: Node, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    thawed, spared, skipped, steady = Event(), [], [0.0], time.monotonic
+    whole = {"reread": [], "changes": [], "cursor": "c", "caught_up": False, "lagging": []}
+    monkeypatch.setattr(time, "monotonic", lambda: steady() + skipped[0])
+
+    def freeze(request: Passing) -> None:
+        spared.append(request.method)
+        thawed.wait(60)
+
+    def lag(request: Passing) -> Reply:
+        if request.path != "/v1/changes":
+            return request.forward()
+        return request.forge(whole | {"lagging": [{"first": "0" * 32, "last": "1" * 32}]})
+
+    with Relay(node, lag) as near, Relay(node, freeze) as spare:
+        pages = Client([near.url, spare.url], timeout=1).follow()
+        assert all(page.lagging for page in islice(pages, 5))
+        assert spared == ["GET"]
+        skipped[0] = 20
+        spare.decide = lambda request: request.forward() if request.method == "GET" else request.forge(whole)
+        assert not next(pages).lagging
+        thawed.set()
 
 
 @pytest.mark.parametrize("second", [0, 1])
@@ -149,7 +272,7 @@ def test_a_failure_of_a_proxys_second_copy_leaves_the_write_in_doubt(
         request.forward()
         return request.forward(ring.nodes[second])
 
-    with Relay(ring.nodes[0], at_first_write(send_twice)) as relay, pytest.raises(OutcomeUnknownError):
+    with Relay(ring.nodes[0], at_writes(send_twice)) as relay, pytest.raises(OutcomeUnknownError):
         Client(relay.url, patience=0).increment(key)
     assert ring.nodes[0].http("GET", f"/v1/keys/{key}").body == b"1"
 

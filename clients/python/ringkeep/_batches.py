@@ -2,21 +2,27 @@
 
 import json
 import uuid
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from ._call import Call, Nodes, is_final
-from ._errors import BatchError, RefusedError, RingkeepError, UnavailableError, refusal
+from ._errors import BatchError, OutcomeUnknownError, RefusedError, RingkeepError, UnavailableError, refusal
 from ._node import Reply, Request
-from ._records import Data, Record, content_in, pack_each, unpack
+from ._records import Data, Record, as_bytes, content_in, pack_each, unpack
+from ._writes import Write
 
 ITEMS_MAX = 1000
+# One key's writes take a round trip each, and a part should end within a try's timeout.
+KEY_WRITES_MAX = 16
 # nginx's default limit on a body is 1 MiB. A longer item goes alone.
 BODY_LEN_MAX = 1_000_000
 # A node closes the connection on a longer body, which would leave the outcome in doubt.
 ITEM_LEN_MAX = (8 << 20) - 100
 PASSING = (503, 504)
+# Another node may take what one refuses so.
+ONE_NODES = (403, 501)
 
 Result = TypeVar("Result")
 
@@ -28,17 +34,21 @@ def encode(value: object) -> bytes:
 @dataclass
 class Item:
     json: bytes
+    written_key: bytes | None = None
     outcome: dict[str, Any] | RingkeepError | None = None
     is_in_doubt: bool = False
-    reason: str = ""
+    refusal: RefusedError | None = None
+    """The last that it got."""
 
 
 def _parts(items: list[Item]) -> Iterator[list[Item]]:
-    part, length = list[Item](), 0
+    part, length, writes = list[Item](), 0, Counter[bytes | None]()
     for item in items:
-        if part and (len(part) == ITEMS_MAX or length + len(item.json) > BODY_LEN_MAX):
+        is_full = len(part) == ITEMS_MAX or writes[item.written_key] == KEY_WRITES_MAX
+        if part and (is_full or length + len(item.json) > BODY_LEN_MAX):
             yield part
-            part, length = [], 0
+            part, length, writes = [], 0, Counter()
+        writes[item.written_key] += item.written_key is not None
         part.append(item)
         length += len(item.json) + 1
     if part:
@@ -56,10 +66,8 @@ def _results(reply: Reply, count: int) -> list[dict[str, Any]]:
 def read(nodes: Nodes, keys: Iterable[Data], max_age: int) -> list[Record | None]:
     packed = pack_each(keys)
     items = [Item(encode(key)) for key in packed]
-    for pending in _parts(items):
-        # A reply holds only so much, so patience begins anew with each that brings something.
-        while pending:
-            pending = _read_some(Call(nodes), pending, max_age)
+    for part in _parts(items):
+        _read_part(Call(nodes), part, max_age)
     return [
         Record(unpack(key), item.outcome["version"], content_in(item.outcome), age=item.outcome.get("age", 0))
         if isinstance(item.outcome, dict)
@@ -68,35 +76,48 @@ def read(nodes: Nodes, keys: Iterable[Data], max_age: int) -> list[Record | None
     ]
 
 
-def _read_some(call: Call, items: list[Item], max_age: int) -> list[Item]:
-    """Returns those that are left."""
-    request = Request("POST", "/v1/batch/get", _body(b"keys", items), max_age=max_age)
-    for reply in call.answers(lambda: request):
+def _read_part(call: Call, items: list[Item], max_age: int) -> None:
+    def request() -> Request:
+        return Request("POST", "/v1/batch/get", _body(b"keys", items), max_age=max_age)
+
+    for reply in call.answers(request):
         pending = []
         for item, result in zip(items, _results(reply, len(items)), strict=True):
             problem = result.get("problem")
             if problem is None:
                 item.outcome = result
             elif problem["status"] in PASSING:
-                item.reason = str(refusal(problem))
+                item.refusal = refusal(problem)
                 pending.append(item)
             elif problem["code"] != "no_such_key":
                 raise refusal(problem)
         if len(pending) < len(items):
-            return pending
-    raise call.failure(False, items[0].reason)
+            call.note_progress()
+        if not (items := pending):
+            return
+    raise call.failure(False, str(items[0].refusal or ""))
+
+
+def _item_of(write: Write, kind: type[Write]) -> Item:
+    if not isinstance(write, kind):
+        raise TypeError(f"expected {kind.__name__}, not {type(write).__name__}")
+    try:
+        item = encode(write._item() | {"idempotency_key": uuid.uuid4().hex})
+    except RefusedError as error:
+        return Item(b"", outcome=error)
+    if len(item) > ITEM_LEN_MAX:
+        return Item(b"", outcome=RefusedError("a value is at most 1 MiB", 413, "too_large"))
+    return Item(item, as_bytes(write.key))
 
 
 def write(
-    nodes: Nodes, route: str, writes: Iterable[dict[str, Any]], result_of: Callable[[dict[str, Any]], Result]
+    nodes: Nodes, kind: type[Write], writes: Iterable[Write], result_of: Callable[[dict[str, Any]], Result]
 ) -> list[Result]:
-    items = [Item(encode(it | {"idempotency_key": uuid.uuid4().hex})) for it in writes]
-    for item in items:
-        if len(item.json) > ITEM_LEN_MAX:
-            item.outcome = RefusedError("a value is at most 1 MiB", 413, "too_large")
+    items = [_item_of(it, kind) for it in writes]
     for part in _parts([item for item in items if item.outcome is None]):
+        _write_part(Call(nodes), f"/v1/batch/{kind._ROUTE}", part)
         # What follows an unsettled write is held back, to keep each key's order.
-        if not _write_part(Call(nodes), f"/v1/batch/{route}", part):
+        if any(isinstance(item.outcome, UnavailableError | OutcomeUnknownError) for item in part):
             break
     outcomes = [_outcome(item, result_of) for item in items]
     results = [it for it in outcomes if not isinstance(it, RingkeepError)]
@@ -105,28 +126,43 @@ def write(
     return results
 
 
-def _write_part(call: Call, path: str, pending: list[Item]) -> bool:
-    """Says whether each has been settled."""
+def _write_part(call: Call, path: str, pending: list[Item]) -> None:
+    """Gives each item its outcome."""
 
     def request() -> Request:
         return Request("POST", path, _body(b"records", pending), is_write=True)
 
     for reply in call.answers(request):
         for item, result in zip(pending, _results(reply, len(pending)), strict=True):
-            problem = result.get("problem")
-            if problem is None or is_final(problem):
-                item.outcome = refusal(problem) if problem else result
-                continue
-            item.reason = str(refusal(problem))
-            item.is_in_doubt |= call.may_have_applied(reply, problem["status"]) or call.is_in_doubt
-            if problem["status"] not in PASSING:
-                item.outcome = call.failure(True, item.reason) if item.is_in_doubt else refusal(problem)
-        pending = [item for item in pending if item.outcome is None]
-        if not pending:
-            return True
+            _take_result(call, reply, item, result)
+        left = [item for item in pending if item.outcome is None]
+        if len(left) < len(pending):
+            call.note_progress()
+        else:
+            call.note_refusal(max((it.refusal for it in left if it.refusal), key=lambda it: it.status))
+        if not (pending := left):
+            return
     for item in pending:
-        item.outcome = call.failure(item.is_in_doubt or call.is_in_doubt, item.reason)
-    return False
+        is_in_doubt, last = item.is_in_doubt or call.is_in_doubt, item.refusal
+        is_refused = last and last.status in ONE_NODES and not is_in_doubt and call.is_refused_by_all()
+        item.outcome = last if is_refused else call.failure(is_in_doubt, str(last or ""))
+
+
+def _take_result(call: Call, reply: Reply, item: Item, result: dict[str, Any]) -> None:
+    problem = result.get("problem")
+    if problem is None:
+        item.outcome = result
+        return
+    item.refusal = refusal(problem)
+    item.is_in_doubt |= call.is_in_doubt
+    if is_final(problem):
+        # A refusal of the whole request says nothing of an earlier try.
+        if reply.status < 400 or not item.is_in_doubt:
+            item.outcome = item.refusal
+        return
+    item.is_in_doubt |= call.may_have_applied(reply, problem["status"])
+    if problem["status"] not in PASSING + ONE_NODES:
+        item.outcome = call.failure(True, str(item.refusal)) if item.is_in_doubt else item.refusal
 
 
 def _outcome(item: Item, result_of: Callable[[dict[str, Any]], Result]) -> Result | RingkeepError:

@@ -3,11 +3,12 @@
 import logging
 import math
 import secrets
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from typing import Any
 
-from ._errors import OutcomeUnknownError, RefusedError, RingkeepError, UnavailableError, refusal
+from ._errors import ClosedError, OutcomeUnknownError, RefusedError, RingkeepError, UnavailableError, refusal
 from ._node import Node, NoReplyError, Reply, Request
 from ._time import Stopwatch, pause
 
@@ -17,6 +18,8 @@ log = logging.getLogger("ringkeep")
 TIMEOUT_MAX = 12.0
 # What a fence loses by the age of the clock's reading, and some more.
 FENCE_SLACK = 3.0
+# A body is first given time at this rate.
+SLOW_BYTES_A_SECOND = 32_000
 # Refusals that hold for every node and every try. Another, such as a bad token's, may be one node's alone.
 FINAL_STATUSES = {409, 412, 413, 414, 422}
 FINAL_CODES = {"no_such_key", "key_length", "bad_request", "bad_cursor"}
@@ -29,56 +32,94 @@ class Nodes:
     all: list[Node]
     timeout: float
     patience: float
-    current: int = 0
+    current: Node
+    """The one that new calls try first."""
     lineage: str | None = None
     """Of the ring that answered first. No node of another ring is then served by mistake."""
 
-    def turn_from(self, index: int) -> None:
-        if self.current == index:
-            self.current = (index + 1) % len(self.all)
+    def order_from(self, first: Node) -> list[Node]:
+        index = self.all.index(first)
+        return [first, *sorted(self.all[index + 1 :] + self.all[:index], key=Node.is_shunned)]
 
 
 class Call:
-    def __init__(self, nodes: Nodes) -> None:
+    def __init__(self, nodes: Nodes, first: Node | None = None) -> None:
         self._nodes = nodes
         self._timeout = nodes.timeout
-        self._reasons: dict[int, str] = {}
-        self._refusals: dict[int, RingkeepError] = {}
-        self._index = nodes.current
+        self._upload_time = 0.0
+        self._reasons: dict[Node, str] = {}
+        self._refusals: dict[Node, RingkeepError] = {}
+        self._first = self.node = first or nodes.current
         # Started before the first try that may have been applied.
         self._first_try = Stopwatch()
         self._is_first_try_fixed = False
         self._fenced_runs: set[str] = set()
+        self._has_met_new_run = False
+        self._has_progressed = False
         self.is_in_doubt = False
         """Whether some try that got no answer may have been applied."""
 
     def answer(self, request: Request) -> Reply:
         """Raises any refusal."""
         for reply in self.answers(lambda: request):
+            self.note_progress()
             if reply.status >= 400:
                 raise refusal(reply.json())
             return reply
         raise self.failure(self.is_in_doubt)
 
     def answers(self, next_request: Callable[[], Request]) -> Iterator[Reply]:
-        """Goes from node to node while patience lasts. An answer that the caller passes over has failed."""
-        began, failures, count = Stopwatch(), 0, len(self._nodes.all)
-        while len(self._refusals) < count and (not failures or began.seconds() < self._nodes.patience):
-            if self._index not in self._refusals:
-                if reply := self._try(next_request()):
-                    yield reply
+        """Goes from node to node while patience lasts. An answer has failed unless its progress is noted."""
+        began, began_at, failures = Stopwatch(), time.monotonic(), 0
+        order = self._nodes.order_from(self.node)
+        while not self.is_refused_by_all():
+            self._has_met_new_run = self._has_progressed = False
+            if reply := self._try(request := next_request()):
+                yield reply
+            if self._has_progressed:
+                began, failures = Stopwatch(), 0
+                continue
+            # A balancer has chosen a node whose clock was not known. That one would take the next try.
+            if not self._has_met_new_run:
                 failures += 1
-                if failures >= count:
-                    pause(failures // count - 1)
-            self._nodes.turn_from(self._index)
-            self._index = (self._index + 1) % count
+                turn = order.index(self.node) + 1
+                self.node = next((it for it in order[turn:] + order if it not in self._refusals), self.node)
+                if failures >= len(order) - len(self._refusals) > 0:
+                    pause(max(0, failures // len(order) - 1))
+            # A step of the wall clock may be the only sign of a pause, after which a write could undo others.
+            if (began.seconds() if request.is_write else began.steady_seconds()) >= self._nodes.patience:
+                break
+        # Too little patience to reach the next node must not keep every call at one that serves nobody.
+        if self.node not in self._reasons and not self.node.is_shunned() and self._first.served_at < began_at:
+            self._share_node()
+
+    def note_progress(self) -> None:
+        """The last answer has settled something. Its node is kept, and patience begins anew."""
+        self._has_progressed = True
+        self.node.served_at = time.monotonic()
+        self._share_node()
+
+    def _share_node(self) -> None:
+        if self._nodes.current is self._first:
+            self._nodes.current = self.node
+
+    def note_refusal(self, error: RefusedError) -> None:
+        """Of the last try. Its node is asked no more if it would only say the same."""
+        # A 400 may be for a copy that broke off on its way.
+        is_lasting = error.code != "bad_request" or self._reasons.get(self.node) == str(error)
+        if is_lasting and (error.status < 500 or error.status == 501):
+            self._refusals[self.node] = error
+        self._note_failure(str(error))
+
+    def is_refused_by_all(self) -> bool:
+        return len(self._refusals) == len(self._nodes.all)
 
     def failure(self, is_in_doubt: bool, reason: str = "") -> RingkeepError:
-        reasons = [f"{self._nodes.all[index].url}: {said}" for index, said in self._reasons.items()]
+        reasons = [f"{node.url}: {said}" for node, said in self._reasons.items()]
         text = "; ".join(filter(None, [reason, *reasons]))
         if is_in_doubt:
             return OutcomeUnknownError(f"the write may have taken effect, or may yet: {text}")
-        if len(self._refusals) == len(self._nodes.all):
+        if self.is_refused_by_all():
             return next(iter(self._refusals.values()))
         return UnavailableError(text)
 
@@ -92,27 +133,30 @@ class Call:
         return may_have
 
     def _try(self, request: Request) -> Reply | None:
-        node = self._nodes.all[self._index]
+        began = time.monotonic()
+        self._upload_time = max(self._upload_time, len(request.body or b"") / SLOW_BYTES_A_SECOND)
         try:
-            reply = self._send(node, request)
+            return self._send(self.node, request)
         except NoReplyError as error:
             # The request may be a slow one, and not the node frozen.
             if error.is_timeout:
-                self._timeout = max(self._timeout, min(2 * self._timeout, TIMEOUT_MAX))
+                self._timeout = max(self._timeout, min(2 * self._timeout, TIMEOUT_MAX + self._upload_time))
             if error.is_untrusted:
-                self._refusals[self._index] = RingkeepError(f"{node.url}: {error}")
-            return self._fail(str(error))
+                self._refusals[self.node] = RingkeepError(f"{self.node.url}: {error}")
+            self._note_failure(str(error))
         except RefusedError as error:
-            if error.status < 500 or error.status == 501:
-                self._refusals[self._index] = error
-            return self._fail(str(error))
-        self._reasons.pop(self._index, None)
-        return reply
-
-    def _fail(self, reason: str) -> Reply | None:
-        self._reasons[self._index] = reason
-        log.info("%s: %r", self._nodes.all[self._index].url, reason)
+            # The line is slower than was allowed for.
+            if error.code == "overdue" and self._upload_time > 1:
+                self._upload_time = max(self._upload_time, 2 * (time.monotonic() - began))
+            self.note_refusal(error)
+        except ClosedError as error:
+            self._refusals = dict.fromkeys(self._nodes.all, error)
+            self._note_failure(str(error))
         return None
+
+    def _note_failure(self, reason: str) -> None:
+        self._reasons[self.node] = reason
+        log.info("%s: %r", self.node.url, reason)
 
     def _send(self, node: Node, request: Request) -> Reply:
         if self._nodes.lineage is None:
@@ -129,6 +173,7 @@ class Call:
             self.is_in_doubt |= error.may_have_arrived
             self._is_first_try_fixed |= error.may_have_arrived
             raise
+        self._has_met_new_run = bool(reply.run) and reply.run not in self._fenced_runs
         # A 400 may be for a copy that broke off on its way, and says nothing of another.
         if reply.status == 400 or not _is_answer(reply):
             self.is_in_doubt |= self.may_have_applied(reply, reply.status)
@@ -140,7 +185,8 @@ class Call:
         """The ring looks back to the first try, so an idempotency key's 30 s are no limit."""
         if not self._is_first_try_fixed:
             self._first_try = Stopwatch()
-        allowed = self._timeout + FENCE_SLACK
+        # A node begins no write after its own deadline, and has little room for fences that are far ahead.
+        allowed = min(self._timeout, TIMEOUT_MAX) + self._upload_time + FENCE_SLACK
         # In this order, a sleep between the two voids the fence, and can't shorten the age.
         fence = node.fence(allowed)
         age = self._first_try.seconds() + allowed

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import ssl
 import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import replace
@@ -29,7 +30,7 @@ TOKEN = re.compile(r"[!-~]+")
 class Client:
     """A ring, through any of `nodes`. Threads may share one.
 
-    A call stays with the node that last answered. It turns to the next after an error, or after `timeout`
+    A call begins at the node that last served one. It turns to the next after an error, or after `timeout`
     seconds of silence, and begins no try after `patience` seconds. A write takes effect at most once,
     however often it is sent.
     """
@@ -51,7 +52,13 @@ class Client:
         if token and not TOKEN.fullmatch(token):
             raise ValueError("a token is one word of printable ASCII")
         authorities = None if ca_file is None else fspath(ca_file)
-        self._nodes = Nodes([Node(url.strip(), token, authorities) for url in urls], timeout, patience)
+        try:
+            if authorities is not None:
+                ssl.create_default_context(cafile=authorities)
+        except OSError as error:
+            raise ValueError(f"can't read the certificates in {authorities!r}: {error}") from error
+        known = [Node(url.strip(), token, authorities) for url in urls]
+        self._nodes = Nodes(known, timeout, patience, current=known[0])
 
     def close(self) -> None:
         for node in self._nodes.all:
@@ -139,18 +146,16 @@ class Client:
 
     def put_many(self, puts: Iterable[Put]) -> list[str | None]:
         """Returns the new versions. A put that the batch's next overwrote at once has none."""
-        return _batches.write(self._nodes, "put", map(Put._item, puts), lambda it: it.get("version"))
+        return _batches.write(self._nodes, Put, puts, lambda it: it.get("version"))
 
     def delete_many(self, deletes: Iterable[Delete]) -> None:
-        _batches.write(self._nodes, "delete", map(Delete._item, deletes), lambda _: None)
+        _batches.write(self._nodes, Delete, deletes, lambda _: None)
 
     def increment_many(self, increments: Iterable[Increment]) -> list[int]:
-        items = map(Increment._item, increments)
-        return _batches.write(self._nodes, "patch", items, lambda it: int(it["patched"]["value"]))
+        return _batches.write(self._nodes, Increment, increments, lambda it: int(it["patched"]["value"]))
 
     def edit_sets(self, edits: Iterable[EditSet]) -> list[SetEdited]:
-        items = map(EditSet._item, edits)
-        return _batches.write(self._nodes, "patch", items, lambda it: _set_edited(it["patched"]))
+        return _batches.write(self._nodes, EditSet, edits, lambda it: _set_edited(it["patched"]))
 
     def scan(self, prefix: Data = "", *, values: bool = False) -> Iterator[Record]:
         """Each record that exists throughout, in ID order. Any prefix costs a read of the whole ring."""
@@ -167,7 +172,7 @@ class Client:
     ) -> Changes:
         """The changes after `cursor`. "all" begins with every record, and None gives a cursor for now."""
         query = {"cursor": cursor, "prefix": pack(prefix), "values": values, "wait": wait}
-        return _feed.read(self._nodes, query)
+        return _feed.read(Call(self._nodes), query)
 
     def follow(
         self, cursor: str | None = None, *, prefix: Data = "", values: bool = True

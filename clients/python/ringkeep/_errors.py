@@ -12,6 +12,10 @@ class UnavailableError(RingkeepError):
     """No node served the request in time. It is safe to call again."""
 
 
+class ClosedError(UnavailableError, ValueError):
+    """The client was closed, before the call or during it."""
+
+
 class OutcomeUnknownError(RingkeepError):
     """The write may have taken effect, or may yet. To call again would be a second write."""
 

@@ -1,6 +1,7 @@
 """The change feed. docs/changes.md gives its rules."""
 
 import logging
+import math
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -9,14 +10,17 @@ from typing import Any
 
 from ._batches import encode
 from ._call import Call, Nodes
-from ._errors import UnavailableError
-from ._node import Request
+from ._errors import ClosedError, UnavailableError
+from ._node import Node, NoReplyError, Request
 from ._records import Data, Record, content_in, key_id, unpack
 from ._time import PAUSE_MAX
 
 log = logging.getLogger("ringkeep")
 
+PATH = "/v1/changes"
 FOLLOW_WAIT = 10.0
+# A node that lagged is tried again after so long, if the others lag too.
+LAG_MEMORY = 15.0
 
 
 @dataclass(frozen=True)
@@ -63,29 +67,56 @@ def _change(item: dict[str, Any]) -> Change:
     )
 
 
-def read(nodes: Nodes, query: dict[str, Any]) -> Changes:
-    request = Request("POST", "/v1/changes", encode(query), hold=query["wait"])
-    page = Call(nodes).answer(request).json()
+def read(call: Call, query: dict[str, Any]) -> Changes:
+    request = Request("POST", PATH, encode(query), hold=query["wait"])
+    page = call.answer(request).json()
     reread, lagging = ([Span(it["first"], it["last"]) for it in page[name]] for name in ("reread", "lagging"))
     return Changes(reread, list(map(_change, page["changes"])), page["cursor"], lagging, page["caught_up"])
 
 
+class Source:
+    """Which node a follower asks. One that is cut off still answers, so another may have what lags."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
+        self._lags: dict[Node, tuple[float, float]] = {}
+        self.node = nodes.current
+
+    def note_page(self, node: Node, lagging: list[Span]) -> None:
+        """Turns to the node with the least lag that shows life."""
+        if node is not self.node:
+            self._lags[self.node] = time.monotonic(), math.inf
+        if lagging and not self._lag(node):
+            log.warning("%s: some changes are held up", node.url)
+        self._lags[node] = time.monotonic(), sum(int(it.last, 16) - int(it.first, 16) + 1 for it in lagging)
+        while (best := min(self._nodes.order_from(node), key=self._lag)) is not node:
+            try:
+                best.read_clock(PATH, self._nodes.timeout)
+                break
+            except NoReplyError:
+                self._lags[best] = time.monotonic(), math.inf
+        self.node = best
+
+    def _lag(self, node: Node) -> float:
+        """How many IDs lagged there, or none if that is not known."""
+        noted_at, ids = self._lags.get(node, (-math.inf, 0))
+        return ids if time.monotonic() - noted_at < LAG_MEMORY else 0
+
+
 def follow(nodes: Nodes, query: dict[str, Any]) -> Iterator[Changes]:
     # The first reply comes at once, so that a follower who is up to date learns that.
-    query, turn_at = query | {"wait": 0}, 0.0
+    query, source = query | {"wait": 0}, Source(nodes)
     while True:
+        call = Call(nodes, source.node)
         try:
-            page = read(nodes, query)
+            page = read(call, query)
+        except ClosedError:
+            raise
         except UnavailableError as error:
             log.warning("the feed waits for a node: %r", str(error))
+            source.node = call.node
             time.sleep(PAUSE_MAX)
             continue
-        # A node that is cut off still answers, so another may have what lags.
-        if not page.lagging:
-            turn_at = 0.0
-        elif time.monotonic() >= turn_at:
-            log.warning("%s: some changes are held up", nodes.all[nodes.current].url)
-            nodes.turn_from(nodes.current)
-            turn_at = time.monotonic() + FOLLOW_WAIT
         yield page
+        source.note_page(call.node, page.lagging)
         query |= {"cursor": page.cursor, "continues": True, "wait": FOLLOW_WAIT}

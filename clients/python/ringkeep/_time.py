@@ -13,8 +13,11 @@ class Stopwatch:
     def __init__(self) -> None:
         self._steady, self._wall = time.monotonic(), time.time()
 
+    def steady_seconds(self) -> float:
+        return time.monotonic() - self._steady
+
     def seconds(self) -> float:
-        return max(time.monotonic() - self._steady, time.time() - self._wall)
+        return max(self.steady_seconds(), time.time() - self._wall)
 
 
 def pause(failures: int) -> None:

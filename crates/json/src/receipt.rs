@@ -4,7 +4,7 @@ use http::{HeaderMap, Method, Uri};
 
 use crate::fence::{UNTIL_HEADER, WRITE_ID_HEADER};
 use crate::tries::{FIRST_TRY_HEADER, IDEMPOTENCY_KEY_HEADER};
-use crate::{KEY_ID_HEADER, LINEAGE_HEADER};
+use crate::{KEY_ID_HEADER, LINEAGE_HEADER, MAX_AGE_HEADER};
 
 /// In a request: a word that no other request has. It asks for [`RECEIPT_HEADER`].
 pub const REQUEST_ID_HEADER: &str = "ringkeep-request-id";
@@ -51,16 +51,30 @@ pub struct Receipt<'a> {
     pub body_crc: u32,
     /// The ETag without its quotes. Proxies weaken, extend or drop the header itself.
     pub version: Option<&'a str>,
+    /// The [`max_age`] that reached the node. A proxy may have added that, as the checksum leaves it out.
+    pub max_age: Option<u64>,
+}
+
+const MAX_AGE_WORD: &str = " max-age=";
+
+/// The age in seconds that a request allows.
+pub fn max_age(headers: &HeaderMap) -> Option<u64> {
+    headers.get(MAX_AGE_HEADER)?.to_str().ok()?.parse().ok()
 }
 
 impl Receipt<'_> {
     pub fn parse(text: &str) -> Option<Receipt<'_>> {
+        let (text, max_age) = match text.split_once(MAX_AGE_WORD) {
+            Some((text, seconds)) => (text, Some(seconds.parse().ok()?)),
+            None => (text, None),
+        };
         let mut words = text.split(' ');
         Some(Receipt {
             request_id: words.next()?,
             status: words.next()?.parse().ok()?,
             body_crc: u32::from_str_radix(words.next()?, 16).ok()?,
             version: words.next(),
+            max_age,
         })
     }
 }
@@ -68,6 +82,7 @@ impl Receipt<'_> {
 impl std::fmt::Display for Receipt<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "{} {} {:08x}", self.request_id, self.status, self.body_crc)?;
-        self.version.map_or(Ok(()), |version| write!(f, " {version}"))
+        self.version.map_or(Ok(()), |version| write!(f, " {version}"))?;
+        self.max_age.map_or(Ok(()), |seconds| write!(f, "{MAX_AGE_WORD}{seconds}"))
     }
 }

@@ -57,7 +57,7 @@ pub(super) struct TryParams {
 #[expect(dead_code, reason = "only described")]
 pub(super) struct ReceiptParams {
     /// A word that is new for each try. The reply's `Ringkeep-Receipt` repeats it, and adds the status, the body's
-    /// CRC-32 and any version.
+    /// CRC-32, any version, and any age that was allowed.
     #[param(nullable = false, min_length = 1, max_length = 64)]
     ringkeep_request_id: Option<String>,
     /// The request's CRC-32, as docs/proxies.md defines it. One that a proxy has changed gets 400.

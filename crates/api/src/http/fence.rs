@@ -85,11 +85,13 @@ impl Clock {
         headers.insert(DEADLINE_HEADER, HeaderValue::from(deadline.as_millis() as u64));
     }
 
-    /// A proxy may send a write twice. Its first copy may have been applied, so the second's outcome is unknown.
+    /// A proxy may send a write twice. Its first copy may have been applied, so the second's outcome is unknown,
+    /// whatever has become of its token.
     pub fn refuse_second_copy(
         &self,
         headers: &HeaderMap,
         token: impl FnOnce() -> TokenDigest,
+        is_admitted: bool,
     ) -> Result<(), Refusal> {
         let Some(id) = headers.get(WRITE_ID_HEADER) else { return Ok(()) };
         let id = id.to_str().ok().and_then(|id| u64::from_str_radix(id, 16).ok());
@@ -99,6 +101,7 @@ impl Clock {
             }
             // It is refused for its fence, as every copy is.
             (_, Err(_)) => return Ok(()),
+            _ if !is_admitted => return Ok(()),
             _ => {
                 return Err(Refusal::bad_request(format!(
                     "{WRITE_ID_HEADER} takes up to 16 hexadecimal digits, and needs {UNTIL_HEADER} within an hour"
@@ -107,10 +110,19 @@ impl Clock {
         };
         let write = ((limit - self.origin).as_millis() as u64, id);
         let mut writes = self.writes.lock().unwrap_or_else(PoisonError::into_inner);
-        match writes.take(token(), write, self.origin.elapsed()) {
-            true => Ok(()),
-            false => Err(Failure::OutcomeUnknown.into()),
+        let is_first = match is_admitted {
+            true => writes.take(token(), write, self.origin.elapsed()),
+            false => writes.turn_away(token(), write),
+        };
+        if is_first {
+            return Ok(());
         }
+        let Refusal(mut problem) = Failure::OutcomeUnknown.into();
+        problem.detail =
+            "another copy of this write may take effect: its ID has come before, or too many writes \
+            have fences as far ahead for the node to tell"
+                .into();
+        Err(Refusal(problem))
     }
 
     /// The time that a request names, if any. One that was meant for another run or node may be of any age.
@@ -148,7 +160,7 @@ mod tests {
         let until = Reading { run: clock.run(), time: Duration::from_millis(millis) }.to_string();
         let headers = [(UNTIL_HEADER, &*until), (WRITE_ID_HEADER, id)];
         let headers = headers.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
-        clock.refuse_second_copy(&HeaderMap::from_iter(headers), TokenDigest::default).is_ok()
+        clock.refuse_second_copy(&HeaderMap::from_iter(headers), TokenDigest::default, true).is_ok()
     }
 
     #[tokio::test(start_paused = true)]

@@ -179,13 +179,18 @@ async fn check(
     refuse_unclear_host(head)?;
     let needs = right_needed(&head.method, head.uri.path());
     let admit = || admit(port, caller, head, needs).inspect_err(|_| port.service.metrics.denied.inc());
-    admit()?;
+    let admitted = admit();
+    let token = || port.service.credentials.get().tokens.digest_of(token_in(&head.headers));
+    let first_copy = match needs {
+        Right::Write => port.clock.refuse_second_copy(&head.headers, token, admitted.is_ok()),
+        _ => Ok(()),
+    };
+    if let Err(refusal) = admitted {
+        return Err(first_copy.err().unwrap_or(refusal));
+    }
     if needs > Right::None {
         caller.activity.note_admitted();
     }
-    let token = || port.service.credentials.get().tokens.digest_of(token_in(&head.headers));
-    let first_copy =
-        if needs == Right::Write { port.clock.refuse_second_copy(&head.headers, token) } else { Ok(()) };
     refuse_unread_parts(head, had_fragment)?;
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);

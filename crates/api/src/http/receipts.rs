@@ -4,7 +4,9 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, Request, StatusCode, header};
 use axum::response::Response;
 use http_body_util::BodyExt;
-use ringkeep_json::receipt::{CHECKSUM_HEADER, RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, checksum, crc};
+use ringkeep_json::receipt::{
+    CHECKSUM_HEADER, RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, checksum, crc, max_age,
+};
 
 use super::refusal::Refusal;
 
@@ -16,12 +18,17 @@ pub(super) struct PlainCrc(pub u32);
 pub(super) struct Wanted {
     request_id: HeaderValue,
     gets_body: bool,
+    max_age: Option<u64>,
 }
 
 impl Wanted {
     pub fn by<B>(request: &Request<B>) -> Option<Wanted> {
         let request_id = request.headers().get(REQUEST_ID_HEADER).filter(|id| is_word(id))?.clone();
-        Some(Wanted { request_id, gets_body: request.method() != Method::HEAD })
+        Some(Wanted {
+            request_id,
+            gets_body: request.method() != Method::HEAD,
+            max_age: max_age(request.headers()),
+        })
     }
 
     pub async fn add_to(self, response: Response) -> Response {
@@ -39,6 +46,7 @@ impl Wanted {
                 .headers
                 .get(header::ETAG)
                 .and_then(|tag| Some(tag.to_str().ok()?.trim_matches('"'))),
+            max_age: self.max_age,
         };
         let receipt = receipt.to_string().try_into().expect("a receipt is printable");
         head.headers.insert(RECEIPT_HEADER, receipt);

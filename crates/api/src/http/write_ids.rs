@@ -10,6 +10,7 @@ pub(super) const WRITES_KEPT: usize = 1 << 16;
 /// others for as long. The commands' long writes fall between the two.
 const FAR_ROOMS: [(Duration, usize); 2] =
     [(Duration::from_secs(15), WRITES_KEPT / 2), (Duration::from_secs(60), WRITES_KEPT / 4)];
+const TURNED_AWAY_KEPT: usize = 1024;
 
 /// A fence, in milliseconds, and an ID.
 type Write = (u64, u64);
@@ -21,10 +22,18 @@ struct OfToken {
     last_forgotten: Option<Write>,
 }
 
+impl OfToken {
+    fn may_have_had(&self, write: Write) -> bool {
+        Some(write) <= self.last_forgotten || self.kept.contains(&write)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct WriteIds {
     by_token: HashMap<TokenDigest, OfToken>,
     len: usize,
+    /// Writes whose token was refused. Anybody can send those, so they take no token's room.
+    turned_away: BTreeSet<Write>,
 }
 
 impl WriteIds {
@@ -35,16 +44,26 @@ impl WriteIds {
             let far = ((now + ahead).as_millis() as u64, 0);
             write >= far && own.kept.len() > room && own.kept.range(far..).nth(room).is_some()
         };
-        if FAR_ROOMS.into_iter().any(is_full) || Some(write) <= own.last_forgotten || !own.kept.insert(write)
+        if FAR_ROOMS.into_iter().any(is_full) || own.may_have_had(write) || self.turned_away.contains(&write)
         {
             return false;
         }
+        own.kept.insert(write);
         if self.len < WRITES_KEPT {
             self.len += 1;
         } else {
             self.forget_one(now.as_millis() as u64);
         }
         true
+    }
+
+    /// For a write whose token is refused now, and may be good at another time. Returns whether no copy was taken.
+    pub fn turn_away(&mut self, token: TokenDigest, write: Write) -> bool {
+        if self.turned_away.len() == TURNED_AWAY_KEPT {
+            self.turned_away.pop_first();
+        }
+        self.turned_away.insert(write);
+        !self.by_token.get(&token).is_some_and(|own| own.may_have_had(write))
     }
 
     /// One whose fence has passed, or else the earliest of the token that has most.

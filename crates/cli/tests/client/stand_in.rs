@@ -148,7 +148,10 @@ async fn guard(
     let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
     let (request_id, status) = (id.to_str().unwrap(), head.status.as_u16());
     let marks = [
-        (RECEIPT_HEADER, Receipt { request_id, status, body_crc: crc(&body), version: None }.to_string()),
+        (
+            RECEIPT_HEADER,
+            Receipt { request_id, status, body_crc: crc(&body), version: None, max_age: None }.to_string(),
+        ),
         (CLOCK_HEADER, Reading { run, time: started.elapsed() }.to_string()),
         (DEADLINE_HEADER, DEADLINE.as_millis().to_string()),
     ];

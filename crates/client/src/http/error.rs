@@ -46,6 +46,8 @@ pub enum Foreign {
         "gave a reply that was cut short or changed on its way; have its proxy pass replies on as they are"
     )]
     Altered,
+    #[error("has a proxy that allows older answers than were asked for; have it set no Ringkeep-Max-Age")]
+    MayBeOld,
     #[error(
         "does not show that its replies are a node's. If the node is older than 0.4.1, upgrade it first, with its own \
          release's commands. If it has a proxy, have that cache nothing, and pass every Ringkeep- header both ways"
@@ -149,7 +151,11 @@ impl HttpError {
                 // A proxy shows that its node is down with any status. These blame the request.
                 Foreign::Page(status) => !matches!(status.as_u16(), 400..=403 | 407 | 411 | 414 | 415 | 431),
                 Foreign::Wait(..) | Foreign::Altered => true,
-                Foreign::Unreadable(_) | Foreign::TooLarge(_) | Foreign::Cached | Foreign::Unmarked => false,
+                Foreign::Unreadable(_)
+                | Foreign::TooLarge(_)
+                | Foreign::Cached
+                | Foreign::MayBeOld
+                | Foreign::Unmarked => false,
             },
             HttpError::MixedRings | HttpError::TakesNoKeys { .. } | HttpError::Unsettled(_) => false,
         }

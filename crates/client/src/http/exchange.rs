@@ -11,7 +11,7 @@ use hyper::header::{
     ACCEPT_ENCODING, AUTHORIZATION, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, HeaderValue,
 };
 use ringkeep_json::fence::{UNTIL_HEADER, WRITE_ID_HEADER};
-use ringkeep_json::receipt::{CHECKSUM_HEADER, REQUEST_ID_HEADER, checksum};
+use ringkeep_json::receipt::{CHECKSUM_HEADER, REQUEST_ID_HEADER, checksum, max_age};
 use ringkeep_json::tries::FIRST_TRY_HEADER;
 use ringkeep_json::{KEY_ID_HEADER, LINEAGE_HEADER, RingId};
 
@@ -83,6 +83,7 @@ impl Client {
         let (id, is_write) = (random_word(), request.is_write);
         let silent = |cause| HttpError::Silent { node: to.url.clone(), cause, is_write };
         let message = self.message(to, request, fencing, &id)?;
+        let max_age = max_age(message.headers()).unwrap_or(0);
         let exchange = async {
             let response = to.transport.send(message).await.map_err(|error| match root_cause(&error) {
                 cause if error.is_connect() => HttpError::Unreachable { node: to.url.clone(), cause },
@@ -104,7 +105,7 @@ impl Client {
             _ => body,
         };
 
-        let asked = Question { id: &id, body_len: request.body.len() };
+        let asked = Question { id: &id, body_len: request.body.len(), max_age };
         let version = proof::check(&asked, &head, &body).map_err(|reply| {
             if let Foreign::Wait(_, wait) = reply {
                 to.liveness.leave_alone(wait.min(self.timeout));

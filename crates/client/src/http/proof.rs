@@ -18,6 +18,8 @@ const WAIT_MIN: Duration = Duration::from_secs(1);
 pub struct Question<'a> {
     pub id: &'a str,
     pub body_len: usize,
+    /// In seconds.
+    pub max_age: u64,
 }
 
 fn text(headers: &HeaderMap, name: impl hyper::header::AsHeaderName) -> Option<&str> {
@@ -31,6 +33,7 @@ pub fn check(asked: &Question, head: &Parts, body: &[u8]) -> Result<Option<Strin
     };
     match Receipt::parse(receipt) {
         Some(receipt) if receipt.request_id != asked.id => Err(Foreign::Cached),
+        Some(receipt) if receipt.max_age > Some(asked.max_age) => Err(Foreign::MayBeOld),
         Some(Receipt { status, body_crc, version, .. }) if head.status == status && crc(body) == body_crc => {
             Ok(version.map(String::from))
         }
