@@ -80,6 +80,9 @@ impl EarlierStores {
     async fn discard_spare(&mut self, data: &Pinned, node: &Handle, status: &Status) -> Option<()> {
         let data = data.clone();
         for store in spawn_blocking(move || storage::earlier_stores(&data)).await.ok()?.ok()? {
+            if !storage::may_be_removed(&store) {
+                continue;
+            }
             if !self.contents.contains_key(&store) {
                 let (path, live) = (store.clone(), self.live.clone());
                 let read = move || Contents::of(&path).filter(|it| it.are_set_aside_in(&live));
@@ -103,7 +106,7 @@ impl EarlierStores {
 /// Ends when no damaged store is left.
 pub async fn watch(data: Pinned, live: Engine, boot: Boot, node: Handle) {
     let (board, mut earlier) = (&node.board, EarlierStores { live, contents: BTreeMap::new() });
-    let place = data.given.join(DAMAGED).display().to_string();
+    let place = storage::place(&data.given, DAMAGED).display().to_string();
     if !board.is_raised(Topic::Damage) {
         board.raise(
             Topic::Damage,

@@ -70,6 +70,8 @@ pub fn save(kind: &'static str, path: &Path, content: &impl Serialize) -> Result
         let content = serde_json::to_value(content)?;
         let envelope =
             Envelope { ringkeep: kind.into(), version: VERSION, checksum: checksum(&content), content };
+        // A key that was moved to a safer disk, and linked to, stays there.
+        let path = &if path.is_symlink() && path.is_file() { path.canonicalize()? } else { path.to_owned() };
         let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
         // A temporary file is created with mode 0600.
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
@@ -113,4 +115,14 @@ fn a_key_file_is_exposed_once_others_may_read_it() {
         file.set_permissions(std::fs::Permissions::from_mode(mode)).unwrap();
         assert!(is_exposed(&file).unwrap());
     }
+}
+
+#[test]
+fn a_key_behind_a_link_is_saved_where_it_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let [link, moved] = ["link", "moved"].map(|name| folder.path().join(name));
+    save("key", &moved, &1).unwrap();
+    std::os::unix::fs::symlink("moved", &link).unwrap();
+    save("key", &link, &2).unwrap();
+    assert!(link.is_symlink() && load::<u8>("key", &moved).unwrap() == 2);
 }

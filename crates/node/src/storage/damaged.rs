@@ -10,7 +10,7 @@ use ringkeep_store::{DiskFolder, Error, Key, Keys, Salvaged};
 
 use super::Result;
 use super::filling::Filling;
-use super::folders::{STORE, is_folder, remove_if_present, rename};
+use super::folders::{STORE, is_folder, place, remove_if_present, rename};
 use super::format1::{self, OldStore};
 
 /// The last one. Earlier ones have a number after this.
@@ -18,28 +18,34 @@ pub const DAMAGED: &str = "store.damaged";
 /// In a damaged store, once a salvage has read all of it. Any other may have records that the node lacks.
 const READ_WHOLE: &str = "salvaged";
 
-fn is_damaged_store(name: &str) -> bool {
-    name == DAMAGED
-        || name
-            .rsplit_once('.')
-            .is_some_and(|(stem, number)| stem == DAMAGED && number.parse::<u32>().is_ok())
+/// Those whose names begin with that of `last`, the oldest first.
+fn named_after(last: &Path) -> io::Result<Vec<PathBuf>> {
+    let age = |store: &Path| match store.extension()?.to_str()?.parse::<u32>() {
+        _ if store == last => Some(u64::MAX),
+        number => number.ok().filter(|_| store.with_extension("") == last).map(u64::from),
+    };
+    let mut stores = Vec::new();
+    for entry in fs::read_dir(last.parent().unwrap_or(last))? {
+        let store = entry?.path();
+        stores.extend(age(&store).map(|age| (age, store)));
+    }
+    stores.sort();
+    Ok(stores.into_iter().map(|(_, store)| store).collect())
 }
 
+/// The oldest first. Some may be from before the store was moved.
 pub fn damaged_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut stores = Vec::new();
-    for entry in fs::read_dir(data)? {
-        let entry = entry?;
-        stores.extend(is_damaged_store(&entry.file_name().to_string_lossy()).then(|| entry.path()));
-    }
-    Ok(stores)
+    let mut places = vec![data.join(DAMAGED), place(data, DAMAGED)];
+    places.dedup();
+    Ok(places.iter().map(|it| named_after(it)).collect::<io::Result<Vec<_>>>()?.concat())
 }
 
 pub fn set_aside(data: &Path) -> Result<()> {
-    if data.join(STORE).try_exists()? {
-        if data.join(DAMAGED).try_exists()? {
+    if place(data, STORE).try_exists()? {
+        if place(data, DAMAGED).try_exists()? {
             let taken = damaged_stores(data)?;
             let mut names = (1..).map(|number| format!("{DAMAGED}.{number}"));
-            let name = names.find(|name| !taken.contains(&data.join(name))).expect("the names never end");
+            let name = names.find(|name| !taken.contains(&place(data, name))).expect("the names never end");
             rename(data, DAMAGED, &name)?;
         }
         rename(data, STORE, DAMAGED)?;
@@ -63,8 +69,7 @@ fn keep(new: &mut Filling, key: Key, value: Option<&[u8]>) -> Result<()> {
 /// The damaged stores before the last, the oldest first.
 pub fn earlier_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
     let mut stores = damaged_stores(data)?;
-    stores.retain(|store| !store.ends_with(DAMAGED) && store.is_dir());
-    stores.sort_by_key(|store| store.extension().and_then(|it| it.to_str()?.parse::<u32>().ok()));
+    stores.retain(|store| *store != place(data, DAMAGED) && store.is_dir());
     Ok(stores)
 }
 
@@ -96,7 +101,7 @@ fn salvage_earlier(stores: &[PathBuf], last: &DiskFolder, new: &mut Filling) -> 
 /// Copies the damaged stores' records, and returns whether it read all of the last. Fails if the disk seems to be
 /// in an outage, so that it is tried again.
 pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
-    let damaged = data.join(DAMAGED);
+    let damaged = place(data, DAMAGED);
     if !is_folder(&damaged)? {
         return Ok(true);
     }
@@ -148,16 +153,21 @@ fn report(new: &mut Filling, unharmed: &Keys, current: &Keys) -> Result<()> {
 }
 
 pub(super) fn note_read_whole(data: &Path) -> io::Result<()> {
-    let damaged = data.join(DAMAGED);
+    let damaged = place(data, DAMAGED);
     if is_folder(&damaged)? { File::create(damaged.join(READ_WHOLE)).map(drop) } else { Ok(()) }
+}
+
+/// One behind a link stays for a person. Only the link would go, and no erasure would find its values again.
+pub fn may_be_removed(damaged: &Path) -> bool {
+    !(damaged.is_symlink() && damaged.exists())
 }
 
 /// For when all that was salvaged has its replicas. Returns the damaged stores that are left.
 ///
 /// An earlier one needs more proof: it was rescued into a store that was then damaged too, and may have lost its records.
 pub fn discard_salvaged(data: &Path) -> io::Result<Vec<PathBuf>> {
-    let last = data.join(DAMAGED);
-    if !is_folder(&last)? || last.join(READ_WHOLE).try_exists()? {
+    let last = place(data, DAMAGED);
+    if may_be_removed(&last) && (!is_folder(&last)? || last.join(READ_WHOLE).try_exists()?) {
         remove_if_present(&last)?;
     }
     damaged_stores(data)

@@ -1,10 +1,30 @@
 //! The folders of stores, within a data folder.
+//!
+//! `store` may be a link to another disk. The link is then left alone, and all that takes the store's place, is made
+//! of it or holds room for it lies beside its target.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(super) const STORE: &str = "store";
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
+
+/// Where `name` is, or is to be. For a link to `/big/mine`, `store.new` is `/big/mine.new`.
+pub fn place(data: &Path, name: &str) -> PathBuf {
+    let next =
+        |link: &PathBuf| Some(PathBuf::from_iter(link.parent()?.join(link.read_link().ok()?).components()));
+    match std::iter::successors(Some(data.join(STORE)), next).skip(1).take(LINKS_MAX).last() {
+        Some(target) => target.with_added_extension(name.trim_start_matches(STORE).trim_start_matches('.')),
+        None => data.join(name),
+    }
+}
+
+/// The folder that has the stores.
+pub(super) fn home(data: &Path) -> PathBuf {
+    place(data, STORE).parent().unwrap_or(data).into()
+}
 
 /// A failed look is no answer.
 pub(super) fn is_folder(path: &Path) -> io::Result<bool> {
@@ -19,6 +39,6 @@ pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
 }
 
 pub(super) fn rename(data: &Path, from: &str, to: &str) -> io::Result<()> {
-    fs::rename(data.join(from), data.join(to))?;
-    File::open(data)?.sync_all()
+    fs::rename(place(data, from), place(data, to))?;
+    File::open(home(data))?.sync_all()
 }

@@ -8,6 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use ringkeep_store::{CRAMPED_GARBAGE_SHARE, Reader, Reserve, is_full};
 
 use super::damaged::damaged_stores;
+use super::folders::{STORE, place};
 use super::space::{Space, blocks_used};
 use crate::pinned::Pinned;
 
@@ -18,8 +19,10 @@ const RESERVE_MIN: u64 = 4 << 20;
 /// The folder is measured whenever this share of the cap has been written, so speed can't carry it past.
 const MEASUREMENTS_A_CAP: u64 = 256;
 
+pub(super) const RESERVE: &str = "reserve";
+
 pub fn reserve_in(data: &Path) -> Reserve {
-    Reserve(data.join("reserve"))
+    Reserve(place(data, RESERVE))
 }
 
 pub struct Meter {
@@ -42,6 +45,11 @@ impl Meter {
         Meter { reader, owned: Mutex::new(reserve.held()), data, reserve, cap, need_min, headroom }
     }
 
+    /// The store's, which may be another than the data folder's.
+    fn disk(&self) -> io::Result<Space> {
+        Space::of_disk(&self.data.join(STORE)).or_else(|_| Space::of_disk(&self.data))
+    }
+
     /// A batch is written twice, to a journal and to tables.
     pub fn has_room_for(&self, batch_len: u64) -> bool {
         2 * batch_len as i64 <= self.headroom.load(Ordering::Relaxed)
@@ -58,7 +66,7 @@ impl Meter {
 
     /// Whether the disk has filled or emptied, or the folder has moved, so that `space` is worth taking again.
     pub fn has_changed_since(&self, space: Space) -> io::Result<bool> {
-        let now = Space::of_disk(&self.data)?;
+        let now = self.disk()?;
         Ok(space.lacks_files
             || now.free.abs_diff(space.free) > now.margin() / 16
             || self.data.is_displaced() != space.is_displaced)
@@ -66,12 +74,16 @@ impl Meter {
 
     pub fn measure(&self) -> io::Result<Space> {
         let mut owned = self.owned.lock().unwrap_or_else(PoisonError::into_inner);
-        let (store, disk, held) = (self.reader.usage(), Space::of_disk(&self.data)?, self.reserve.held());
+        let (store, disk, held) = (self.reader.usage(), self.disk()?, self.reserve.held());
         // A node that its damaged store had filled would never catch up, and so never be rid of it.
-        let damaged: u64 = damaged_stores(&self.data)?.iter().map(|store| blocks_used(store)).sum();
-        let used = blocks_used(&self.data)
-            .saturating_sub(held + damaged)
-            .max(store.table_bytes + store.journal_bytes);
+        let used = match self.data.join(STORE).is_symlink() {
+            true => blocks_used(&self.data.join(STORE)),
+            false => {
+                let damaged = damaged_stores(&self.data)?.into_iter().filter(|store| !store.is_symlink());
+                blocks_used(&self.data).saturating_sub(held + damaged.map(|it| blocks_used(&it)).sum::<u64>())
+            }
+        };
+        let used = used.max(store.table_bytes + store.journal_bytes);
         // Deletes add rows until a merge is due.
         let upkeep = store.merge_bytes + store.table_bytes / CRAMPED_GARBAGE_SHARE;
         let reserved = 2 * IN_FLIGHT_BYTES + store.journal_bytes + upkeep;

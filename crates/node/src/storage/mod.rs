@@ -25,9 +25,12 @@ use ringkeep_core::{Batch, Fetch, StoreError, Wipe, Wiped};
 use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
-pub use damaged::{Contents, DAMAGED, damaged_stores, discard_salvaged, earlier_stores, set_aside};
+pub use damaged::{
+    Contents, DAMAGED, damaged_stores, discard_salvaged, earlier_stores, may_be_removed, set_aside,
+};
 pub use engine::{Engine, commit, to_core};
 use fetcher::Fetcher;
+pub use folders::place;
 use meter::Meter;
 pub use meter::reserve_in;
 pub use opening::{UpgradeRoom, exists, open, prepare_upgrade};

@@ -1,10 +1,10 @@
 //! Gets a whole store ready in a data folder: the one that is there, a new one, or one made from an older or a
 //! damaged one. A store appears under its name only when whole, so a crash here just starts the work again.
 
-use std::io;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
+use std::{fs, io};
 
 use bytesize::ByteSize;
 use ringkeep_core::Id;
@@ -13,9 +13,9 @@ use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
 use super::Result;
 use super::damaged::{self, DAMAGED, set_aside};
 use super::filling::{Filling, room_to_fill};
-use super::folders::{STORE, is_folder, remove_if_present, rename};
+use super::folders::{STORE, home, is_folder, place, remove_if_present, rename};
 use super::format1::OldStore;
-use super::meter::reserve_in;
+use super::meter::{RESERVE, reserve_in};
 use super::space::{Space, blocks_used};
 
 const DRAFT: &str = "store.new";
@@ -33,10 +33,20 @@ static TURN: Mutex<()> = Mutex::new(());
 
 /// A store that another node than `owner` has used is refused. After a fault, every row is checked first.
 pub fn open(data: &Path, owner: Option<Id>, is_after_fault: bool) -> Result<Store> {
-    let (path, turn) = (data.join(STORE), TURN.lock());
-    if data.join(UPGRADED).try_exists()? {
+    let (path, turn) = (place(data, STORE), TURN.lock());
+    if place(data, UPGRADED).try_exists()? {
         remove_if_present(&path)?;
         rename(data, UPGRADED, STORE)?;
+    }
+    if data.join(STORE).is_symlink() {
+        if !path.try_exists()? && !place(data, DAMAGED).try_exists()? {
+            return Err(Error::Failed(format!(
+                "{STORE} is a link to {}, which is missing; mount its disk, or remove the link to start empty",
+                fs::read_link(data.join(STORE))?.display()
+            )));
+        }
+        // It is from before the move, and may have old values.
+        remove_if_present(&data.join(RESERVE))?;
     }
     if !path.try_exists()? {
         // Whatever goes wrong with the new store, it must not displace the damaged one.
@@ -70,9 +80,9 @@ pub struct UpgradeRoom {
 impl UpgradeRoom {
     /// What is lacking, in words.
     pub fn lack(&mut self, data: &Path) -> Result<Option<String>> {
-        let (_turn, store) = (TURN.lock(), data.join(STORE));
-        [DRAFT, UPGRADED].iter().try_for_each(|leftover| remove_if_present(&data.join(leftover)))?;
-        let (disk, files_len) = (Space::of_disk(data)?, blocks_used(&store));
+        let (_turn, store) = (TURN.lock(), place(data, STORE));
+        [DRAFT, UPGRADED].iter().try_for_each(|leftover| remove_if_present(&place(data, leftover)))?;
+        let (disk, files_len) = (Space::of_disk(&home(data))?, blocks_used(&store));
         // Opening it may flush its journals. A store that can't be read is for the copy to deal with.
         if self.rows_len.is_none() && disk.free > files_len.min(OLD_FLUSH_MAX) + disk.margin() {
             self.rows_len = OldStore::rows_len(&store).ok().or(Some(0));
@@ -96,11 +106,11 @@ pub(super) fn lack_of_room(disk: Space, rows_len: u64, purpose: &str) -> Option<
 /// Copies a store of format 1, and leaves it in place. A damaged one is set aside, for [`open`] to salvage.
 pub fn prepare_upgrade(data: &Path) -> Result<Option<Error>> {
     let _turn = TURN.lock();
-    remove_if_present(&data.join(UPGRADED))?;
-    if !data.join(STORE).try_exists()? {
+    remove_if_present(&place(data, UPGRADED))?;
+    if !place(data, STORE).try_exists()? {
         return Ok(None);
     }
-    match rereading(|_| fill(data, (STORE, UPGRADED), |new| OldStore::copy(&data.join(STORE), new))) {
+    match rereading(|_| fill(data, (STORE, UPGRADED), |new| OldStore::copy(&place(data, STORE), new))) {
         Err(damage @ Error::Damaged(_)) => set_aside(data).map(|()| Some(damage)),
         copied => copied.map(|()| None),
     }
@@ -110,15 +120,15 @@ pub fn prepare_upgrade(data: &Path) -> Result<Option<Error>> {
 pub fn exists(data: &Path) -> io::Result<bool> {
     [STORE, UPGRADED, DAMAGED]
         .iter()
-        .try_fold(false, |found, name| Ok(found || data.join(name).try_exists()?))
+        .try_fold(data.join(STORE).is_symlink(), |found, name| Ok(found || place(data, name).try_exists()?))
 }
 
 fn create(data: &Path) -> Result<()> {
-    [data.join(DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
+    [place(data, DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
     let purpose = "rescue the records of its damaged store";
-    let sources = damaged::earlier_stores(data)?.into_iter().filter(|_| data.join(DAMAGED).is_dir());
-    let len = sources.map(|it| blocks_used(&it)).fold(blocks_used(&data.join(DAMAGED)), u64::max);
-    if let Some(lack) = lack_of_room(Space::of_disk(data)?, len, purpose) {
+    let sources = damaged::earlier_stores(data)?.into_iter().filter(|_| place(data, DAMAGED).is_dir());
+    let len = sources.map(|it| blocks_used(&it)).fold(blocks_used(&place(data, DAMAGED)), u64::max);
+    if let Some(lack) = lack_of_room(Space::of_disk(&home(data))?, len, purpose) {
         return Err(Error::Failed(lack));
     }
     if fill(data, (DAMAGED, STORE), |new| damaged::salvage(data, new))? {
@@ -133,9 +143,9 @@ fn fill<T>(
     (source, name): (&str, &str),
     copy: impl FnOnce(&mut Filling) -> Result<T>,
 ) -> Result<T> {
-    let draft = data.join(DRAFT);
+    let draft = place(data, DRAFT);
     remove_if_present(&draft)?;
-    let filled = Filling::begin(&draft, blocks_used(&data.join(source)))
+    let filled = Filling::begin(&draft, blocks_used(&place(data, source)))
         .and_then(|mut new| copy(&mut new).and_then(|done| new.finish().map(|()| done)));
     // A copy that did not fit must not keep the disk full.
     let done = filled.inspect_err(|_| drop(remove_if_present(&draft)))?;

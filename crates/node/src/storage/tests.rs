@@ -462,3 +462,52 @@ fn an_earlier_stores_set_aside_records_are_spare_once_the_live_store_has_them_al
     flip(&table, 500_000);
     assert_eq!(Contents::of(table.parent().unwrap()), None, "the damage has hit one");
 }
+
+/// A data folder whose store has some records, and is now `mine` on the other disk.
+fn with_moved_store() -> [TempDir; 2] {
+    let [data, disk] = [(); 2].map(|()| tempdir().unwrap());
+    let mut store = open(data.path(), None, false).unwrap();
+    commit(&mut store.writer, rows(Table::Records, 0..10).iter()).unwrap();
+    drop(store);
+    fs::rename(data.path().join("store"), disk.path().join("mine")).unwrap();
+    std::os::unix::fs::symlink(disk.path().join("mine/"), data.path().join("store")).unwrap();
+    [data, disk]
+}
+
+fn names_in(folder: &TempDir) -> Vec<String> {
+    let names = fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    Vec::from_iter(std::collections::BTreeSet::from_iter(names))
+}
+
+#[test]
+fn a_store_behind_a_link_is_set_aside_rescued_and_discarded_on_its_own_disk() {
+    let [data, disk] = with_moved_store();
+    for _ in 0..2 {
+        set_aside(data.path()).unwrap();
+        drop(open(data.path(), None, false).unwrap());
+    }
+    assert_eq!(names_in(&data), ["store"]);
+    assert_eq!(names_in(&disk), ["mine", "mine.damaged", "mine.damaged.1"]);
+    assert_eq!(reserve_in(data.path()).0, disk.path().join("mine.reserve"));
+    assert_eq!(discard_salvaged(data.path()).unwrap(), [disk.path().join("mine.damaged.1")]);
+    assert_eq!(earlier_stores(data.path()).unwrap(), [disk.path().join("mine.damaged.1")]);
+}
+
+#[test]
+fn no_empty_store_is_made_while_the_disk_behind_a_link_is_away() {
+    let [data, disk] = with_moved_store();
+    let elsewhere = tempdir().unwrap();
+    fs::rename(disk.path().join("mine"), elsewhere.path().join("mine")).unwrap();
+    assert!(
+        matches!(open(data.path(), None, false), Err(Error::Failed(why)) if why.contains("mount its disk"))
+    );
+    assert!(exists(data.path()).unwrap() && names_in(&disk).is_empty());
+}
+
+#[test]
+fn a_damaged_store_that_an_earlier_release_left_behind_a_link_stays_in_reach() {
+    let [data, _disk] = with_moved_store();
+    fs::rename(data.path().join("store"), data.path().join(DAMAGED)).unwrap();
+    drop(open(data.path(), None, false).unwrap());
+    assert_eq!(discard_salvaged(data.path()).unwrap(), [data.path().join(DAMAGED)]);
+}
