@@ -241,7 +241,7 @@ def test_revert_undoes_a_vandal_and_no_other_edit(named: Node, key: str, tmp_pat
 
     before, revert = (
         records(),
-        ["revert", "--archive", tmp_path / "a", "--writer", "vandal", "--since", since],
+        ["revert", "--archive", tmp_path / "a", "--prefix", key, "--writer", "vandal", "--since", since],
     )
     assert (len(lines(command(*revert, "--dry-run").stdout)), records()) == (6, before)
     reverted = command(*revert, "--json")
@@ -332,10 +332,62 @@ def test_a_third_revert_doubts_neither_of_the_others(named: Node, key: str, tmp_
     assert as_admin(named.url, *revert).returncode == 0
 
 
+def write_in_turn(node: Node, key: str, folder: Path, *writes: tuple[str, bytes | None]) -> list[str]:
+    for writer, value in writes:
+        assert node.http("PUT" if value else "DELETE", f"/v1/keys/{key}", value, signed(writer)).status < 300
+        revert = archived(node, key, folder)
+    return revert
+
+
+@pytest.mark.parametrize("first", [b"spam", None])
+@pytest.mark.parametrize("is_one_token", [True, False])
+def test_revert_undoes_what_an_earlier_run_put_back(
+    named: Node, key: str, tmp_path: Path, first: bytes | None, is_one_token: bool
+) -> None:
+    write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", first))
+    time.sleep(0.5)
+    noticed = time.time()
+    time.sleep(0.5)
+    accomplice = "vandal" if is_one_token else "editor"
+    revert = write_in_turn(named, key, tmp_path / "a", (accomplice, b"more spam"))
+    too_little = [*revert[:3], f"--writer={accomplice}", f"--since={noticed}"]
+    for command, held in ((too_little, first), (revert, b"good"), (revert, b"good")):
+        assert as_admin(named.url, *command).returncode == 0
+        reply = named.http("GET", f"/v1/keys/{key}", None, signed("admin"))
+        assert (reply.body if reply.status == 200 else None) == held
+
+
+def test_revert_names_a_value_of_the_writers_that_another_put_back(
+    named: Node, key: str, tmp_path: Path
+) -> None:
+    writes = [("editor", b"good"), ("vandal", b"spam"), ("vandal", b"more"), ("admin", b"spam")]
+    reverted = as_admin(named.url, *write_in_turn(named, key, tmp_path / "a", *writes))
+    assert (reverted.returncode, "has put back a value" in reverted.stderr) == (4, True)
+    assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).body == b"spam"
+
+
+def test_revert_says_that_its_archive_follows_fewer_keys(named: Node, key: str, tmp_path: Path) -> None:
+    follow = ["follow", f"--prefix={key}/books/", f"--out={tmp_path}", "--all", "--once"]
+    assert as_admin(named.url, *follow).returncode == 0
+    revert = ["revert", f"--archive={tmp_path}", "--writer=vandal", "--since=1h"]
+    for flags, code in (([], 4), ([f"--prefix={key}"], 4), ([f"--prefix={key}/books/"], 0)):
+        reverted = as_admin(named.url, *revert, *flags)
+        assert (reverted.returncode, f"{key}/books/" in reverted.stderr) == (code, code == 4)
+
+
+@pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
+@pytest.mark.parametrize("offset", ["+2h", "-2h", "-1m"])
+def test_revert_counts_no_age_by_a_wrong_clock(named: Node, key: str, tmp_path: Path, offset: str) -> None:
+    revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
+    wrong = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    environment = os.environ | wrong | {"RINGKEEP_NODE": named.url, "RINGKEEP_TOKEN": TOKENS["admin"]}
+    reverted = subprocess.run([RINGKEEP, *revert], env=environment, capture_output=True, check=False)
+    assert (reverted.returncode, b"this machine's clock" in reverted.stderr) == (2, True)
+    assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).body == b"spam"
+
+
 def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
-    for writer in ("editor", "vandal"):
-        assert named.http("PUT", f"/v1/keys/{key}", writer.encode(), signed(writer)).status < 300
-        revert = archived(named, key, tmp_path / "a")
+    revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
     assert as_admin(named.url, "erase", key, f"--archive={tmp_path / 'a'}").returncode == 0
     reverted = as_admin(named.url, *revert)
     assert (reverted.returncode, "it has been erased" in reverted.stderr) == (4, True)
@@ -510,7 +562,7 @@ def test_revert_leaves_a_key_that_is_written_and_deleted_while_it_runs(
         assert as_admin(named.url, *follow).returncode == 0
     with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
         Thread(target=proxy.serve_forever, daemon=True).start()
-        options = [f"--archive={tmp_path / 'a'}", "--writer=vandal", "--since=1h"]
+        options = [f"--archive={tmp_path / 'a'}", f"--prefix={key}", "--writer=vandal", "--since=1h"]
         reverted = as_admin(f"http://127.0.0.1:{proxy.server_port}", "revert", *options)
         proxy.shutdown()
     found = [named.http("GET", f"/v1/keys/{key}/{name}", None, signed("admin")) for name in ("calm", "raced")]

@@ -1,5 +1,7 @@
 # An export has a mark at each end
 
+Since 0.5.1 the last mark [has a sum](../bugs/an-export-lost-its-middle.md), and [parts with no name may have no pause](../bugs/verify-passed-two-backups.md).
+
 **Problem.** A copy with no manifest that was cut between lines was byte for byte a smaller ring's export. Going by its keys' IDs missed a loss of under about 20 lines, and every later part.
 [The earlier attempt](../bugs/backups-that-pass-for-whole.md) kept the bytes as they were, and so had no fix.
 

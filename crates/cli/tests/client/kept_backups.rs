@@ -303,8 +303,8 @@ fn an_exported_set_has_a_field_that_plain_records_lack() {
     let (_node, shell) = StandIn::start();
     shell.run_with_input("import", "{\"key\":\"a\",\"value\":{\"set_members\":[\"1\"]}}\n").exits(0);
     shell.run("export --out all").exits(0);
-    let line = "\t \t{\"key\":\"a\",\"value\":{\"set_members\":[\"1\"]},\"is_set\":true}\t \t\n";
-    assert_eq!(shell.read("all"), line);
+    let line = shell.read("all");
+    assert_eq!(line.trim(), r#"{"key":"a","value":{"set_members":["1"]},"is_set":true}"#);
     shell.run("verify all").exits(0);
     shell.run_with_input("import", r#"{"key":"a","value":"text"}"#).exits(0);
     shell.run("import all").exits(0);

@@ -224,7 +224,7 @@ fn parts_of_two_names_are_no_backup_however_close_in_time() {
     }
     shell.run("verify a1 a2").exits(0);
     shell.run("verify a1 a2 b1 b2").exits(0);
-    shell.run("verify c1 c2").exits(0).says("may be of several runs");
+    shell.run("verify c1 c2 --ignore-times").exits(0).says("may be of several runs");
     shell.run("verify a1 b2 --ignore-times").exits(4).says(r#"part 1 has "noon", and part 2 has "one""#);
     shell.run("verify a1 c2").exits(4).says("different backups");
     shell.run("verify a1 b1 a2 c2").exits(4).says("different backups");
@@ -235,7 +235,7 @@ fn parts_of_different_nights_are_no_backup() {
     let (_node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 20)).exits(0);
     let export = |part: u32, began: &str, finished: &str| {
-        shell.run(&format!("export --part {part}/2 --out p{part}")).exits(0);
+        shell.run(&format!("export --part {part}/2 --out p{part} --name nightly")).exits(0);
         let name = format!("p{part}.manifest");
         let mut manifest: serde_json::Value = serde_json::from_str(&shell.read(&name)).unwrap();
         manifest["began"] = format!("2027-01-{began}:00:00Z").into();
@@ -248,6 +248,61 @@ fn parts_of_different_nights_are_no_backup() {
     shell.run("verify p1 p2 --ignore-times").exits(0);
     export(2, "01T01", "02T00");
     shell.run("verify p1 p2").exits(0);
+}
+
+#[test]
+fn parts_with_no_name_are_one_backup_only_if_no_time_lies_between_them() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 20)).exits(0);
+    for (second_began, code) in [(10, 0), (11, 0), (12, 4)] {
+        for (part, began) in [(1, 0), (2, second_began)] {
+            shell.run(&format!("export --part {part}/2 --out p{part}")).exits(0);
+            let name = format!("p{part}.manifest");
+            let mut manifest: serde_json::Value = serde_json::from_str(&shell.read(&name)).unwrap();
+            manifest["began"] = format!("2027-01-01T00:00:{began:02}Z").into();
+            manifest["finished"] = format!("2027-01-01T00:00:{}Z", began + 10).into();
+            shell.write(&name, manifest.to_string());
+        }
+        shell.run("verify p1 p2").exits(code).says("--name");
+    }
+}
+
+#[test]
+fn an_export_with_no_manifest_is_named_whichever_line_is_lost_or_changed() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 5)).exits(0);
+    let export = shell.run("export").exits(0).text();
+    for line in export.split_inclusive('\n') {
+        for other in [String::new(), line.replace("000\"", "001\"").replace("00000", "00009"), line.repeat(2)]
+        {
+            shell.write("copy", export.replace(line, &other));
+            shell.run("import --dry-run copy").exits(4);
+            shell.run("diff copy").exits(2);
+            shell.run("delete --from copy").exits(2);
+        }
+    }
+    let (plain, bare) = (records("plain", 1), crate::shell::unmarked(&export));
+    let of_0_5_0 = format!("\t \t{}\t \t\n", bare.trim_end());
+    let reversed = String::from_iter(export.split_inclusive('\n').rev());
+    for whole in
+        [[&*plain, &export, &plain], [&of_0_5_0, &export, &bare], [&reversed, "", ""], [&of_0_5_0, "", ""]]
+    {
+        run_piped(&shell, "import", whole.concat()).exits(0);
+    }
+}
+
+#[test]
+fn joined_parts_are_named_if_one_is_missing_in_whatever_order_they_come() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 400)).exits(0);
+    let parts = [1, 2, 3].map(|it| shell.run(&format!("export --part {it}/3")).exits(0).text());
+    let join = |numbers: &[usize]| String::from_iter(numbers.iter().map(|it| &*parts[it - 1]));
+    run_piped(&shell, "import", join(&[3, 1, 2])).exits(0);
+    for (numbers, missing) in [([2, 3], "1/3"), ([3, 1], "2/3")] {
+        run_piped(&shell, "import", join(&numbers)).exits(4).says(missing);
+    }
+    // As an earlier release wrote them.
+    run_piped(&shell, "import", crate::shell::unmarked(&join(&[1, 3]))).exits(4).says("parts are missing");
 }
 
 #[test]

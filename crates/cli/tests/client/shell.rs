@@ -115,7 +115,10 @@ pub fn records(prefix: &str, count: usize) -> String {
 
 /// An export as releases up to 0.4.1 wrote it.
 pub fn unmarked(export: &str) -> String {
-    export.replace("\t \t", "")
+    export
+        .split_inclusive('\n')
+        .map(|line| line.trim().to_owned() + if line.ends_with('\n') { "\n" } else { "" })
+        .collect()
 }
 
 pub fn sorted(text: &str) -> Vec<&str> {

@@ -230,7 +230,10 @@ impl Place {
 
     /// Without the marks at its ends, as releases up to 0.4.1 wrote it.
     pub fn export(&self, slot: u16) -> String {
-        self.ok(&format!("export {}", self.at(slot))).replace("\t \t", "")
+        self.ok(&format!("export {}", self.at(slot)))
+            .lines()
+            .map(|line| format!("{}\n", line.trim()))
+            .collect()
     }
 }
 

@@ -1,13 +1,63 @@
 //! The white space before an export's first record and after its last. JSON parsers skip it, and a copy that was cut
-//! has only one of the two.
+//! has only one of the two. The second also spells a sum of the lines, and which part they are.
+
+use std::collections::BTreeSet;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Part;
 
 pub const MARK: &[u8] = b"\t \t";
+/// For a zero and a one.
+const DIGITS: [u8; 2] = *b" \t";
+/// A part with no records has no marks. If the others have this many each, fewer than one in a billion has none.
+const PART_LINES_MIN: u64 = 21;
 
-/// Those seen so far. They are only counted, so that exports may be joined, and their lines sorted.
-#[derive(Clone, Copy, Default)]
+/// Of some lines, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct LineSum(u64);
+
+impl LineSum {
+    pub fn of(lines: &[u8]) -> LineSum {
+        let ends = memchr::memchr_iter(b'\n', lines).map(|at| at + 1);
+        ends.fold((LineSum(0), 0), |(sum, start), end| (sum.plus(LineSum::of_line(&lines[start..end])), end))
+            .0
+    }
+
+    fn of_line(line: &[u8]) -> LineSum {
+        LineSum(xxh3_64(line.trim_ascii()))
+    }
+
+    pub fn plus(self, other: LineSum) -> LineSum {
+        LineSum(self.0.wrapping_add(other.0))
+    }
+
+    /// What goes before the closing [`MARK`]. It begins with a space, so that no cut of it is a mark.
+    pub fn spelt(self, part: Part) -> Vec<u8> {
+        let bits = u128::from(self.0) << 64 | u128::from(part.number) << 32 | u128::from(part.of);
+        [b' '].into_iter().chain((0..u128::BITS).rev().map(|at| DIGITS[(bits >> at & 1) as usize])).collect()
+    }
+
+    fn read(spelt: &[u8]) -> Option<(LineSum, Part)> {
+        let digits = spelt.strip_prefix(b" ").filter(|it| it.len() == u128::BITS as usize)?;
+        let bits = digits.iter().fold(0, |bits: u128, digit| bits << 1 | u128::from(*digit == DIGITS[1]));
+        Some((LineSum((bits >> 64) as u64), Part { number: (bits >> 32) as u32, of: bits as u32 }))
+    }
+}
+
+/// Those seen so far. Exports may be joined to one another and to other records, or have their lines sorted.
+#[derive(Clone, Default)]
 pub struct Marks {
     opening: u64,
     closing: u64,
+    lines: u64,
+    /// Of the lines since the last opening mark, of all lines, and of what the closing marks say.
+    since_opening: LineSum,
+    found: LineSum,
+    expected: LineSum,
+    has_mismatch: bool,
+    /// How many parts their backups have, and which these are.
+    parts: BTreeSet<(u32, u32)>,
 }
 
 impl Marks {
@@ -18,22 +68,61 @@ impl Marks {
             (rest, marks) = (after, marks + 1);
         }
         if rest.starts_with(b"{") {
-            self.opening += marks;
-            self.closing += u64::from(rest.strip_suffix(MARK).is_some_and(|it| it.ends_with(b"}")));
+            let (own, before) =
+                (LineSum::of_line(rest), if marks > 0 { LineSum(0) } else { self.since_opening });
+            (self.since_opening, self.found) = (before.plus(own), self.found.plus(own));
+            (self.opening, self.lines) = (self.opening + marks, self.lines + 1);
+            let (record, tail) = rest.split_at(rest.trim_ascii_end().len());
+            if let Some(spelt) = tail.strip_suffix(MARK).filter(|_| record.ends_with(b"}")) {
+                self.note_closing(spelt);
+            }
         } else if !is_ended && MARK.starts_with(rest) && (is_first || self.opening > 0) {
             // An export ends here before its first record.
             self.opening += 1;
         }
     }
 
-    /// What is wrong with input that has ended after these.
-    pub fn fault(self) -> Option<&'static str> {
-        match self.opening.cmp(&self.closing) {
-            std::cmp::Ordering::Equal => None,
-            std::cmp::Ordering::Greater => {
-                Some("lacks the mark at its end: it was cut short or filtered, or left ranges out")
-            }
-            std::cmp::Ordering::Less => Some("lacks the mark at its beginning: its first lines are missing"),
+    /// Release 0.5.0 spelt nothing.
+    fn note_closing(&mut self, spelt: &[u8]) {
+        let said = LineSum::read(spelt);
+        self.closing += u64::from(said.is_some() || spelt.is_empty());
+        if let Some((sum, part)) = said {
+            self.has_mismatch |= sum != self.since_opening;
+            self.expected = self.expected.plus(sum);
+            self.parts.insert((part.of, part.number));
         }
+    }
+
+    /// Whether every export among them said what its lines are.
+    pub fn have_sums(&self) -> bool {
+        self.closing > 0 && self.parts.len() as u64 == self.closing
+    }
+
+    /// One part is often taken alone, but several are meant to be all.
+    fn missing_part(&self) -> Option<Part> {
+        if !self.have_sums() || self.lines < PART_LINES_MIN * self.closing {
+            return None;
+        }
+        Vec::from_iter(&self.parts).chunk_by(|one, next| one.0 == next.0).find_map(|series| {
+            let [(of, _), _, ..] = series else { return None };
+            let number = (1..=*of).find(|number| !self.parts.contains(&(*of, *number)))?;
+            Some(Part { number, of: *of })
+        })
+    }
+
+    /// What is wrong with input that has ended after these.
+    pub fn fault(&self) -> Option<String> {
+        Some(match self.opening.cmp(&self.closing) {
+            std::cmp::Ordering::Greater => {
+                "lacks the mark at its end: it was cut short or filtered, or left ranges out".into()
+            }
+            std::cmp::Ordering::Less => "lacks the mark at its beginning: its first lines are missing".into(),
+            _ if self.has_mismatch && self.found != self.expected => {
+                "differs from the sum in its last mark: lines are missing, damaged, edited or added".into()
+            }
+            _ => {
+                format!("lacks part {} among those that were joined, or was cut short", self.missing_part()?)
+            }
+        })
     }
 }

@@ -18,7 +18,7 @@ pub use chain::{Backup, Lines};
 pub use file::Pinned;
 pub use known::Known;
 pub use manifest::{COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Seam, Trust};
-pub use marks::{MARK, Marks};
+pub use marks::{LineSum, MARK, Marks};
 pub use missing::Missing;
 pub use nothing::{is_vouched_for, vouch_for_output};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};

@@ -14,6 +14,8 @@ use crate::words::{self, count, print_json, print_lines};
 const NAMED_MAX: usize = 20;
 /// Parts are of different nights if no part was being exported for longer than this.
 const PAUSE_MAX: Duration = Duration::from_secs(8 * 3600);
+/// With no name, only an unbroken run shows that they belong together. A manifest's times are in whole seconds.
+const UNNAMED_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -148,10 +150,14 @@ fn unnamed(parts: &Parts) -> Option<String> {
 fn pause(parts: &Parts) -> Option<String> {
     let newest = newest(parts);
     let (mut last_done, time) = (*newest.first()?, |text| humantime::parse_rfc3339(text).ok());
+    let (pause_max, verdict) = match newest.iter().all(|it| it.name.is_some()) {
+        true => (PAUSE_MAX, "are of"),
+        false => (UNNAMED_PAUSE_MAX, "have no --name, and may be of"),
+    };
     for next in newest {
-        if time(&next.began)? > time(&last_done.finished)? + PAUSE_MAX {
+        if time(&next.began)? > time(&last_done.finished)? + pause_max {
             return Some(format!(
-                "the parts are of different backups: part {} was finished at {}, and the next, part {}, begun at {}. \
+                "the parts {verdict} different backups: part {} was finished at {}, and the next, part {}, begun at {}. \
                  Export the older ones again, or pass --ignore-times",
                 last_done.scope.part, last_done.finished, next.scope.part, next.began
             ));

@@ -47,7 +47,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         (false, true) => Form::ChangedKeys,
         (false, false) => Form::Report,
     };
-    let mut export = Export::new(scope.part.span());
+    let mut export = Export::new(scope.part);
     let moment = if args.undo { now(&client, &scope.prefix, args.patience).await? } else { None };
     // Every record there would pass for an added one, and undoing would delete it.
     let outages = Arc::new(Outages::given(backup.missing().spans().collect()));

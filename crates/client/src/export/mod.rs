@@ -26,8 +26,8 @@ use sha2::{Digest, Sha256};
 
 use crate::Exit;
 use crate::backup::{
-    Backup, COARSE_STRETCHES_MAX, Earlier, Manifest, STRETCHES_MAX, STRETCHES_MEMORY, Scope, ScopeOptions,
-    Seam, Trust, dependents,
+    Backup, COARSE_STRETCHES_MAX, Earlier, Manifest, Part, STRETCHES_MAX, STRETCHES_MEMORY, Scope,
+    ScopeOptions, Seam, Trust, dependents,
 };
 use crate::checkpoint::folder_of;
 use crate::compression::Packing;
@@ -115,7 +115,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     };
     let named = args.backup_name.as_ref().map(|name| format!(", named {name:?}")).unwrap_or_default();
     let job = format!("{contents} of ring {ring}, {scope}{named}");
-    let mut export = Export::new(scope.part.span());
+    let mut export = Export::new(scope.part);
     if let Some(name) = &name {
         let (output, position) = Output::open(name, job, args.safeguards, &mut export.hash)?;
         (export.began, export.output, export.position) = (output.began, Some(output), position);
@@ -273,7 +273,7 @@ fn thinned(seams: &[Seam], stretches: usize) -> Vec<Seam> {
 }
 
 struct Export {
-    span: Span,
+    part: Part,
     output: Option<Output>,
     position: Position,
     /// Of all that has been written.
@@ -282,9 +282,9 @@ struct Export {
 }
 
 impl Export {
-    fn new(span: Span) -> Export {
+    fn new(part: Part) -> Export {
         Export {
-            span,
+            part,
             output: None,
             position: Position::default(),
             hash: Sha256::new(),
@@ -297,17 +297,17 @@ impl Export {
     }
 
     async fn copy(&mut self, mut source: Source, backup: Option<&Backup>) -> anyhow::Result<Exit> {
-        let (Span { first, last }, packing) = (self.span, source.packing);
+        let (span @ Span { first, last }, packing) = (self.part.span(), source.packing);
         let frame = if self.is_shown() { Frame::default() } else { Frame::of(source.form, packing)? };
         source.is_framed = !frame.joint.is_empty();
         let rest = match self.position.through {
-            Some(RingId(through)) => self.span.without(Span::new(Id::MIN, through)).next(),
-            None => Some(self.span),
+            Some(RingId(through)) => span.without(Span::new(Id::MIN, through)).next(),
+            None => Some(span),
         };
         let spool =
             self.output.as_ref().map_or_else(Spool::temporary, |output| Spool::within(output.folder()));
         let mut walk = Walk::new(source, rest, backup, spool, Order::ById)?;
-        let share_left = rest.map_or(0.0, walk::width) / walk::width(self.span);
+        let share_left = rest.map_or(0.0, walk::width) / walk::width(span);
         let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
         // With nothing to save, the signals keep their usual effect, even on a blocked pipe.
         let mut interrupts = self.output.as_ref().map(|_| Interrupts::catch()).transpose()?;
@@ -328,12 +328,14 @@ impl Export {
             let stretch = first.distance_to(chunk.covered.first)
                 / (first.distance_to(last) / STRETCHES_MAX as u128 + 1);
             if chunk.lines > 0 {
-                let Position { seams, bytes, records, .. } = &mut self.position;
+                let Position { seams, bytes, records, sum, .. } = &mut self.position;
                 let lead = if *records == 0 { &frame.opening } else { &frame.joint };
                 if stretch > seams.len() as u128 && *records > 0 {
                     seams.push(Seam(*bytes + lead.len() as u64, *records));
                 }
+                let sum = if *records == 0 { Some(chunk.sum) } else { sum.map(|it| it.plus(chunk.sum)) };
                 self.write(&[&lead[..], &chunk.bytes].concat())?;
+                self.position.sum = sum;
             }
             if chunk.is_missing {
                 self.position.missing.push(chunk.covered);
@@ -349,7 +351,7 @@ impl Export {
         }
         // An export that lacks some span is opened and not closed, as a cut one is.
         let end = match (self.position.records, self.position.missing.is_empty()) {
-            (1.., true) => frame.closing,
+            (1.., true) => frame.closing(self.position.sum, self.part, packing)?,
             (1.., false) => frame.joint,
             (0, false) if !frame.opening.is_empty() => frame.opening,
             // No bytes at all are not a compressed file.

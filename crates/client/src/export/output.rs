@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::replacing::shortfall;
-use crate::backup::{Backup, Counts, Manifest, Missing, Pinned, Seam, dependents};
+use crate::backup::{Backup, Counts, LineSum, Manifest, Missing, Pinned, Seam, dependents};
 use crate::{checkpoint, words};
 
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
@@ -97,6 +97,8 @@ pub struct Position {
     pub seams: Vec<Seam>,
     /// Before compression.
     pub longest_chunk: u64,
+    /// `None` before the first record, and if release 0.5.0 wrote some.
+    pub sum: Option<LineSum>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId, Value};
 use super::frame::LINE_END;
 use super::outages::Outages;
 use super::pace::Pace;
-use crate::backup::{Change, Counts, Known, Line, Seen};
+use crate::backup::{Change, Counts, Known, Line, LineSum, Seen};
 use crate::compression::Packing;
 use crate::feed::Moment;
 use crate::http::{Client, Request};
@@ -66,6 +66,7 @@ pub struct Chunk {
     /// Whether all of that was left out.
     pub is_missing: bool,
     pub lines: u64,
+    pub sum: LineSum,
     pub counts: Counts,
     pub bytes: Vec<u8>,
     /// Their length before they were compressed.
@@ -98,12 +99,20 @@ impl Source {
 
     /// Reads the slice, or as much of it as a few pages hold.
     pub async fn read(self, slice: Span, known: VecDeque<Known>, turn: usize) -> anyhow::Result<Chunk> {
-        let (counts, bytes) = Default::default();
+        let (counts, bytes, sum) = Default::default();
         // A page that ran on into an outage would wait for it.
         let outage = self.outages.first_in(slice).filter(|it| it.first > slice.first);
         let slice = outage.map_or(slice, |it| Span::new(slice.first, it.first.previous()));
-        let mut chunk =
-            Chunk { covered: slice, is_missing: false, lines: 0, counts, bytes, plain_len: 0, unread: known };
+        let mut chunk = Chunk {
+            covered: slice,
+            is_missing: false,
+            lines: 0,
+            sum,
+            counts,
+            bytes,
+            plain_len: 0,
+            unread: known,
+        };
         let (mut cursor, mut has_collided, mut pages) = (slice.first, false, 0);
         loop {
             let within = chunk.unread.partition_point(|known| known.id <= slice.last);
@@ -142,6 +151,7 @@ impl Source {
             }
         }
         if self.is_framed && chunk.lines > 0 {
+            chunk.sum = LineSum::of(&chunk.bytes);
             chunk.bytes.truncate(chunk.bytes.len() - LINE_END.len());
         }
         chunk.plain_len = chunk.bytes.len() as u64;

@@ -1,6 +1,6 @@
 //! What each key held before one writer changed it, as far as an archive's lines show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::SystemTime;
 
 use ringkeep_core::{Id, parse_integer};
@@ -22,10 +22,33 @@ pub(super) struct Editable {
 }
 
 impl Editable {
-    pub fn of(change: &Change) -> Option<Editable> {
+    fn of(change: &Change) -> Option<Editable> {
         let value = change.value.as_ref().filter(|it| it.is_set || parse_integer(&it.bytes).is_some())?;
         Some(Editable { hash: xxh3_128(&value.bytes), is_set: value.is_set })
     }
+}
+
+/// What is kept of a change's value.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Content {
+    /// `None` if the value has been erased.
+    hash: Option<u128>,
+    editable: Option<Editable>,
+}
+
+impl Content {
+    pub fn of(change: &Change) -> Content {
+        let hash = change.value.as_ref().map(|it| xxh3_128(&it.bytes) ^ u128::from(it.is_set));
+        Content { hash: hash.or(change.deleted.then_some(NO_MEMBERS)), editable: Editable::of(change) }
+    }
+}
+
+/// How a case stood just after one of the writer's changes.
+#[derive(Clone, Copy)]
+struct Standing {
+    before: Before,
+    clean: Option<u128>,
+    flags: [bool; 5],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,9 +99,55 @@ pub(super) struct Case {
     pub receipts: Vec<Receipt>,
     /// Those that a reread has put in doubt, until their states are seen to come after it.
     voided: Vec<Receipt>,
+    /// Of all runs, whichever writer they undid and from when. What those put back may be this writer's work.
+    pub all_receipts: Vec<Receipt>,
+    /// By the hashes of what the writer wrote. `None` once somebody else has written the same.
+    written: HashMap<u128, Option<Standing>>,
+    /// Of the latest state that was not the writer's.
+    others_hash: Option<u128>,
+    /// That state has a value that the writer had written, and nothing shows whether its own writer meant that.
+    pub has_writers_value: bool,
 }
 
 impl Case {
+    fn flags(&mut self) -> [&mut bool; 5] {
+        let Case { is_mixed, may_be_mixed, has_gap, may_have_been_gone, has_writers_value, .. } = self;
+        [is_mixed, may_be_mixed, has_gap, may_have_been_gone, has_writers_value]
+    }
+
+    /// If `revert` has written this state, and so put one of the writer's back, the case is again as it was then.
+    fn go_back(&mut self, state: &State, content: Content) -> bool {
+        let is_its_write = |it: &Receipt| {
+            state.revision == it.revision.saturating_add(1)
+                && (self.latest.as_ref().and_then(|latest| latest.time)..=state.time).contains(&it.time)
+        };
+        let standing = content.hash.and_then(|hash| *self.written.get(&hash)?);
+        let Some(standing) =
+            standing.filter(|_| !self.was_reread && self.all_receipts.iter().any(is_its_write))
+        else {
+            return false;
+        };
+        (self.before, self.clean) = (standing.before, standing.clean);
+        self.flags().into_iter().zip(standing.flags).for_each(|(flag, then)| *flag = then);
+        true
+    }
+
+    /// After the state has been noted. `is_clean` if an earlier run has vouched for it.
+    fn note_content(&mut self, content: Content, is_blamed: bool, is_clean: bool) {
+        if is_blamed {
+            let standing =
+                Standing { before: self.before, clean: self.clean, flags: self.flags().map(|it| *it) };
+            let own = content.hash.filter(|_| content.hash != self.others_hash);
+            self.written.extend(own.map(|hash| (hash, Some(standing))));
+            return;
+        }
+        let was_written =
+            content.hash.and_then(|hash| self.written.get_mut(&hash)).map(Option::take).is_some();
+        // Deletions are all alike, and a counter or a set may pass through any state.
+        let is_telling = content.hash != Some(NO_MEMBERS) && content.editable.is_none();
+        (self.has_writers_value, self.others_hash) = (was_written && is_telling && !is_clean, content.hash);
+    }
+
     /// At the first state after one that an earlier run has undone: how many states lie between it and that run's write.
     fn take_receipt(&mut self, state: &State) -> Option<u64> {
         let (order, now) = (|it: &Receipt| (it.time, it.revision), (state.time, state.revision));
@@ -157,15 +226,15 @@ impl Cases {
     pub fn note(
         &mut self,
         change: &Change,
-        editable: Option<Editable>,
+        content: Content,
         blame: Blame,
         spot: Option<Spot>,
         forgotten_until: SystemTime,
     ) {
         let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) else { return };
-        let state = State::of(change);
+        let (state, editable) = (State::of(change), content.editable);
         if !change.deleted {
-            case.is_erased = spot.is_some() && change.value.is_none();
+            case.is_erased = content.hash.is_none();
         }
         if case.latest.as_ref() != Some(&state) {
             let is_blamed = blame == Blame::Writer;
@@ -175,7 +244,9 @@ impl Cases {
             let is_next = state.revision == 1
                 || missed_since_revert == Some(0)
                 || case.latest.as_ref().is_some_and(|it| state.follows(it, false, forgotten_until));
+            let is_put_back = !is_blamed && case.go_back(&state, content);
             match is_blamed {
+                _ if is_put_back => {}
                 true => case.note_blamed(&state, forgotten_until),
                 false => case.note_other(
                     &state,
@@ -185,6 +256,8 @@ impl Cases {
                     may_end_unseen_set,
                 ),
             }
+            let is_blamed = is_blamed || is_put_back;
+            case.note_content(content, is_blamed, missed_since_revert == Some(0));
             let editable = if state.version.is_some() { editable } else { case.editable };
             (case.latest, case.is_blamed, case.editable) = (Some(state), is_blamed, editable);
         }
@@ -234,7 +307,7 @@ mod tests {
                 let blame = if writer == "vandal" { Blame::Writer } else { Blame::Other };
                 cases.open(change, Blame::Writer);
                 cases.0.values_mut().for_each(|case| case.receipts.append(&mut receipts));
-                cases.note(change, Editable::of(change), blame, Some(Spot::default()), time(forgotten_until));
+                cases.note(change, Content::of(change), blame, Some(Spot::default()), time(forgotten_until));
             } else {
                 let span = ringkeep_core::Span::ALL.into();
                 cases

@@ -90,6 +90,9 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
         Ok(())
     })?;
     match last {
+        None if let Some(prefix) = archive.place.prefix.filter(|it| !key.starts_with(&it.0)) => {
+            words::note(&format!("the archive follows only the keys under {}", words::quoted(&prefix.0)));
+        }
         None => words::note(&format!("the archive has no change of {}", words::quoted(key))),
         Some(State { version: Some(_), .. }) if was_reread => {
             words::note("After that the key was gone, when its range was read again.");

@@ -2,6 +2,7 @@
 
 mod archive;
 mod cases;
+mod clocks;
 mod coverage;
 pub mod follow;
 pub mod history;

@@ -73,6 +73,12 @@ impl Moment {
         down.map(|((first, _), last)| Span::new(*first, last)).collect()
     }
 
+    pub fn ticks(&self) -> impl Iterator<Item = Tick> {
+        let tick =
+            |(_, since): &(Id, Since)| if let Since::Tick { tick, .. } = since { Some(*tick) } else { None };
+        self.cursor.steps.iter().filter_map(tick)
+    }
+
     pub fn place(&self, key: &[u8]) -> FeedPlace {
         let (steps, id) = (&self.cursor.steps, Id::of_key(key));
         let mut since = steps[steps.partition_point(|(first, _)| *first <= id) - 1].1;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const FILE: &str = "reverted.jsonl";
 
 /// The key's next state after that revision and time had none of the writer's work from `since` on.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Receipt {
     pub key: Blob,
     pub writer: String,
@@ -23,11 +23,11 @@ pub(super) struct Receipt {
 }
 
 /// All of each key's. One that can't be read only leaves its key in doubt.
-pub(super) fn load(archive: &Path, writer: &str, since: SystemTime) -> HashMap<Bytes, Vec<Receipt>> {
+pub(super) fn load(archive: &Path) -> HashMap<Bytes, Vec<Receipt>> {
     let bytes = fs::read(archive.join(FILE)).unwrap_or_default();
     let receipts = bytes.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<Receipt>);
     let mut by_key = HashMap::<_, Vec<_>>::new();
-    for receipt in receipts.filter(|it| it.writer == writer && it.since <= since) {
+    for receipt in receipts {
         by_key.entry(receipt.key.0.clone()).or_default().push(receipt);
     }
     by_key

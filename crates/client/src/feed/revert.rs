@@ -12,11 +12,11 @@ use ringkeep_core::{FeedStart, Id, Since, Tick};
 use ringkeep_json::{Blob, Change, ChangesRequest, cursor_text, parse_cursor};
 
 use super::archive::Reader;
-use super::cases::{Before, Blame, Cases, Editable};
+use super::cases::{Before, Blame, Cases, Content};
 use super::coverage::Coverage;
 use super::receipts::{self, Receipt};
 use super::source::Source;
-use super::{Line, Moment, describe_lag};
+use super::{Line, Moment, clocks, describe_lag};
 use crate::backup::{self, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -34,7 +34,7 @@ pub struct Args {
     writer: String,
     /// Undo those from this time on: 2027-01-08T09:30:00Z, a date in UTC, seconds since 1970, or how long ago, as 2h
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: SystemTime,
+    since: Start,
     /// Only keys that start with P
     #[arg(long, value_name = "P", value_parser = prefix_parser())]
     prefix: Option<Blob>,
@@ -45,7 +45,14 @@ pub struct Args {
     patience: Patience,
 }
 
-fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+#[derive(Clone, Copy, Debug)]
+struct Start {
+    time: SystemTime,
+    /// Whether it rests on this machine's clock.
+    is_age: bool,
+}
+
+fn parse_time(text: &str) -> Result<Start, &'static str> {
     // A year, or an age without its unit, would reach back to the archive's beginning.
     let is_date = text.parse::<jiff::civil::Date>().is_ok();
     if !is_date && text.parse().is_ok_and(|seconds: f64| seconds > 0.0 && seconds < 1e9) {
@@ -58,16 +65,17 @@ fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     let since_1970 = || UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
     let ago =
         || SystemTime::now().checked_sub(humantime::parse_duration(text.trim_end_matches(" ago")).ok()?);
-    let time = date.map(|it| UNIX_EPOCH + Duration::from_millis(it as u64)).or_else(since_1970).or_else(ago);
+    let given = date.map(|it| UNIX_EPOCH + Duration::from_millis(it as u64)).or_else(since_1970);
+    let time = given.or_else(ago);
     if time.is_some_and(|time| time > SystemTime::now()) {
         return Err(
-            "that is in the future; a number counts seconds since 1970, and a time with no offset is in UTC",
+            "that is in the future by this machine's clock; a number counts seconds since 1970, and a time with no offset is in UTC",
         );
     }
     // A change's time is cut to milliseconds.
     let millis = time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
     millis
-        .map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
+        .map(|millis| Start { time: UNIX_EPOCH + Duration::from_millis(millis), is_age: given.is_none() })
         .ok_or("give a time such as 2027-01-08T09:30:00Z, or how long ago, such as 2h")
 }
 
@@ -75,7 +83,7 @@ impl Args {
     fn blame(&self, change: &Change) -> Blame {
         let is_asked_about = self.prefix.as_ref().is_none_or(|prefix| change.key.0.starts_with(&prefix.0));
         match change.writer.as_ref() == Some(&self.writer) {
-            _ if !is_asked_about || change.moment() < Some(self.since) => Blame::None,
+            _ if !is_asked_about || change.moment() < Some(self.since.time) => Blame::None,
             true => Blame::Writer,
             false => Blame::Other,
         }
@@ -84,8 +92,8 @@ impl Args {
 
 /// What the ring has seen since the archive's cursor.
 struct News {
-    /// The writer's changes, and those of keys that it has changed. Of a value, only its [`Editable`] is kept.
-    lines: Vec<(Line, Option<Editable>)>,
+    /// The writer's changes, and those of keys that it has changed. Of a value, only its [`Content`] is kept.
+    lines: Vec<(Line, Content)>,
     forgotten_until: SystemTime,
     is_lagging: bool,
     end: Option<Moment>,
@@ -118,7 +126,7 @@ async fn catch_up(
     }
     let (mut lines, mut cursor, mut has_begun) = (Vec::new(), archive.place.cursor.clone(), false);
     if !coverage.reaches_back() {
-        cursor = rewind(&cursor, args.since)?;
+        cursor = rewind(&cursor, args.since.time)?;
     }
     let (mut source, mut forgotten_until) = (Source::new(client), UNIX_EPOCH);
     loop {
@@ -128,17 +136,17 @@ async fn catch_up(
         let told = reply.forgotten_until.as_ref().and_then(|time| humantime::parse_rfc3339(time).ok());
         forgotten_until = forgotten_until.max(told.unwrap_or_else(SystemTime::now));
         for mut line in Line::take_from(&mut reply) {
-            let mut editable = None;
+            let mut content = Content::default();
             match &mut line {
                 Line::Change(change) => {
                     cases.open(change, args.blame(change));
-                    editable = Editable::of(change);
+                    content = Content::of(change);
                     change.value = None;
                 }
                 Line::Reread(reread) => coverage.note(reread, SystemTime::now()),
             }
             if !matches!(&line, Line::Change(change) if !cases.0.contains_key(&Id::of_key(&change.key.0))) {
-                lines.push((line, editable));
+                lines.push((line, content));
             }
         }
         if reply.caught_up {
@@ -155,27 +163,34 @@ async fn catch_up(
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
-    let (archive, mut cases) = (Reader::open(&args.archive)?, Cases::default());
-    archive.scan_since(args.since, |line| {
+    let (began, archive, mut cases) = (SystemTime::now(), Reader::open(&args.archive)?, Cases::default());
+    archive.scan_since(args.since.time, |line| {
         if let Line::Change(change) = line {
             cases.open(&change, args.blame(&change));
         }
     })?;
-    let mut coverage = Coverage::of(&archive, args.since)?;
+    let mut coverage = Coverage::of(&archive, args.since.time)?;
     let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
-    let mut earlier = receipts::load(&args.archive, &args.writer, args.since);
-    cases.0.values_mut().for_each(|case| case.receipts = earlier.remove(&case.key.0).unwrap_or_default());
+    if args.since.is_age {
+        clocks::check(&client, news.end.as_ref(), began).await?;
+    }
+    let mut earlier = receipts::load(&args.archive);
+    for case in cases.0.values_mut() {
+        case.all_receipts = earlier.remove(&case.key.0).unwrap_or_default();
+        let covers_this_run = |it: &&Receipt| it.writer == args.writer && it.since <= args.since.time;
+        case.receipts = case.all_receipts.iter().filter(covers_this_run).cloned().collect();
+    }
     let keys = Vec::from_iter(cases.0.values().map(|case| case.key.clone()));
-    let mut note = |line: &Line, editable, spot| match line {
-        Line::Change(change) => cases.note(change, editable, args.blame(change), spot, news.forgotten_until),
-        Line::Reread(reread) => cases.note_reread(reread, args.since),
+    let mut note = |line: &Line, content, spot| match line {
+        Line::Change(change) => cases.note(change, content, args.blame(change), spot, news.forgotten_until),
+        Line::Reread(reread) => cases.note_reread(reread, args.since.time),
     };
     archive.find(keys.iter().map(|key| &key.0[..]), |spot, line| {
-        let editable = if let Line::Change(change) = &line { Editable::of(change) } else { None };
-        note(&line, editable, Some(spot));
+        let content = if let Line::Change(change) = &line { Content::of(change) } else { Content::default() };
+        note(&line, content, Some(spot));
         Ok(())
     })?;
-    news.lines.iter().for_each(|(line, editable)| note(line, *editable, None));
+    news.lines.iter().for_each(|(line, content)| note(line, *content, None));
 
     let mut plan = BufWriter::new(tempfile::tempfile().context("can't make a temporary file")?);
     let (mut planned, mut doubtful, mut overtaken) = (0, 0, 0);
@@ -187,6 +202,13 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             doubtful += 1;
             words::note(&format!(
                 "{key} is left as it is: another writer's edit has kept this one's work in it, unless that was a repair"
+            ));
+            continue;
+        }
+        if case.has_writers_value && !case.is_blamed {
+            doubtful += 1;
+            words::note(&format!(
+                "{key} is left as it is: another writer has put back a value of this one's, perhaps from a backup"
             ));
             continue;
         }
@@ -246,6 +268,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             }
             Before::Nothing => None,
         };
+        if case.has_writers_value {
+            doubtful += u64::from(!case.has_gap && !case.may_be_mixed);
+            words::note(&format!("{key} goes back to a value that this writer had written too"));
+        }
         if case.has_gap {
             words::note(&format!(
                 "{key} goes back to its last archived state: the archive may have missed a later one"
@@ -263,7 +289,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             receipts.push(Receipt {
                 key,
                 writer,
-                since: args.since,
+                since: args.since.time,
                 revision: latest.revision,
                 time: latest.time,
             });
@@ -283,12 +309,20 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     } else {
         String::new()
     };
-    let since = humantime::format_rfc3339_seconds(args.since);
+    let since = humantime::format_rfc3339_seconds(args.since.time);
     words::note(&format!(
         "{} has changed {} since {since}: {planned} to revert, {overtaken} changed by others since, {doubtful} in doubt{besides}.",
         words::quoted(args.writer.as_bytes()),
         words::count(changed as u64, "key"),
     ));
+    let asked = args.prefix.clone().unwrap_or_default();
+    let narrower = archive.place.prefix.as_ref().filter(|followed| !asked.0.starts_with(&followed.0));
+    if let Some(followed) = narrower {
+        words::note(&format!(
+            "That is only of the keys under {}, as the archive follows no others. If that is meant, pass it as --prefix.",
+            words::quoted(&followed.0)
+        ));
+    }
     let mut plan = plan.into_inner()?;
     plan.rewind()?;
     let job = Job {
@@ -313,7 +347,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         words::note(&format!("Another run may doubt these keys, as the archive can't note them: {error}"));
     }
     let exit = exit?;
-    Ok(if exit == Exit::Done && (doubtful + blind_spans > 0 || news.is_lagging) {
+    Ok(if exit == Exit::Done && (doubtful + blind_spans > 0 || news.is_lagging || narrower.is_some()) {
         Exit::Problems
     } else {
         exit
@@ -324,9 +358,9 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 fn a_time_may_be_written_in_the_usual_ways() {
     let time = UNIX_EPOCH + Duration::from_secs(1_736_294_400);
     for text in ["2025-01-08", "2025-01-08T00:00:00Z", "2025-01-08 01:00:00.0004+01:00", "1736294400.0"] {
-        assert_eq!(parse_time(text), Ok(time), "{text}");
+        assert_eq!(parse_time(text).map(|it| it.time), Ok(time), "{text}");
     }
-    assert_eq!(parse_time("2h").unwrap().elapsed().unwrap().as_secs() / 60, 120);
+    assert_eq!(parse_time("2h").unwrap().time.elapsed().unwrap().as_secs() / 60, 120);
     assert!(
         ["", "yesterday", "-1", "1e99", "2027", "30", "202701"].iter().all(|text| parse_time(text).is_err())
     );

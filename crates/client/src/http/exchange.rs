@@ -119,7 +119,8 @@ impl Client {
             .flat_map(|it| it.split(','))
             .find_map(|it| it.trim().strip_prefix("tail;dur=")?.parse().ok());
         let tail = Duration::from_millis(tail.unwrap_or(0));
-        let reply = Reply { node: to.url.clone(), sent, version, tail, body };
+        let date = head.headers.get("date").and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
+        let reply = Reply { node: to.url.clone(), sent, version, tail, date, body };
         match head.status.is_success() {
             true => Ok(reply),
             false => Err(reply.json().map_or_else(

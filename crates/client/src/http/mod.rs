@@ -116,6 +116,8 @@ pub struct Reply {
     pub version: Option<String>,
     /// How long a batch waited for its slowest items, once most had their outcomes.
     pub tail: Duration,
+    /// By the node's clock.
+    pub date: Option<std::time::SystemTime>,
     pub body: Bytes,
 }
 

@@ -1,4 +1,4 @@
-//! Notices an export that ends early, with neither a manifest nor marks to say so.
+//! Notices an export that ends early or has a long gap, with neither a manifest nor marks to say so.
 //!
 //! An export is in the order of its keys' IDs, and those are spread evenly. So its last comes close to the highest.
 
@@ -11,6 +11,8 @@ const FALSE_ALARMS: f64 = 1e-9;
 pub struct Extent {
     ends: Option<(Id, Id)>,
     records: u64,
+    /// The longest between two neighbours.
+    gap: u128,
 }
 
 impl Extent {
@@ -18,8 +20,12 @@ impl Extent {
     pub fn with(self, key: &[u8]) -> Option<Extent> {
         let (id, records) = (Id::of_key(key), self.records + 1);
         match self.ends {
-            None => Some(Extent { ends: Some((id, id)), records }),
-            Some((first, last)) => (last < id).then_some(Extent { ends: Some((first, id)), records }),
+            None => Some(Extent { ends: Some((id, id)), records, gap: 0 }),
+            Some((first, last)) => (last < id).then_some(Extent {
+                ends: Some((first, id)),
+                records,
+                gap: self.gap.max(last.distance_to(id)),
+            }),
         }
     }
 
@@ -28,6 +34,12 @@ impl Extent {
     pub fn missing_share(&self) -> Option<f64> {
         let [before, after] = self.missing_ends()?;
         after.filter(|_| before.is_none())
+    }
+
+    pub fn has_gap(&self) -> bool {
+        let Some((first, last)) = self.ends.filter(|_| self.records > 2) else { return false };
+        let (share, records) = (self.gap as f64 / first.distance_to(last) as f64, self.records as f64);
+        records * (1.0 - share).powf(records - 2.0) < FALSE_ALARMS
     }
 
     fn missing_ends(&self) -> Option<[Option<f64>; 2]> {
@@ -44,12 +56,14 @@ fn no_whole_export_is_taken_for_a_cut_one() {
     for records in 0..300 {
         let mut keys = Vec::from_iter((0..records).map(|number| format!("{records}/{number}")));
         keys.sort_by_cached_key(|key| Id::of_key(key.as_bytes()));
-        let missing = |keys: &[String]| {
-            keys.iter()
-                .try_fold(Extent::default(), |it, key| it.with(key.as_bytes()))
-                .unwrap()
-                .missing_share()
+        let extent = |keys: &[String]| {
+            keys.iter().try_fold(Extent::default(), |it, key| it.with(key.as_bytes())).unwrap()
         };
+        let missing = |keys: &[String]| extent(keys).missing_share();
+        assert!(!extent(&keys).has_gap());
+        assert!(
+            records < 150 || extent(&[&keys[..records / 4], &keys[records * 3 / 4..]].concat()).has_gap()
+        );
         assert_eq!(missing(&keys), None);
         assert!(records < 150 || missing(&keys[..records / 2]).is_some(), "{records}");
         assert_eq!(missing(&keys[records / 2..records * 3 / 4]), None);

@@ -263,9 +263,9 @@ impl Feed {
                         self.readers.rotate_left(1);
                     }
                     None => {
-                        let fault = reader.export_fault();
+                        let (fault, has_sums) = (reader.export_fault(), reader.has_sums());
                         self.readers.pop_front();
-                        self.report_early_end(fault);
+                        self.report_early_end(fault, has_sums);
                     }
                 }
                 continue;
@@ -301,8 +301,9 @@ impl Feed {
     }
 
     /// `fault` is what its marks show. Releases up to 0.4.1 wrote none, and none shows that later parts are missing.
-    fn report_early_end(&mut self, fault: Option<&str>) {
-        let missing = self.extent.take().and_then(|extent| extent.missing_share());
+    fn report_early_end(&mut self, fault: Option<String>, has_sums: bool) {
+        let extent = self.extent.take().unwrap_or_default();
+        let missing = extent.missing_share();
         let doubt = match (fault, missing) {
             _ if !self.may_end_early => return,
             (Some(fault), _) => format!("The input is an export that {fault}."),
@@ -312,6 +313,10 @@ impl Feed {
                 self.line,
                 (missing * 1e4).ceil() / 100.0
             ),
+            _ if !has_sums && extent.has_gap() => {
+                "The input is an export with no keys in a stretch of the ring: lines or parts are missing."
+                    .into()
+            }
             _ if self.silent_input.as_ref().is_some_and(|input| !is_vouched_for(input)) => {
                 "The input is empty, as an export is that was cut short at once.".into()
             }

@@ -174,17 +174,16 @@ pub async fn apply_file(client: Client, mut job: Job, ignore_base: bool, json: b
 fn ensure_whole(file: &Pinned, job: &Job) -> anyhow::Result<()> {
     // The next reading reports whatever stops this one.
     let Ok(mut reader) = Reader::new(file.whole(), &job.file, &job.input) else { return Ok(()) };
-    while let Ok(next) = reader.next_line() {
-        match (next, reader.export_fault()) {
-            (Some(_), _) => {}
-            (None, None) => break,
-            (None, Some(fault)) => bail!(
+    let end = std::iter::repeat_with(|| reader.next_line()).find(|next| !matches!(next, Ok(Some(_))));
+    match reader.export_fault().filter(|_| matches!(end, Some(Ok(None)))) {
+        Some(fault) => {
+            bail!(
                 "{} is an export that {fault}. To use it all the same, pass --ignore-manifest",
                 job.file.display()
-            ),
+            )
         }
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// With the manifest of `changes`, the ring must hold what they build on.

@@ -180,8 +180,12 @@ impl Reader {
     }
 
     /// At the input's end: why it is no whole export, if it has the marks of one.
-    pub fn export_fault(&self) -> Option<&'static str> {
+    pub fn export_fault(&self) -> Option<String> {
         self.lines.marks.fault().filter(|_| matches!(self.layout, Layout::Json))
+    }
+
+    pub fn has_sums(&self) -> bool {
+        self.lines.marks.have_sums()
     }
 
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
