@@ -388,7 +388,9 @@ def test_revert_counts_no_age_by_a_wrong_clock(named: Node, key: str, tmp_path: 
 
 def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
     revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
-    assert as_admin(named.url, "erase", key, f"--archive={tmp_path / 'a'}").returncode == 0
+    # In two steps, as the ring's part would name the gateways of earlier tests as away.
+    assert named.http("DELETE", f"/v1/keys/{key}", None, signed("admin")).status < 300
+    assert as_admin(named.url, "erase", key, f"--archive={tmp_path / 'a'}", "--archive-only").returncode == 0
     reverted = as_admin(named.url, *revert)
     assert (reverted.returncode, "it has been erased" in reverted.stderr) == (4, True)
     assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).status == 404
