@@ -16,6 +16,7 @@ from lab import Lab, is_listening
 
 KEY = "packages@example.org"
 CURRENT = run(RINGKEEP, "--version").split()[1].decode()
+UPGRADE = "/usr/libexec/ringkeep-apt-source/upgrade"
 MACHINES = [md5(str(number).encode()).hexdigest() for number in range(200)]
 # This machine's programs, with none of its sources of packages.
 ENTER_ROOT = """
@@ -49,6 +50,9 @@ class Repository:
             f"Package: ringkeep\nVersion: {version}\nArchitecture: all\n"
             f"Maintainer: Example Archive <{KEY}>\nDescription: a release\n"
         )
+        # With that, dpkg remembers a package that has been removed.
+        (tree / "DEBIAN/postrm").write_text("#!/bin/sh\n")
+        (tree / "DEBIAN/postrm").chmod(0o755)
         run("dpkg-deb", "--build", tree, self.folder / f"{version}.deb")
         return self.folder / f"{version}.deb"
 
@@ -70,7 +74,15 @@ class Machine:
         self.shell(f"dpkg -i /mnt/apt/ringkeep-apt-source.deb /mnt/{version}.deb")
 
     def after_a_night(self) -> str:
-        self.shell("apt-get update --error-on=any && unattended-upgrade")
+        self.shell("apt-get update --error-on=any")
+        return self.after_the_timers()
+
+    def after_the_timers(self) -> str:
+        """The system's, and then the source package's, once it has one."""
+        self.shell(f"unattended-upgrade; [ ! -e {UPGRADE} ] || {UPGRADE}")
+        return self.version()
+
+    def version(self) -> str:
         return self.shell("dpkg-query --show --showformat '${Version}' ringkeep")
 
     def offered(self, version: str) -> set[str]:
@@ -154,6 +166,32 @@ def test_a_release_that_only_crashes_is_not_promoted_and_its_fix_reaches_those_w
     assert machine.after_a_night() == CURRENT
 
 
+def test_a_release_that_is_withdrawn_after_the_lists_were_fetched_is_not_installed(
+    repository: Repository, machine: Machine
+) -> None:
+    repository.release("8.0.0")
+    machine.subscribe("8.0.0")
+    repository.release("9.0.0")
+    machine.shell(f"echo {min(machine.offered('9.0.0'))} >/etc/machine-id && apt-get update")
+    assert "Candidate: 9.0.0" in machine.shell("apt-cache policy ringkeep")
+    assert repository.publish("--withdraw", "9.0.0").returncode == 0
+    assert machine.after_the_timers() == "8.0.0"
+
+
+def test_another_repository_on_the_same_host_keeps_its_upgrades(
+    repository: Repository, machine: Machine
+) -> None:
+    repository.release("0.9.0")
+    machine.subscribe("0.9.0")
+    (mirror := repository.folder / "mirror").mkdir()
+    (mirror / "Packages").write_text(
+        "Package: other\nVersion: 2\nArchitecture: all\nFilename: other.deb\nSize: 1\n"
+    )
+    source = f"deb [trusted=yes] {repository.url.removesuffix('apt')}mirror ./"
+    machine.shell(f"echo '{source}' >/etc/apt/sources.list && apt-get update && {UPGRADE}")
+    assert "Candidate: 2" in machine.shell("apt-cache policy other")
+
+
 def test_the_fix_for_a_release_that_all_have_goes_in_stages(repository: Repository, machine: Machine) -> None:
     repository.release("0.9.0")
     machine.subscribe("0.9.0")
@@ -169,7 +207,9 @@ def test_a_machine_that_is_behind_takes_one_release_a_night(repository: Reposito
     assert [machine.after_a_night() for _ in range(3)] == ["0.9.1", "0.10.0", "0.10.0"]
 
     repository.release("0.11.0")
-    machine.shell("dpkg --purge ringkeep && apt-get update && apt-get install -y ringkeep")
+    machine.shell("dpkg -i /mnt/0.9.0.deb && dpkg --remove ringkeep")
+    machine.shell(f"{UPGRADE} && [ ! -e /var/lib/dpkg/info/ringkeep.md5sums ] && apt-get install -y ringkeep")
+    assert machine.version() == "0.10.0"
     assert machine.after_a_night() == "0.10.0"
     machine.shell("dpkg --remove ringkeep-apt-source && apt-get update --error-on=any")
 
@@ -185,7 +225,7 @@ def test_a_machine_that_subscribed_before_there_were_stages_joins_them(
     run("env", f"GNUPGHOME={repository.folder / 'keys'}", old / "packaging/publish-apt.sh", *arguments)
     machine.subscribe("0.4.0")
     repository.release("0.5.0")
-    assert [machine.after_a_night() for _ in range(3)] == ["0.4.0", "0.4.1", "0.4.1"]
+    assert [machine.after_a_night() for _ in range(3)] == ["0.4.1", "0.4.1", "0.4.1"]
 
 
 def test_a_release_whose_nodes_are_lost_is_not_promoted(lab: Lab) -> None:

@@ -12,8 +12,12 @@ chmod 755 "$stage"
     etc/apt/apt.conf.d)
 
 chooser=/usr/libexec/ringkeep-apt-source/choose-release
-install -D "$here/choose-release" "$stage$chooser"
-install -D -t "$stage/DEBIAN" "$here/postrm"
+units=$stage/usr/lib/systemd/system
+install -D -t "$stage${chooser%/*}" "$here/choose-release" "$here/upgrade"
+install -D -m 644 -t "$units" "$here/ringkeep-upgrade.service" "$here/ringkeep-upgrade.timer"
+mkdir "$units/timers.target.wants"
+ln -s ../ringkeep-upgrade.timer "$units/timers.target.wants"
+install -D -t "$stage/DEBIAN" "$here/postinst" "$here/postrm"
 gpg --export "$key" >"$stage/etc/apt/keyrings/ringkeep.gpg"
 cat >"$stage/etc/apt/sources.list.d/ringkeep.sources" <<SOURCES
 Types: deb
@@ -24,15 +28,17 @@ SOURCES
 cat >"$stage/etc/apt/preferences.d/ringkeep" <<PREFERENCES
 Explanation: The archive supplies this package and the release that 00-ringkeep-release names, and can replace no other.
 Package: ringkeep-apt-source
-Pin: origin "$site"
+Pin: release o=Ringkeep
 Pin-Priority: 500
 
 Package: *
-Pin: origin "$site"
+Pin: release o=Ringkeep
 Pin-Priority: -1
 PREFERENCES
 cat >"$stage/etc/apt/apt.conf.d/52ringkeep" <<CONFIGURATION
 Unattended-Upgrade::Origins-Pattern:: "origin=Ringkeep,site=$site";
+// ringkeep-upgrade.timer installs releases, as the lists may be a day old by now, and show one that was withdrawn.
+Unattended-Upgrade::Package-Blacklist:: "ringkeep\$";
 APT::Periodic::Update-Package-Lists "1";
 APT::Periodic::Unattended-Upgrade "1";
 APT::Update::Post-Invoke-Success:: "[ ! -x $chooser ] || $chooser";
