@@ -1,5 +1,7 @@
 # A recovery went on after its listed copies had expired
 
+> Superseded in part by [A recovery started a range empty beside its cached records](a-recovery-ignored-caches.md).
+
 **Found by** an independent test of the operator's tools, on real processes.
 
 **How it showed.** A range moved to newcomers, which all died. `recover` listed the former members' loose copies, and the operator took 40 s to answer. It started the range empty, and exited 0.

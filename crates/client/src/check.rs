@@ -176,11 +176,15 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     lines.extend(range.loose.iter().map(|Survivor { node, keys, .. }| {
         format!("    loose on   {}, up to {}", words::peer(node), count(*keys, "record"))
     }));
-    if range.survivors.is_empty() && range.loose.is_empty() {
+    lines.extend(range.cached.iter().map(|peer| format!("    cached on  {}", words::peer(peer))));
+    if range.survivors.is_empty() && range.loose.is_empty() && range.cached.is_empty() {
         lines.push("    no node that answers has a copy".into());
     }
     let recovery = match range.recovery_risk {
         _ if range.is_recovering => "is under way",
+        RecoveryRisk::AllRecords if !range.cached.is_empty() => {
+            "has only those spare records, which may be old, few or none"
+        }
         RecoveryRisk::AllRecords if !range.loose.is_empty() => {
             "keeps only those loose records, which may be few or none"
         }

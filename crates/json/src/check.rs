@@ -133,10 +133,13 @@ pub struct LostRange {
     pub end: RingId,
     /// The nodes that still hold a copy.
     pub survivors: Vec<Survivor>,
-    /// If no member has every record: the nodes that have records outside their ranges, as after a salvage, some of
-    /// which may be this range's. Each count is the most that could be.
+    /// If the members may lack writes: the nodes that have records outside their ranges, as after a move or a salvage,
+    /// some of which may be this range's. Each count is the most that could be.
     #[serde(default)]
     pub loose: Vec<Survivor>,
+    /// Likewise, the former members that may have its records in their caches. Those can be old.
+    #[serde(default)]
+    pub cached: Vec<Peer>,
     /// The members that don't answer.
     pub waiting_for: Vec<Peer>,
     /// Members that answer and have no vote: their disks were emptied, damaged or old, or they were long away.

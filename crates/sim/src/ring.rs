@@ -29,7 +29,7 @@ pub struct Ring {
     /// The newest records that recoveries did not serve.
     pub(crate) passed_over: Vec<crate::last_copies::LastCopy>,
     /// Otherwise the operator keeps the keys in doubt.
-    pub(crate) sets_doubts_aside: bool,
+    pub sets_doubts_aside: bool,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,

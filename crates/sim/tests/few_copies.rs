@@ -233,6 +233,37 @@ fn one_dead_node_of_a_stored_ring_stops_no_other_range() -> Checked {
     })
 }
 
+/// The authority signs that no range has under three seats, at some moment of their growth.
+#[test]
+fn ranges_that_the_ring_has_outgrown_are_lost_and_are_recovered_whole() -> Checked {
+    on_seeds(12, |seed| {
+        let is_lone = seed % 3 == 0;
+        let mut ring =
+            if is_lone { lone_node(WITH_TRAILS + seed)? } else { stored_ring(seed, seed as u8 % 3, 0..5)? };
+        if is_lone {
+            ring.raise_copies(3);
+            (1..3).for_each(|host| _ = ring.join_at(Id(host as u128 * (u128::MAX / 3)), host));
+        } else {
+            start_all(&mut ring);
+        }
+        let is_early = seed < 6;
+        if !is_early {
+            ring.run_for_changes(seed as u32, 8 * SECOND)?;
+        }
+        ring.running().into_iter().for_each(|m| ring.world.crash(m));
+        ring.world.settings.declares_growth_early = true;
+        start_all(&mut ring);
+        (1..ring.world.machines.len()).for_each(|m| ring.world.offer_seed(m, 0));
+        ring.run_for(30 * SECOND)?;
+        let orders = ring.draft_orders(0, &[Span::ALL])?;
+        if is_lone && is_early {
+            assert!(!orders.is_empty() && orders.iter().all(|order| order.is_intact), "seed {seed}");
+        }
+        assert!(ring.carry_out(0, &orders)?, "seed {seed}");
+        ring.finish()
+    })
+}
+
 /// The lone node is backed up just after its raise. The ring grows and writes every key again.
 fn grown_ring_and_backup(seed: u64) -> Checked<(Ring, Rows)> {
     let mut ring = lone_node(seed)?;

@@ -56,6 +56,22 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     assert_eq!(place.records(1).len(), 99);
 }
 
+/// To the three that are left, seven dead nodes look the same as a cut.
+#[test]
+fn recover_refuses_through_a_node_that_reaches_few_of_the_ring() {
+    let place = Place::founded(9);
+    let (mut ring, at) = (place.ring(10), place.at(0));
+    let records = place.load(0, 20);
+    place.settle(0..10);
+    // All stop before any range can move.
+    ring[3..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
+    ring.truncate(3);
+    place.fails(&format!("recover --data node0 --yes {at}"), "reaches only a small part of the ring");
+    assert_eq!(check(&place).unwrap().healthy_ranges, 0);
+    place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
+    assert_eq!(place.records(0), records);
+}
+
 #[test]
 fn an_undo_file_from_before_a_recovery_revives_nothing_and_a_new_one_does() {
     let place = Place::founded(3);

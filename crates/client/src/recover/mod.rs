@@ -1,6 +1,7 @@
 //! `recover`: the operator's way out when ranges have lost their quorum for good.
 
 mod outstanding;
+mod reach;
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -47,7 +48,10 @@ pub struct Args {
     /// Don't ask first
     #[arg(long)]
     yes: bool,
-    /// What to do with keys that a damaged disk may have seen deleted [default: name them, and leave their ranges alone]
+    /// Go ahead though most of the ring doesn't answer. Check first that it is not this node's network that is down
+    #[arg(long, conflicts_with = "intact")]
+    most_are_gone: bool,
+    /// What to do with keys that only a cache has, or that a damaged disk may have seen deleted [default: name them, and leave their ranges alone]
     #[arg(long, value_name = "CHOICE", conflicts_with = "intact")]
     doubtful: Option<Choice>,
 }
@@ -107,6 +111,9 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         let agreed = plan_of(range)?;
         date(&agreed, &check)?;
         tasks.push(Task { range, agreed, is_over: false });
+    }
+    if !args.most_are_gone && !tasks.iter().all(|task| is_intact(task.range)) {
+        reach::ensure_enough(&check)?;
     }
     if !tasks.is_empty() {
         warning(&tasks).iter().for_each(|line| note(line));
@@ -228,6 +235,7 @@ fn warning(tasks: &[Task]) -> Vec<String> {
             "  - keys whose deletion only they have come back;",
             "  - the same goes for what was only on a disk's damaged pages;",
             "  - a range with no copy starts empty.",
+            "A cache can be old, so a key that only a cache has is in doubt, and is not served unless you say so.",
             "If the missing nodes return later, they set their records of these ranges aside.",
             "If they can be brought back now, do that instead: it loses nothing.",
         ]
@@ -361,16 +369,20 @@ fn describe_doubts(doubts: &Doubts) -> Vec<String> {
     let unnamed = doubts.count.saturating_sub(lines.len() as u64);
     lines.extend((unnamed > 0).then(|| format!("and {unnamed} more")));
     lines.push(format!(
-        "A damaged disk can't tell whether it lost {} or saw them deleted. {}",
-        count(doubts.count, "key"),
+        "The copies can't show whether {} should be served. A key is named if:",
+        count(doubts.count, "key")
+    ));
+    lines.push("  - its newest state is only in a former member's cache, and may have been replaced or deleted since;".into());
+    lines.push(format!(
+        "  - a damaged disk can't tell whether it lost the key or saw it deleted. {}",
         match doubts.deleted {
-            0 => "Nothing shows that any was deleted.".into(),
-            deleted => format!("By its counts, about {deleted} had been deleted."),
+            0 => "Nothing shows that any was deleted;".into(),
+            deleted => format!("By its counts, about {deleted} had been deleted;"),
         }
     ));
     lines.extend(
         [
-            "A key is also named if its copies differ, and an earlier release left one with no date.",
+            "  - or its copies differ, and nothing shows which is right.",
             "Nothing was changed in their ranges. Run this again with one of:",
             "  --doubtful keep       to serve them all, so that any that were deleted come back;",
             "  --doubtful set-aside  to serve none. `ringkeep set-aside` then reads them on the new members.",

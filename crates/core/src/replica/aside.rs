@@ -4,7 +4,8 @@
 //! that for whatever descends from the roster that wrote the record. A recovery breaks the descent.
 
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Notice, Record, Span, Stamp};
+use crate::rules::Slot;
+use crate::types::{Id, Intake, Notice, Record, Span, Stamp, kept};
 use crate::wire::Unproven;
 
 /// How many full buckets of records are moved in one step.
@@ -22,6 +23,34 @@ fn is_unproven(env: &Env, unproven: Option<Unproven>, id: Id, stamp: Stamp) -> b
     }
 }
 
+/// The epoch of an ID's latest recovery, if that never took this node's spare copies into account, and the node has had
+/// no part in the range since.
+pub(super) fn unheeding_recovery(env: &Env, id: Id) -> Option<u64> {
+    let (held, fence) = match env.disk.slots.get(id) {
+        Some((_, Slot::Held(held))) => (held.roster.sure_recoveries(Span::point(id)), 0),
+        Some((_, Slot::Fence(fence))) => (Vec::new(), *fence),
+        None => (Vec::new(), 0),
+    };
+    let known = env.herald.known.within(Span::point(id)).chain(held);
+    env.disk
+        .spares
+        .unheeding(id, known)
+        .filter(|epoch| *epoch > fence && kept("an-unread-spare-is-set-aside"))
+}
+
+/// Whether a spare record of that date may have been lost in such a recovery.
+pub(super) fn is_passed_over(env: &Env, id: Id, date: Option<Stamp>) -> bool {
+    unheeding_recovery(env, id).is_some_and(|epoch| date.is_none_or(|date| date.ballot.epoch < epoch))
+}
+
+fn is_passed_over_spare(env: &mut Env, id: Id) -> bool {
+    let is_spare = env.disk.slots.holding(id).is_none_or(|(_, held)| held.hollow);
+    is_spare && unheeding_recovery(env, id).is_some() && {
+        let date = env.disk.dates(Span::point(id)).and_then(|dates| *dates.first()?);
+        is_passed_over(env, id, date)
+    }
+}
+
 /// Call it before a key's record gives way to `new`.
 pub(super) fn keep_if_unproven(
     env: &mut Env,
@@ -32,7 +61,7 @@ pub(super) fn keep_if_unproven(
 ) {
     env.disk.keep_if_made_up(id, old, new);
     if let Some(old) = old.filter(|old| !old.is_grave() && new.is_none_or(|new| new.version != old.version))
-        && is_unproven(env, unproven, id, stamp)
+        && (is_unproven(env, unproven, id, stamp) || is_passed_over_spare(env, id))
     {
         keep(env, (id, stamp), old.clone());
     }

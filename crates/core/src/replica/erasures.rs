@@ -191,7 +191,7 @@ mod tests {
             let (id, first) = record(&key, 1);
             disk.set_aside(id, Stamp::default(), first.clone());
             disk.set_aside(id, Stamp::default(), record(&key, 2).1);
-            disk.put_cached(id, &first);
+            disk.put_cached(id, &first, None);
             let mended = Record { value: "other bytes".into(), ..first.clone() }.with_sum();
             let states = [None, Some(first.with_sum()), Some(mended), Some(record(&key, 3).1)];
             for pair in states.windows(2) {

@@ -8,15 +8,20 @@ use crate::replica::env::Env;
 use crate::replica::orderer::Orderer;
 use crate::replica::recovery::{Recovery, is_under_way};
 use crate::rules::recovery::may_have_written;
-use crate::types::{Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock};
+use crate::types::{Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Stall, Standing, Stock};
 
 const ABSENCES_MAX: usize = 8;
 
 pub(crate) fn report(env: &mut Env, orderer: &Orderer, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
     for (span, holding) in env.disk.slots.pieces(Span::ALL) {
-        let (waiting_for, mut stall) = election.explain_stall(span, env.cx.now).unzip();
         let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
+        // It serves nothing and can't grow, though every member answers.
+        let outgrown = env.cx.config.has_outgrown(&holding.roster).then(|| {
+            let restarted = Vec::from_iter((!is_fresh).then(|| env.cx.me.clone()));
+            (Vec::new(), Stall { restarted, has_every_write: !holding.blank, ..Stall::default() })
+        });
+        let (waiting_for, mut stall) = election.explain_stall(span, env.cx.now).or(outgrown).unzip();
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
         let is_half_recovered = (env.disk.slots.held(span)).any(|(at, part)| {
             (part.seal_state.is_under_recovery() || env.disk.drafts.is_pledged(at)) && !part.blank
@@ -110,7 +115,7 @@ fn absences(env: &Env, span: Span) -> Vec<(Span, u64)> {
 }
 
 /// Call it after [`report`], which cuts the digest index where the ranges end.
-pub(crate) fn take_stock(env: &Env, recovery: &Recovery) -> Stock {
+pub(crate) fn take_stock(env: &Env, recovery: &Recovery, cached: Vec<Span>) -> Stock {
     let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
     let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
     let unslotted =
@@ -127,6 +132,7 @@ pub(crate) fn take_stock(env: &Env, recovery: &Recovery) -> Stock {
         wall_clock: Some(env.cx.mark().0 / 1_000_000),
         progress: Some(env.disk.history.progress()),
         loose,
+        cached: Some(cached),
         salvaged: unslotted.clone().flat_map(|part| env.disk.stretches(part)).collect(),
         salvaged_absences: unslotted.flat_map(|part| absences(env, part)).collect(),
         awaits_room: env.disk.awaits_room && env.cx.me.intake == Intake::Spent,

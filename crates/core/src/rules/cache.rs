@@ -1,7 +1,7 @@
 //! Rule 17: a former member's cache is no copy of the range. It only spares a source the sending of records.
 //!
 //! A pull offers the fingerprints of what is cached, and the source answers with those that it has no record for.
-//! Nothing else reads a cache, so a node's records are never any that it could not have been sent.
+//! Only a recovery reads it otherwise, so a node's records are never any that it could not have been sent.
 
 use crate::types::kept;
 

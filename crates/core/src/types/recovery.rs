@@ -94,7 +94,7 @@ pub struct RecoveryOrder {
     pub names_had: u32,
 }
 
-/// What to do with a key that a damaged disk may have seen deleted, or may merely have lost.
+/// What to do with a key that may have been deleted, as one that only a cache has or that a damaged disk lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Doubtful {
@@ -127,6 +127,11 @@ impl RecoveryOrder {
     pub(crate) const LEASE: Duration = Duration::from_secs(10);
     /// An agent that has not run for so long acts on no order. A hold may take one lease to come, and lasts another.
     pub const SILENCE_MAX: Duration = Self::LIFE.saturating_add(Self::LEASE.saturating_mul(2));
+
+    /// Otherwise the members have every write, and only what counts as a vote is read.
+    pub(crate) fn reads_every_copy(&self) -> bool {
+        self.plan.merges && !self.is_intact
+    }
 }
 
 impl RecoveryPlan {

@@ -98,6 +98,9 @@ pub struct Stock {
     /// Release 0.4.0 tells none.
     #[n(9)]
     pub progress: Option<Progress>,
+    /// The spans in which it may have cached records. `None` from the releases that let no recovery read a cache.
+    #[n(10)]
+    pub cached: Option<Vec<Span>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

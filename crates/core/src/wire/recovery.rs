@@ -25,7 +25,8 @@ pub enum ToRecovery {
 #[rustfmt::skip]
 pub enum Errand {
     /// Calls the roll. A party also takes it as word that the agent is still at work.
-    #[n(0)] Call,
+    /// It names the recovery's epoch, if that reads the receiver's spare copies or has no need of them.
+    #[n(0)] Call(#[n(0)] Option<u64>),
     #[n(1)] Hold(#[n(0)] Box<Hold>),
     #[n(2)] List,
     #[n(3)] Lend(#[n(0)] Vec<Id>),
@@ -63,10 +64,22 @@ pub enum Done {
         #[cbor(n(2), default)] Vec<(Span, Stamp)>,
         #[cbor(n(3), default)] Vec<Shortfall>,
         #[cbor(n(4), default, skip_if = "Vec::is_empty")] Vec<(Span, Blindness)>,
+        #[n(5)] Option<CacheListing>,
     ),
     #[n(3)] Lent(#[n(0)] Vec<Record>),
     #[n(4)] Drafted,
     #[n(5)] Pledged,
+}
+
+/// What a node has cached in a span, if anything.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct CacheListing {
+    /// If the span's keys are listed: those that the node has no other record of.
+    #[n(0)] pub keys: BTreeMap<Id, Trace>,
+    #[n(1)] pub bytes: u64,
+    /// Whether there are too many to list.
+    #[n(2)] pub is_long: bool,
 }
 
 /// A node, and what it holds of a span.

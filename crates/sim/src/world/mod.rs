@@ -55,6 +55,8 @@ pub struct Settings {
     pub replicas: u8,
     /// Whether a ring that begins with three copies has signed so.
     pub declares_growth: bool,
+    /// Whether it has signed that of a ring with fewer copies too, as the commands of 0.5.0 could.
+    pub declares_growth_early: bool,
     pub table_capacity: usize,
     pub copy_rate: Option<u64>,
     pub tuning: Tuning,
@@ -108,6 +110,7 @@ impl Default for Settings {
         Settings {
             replicas: 3,
             declares_growth: true,
+            declares_growth_early: false,
             table_capacity: 0,
             copy_rate: Some(1_000_000),
             tuning: Tuning { bucket_records_max: 4, ..Tuning::default() },
@@ -314,7 +317,7 @@ impl World {
             trails: settings.trails.clone(),
             requires_0_5: switch.is_some(),
             requires_0_5_1: switch >= Some(ringkeep_core::Release::SWITCH_0_5_1),
-            has_grown: self.first_replicas >= 3 && settings.declares_growth,
+            has_grown: self.first_replicas >= 3 && settings.declares_growth || settings.declares_growth_early,
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
     }

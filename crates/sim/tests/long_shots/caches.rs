@@ -1,4 +1,4 @@
-//! A former member's cache spares a copy, and counts for nothing else.
+//! A former member's cache spares a copy, and casts no vote.
 
 use std::time::Duration;
 
@@ -80,7 +80,7 @@ fn a_second_absence_copies_only_what_has_changed_even_after_a_restart() -> Check
 
 /// The range is lost whole, after half of its keys were deleted. The cache has them all.
 #[test]
-fn no_recovery_finds_a_cache() -> Checked {
+fn no_recovery_serves_a_cached_key_unasked() -> Checked {
     for way in ["as it is", "salvaged", "seated"] {
         let (mut ring, span, keys) = after_an_absence(settings())?;
         write(&mut ring, &keys[..KEYS / 2], false)?;
@@ -101,6 +101,7 @@ fn no_recovery_finds_a_cache() -> Checked {
         ring.world.lift_snares();
         ring.run_for(30 * SECOND)?;
         ring.allow_loss();
+        ring.sets_doubts_aside = true;
         assert!(ring.recover(0, span)?, "{way}");
         assert_absent(&mut ring, &keys[..KEYS / 2])?;
     }

@@ -529,7 +529,7 @@ fn a_key_whose_deletion_was_lost_together_with_its_digest_is_named() -> Checked 
     Ok(())
 }
 
-/// The range moves to three newcomers, which die. Its former members purge their copies 30 s after the move.
+/// The range moves to three newcomers, which are cut off. If they are back for a while, its former members purge their copies.
 #[test]
 fn a_recovery_does_not_go_on_once_the_loose_copies_that_it_listed_have_expired() -> Checked {
     for (wait, is_recovered) in [(0, true), (40 * SECOND, false)] {
@@ -538,11 +538,13 @@ fn a_recovery_does_not_go_on_once_the_loose_copies_that_it_listed_have_expired()
         let span = Span::new(span.first, Id(span.last.0 - 3));
         ring.wait(|ring| (1..4).all(|m| ring.range_at(m, &keys[0]).is_none()))?;
         ring.allow_loss();
-        newcomers.into_iter().for_each(|m| ring.world.destroy(m));
+        ring.world.cuts = vec![Cut::Apart(newcomers.to_vec())];
         ring.run_for(8 * SECOND)?;
         let orders = ring.draft_orders(0, &[span])?;
         assert!(!orders[0].plan.others.is_empty());
+        ring.world.cuts.clear();
         ring.run_for(wait)?;
+        newcomers.into_iter().for_each(|m| ring.world.destroy(m));
         assert_eq!(ring.carry_out(0, &orders)?, is_recovered);
         for key in keys.iter().filter(|_| is_recovered) {
             assert!(ring.version(0, key)?.is_some());

@@ -17,6 +17,7 @@ mod restarts;
 mod reverted_members;
 mod routes;
 mod settling;
+mod spare_copies;
 mod stale_copies;
 mod tidings;
 mod withdrawn;

@@ -402,7 +402,7 @@ fn full_newcomers_that_lack_nothing_are_seated() -> Checked {
     ring.world.lift_snares();
     [0, 4, 5].into_iter().for_each(|m| ring.world.set_intake(m, Intake::Full));
     let orders = ring.draft_orders(0, &[range.span])?;
-    assert_eq!((orders[0].plan.members.len(), orders[0].plan.others.len()), (1, 0));
+    assert_eq!((orders[0].plan.members.len(), orders[0].plan.others.len()), (1, 2));
     assert!(ring.carry_out(0, &orders)?);
     range.assert_whole(&mut ring)
 }

@@ -16,12 +16,14 @@ use crate::types::{
     BUCKET_LEN_MAX, Doubtful, Doubts, Id, RESERVED_KEYS, Record, RecoveryOrder, Roster, Span, Stamp, Summary,
     Time, kept, ms, reserved_key, secs,
 };
-use crate::wire::{Done, Errand, Presence, ToRecovery};
+use crate::wire::{CacheListing, Done, Errand, Presence, ToRecovery};
 
 const PAGES_AT_ONCE: usize = 16;
 /// Unless it has only one key.
 const PAGE_LEN_MAX: u64 = 3 * BUCKET_LEN_MAX;
 const FAN_OUT: u64 = 32;
+/// Nothing counts a cache's rows.
+const CACHE_FAN_OUT: u64 = 8;
 /// The bytes a second at which a page's records are still waited for.
 const RATE_MIN: u64 = 64 << 10;
 /// For each page, with no answer to any. Time would not do, as other recoveries may have the line for long.
@@ -69,6 +71,7 @@ struct Listing {
     as_of: Vec<(Span, Stamp)>,
     shortfalls: Vec<Shortfall>,
     blind: Vec<(Span, Blindness)>,
+    cache: CacheListing,
 }
 
 type Listings = BTreeMap<Id, Listing>;
@@ -78,7 +81,9 @@ type Traces = BTreeMap<Id, Vec<Trace>>;
 /// `None` if the span is too long for some party to list.
 fn traces(nodes: &[Id], listings: &Listings) -> Option<Traces> {
     let listed: Vec<_> = nodes.iter().map(|node| listings[node].keys.as_ref()).collect::<Option<_>>()?;
-    let keys: BTreeSet<Id> = listed.iter().flat_map(|keys| keys.keys().copied()).collect();
+    let cached = listings.values().map(|listing| &listing.cache.keys);
+    let keys: BTreeSet<Id> =
+        listed.iter().copied().chain(cached).flat_map(|keys| keys.keys().copied()).collect();
     let of_key = |id| {
         let trace = |(node, keys): (&Id, &&BTreeMap<Id, Trace>)| Trace {
             as_of: listings[node].as_of.iter().find(|(part, _)| part.contains(id)).map(|(_, stamp)| *stamp),
@@ -106,7 +111,8 @@ enum Step {
     /// With the keys in which each seat differs from the draft, and those in doubt.
     Borrowing {
         doubted: Vec<Id>,
-        /// A discredited copy's records, by party and key. They are set aside, whatever the order says.
+        /// A discredited copy's records, and cached ones that may be newer than the draft's, by party and key.
+        /// They are set aside, whatever the order says.
         passed_over: BTreeMap<(Id, Id), Option<Record>>,
         differences: BTreeMap<Id, Vec<Id>>,
         records: BTreeMap<Id, Record>,
@@ -122,7 +128,7 @@ impl Page {
 
 impl Merge {
     pub fn new(order: &RecoveryOrder, roster: Roster) -> Merge {
-        let intact_only = order.is_intact || !order.plan.merges;
+        let intact_only = !order.reads_every_copy();
         let (span, surveys) = (order.span, Surveys::default());
         Merge {
             roster,
@@ -202,8 +208,11 @@ impl Merge {
         let Some(place) = self.pages.iter().position(is_asked) else { return };
         let page = &mut self.pages[place];
         match (&mut page.step, done) {
-            (Step::Listing(listings, _), Done::Listed(summary, keys, as_of, shortfalls, blind)) => {
-                _ = listings.insert(from, Listing { summary, keys, as_of, shortfalls, blind })
+            (Step::Listing(listings, _), Done::Listed(summary, keys, as_of, shortfalls, blind, cache)) => {
+                let cache = cache
+                    .filter(|_| !self.intact_only && kept("a-recovery-reads-caches"))
+                    .unwrap_or_default();
+                _ = listings.insert(from, Listing { summary, keys, as_of, shortfalls, blind, cache })
             }
             (Step::Borrowing { records, passed_over, .. }, Done::Lent(lent)) => {
                 for record in lent {
@@ -232,14 +241,16 @@ impl Merge {
             Step::Listing(listings, survey) => {
                 let nodes = Vec::from_iter(parties.peers().map(|party| party.id()));
                 let summaries = || listings.values().map(|listing| listing.summary);
-                let all_agree = summaries().all(|summary| Some(summary) == summaries().next());
+                let all_agree = summaries().all(|summary| Some(summary) == summaries().next())
+                    && listings.values().all(|it| it.cache.bytes == 0);
                 let is_blind = self.looks_for_doubts() && listings.values().any(|it| !it.blind.is_empty());
                 if all_agree && !is_blind && survey.is_none() && shortfalls(&listings).next().is_none() {
                     return None;
                 }
                 let buckets =
                     summaries().map(|it| it.buckets(env.cx.config.tuning.bucket_records_max)).max()?;
-                let mut parts = span.divide(buckets.min(FAN_OUT));
+                let least = if listings.values().any(|it| it.cache.is_long) { CACHE_FAN_OUT } else { 0 };
+                let mut parts = span.divide(buckets.clamp(least, FAN_OUT));
                 match (traces(&nodes, &listings), survey) {
                     (None, _) => {}
                     (Some(traces), Some(survey)) => {
@@ -353,35 +364,47 @@ impl Merge {
             let is_in_doubt = self.looks_for_doubts()
                 && (may_be_deleted() || survivors.is_guessed(traces, &proven))
                 && !is_the_rings_own(id);
-            let newest = survivors.clone().newest_record(traces, &proven, self.intact_only);
+            let outcome = survivors.clone().outcome(traces, &proven, self.intact_only);
             let due = traces
                 .iter()
                 .zip(splits)
-                .filter(|(it, _)| it.record == newest)
+                .filter(|(it, _)| it.record == outcome.record)
                 .min_by_key(|(_, split)| *split);
             let is_disputed = discredited.is_some() || due.is_some_and(|(_, is_split)| is_split);
             let is_in_doubt =
                 is_in_doubt || is_disputed && self.doubtful != Some(Doubtful::Keep) && !is_the_rings_own(id);
-            let (have, mut lack): (Vec<_>, Vec<_>) = nodes
-                .iter()
-                .zip(shown)
-                .partition(|(_, it)| due.is_some_and(|(due, _)| it.has_record_of(due)));
+
+            let cached = |node| listings[node].cache.keys.get(&id).copied().unwrap_or_default();
+            let cached = Vec::from_iter(nodes.iter().map(cached));
+            let believed = Vec::from_iter(bytes::mended(&cached).into_iter().map(|(trace, _)| trace));
+            let ruling = parties.survivors_at(id).heed_caches(outcome, &believed);
+            let is_in_doubt = is_in_doubt && ruling.taken.is_none()
+                || ruling.is_in_doubt && self.looks_for_doubts() && !is_the_rings_own(id);
+            let due = ruling.taken.map(|place| &believed[place]).or(due.map(|(due, _)| due));
+            let is_due = |it: &Trace| due.is_some_and(|due| it.has_record_of(due));
+            let newest = ruling.taken.map_or(outcome.record, |place| believed[place].record);
+
+            let (have, mut lack): (Vec<_>, Vec<_>) = nodes.iter().zip(shown).partition(|(_, it)| is_due(it));
             let loser = left_out.filter(|it| shown[*it].record.is_some_and(|own| Some(own) != newest));
-            if let Some(place) = loser {
+            let losers = Vec::from_iter(loser.into_iter().chain(ruling.passed_over));
+            for &place in &losers {
                 passed_over.insert((nodes[place], id), None);
                 loans.entry(nodes[place]).or_default().push(id);
             }
             doubted.extend(is_in_doubt.then_some(id));
-            if is_in_doubt || loser.is_some() {
+            if is_in_doubt || !losers.is_empty() {
                 lack.extend(&have);
             }
             lack.retain(|(node, _)| self.roster.seat_of(**node).is_some());
             lack.iter().for_each(|(node, _)| differences.entry(**node).or_default().push(id));
             if newest.is_some() && !lack.is_empty() {
-                loans.entry(*have[0].0).or_default().push(id);
+                let mut holders =
+                    have.into_iter().chain(nodes.iter().zip(&cached).filter(|(_, it)| is_due(it)));
+                loans.entry(*holders.next()?.0).or_default().push(id);
             }
         }
-        let len = loans.keys().map(|lender| listings[lender].summary.bytes).fold(0, u64::saturating_add);
+        let len_of = |lender| [listings[lender].summary.bytes, listings[lender].cache.bytes];
+        let len = loans.keys().flat_map(len_of).fold(0, u64::saturating_add);
         let errands = loans.into_iter().map(|(lender, keys)| (lender, Errand::Lend(keys)));
         let step = Step::Borrowing { doubted, passed_over, differences, records: BTreeMap::new() };
         (len <= PAGE_LEN_MAX || keys.len() <= 1).then(|| Page::new(span, step, errands, len))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::context::pace::RealTime;
 use crate::replica::aside;
-use crate::replica::disk::{Disk, Draft};
+use crate::replica::disk::{CachedRow, Disk, Draft};
 use crate::replica::env::Env;
 use crate::replica::orderer::Orderer;
 use crate::replica::transfer::Lead;
@@ -13,8 +13,8 @@ use crate::rules::recovery::Trace;
 use crate::rules::recovery::bytes::{Credit, Testimony};
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::rules::{Cell, Holding, Slot};
-use crate::types::{Contact, Id, Intake, RecoveryOrder, Span, Stamp, Summary, codec, kept};
-use crate::wire::{Done, Errand, Hold, Presence, ToRecovery};
+use crate::types::{BUCKET_LEN_MAX, Contact, Id, Intake, RecoveryOrder, Span, Stamp, Summary, codec, kept};
+use crate::wire::{CacheListing, Done, Errand, Hold, Presence, ToRecovery};
 
 pub(super) const LEASE: Duration = RecoveryOrder::LEASE;
 /// A span with more has only its summary sent.
@@ -30,10 +30,10 @@ pub(super) fn run(
 ) {
     let now = env.cx.pace.real_now();
     let done = match (errand, live_draft(env, span, nonce)) {
-        (Errand::Call, draft) => {
+        (Errand::Call(epoch), draft) => {
             draft.into_iter().for_each(|draft| draft.lapses_at = now + LEASE);
-            // That puts off the purge of loose records, which may be the last.
-            env.disk.slots.released.push(span);
+            let is_possible = |epoch: &u64| *epoch < RecoveryOrder::EPOCH_MAX;
+            epoch.filter(is_possible).into_iter().for_each(|epoch| env.disk.note_heeded(span, epoch));
             if env.cx.me.intake == Intake::Full {
                 // That cuts the index. It is seated only if it lacks nothing, which a rough summary may not show.
                 env.disk.summary(span);
@@ -188,13 +188,32 @@ fn read(disk: &mut Disk, span: Span) -> Option<(Summary, Option<Cells>, Vec<Shor
     Some((summary, if is_short { Some(disk.dated_cells(span)?) } else { None }, shortfalls))
 }
 
+/// A span's first cached rows, and whether they are all. `None` while they are fetched.
+fn read_cache(disk: &mut Disk, span: Span) -> Option<(BTreeMap<Id, CachedRow>, bool)> {
+    let (limit, len_max) = (LISTED_BUCKETS_MAX * disk.bucket_records_max(), BUCKET_LEN_MAX);
+    let (covered, rows) = disk.first_cached(span, limit as usize, len_max as usize)?;
+    let is_all = match span.without(covered).next() {
+        Some(rest) => disk.first_cached(rest, 1, 1)?.1.is_empty(),
+        None => true,
+    };
+    Some((rows.into_iter().collect(), is_all))
+}
+
 /// Reads what an errand will need.
 pub(crate) fn warm_up(disk: &mut Disk, span: Span, errand: &Errand) -> Option<()> {
-    if matches!(errand, Errand::List | Errand::Lend(_)) { read(disk, span).map(drop) } else { Some(()) }
+    let reads = matches!(errand, Errand::List | Errand::Lend(_));
+    if reads { read(disk, span).zip(read_cache(disk, span)).map(drop) } else { Some(()) }
 }
 
 fn list(env: &mut Env, span: Span) -> Option<Done> {
     let (summary, cells, shortfalls) = read(env.disk, span)?;
+    let (cached, is_all_cached) = read_cache(env.disk, span)?;
+    let cells = cells.filter(|_| is_all_cached);
+    let cache = (!cached.is_empty()).then(|| CacheListing {
+        bytes: cached.values().map(|row| row.record.len() as u64).sum(),
+        keys: cells.as_ref().map(|cells| trace_cache(env, cells, cached)).unwrap_or_default(),
+        is_long: !is_all_cached,
+    });
     let suspect = env.disk.altered_buckets(span);
     let credit = |id, stamp| match () {
         _ if env.disk.swept.contains(&id) && env.disk.slots.holding(id).is_some_and(|(_, it)| !it.hollow) => {
@@ -217,13 +236,33 @@ fn list(env: &mut Env, span: Span) -> Option<Done> {
         as_of,
         shortfalls,
         blind,
+        cache,
     ))
+}
+
+/// A record of the node's own came later than any that it cached. A disk that has been altered may have any date.
+fn trace_cache(env: &Env, own: &Cells, cached: BTreeMap<Id, CachedRow>) -> BTreeMap<Id, Trace> {
+    let trace = |(id, CachedRow { record, date })| {
+        let record = env.disk.summed(record);
+        let bytes = env.disk.has_sums.then(|| Testimony::of(&record, Credit::Restarted));
+        let cell = Cell { record: Some(record), ..Cell::default() };
+        (id, Trace { bytes, ..Trace::of(id, &cell, date.filter(|_| !env.disk.was_edited())) })
+    };
+    cached
+        .into_iter()
+        .filter(|(id, _)| own.get(id).is_none_or(|(cell, _)| cell.record.is_none()))
+        .map(trace)
+        .collect()
 }
 
 /// All of the records, or none.
 fn lend(env: &mut Env, span: Span, keys: &[Id]) -> Option<Done> {
-    let mut cells = read(env.disk, span)?.1?;
-    keys.iter().map(|id| cells.remove(id)?.0.record).collect::<Option<_>>().map(Done::Lent)
+    let (mut cells, mut cached) = (read(env.disk, span)?.1?, read_cache(env.disk, span)?.0);
+    let find = |id| {
+        let own = cells.remove(id).and_then(|(cell, _)| cell.record);
+        own.or_else(|| Some(env.disk.summed(cached.remove(id)?.record)))
+    };
+    keys.iter().map(find).collect::<Option<_>>().map(Done::Lent)
 }
 
 #[test]

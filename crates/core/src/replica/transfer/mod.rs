@@ -16,6 +16,7 @@ pub(crate) mod packing;
 pub(super) mod pages;
 mod puller;
 mod purge;
+mod quorums;
 mod source;
 mod window;
 
@@ -26,11 +27,12 @@ pub(crate) use self::orphans::has_orphans;
 pub(crate) use self::pacer::Lead;
 use self::puller::Puller;
 use self::purge::Purge;
+use self::quorums::Quorums;
 use self::source::Source;
 use crate::replica::dropped;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Neighbourhood, Sender};
+use crate::types::{Neighbourhood, Sender, Span};
 use crate::wire::{Report, ToTransfer};
 
 pub(crate) struct Transfer {
@@ -38,6 +40,7 @@ pub(crate) struct Transfer {
     source: Source,
     purge: Purge,
     cache: Cache,
+    quorums: Quorums,
     orphans: Orphans,
     is_stirred: bool,
 }
@@ -49,6 +52,7 @@ impl Transfer {
             source: Source::default(),
             purge: Purge::default(),
             cache: Cache::load(env),
+            quorums: Quorums::default(),
             orphans: Orphans::new(env.cx.now),
             is_stirred: false,
         }
@@ -62,6 +66,7 @@ impl Transfer {
             ToTransfer::Chunk(chunk) if env.disk.drafts.stands_still(chunk.span) => {}
             ToTransfer::Fill(fill) => {
                 let span = fill.route.span;
+                env.disk.spares.note_roster(span, &fill.route.roster);
                 self.puller.handle_fill(env, from, *fill);
                 if self.puller.spans().any(|job| job == span) {
                     self.purge.put_off(span);
@@ -78,17 +83,25 @@ impl Transfer {
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         self.is_stirred = true;
-        self.purge.pursue(env, &mut self.cache, self.puller.spans());
+        self.purge.pursue(env, &mut self.cache, &mut self.quorums, self.puller.spans());
         self.orphans.pursue(env);
         dropped::close_gaps(env);
     }
 
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
         self.orphans.handle_found(env, tag, found);
+        self.quorums.handle_found(env, tag, found);
     }
 
-    pub fn handle_report(&mut self, env: &mut Env, report: &Report) {
+    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
         self.orphans.handle_report(env, report);
+        if self.quorums.handle_report(env, from.id(), report) {
+            self.purge.look_now(env);
+        }
+    }
+
+    pub fn cached_spans(&self) -> Vec<Span> {
+        self.cache.spans()
     }
 
     /// The puller may have been waiting for the disk.

@@ -296,7 +296,7 @@ impl Puller {
                 .is_some()
             }) {
                 self.missing.remove(span.range());
-                cache.note_stored(env, tag, span);
+                cache.note_stored(env, tag, span, &stale);
                 let advanced = self.jobs.iter_mut().filter(|job| job.span.overlap(span).is_some());
                 advanced.for_each(|job| job.advanced_at = env.cx.now);
             }

@@ -1,14 +1,16 @@
 //! Deletes loose records that nobody wants any more: those of spans that have moved away, and of copies given up.
-//! The cache takes them, if it has room.
+//! The cache takes them, if it has room. They stay for as long as their range is not served.
 
 use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
 use super::cache::Cache;
+use super::quorums::{Quorums, Step};
+use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{Id, Span, Time, ms, secs};
+use crate::types::{Id, Intake, Span, Time, ms, secs};
 
 const LOOK_INTERVAL: Duration = secs(1);
 pub(super) const STEP_RECORDS: usize = 512;
@@ -28,14 +30,24 @@ impl Purge {
         self.due.remove(span.range());
     }
 
+    pub fn look_now(&mut self, env: &mut Env) {
+        self.look_at = env.cx.wake_after(Duration::ZERO);
+    }
+
     /// Deletes a little at a time.
-    pub fn pursue(&mut self, env: &mut Env, cache: &mut Cache, filling: impl Iterator<Item = Span>) {
+    pub fn pursue(
+        &mut self,
+        env: &mut Env,
+        cache: &mut Cache,
+        quorums: &mut Quorums,
+        filling: impl Iterator<Item = Span>,
+    ) {
         let now = env.cx.now;
         env.disk.slots.released.drain(..).for_each(|span| self.put_off(span));
         if now < self.look_at || env.disk.is_congested() {
             return;
         }
-        self.look_at = match cache.evict(env) {
+        self.look_at = match cache.evict(env, quorums) {
             None => now,
             Some(true) => env.cx.wake_after(STEP_INTERVAL),
             Some(false) => now + LOOK_INTERVAL,
@@ -51,19 +63,51 @@ impl Purge {
         let parts: Vec<_> = due.flat_map(|(span, _)| env.disk.slots.parts(span.into())).collect();
         // Only a fence shows that records are spare.
         for (part, _) in parts.into_iter().filter(|(_, slot)| matches!(slot, Some(Slot::Fence(_)))) {
-            let Some(records) = env.disk.records_up_to(part, STEP_RECORDS, STEP_LEN) else {
-                self.look_at = now;
-                return;
-            };
-            env.disk.remove_tombstones(part, |_| true);
-            if let Some((first, last)) = records.first().zip(records.last()) {
-                env.disk.history.note_purge(Span::new(first.0, last.0));
-                cache.keep(env, part, records.iter().map(|(id, _, record)| (*id, record)));
-                records.iter().for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
-                self.look_at = env.cx.wake_after(STEP_INTERVAL);
-                return;
+            match quorums.first_served(env, part, first_row) {
+                Some(Step::Done) => self.due.insert(part.range(), Time::NEVER),
+                Some(Step::Wait) => {}
+                Some(Step::Delete(served)) if lacks_room_to_set_aside(env, served) => {}
+                Some(Step::Delete(served)) => {
+                    let is_done = delete_first(env, cache, served).is_some();
+                    self.look_at = if is_done { env.cx.wake_after(STEP_INTERVAL) } else { now };
+                    return;
+                }
+                None => {
+                    self.look_at = now;
+                    return;
+                }
             }
-            self.due.insert(part.range(), Time::NEVER);
         }
     }
+}
+
+/// Until the store has merged, a moved record takes room twice.
+pub(super) fn lacks_room_to_set_aside(env: &mut Env, span: Span) -> bool {
+    let lacks = env.cx.me.intake == Intake::Spent && aside::unheeding_recovery(env, span.last).is_some();
+    env.disk.awaits_room |= lacks;
+    lacks
+}
+
+fn first_row(env: &mut Env, span: Span) -> Option<Option<Id>> {
+    let record = env.disk.records_up_to(span, 1, usize::MAX)?.first().map(|(id, ..)| *id);
+    Some(env.disk.tombstones(span).take(1).map(|(id, _)| id).chain(record).min())
+}
+
+/// `None` while the records are fetched.
+fn delete_first(env: &mut Env, cache: &mut Cache, span: Span) -> Option<()> {
+    let records = env.disk.records_up_to(span, STEP_RECORDS, STEP_LEN)?;
+    if let Some((first, last)) = records.first().zip(records.last()) {
+        let purged = Span::new(first.0, last.0);
+        let dates = env.disk.dates(purged)?;
+        let (passed_over, spare): (Vec<_>, Vec<_>) =
+            records.iter().zip(dates).partition(|((id, ..), date)| aside::is_passed_over(env, *id, *date));
+        for ((id, stamp, record), _) in passed_over {
+            aside::keep(env, (*id, *stamp), record.clone());
+        }
+        env.disk.history.note_purge(purged);
+        cache.keep(env, span, spare.into_iter().map(|((id, _, record), date)| (*id, record, date)));
+        records.iter().for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
+    }
+    env.disk.remove_tombstones(span, |_| true);
+    Some(())
 }

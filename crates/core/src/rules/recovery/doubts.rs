@@ -110,8 +110,7 @@ impl Survivors<'_> {
     }
 
     fn is_live(&self, traces: &[Trace], proven: &[Trace]) -> bool {
-        let newest = self.clone().newest_record(traces, proven, false);
-        newest.is_some() && traces.iter().any(|it| it.record == newest && !it.is_grave)
+        self.clone().outcome(traces, proven, false).is_live
     }
 
     /// Whether a merge keeps a key that it would delete, were the key known to be absent at that stamp.

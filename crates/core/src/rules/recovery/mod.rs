@@ -4,12 +4,14 @@
 //! The rules are numbered as in docs/internals/recovery.md.
 
 pub(crate) mod bytes;
+pub(crate) mod caches;
 mod discredit;
 pub(crate) mod doubts;
 pub(crate) mod shortfall;
 
 use minicbor::{Decode, Encode};
 
+use self::caches::Outcome;
 use super::{Cell, Holding, Slot, Votes};
 use crate::types::codec::is_false;
 use crate::types::{
@@ -114,6 +116,10 @@ impl<'a> Survivors<'a> {
 
     /// Rule R2: which of them has a key's newest state, given what each has. With `intact_only`, only votes count.
     pub fn newest(&self, traces: &[Trace], intact_only: bool) -> Option<usize> {
+        self.newest_with_date(traces, intact_only).map(|(place, _)| place)
+    }
+
+    fn newest_with_date(&self, traces: &[Trace], intact_only: bool) -> Option<(usize, Stamp)> {
         let copies = || self.0.iter().zip(traces);
         let has_undated = copies()
             .any(|((_, slot), it)| it.record.is_some() && self.date(*slot, it).or(it.as_of).is_none());
@@ -127,18 +133,26 @@ impl<'a> Survivors<'a> {
             let date = self.date(*slot, trace).max(as_of).or_else(|| self.guess_date(*slot, trace, traces));
             Some((date.filter(|_| is_heeded)?, trace.record.is_some(), place))
         };
-        copies().enumerate().filter_map(date).max().map(|(.., place)| place)
+        copies().enumerate().filter_map(date).max().map(|(date, _, place)| (place, date))
     }
 
     /// The digest of the newest record, if the key has one. Each state that a filled digest has `proven` is one more copy.
-    pub fn newest_record(mut self, traces: &[Trace], proven: &[Trace], intact_only: bool) -> Option<u64> {
+    pub fn newest_record(self, traces: &[Trace], proven: &[Trace], intact_only: bool) -> Option<u64> {
+        self.outcome(traces, proven, intact_only).record
+    }
+
+    pub fn outcome(mut self, traces: &[Trace], proven: &[Trace], intact_only: bool) -> Outcome {
         let dated = |it: &Trace| {
             let same = proven.iter().filter(|proof| it.record.is_some() && proof.record == it.record);
             Trace { as_of: same.map(|proof| proof.as_of).fold(it.as_of, Option::max), ..*it }
         };
         let all = Vec::from_iter(traces.iter().chain(proven).map(dated));
-        self.0.resize(all.len(), (self.0.first()?.0, None));
-        all[self.newest(&all, intact_only)?].record
+        let Some(&(node, _)) = self.0.first() else { return Outcome::default() };
+        self.0.resize(all.len(), (node, None));
+        let newest = self.newest_with_date(&all, intact_only);
+        let record = newest.and_then(|(place, _)| all[place].record);
+        let is_live = record.is_some() && traces.iter().any(|it| it.record == record && !it.is_grave);
+        Outcome { date: newest.map(|(_, date)| date), record, is_live }
     }
 
     /// A stamp at which the key had that state. Only a full copy denies a key that it merely lacks.

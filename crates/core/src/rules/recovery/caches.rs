@@ -1,0 +1,96 @@
+//! Rule R9: a cached record counts only if nothing later is known of its key, and a key that it would bring back is in doubt.
+//!
+//! A cache may be a day old, and may lack any key. So it denies none, and vouches for none.
+
+use super::{Survivors, Trace};
+use crate::rules::Slot;
+use crate::types::Stamp;
+
+/// What the other copies make of a key.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outcome {
+    /// `None` if none of them says anything.
+    pub date: Option<Stamp>,
+    pub record: Option<u64>,
+    pub is_live: bool,
+}
+
+/// Each cache goes by its node's place among the survivors.
+#[derive(Debug, Default, PartialEq)]
+pub struct Ruling {
+    /// The one whose record takes that outcome's place.
+    pub taken: Option<usize>,
+    /// Those with another value, which is not known to be older.
+    pub passed_over: Vec<usize>,
+    pub is_in_doubt: bool,
+}
+
+impl Survivors<'_> {
+    /// A row that release 0.5.0 cached has no date. It is from before its node's latest roster there.
+    fn cached_by(&self, place: usize, row: &Trace) -> Option<Stamp> {
+        let epoch = self.0[place].1.map(|slot| match slot {
+            Slot::Held(held) => held.newest_roster().epoch,
+            Slot::Fence(epoch) => *epoch,
+        });
+        row.date.or(epoch.filter(|epoch| *epoch > 0).map(Stamp::first))
+    }
+
+    /// `cached` has a trace for each survivor, which is empty unless it has cached the key.
+    pub fn heed_caches(&self, others: Outcome, cached: &[Trace]) -> Ruling {
+        let rows = || cached.iter().enumerate().filter(|(_, row)| row.record.is_some());
+        let newest = rows()
+            .max_by_key(|(place, row)| (row.date, self.cached_by(*place, row), row.is_grave))
+            .filter(|(_, row)| others.date.is_none() || row.date > others.date);
+        let of_row =
+            |(_, row): (_, &Trace)| Outcome { date: row.date, record: row.record, is_live: !row.is_grave };
+        let outcome = newest.map_or(others, of_row);
+        let is_older = |place, row| self.cached_by(place, row).is_some_and(|by| Some(by) <= outcome.date);
+        let rivals = || rows().filter(|(place, row)| row.record != outcome.record && !is_older(*place, row));
+        let taken = newest.filter(|(_, row)| row.record != others.record).map(|(place, _)| place);
+        let passed_over = Vec::from_iter(rivals().filter(|(_, row)| !row.is_grave).map(|(place, _)| place));
+        let is_in_doubt =
+            !passed_over.is_empty() || outcome.is_live && (taken.is_some() || rivals().count() > 0);
+        Ruling { taken, passed_over, is_in_doubt }
+    }
+}
+
+/// Every history of three states of a key, and every way in which one copy and two caches may show them.
+#[test]
+fn no_cache_beats_a_later_state_and_no_value_is_served_or_lost_unnamed() {
+    let node = crate::types::test_peer(1, "a");
+    // A state is the epoch that wrote it, and its record's digest too. Each bit makes one a deletion.
+    for graves in 0..8 {
+        let is_grave = |state: u64| graves >> (state - 1) & 1 == 1;
+        let sights = || (1..=3).flat_map(|state| [(state, true), (state, false)]).map(Some).chain([None]);
+        let pairs = sights().flat_map(|one| sights().map(move |other| [one, other]));
+        for (copy, caches) in pairs.flat_map(|caches| (0..=3).map(move |copy| (copy, caches))) {
+            for has_fences in [false, true] {
+                let fences = caches.map(|it| Slot::Fence(it.filter(|_| has_fences).map_or(0, |it| it.0 + 1)));
+                let survivors = Survivors(fences.iter().map(|fence| (&*node, Some(fence))).collect());
+                let row = |(state, is_dated): (u64, bool)| Trace {
+                    record: Some(state),
+                    date: is_dated.then(|| Stamp::first(state)),
+                    is_grave: is_grave(state),
+                    ..Trace::default()
+                };
+                let (record, rows) =
+                    ((copy > 0).then_some(copy), caches.map(|it| it.map(row).unwrap_or_default()));
+                let is_live = record.is_some_and(|state| !is_grave(state));
+                let ruling =
+                    survivors.heed_caches(Outcome { date: record.map(Stamp::first), record, is_live }, &rows);
+                let kept = ruling.taken.map_or(record, |place| rows[place].record);
+                let latest = rows.iter().map(|row| row.record).fold(record, Option::max);
+                let value = |state: Option<u64>| state.filter(|state| !is_grave(*state));
+                let case = format!("{graves:03b} {copy} {caches:?} {has_fences}: {ruling:?}");
+                assert!(kept >= record, "{case}");
+                assert!(ruling.is_in_doubt || value(kept) == value(latest), "{case}");
+                assert!(ruling.is_in_doubt || value(kept).is_none() || kept == record, "{case}");
+                let is_set_aside = ruling.passed_over.iter().any(|place| rows[*place].record == latest);
+                assert!(kept == latest || value(latest).is_none() || is_set_aside, "{case}");
+                if has_fences && rows.iter().all(|row| row.record <= record) {
+                    assert_eq!(ruling, Ruling::default(), "{case}");
+                }
+            }
+        }
+    }
+}
