@@ -1,14 +1,15 @@
-//! One write, beside three members that are paused, restarted, cut off, and set their time by wrong wall clocks.
+//! One write, beside three members that are paused, restarted, cut off, outvoted, and set their time by wrong wall clocks.
 //!
 //! A cut is whoever is not asked. A clock has *seen* the deadline pass if it ran meanwhile. Once a quorum has such clocks
 //! at one moment, it may save a newer write, so this one must never begin, whatever becomes of those clocks.
 //! A member whose answers about the time are held up is like one that gets them at once, and is then paused.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
 
-use ringkeep_core::rules::lateness::is_vouched_for;
+use ringkeep_core::rules::lateness::{GivenBack, is_vouched_for};
 use ringkeep_core::wire::{Break, Outset, Rank, RingTime, Timeline, TimelineName};
-use ringkeep_core::{Id, Span};
+use ringkeep_core::{Id, Span, kept};
 
 use crate::exploration::{Finding, Subject};
 
@@ -53,6 +54,11 @@ enum Event {
     TakeUp {
         member: usize,
         from: usize,
+    },
+    /// Most hosts have outvoted it. To keep the search short, that takes the place of a restart.
+    StepBack {
+        member: usize,
+        to: usize,
     },
     Prove {
         member: usize,
@@ -99,10 +105,18 @@ impl World {
     fn begin(&mut self, orderer: usize, promiser: usize, asked: Group) -> Option<()> {
         let ((outset, sent_at), mut own) =
             (self.write.clone()?, self.clocks[orderer].clone().filter(|it| it.is_proven)?);
+        // If it asks after a promise on its own timeline, most hosts outvote that promise's later time.
+        let is_outvoted = asked != 0;
         match self.clocks[promiser]
             .as_ref()
             .filter(|it| it.is_proven && own.timeline.name.is(it.timeline.name))
         {
+            Some(promise) if is_outvoted => {
+                own.timeline.learn(&promise.timeline);
+                if kept("a-later-time-is-passed-over-only-with-vouchers") {
+                    own = self.prove(orderer, asked | 1 << promiser).and(self.clocks[orderer].clone())?;
+                }
+            }
             Some(promise) => {
                 own.timeline.learn(&promise.timeline);
                 own.time = own.time.or_later(promise.time);
@@ -157,6 +171,14 @@ impl World {
                     .filter(|it| own.is_none_or(|own| !own.timeline.name.is(it.timeline.name)))?;
                 self.replace_clock(member, unproven(theirs.time, theirs.timeline));
             }
+            Event::StepBack { member, to } => {
+                let (own, theirs) = (self.clocks[member].clone()?, self.clocks[to].clone()?);
+                let step = Duration::from_micros(own.time.0.checked_sub(theirs.time.0)?);
+                (!step.is_zero() && own.timeline.name == theirs.timeline.name).then_some(())?;
+                let is_proven = own.is_proven && !GivenBack::default().and(step).loses_proof();
+                self.restarts += 1;
+                self.replace_clock(member, Some(Clock { is_proven, ..theirs }));
+            }
             Event::Prove { member, asked } => self.prove(member, asked)?,
             Event::Begin { orderer, promiser, asked } => self.begin(orderer, promiser, asked)?,
         }
@@ -192,12 +214,15 @@ impl Subject for Lateness {
             }
             for other in (0..MEMBERS).filter(|other| *other != member) {
                 events.push(Event::TakeUp { member, from: other });
+                events.extend((world.restarts < RESTARTS).then_some(Event::StepBack { member, to: other }));
                 let proven_name =
                     |it: &Option<Clock>| it.as_ref().filter(|it| it.is_proven).map(|it| it.timeline.name);
                 let [own, theirs] = [member, other].map(|it| proven_name(&world.clocks[it]));
+                let time = |it: usize| world.clocks[it].as_ref().map(|it| it.time);
                 // After a promise that tells its own time, an orderer asks nobody.
-                let asked = groups()
-                    .filter(|it| world.write.is_some() && own.is_some() && (*it == 0 || own != theirs));
+                let may_ask = own != theirs || time(other) > time(member);
+                let asked =
+                    groups().filter(|it| world.write.is_some() && own.is_some() && (*it == 0 || may_ask));
                 events.extend(asked.map(|asked| Event::Begin { orderer: member, promiser: other, asked }));
             }
         }

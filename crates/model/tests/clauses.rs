@@ -201,6 +201,8 @@ fn a_write_begins_late_without_any_one_clause() {
         "a-break-is-passed-on",
         "a-write-names-the-breaks-before-it",
         "a-voucher-is-not-ahead",
+        "a-step-back-needs-vouchers",
+        "a-later-time-is-passed-over-only-with-vouchers",
         "most-members-vouch-for-a-time",
         "times-that-were-set-apart-have-names",
     ] {

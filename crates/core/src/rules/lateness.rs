@@ -2,15 +2,15 @@
 //!
 //! The newer write was saved by a quorum, whose clocks were then past that deadline. So it is enough that a write is
 //! begun only by a time that has been kept without a break, by a quorum, since its own time began. Such a time is a
-//! [`Timeline`]. A member that takes up a time, as after a restart, can't tell what it saved by that time. Unless most
-//! members of a range vouch for it, it *breaks* the timeline there, which voids that range's writes from before.
+//! [`Timeline`]. A member that takes up a time, as after a restart or by a step back, can't tell what it saved by that time.
+//! Unless most members of a range vouch for it, it *breaks* the timeline there, which voids that range's writes from before.
 //! The broken time can't say which those are, so a write names the breaks that its entry node knew at its outset.
 //!
 //! Times come here as arguments. `node/timekeeper` gathers them.
 
 use std::time::Duration;
 
-use crate::types::{Boot, Id, Span, kept, majority};
+use crate::types::{Boot, Id, Span, kept, least_elsewhere, majority};
 use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
@@ -129,6 +129,28 @@ impl Term {
     pub fn stands(&self, runs: &[Boot], setbacks: u32) -> bool {
         (self.setbacks == setbacks || !kept("a-setback-ends-a-term"))
             && is_vouched_for(runs.iter().map(|run| self.runs.contains(run)))
+    }
+}
+
+/// What a clock has lately stepped back by, past what slewing explains. Many short steps give up as much as a long one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GivenBack(Duration);
+
+impl GivenBack {
+    const UNHEEDED: Duration = Duration::from_micros(LEAD_UNHEEDED_MICROS as u64);
+
+    pub fn after(self, time: Duration) -> GivenBack {
+        GivenBack(self.0.saturating_sub(time - least_elsewhere(time)))
+    }
+
+    /// However long the step, it has worn off after about 3 s.
+    pub fn and(self, step: Duration) -> GivenBack {
+        GivenBack((self.0 + step).min(2 * Self::UNHEEDED))
+    }
+
+    /// Whether the clock may have run through a pause of most hosts, and now forgotten it as a restart would.
+    pub fn loses_proof(self) -> bool {
+        self.0 > Self::UNHEEDED && kept("a-step-back-needs-vouchers")
     }
 }
 

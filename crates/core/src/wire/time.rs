@@ -72,7 +72,7 @@ pub enum TimeCheck {
         #[n(4)] timeline: Option<Timeline>,
         /// True while the sender may have saved writes in this time's future.
         #[n(5)] is_unproven: Option<bool>,
-        /// True if its disk has not been through every run that was `seated`.
+        /// True if its disk has not been through every run that was `seated`, or its clock has just stepped back.
         #[n(6)] has_lost_seat: Option<bool>,
     },
 }

@@ -1,5 +1,6 @@
 //! Writes are dated on a clock that peers keep, so a machine whose own stands still or is slewed begins none late.
 
+mod forgotten_pauses;
 mod gained_time;
 mod healing;
 mod newcomers;

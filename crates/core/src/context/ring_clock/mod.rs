@@ -16,7 +16,7 @@ pub(crate) use self::dating::Due;
 pub use self::dating::Waited;
 use super::config::Config;
 use super::pace::RealTime;
-use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS, may_lead_a_break, may_pass_a_break};
+use crate::rules::lateness::{self, GivenBack, LEAD_UNHEEDED_MICROS, may_lead_a_break, may_pass_a_break};
 use crate::types::{Boot, Id, Mark, Peer, Span, kept, ms, secs};
 use crate::wire::{Break, Postmark, Rank, RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
@@ -105,6 +105,8 @@ pub(crate) struct RingClock {
     seconded: Option<RingTime>,
     /// The latest time that it has stepped back from.
     given_up: Option<RingTime>,
+    /// As of its last step back.
+    given_back: (RealTime, GivenBack),
     agreements: Agreements,
     pub missed: Duration,
     /// How far ahead of its peers it may be, as it took their time from a slow answer.
@@ -222,6 +224,12 @@ impl RingClock {
 
     fn raise_doubt(&mut self, now: RealTime) {
         self.doubt = Some(Doubt { since: self.doubt.map_or(now, |it| it.since), renewed_at: now });
+    }
+
+    /// A poll has outvoted a later time. Its answers may vouch too, or a fast clock would keep nodes in doubt for good.
+    fn doubt_verdict(&mut self, asked_at: RealTime, now: RealTime) {
+        let earlier = self.doubt.unwrap_or(Doubt { since: now, renewed_at: asked_at });
+        self.doubt = Some(Doubt { renewed_at: earlier.renewed_at.max(asked_at), ..earlier });
     }
 
     /// A break takes the rank of the wall clock, or else one past all that are known. The run's number sets it apart.
@@ -438,6 +446,20 @@ impl RingClock {
         let passed = self.news.values_mut().filter(|it| may_pass_a_break(by) && it.is_within(life, before));
         passed.for_each(|news| *news = News { at, may_lead: true });
         self.bring_news_forward(now);
+    }
+
+    /// With a `correction` that it has yet to make.
+    pub fn given_back(&self, correction: i64, now: RealTime) -> GivenBack {
+        let (at, earlier) = self.given_back;
+        earlier.after(now - at).and(Duration::from_micros(correction.min(0).unsigned_abs()))
+    }
+
+    pub fn note_step_back(&mut self, correction: i64, asked_at: RealTime, now: RealTime) {
+        self.given_back = (now, self.given_back(correction, now));
+        if self.given_back.1.loses_proof() {
+            self.doubt_verdict(asked_at, now);
+            self.is_proven = false;
+        }
     }
 
     /// Writes may be on their way with dates of a time that is so many microseconds ahead. They would look timely

@@ -61,10 +61,23 @@ impl RingClock {
 
     /// Whether a write must wait for a poll. To refuse it would let one wild clock refuse them all.
     pub fn holds_for_postmark(&mut self, date: &Date, arrived: RealTime) -> bool {
-        let is_held = self.fellows_asked_at < arrived
-            && self.later_postmark.is_some_and(|(it, _)| it.is_after(date.begin_by));
+        // Its sender may since have stepped back, and so shown no later one.
+        let is_late = |(it, heard_at): (Postmark, RealTime)| {
+            let since = (arrived - heard_at).as_micros() as u64;
+            it.micros_after(RingTime(date.begin_by.0.wrapping_sub(since))) > 0
+        };
+        let is_held = self.fellows_asked_at < arrived && self.later_postmark.is_some_and(is_late);
         self.wants_fellows |= is_held;
         is_held
+    }
+
+    /// For a poll of the fellows. To pass over a later time forgets it, just as a step back does.
+    pub fn pass_over_warnings(&mut self, asked_at: RealTime, now: RealTime) {
+        let is_behind = self.latest(now).lead_over(self.at(now)) > LEAD_UNHEEDED_MICROS
+            || self.later_postmark.is_some_and(|(it, heard_at)| it.is_after(self.at(heard_at)));
+        if is_behind && kept("a-later-time-is-passed-over-only-with-vouchers") {
+            self.doubt_verdict(asked_at, now);
+        }
     }
 
     /// For a poll in which nobody was asked before `began`.

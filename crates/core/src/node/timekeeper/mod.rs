@@ -159,7 +159,10 @@ impl Timekeeper {
                 }
                 let mut tell = clock.tell(nonce, standing.is_some(), now);
                 if let (TimeCheck::Tell { has_lost_seat, .. }, Some(seated)) = (&mut tell, seated) {
-                    *has_lost_seat = (!lateness::may_vouch(&seated, boots)).then_some(true);
+                    // Two clocks that step back in turn would clear each other at every step.
+                    let may_vouch =
+                        lateness::may_vouch(&seated, boots) && !clock.given_back(0, now).loses_proof();
+                    *has_lost_seat = (!may_vouch).then_some(true);
                 }
                 cx.send(&from.contact, tell)
             }
@@ -289,7 +292,9 @@ impl Timekeeper {
         let is_borne_out = cx.ring_clock.sure_error(now).is_some()
             && answers > 0
             && self.answers().all(|it| it.lead.error_after(0).is_some());
-        let may_lag = || cx.ring_clock.is_warned() || self.correction(cx) < -LEAD_UNHEEDED_MICROS;
+        let is_far_back =
+            |by| by < -LEAD_UNHEEDED_MICROS || by < 0 && cx.ring_clock.given_back(by, now).loses_proof();
+        let may_lag = || cx.ring_clock.is_warned() || is_far_back(self.correction(cx));
         if self.reach == Reach::One && !is_borne_out {
             (self.reach, self.began) = (Reach::Several, Some(now));
             self.ask_at_random(cx, ring, slots);

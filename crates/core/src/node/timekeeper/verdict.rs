@@ -128,6 +128,9 @@ impl Timekeeper {
             let is_elsewhere =
                 || self.witnesses.iter().any(|it| it.answer.is_some() && !it.peer.shares_host(&cx.me));
             clock.note_agreement(self.witnesses[0].asked_at, is_elsewhere);
+            if clock.is_set() {
+                clock.note_step_back(correction, self.witnesses[0].asked_at, now);
+            }
         }
         let is_agreed =
             correction.abs() <= TOLERANCE_MICROS && self.voters().any(|it| it.lead.error_after(0).is_some());
@@ -140,6 +143,9 @@ impl Timekeeper {
             self.vouchers.clear();
         }
         clock.is_inherited = false;
+        if self.reach == Reach::Fellows {
+            clock.pass_over_warnings(self.witnesses[0].asked_at, now);
+        }
         clock.note_poll(self.witnesses[0].asked_at, self.reach == Reach::Fellows);
         // Neither host's clock need be past the other's.
         let own = clock.at(now);
