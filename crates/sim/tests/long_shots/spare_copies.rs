@@ -57,6 +57,11 @@ impl Story {
         self.lose(&newcomers)
     }
 
+    /// A recovery then seats these, and no former member.
+    fn replace_newcomers(&mut self) {
+        (0..3).for_each(|n| _ = self.ring.join_at(Id(self.span.last.0 + n as u128), 10 + n));
+    }
+
     fn versions(&mut self) -> Checked<Vec<Option<Version>>> {
         self.keys.iter().map(|key| self.ring.version(0, key)).collect()
     }
@@ -157,6 +162,7 @@ fn spare_copies_outrank_a_member_that_has_been_away_since_before_them() -> Check
         story.ring.run_for(if is_cached { LOOSE_LIFE } else { 0 })?;
         let written = story.versions()?;
         story.lose_newcomers()?;
+        story.replace_newcomers();
         story.ring.world.start(3);
         story.ring.run_for(10 * SECOND)?;
         if is_cached {
@@ -168,7 +174,7 @@ fn spare_copies_outrank_a_member_that_has_been_away_since_before_them() -> Check
     Ok(())
 }
 
-/// With no wait they return with loose copies. Where the newcomers' IDs lie decides whether they are seated again.
+/// With no wait they return with loose copies.
 #[test]
 fn former_members_that_miss_a_recovery_set_their_spare_copies_aside() -> Checked {
     for (wait, is_seated_again) in [0, LOOSE_LIFE].into_iter().flat_map(|wait| [(wait, false), (wait, true)])
@@ -177,8 +183,8 @@ fn former_members_that_miss_a_recovery_set_their_spare_copies_aside() -> Checked
         story.ring.run_for(wait)?;
         FORMER.into_iter().for_each(|m| story.ring.world.crash(m));
         story.lose_newcomers()?;
-        for n in (0..3).filter(|_| !is_seated_again) {
-            story.ring.join_at(Id(story.span.last.0 + n as u128), 10 + n);
+        if !is_seated_again {
+            story.replace_newcomers();
         }
         story.ring.run_for(10 * SECOND)?;
         assert!(story.recover(None)?.is_empty());
