@@ -1,5 +1,7 @@
 # `require-version 0.5.0` is a barrier
 
+> Superseded in part by [a switch stops the nodes that it shuts out](a-switch-stops-the-nodes-that-it-shuts-out.md), and by [the wait for gateways](../bugs/the-switch-dropped-a-gateway-unwarned.md).
+
 **Problem.** New messages and rows are safe only if no node of 0.4.1 can be a member. A design review found that `require-version` showed no such thing. It passed with a third of the nodes older, who kept what nobody else could take, and it counted no gateways.
 
 **Change.** The command signs two notices.

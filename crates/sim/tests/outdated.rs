@@ -70,3 +70,19 @@ fn an_orderer_that_has_missed_the_switch_seats_no_older_node() -> Checked {
     }
     Ok(())
 }
+
+/// It was meant for the runs before their upgrades.
+#[test]
+fn a_dismissal_takes_no_vote_from_a_node_of_this_release() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(KEYS)?;
+    ring.world.snare(0..3, |_| true);
+    ring.run_for(10 * SECOND)?;
+    let mut late = ring.world.lift_snares();
+    assert!((0..3).all(|m| late.iter().any(|it| it.to == m)));
+    let dismissal = ringkeep_core::Packet::dismissal(ring.world.lineage.unwrap());
+    late.iter_mut().for_each(|it| *it.message_mut() = dismissal.messages[0].clone());
+    ring.world.deliver(late);
+    ring.settle()?;
+    ring.finish()
+}

@@ -170,6 +170,40 @@ fn a_replacement_key_governs_the_ring_and_the_retired_one_does_not() {
     place.fails(&format!("raise-replicas 3 --data second {at}"), "cannot be lowered");
 }
 
+/// As the command of a later version would.
+fn announce(place: &Place, decree: Decree) {
+    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
+    let notice = authority.sign_decree(decree);
+    let order = Order { order: Blob(serde_json::to_vec(&notice).unwrap().into()), now: false };
+    let address = place.at(0).rsplit([' ', '/']).next().unwrap().parse().unwrap();
+    let announce =
+        async { Client::at(address, None).unwrap().send(&Request::post("/v1/announce", &order)).await };
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(announce).unwrap();
+}
+
+#[test]
+fn a_node_that_a_later_switch_shuts_out_serves_nothing_and_keeps_its_records() {
+    let place = Place::founded(1);
+    let founder = place.ring(1);
+    let records = place.load(0, 20);
+    let unaware = place.read("node0/node.key");
+    announce(&place, Decree::ShutOutBefore("255.0.0".parse().unwrap()));
+    let is_stopped = || {
+        let says_so = place.status(0).is_some_and(|it| it.problems.concat().contains("serves nothing until"));
+        says_so && ["GET", "PUT"].map(|verb| place.send(0, &format!("{verb} /v1/keys/key2"), "")) == [503; 2]
+    };
+    place.until("it has stopped", || is_stopped() && place.read("node0/node.key") != unaware);
+    drop(founder);
+    let founder = place.node(0);
+    place.until("it stays so", is_stopped);
+
+    // To an upgraded node, the notice means nothing.
+    drop(founder);
+    std::fs::write(place.path("node0/node.key"), unaware).unwrap();
+    let _founder = place.ring(1);
+    assert_eq!(place.records(0), records);
+}
+
 #[test]
 fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() {
     let place = Place::founded(3);
@@ -178,14 +212,7 @@ fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() 
     place.fails(&format!("require-version 255.0.0 {signer}"), "can't require a later one");
     place.ok(&format!("require-version {} {signer}", Release::CURRENT));
 
-    // As the command of a later version would.
-    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
-    let notice = authority.sign_decree(Decree::RequireRelease("255.0.0".parse().unwrap()));
-    let order = Order { order: Blob(serde_json::to_vec(&notice).unwrap().into()), now: false };
-    let address = place.at(0).rsplit([' ', '/']).next().unwrap().parse().unwrap();
-    let announce =
-        async { Client::at(address, None).unwrap().send(&Request::post("/v1/announce", &order)).await };
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(announce).unwrap();
+    announce(&place, Decree::RequireRelease("255.0.0".parse().unwrap()));
     place.until("every node is closed", || {
         (0..3).flat_map(|slot| place.status(slot)).all(|status| {
             !status.takes_ranges && status.problems.iter().any(|it| it.contains("requires Ringkeep 255.0.0"))

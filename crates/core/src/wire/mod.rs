@@ -151,7 +151,17 @@ pub struct Transmit {
 #[error("malformed packet: {0}")]
 pub struct Malformed(#[from] minicbor::decode::Error);
 
+/// Far above any epoch. See [`Packet::dismissal`].
+pub const DISMISSAL_FENCE: u64 = u64::MAX;
+
 impl Packet {
+    /// Releases up to 0.5.0 give up every vote on this, and keep their records. That is only the truth, as a switch
+    /// waits until they have no seat. Later releases pass it over, since it may be meant for a run before their upgrade.
+    pub fn dismissal(lineage: Lineage) -> Packet {
+        let word = ToElection::Recovered { span: crate::Span::ALL, fence: DISMISSAL_FENCE };
+        Packet { lineage: Some(lineage), messages: vec![word.into()] }
+    }
+
     /// Those of its statuses.
     pub fn vitals_mut(&mut self) -> impl Iterator<Item = &mut Vitals> {
         self.messages.iter_mut().filter_map(|message| match message {

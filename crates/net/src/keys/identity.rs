@@ -163,6 +163,11 @@ impl Identity {
         self.ledger.oldest_fellow()
     }
 
+    /// Whether the ring has signed for [`Identity::oldest_fellow`], and so has seen that no older node holds a seat.
+    pub fn is_past_switch(&self) -> bool {
+        self.ledger.holds(Decree::ShutOutBefore(self.oldest_fellow()))
+    }
+
     pub fn notices(&self) -> &[Notice] {
         self.ledger.notices()
     }

@@ -196,7 +196,9 @@ impl Membership {
     /// Why the ring would turn this very node away, if it would.
     pub fn why_put_out(&mut self) -> Option<Refusal> {
         let own = self.identity.credential;
-        self.judge(&own, true, SystemTime::UNIX_EPOCH).err().filter(Refusal::puts_out)
+        let is_outdated = self.identity.oldest_fellow() > ringkeep_core::Release::CURRENT;
+        let revoked = self.judge(&own, true, SystemTime::UNIX_EPOCH).err().filter(Refusal::puts_out);
+        revoked.or(is_outdated.then_some(Refusal::Outdated))
     }
 
     pub fn is_put_out(&mut self) -> bool {

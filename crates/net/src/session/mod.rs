@@ -8,6 +8,7 @@
 
 mod ahead;
 mod datagram;
+mod dismissal;
 mod endorsement;
 mod envelope;
 mod holding;
@@ -27,6 +28,7 @@ use std::net::SocketAddr;
 pub use ahead::{Decrypted, Decrypter};
 use datagram::{Form, Header, Opening};
 pub use datagram::{from_nobody, name_of};
+use dismissal::Outdated;
 pub use envelope::{Unwrapped, introduced_by, is_wrapped, sender_of, unwrap, wrap};
 pub use holding::Parked;
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments};
@@ -36,7 +38,7 @@ use peers::{FormerRun, PEER_LIFE, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick, tick_at};
 pub use releases::draw_boot;
 use replay::ReplayWindow;
-use ringkeep_core::{Boot, Contact, Directory, NodeKey};
+use ringkeep_core::{Boot, Contact, Directory, Lineage, NodeKey};
 use sounding::Soundings;
 pub use stream_keys::PREFACE_LEN;
 use width::{NARROW_LEN_MAX, OwnLink};
@@ -71,8 +73,10 @@ pub struct Sessions {
     pub unverified: Option<SocketAddr>,
     /// Where a node listens that takes none of this one's datagrams.
     pub dismissed_by: Option<SocketAddr>,
-    /// Where a node has just called from whose release the ring refuses.
-    pub outdated: Option<std::net::IpAddr>,
+    pub outdated: Option<Outdated>,
+    /// This node's archive. Only its own nodes heed a dismissal.
+    pub lineage: Option<Lineage>,
+    dismissed: Recent<()>,
     /// When a datagram last came from a peer that no NAT would have expected.
     pub stranger_called_at: Option<Tick>,
     soundings: Soundings,
@@ -125,6 +129,8 @@ impl Sessions {
             unverified: None,
             dismissed_by: None,
             outdated: None,
+            lineage: None,
+            dismissed: Recent::new(RETIRED_MAX),
             stranger_called_at: None,
             soundings: Soundings::default(),
             directory: Directory::default(),

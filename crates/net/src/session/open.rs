@@ -10,7 +10,7 @@ use ringkeep_core::{Boot, Contact, Sender, codec};
 use super::datagram::{Challenge, Form, Header, SessionId, name_of};
 use super::peers::{MAPPING_LIFE_MAX, Peer};
 use super::width::kind_in;
-use super::{DATAGRAM_LEN_MAX, Decrypted, ReplayWindow, Sessions, Tick};
+use super::{DATAGRAM_LEN_MAX, Decrypted, Outdated, ReplayWindow, Sessions, Tick};
 use crate::crypto::{Cipher, MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
 use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
@@ -244,7 +244,7 @@ impl Sessions {
         let (digest, [kind]) = (u32::from_be_bytes(take(&mut plain)?), take(&mut plain)?);
         let (kind, source) = (kind_in(kind), from.contact.addr);
         if self.known(&from.contact.key).is_some_and(|peer| self.is_outdated(peer)) {
-            self.outdated = Some(source.ip());
+            self.outdated = Some(Outdated { contact: from.contact, digest });
             return None;
         }
         if authentic.ends_doubt {

@@ -577,6 +577,29 @@ fn a_run_of_0_5_0_is_heard_until_the_switch_of_0_5_1() {
 }
 
 #[test]
+fn a_run_that_a_switch_has_shut_out_is_dismissed_in_words_that_it_can_read() {
+    use ringkeep_core::{Lineage, Release};
+    let ring = Ring::new();
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    (a.boot, b.lineage) = (Boot(!draw_boot(&a.me.key).0), Some(Lineage(7)));
+    a.peer(&b.me.key, 1).unwrap().counter = 0;
+    let mut call = |b: &mut Sessions, now| {
+        assert!(b.hear(a.me.addr, &a.one(b.me, b"ask")).is_rejected);
+        let (caller, mut heard) = (b.outdated.take().unwrap(), Vec::new());
+        let from = b.me.addr;
+        b.dismiss(caller, now, |datagram| heard.extend(a.hear(from, datagram).packets));
+        (Vec::from_iter(heard.iter().map(|(_, packet)| hex::encode(packet))), a.dismissed_by.take().is_some())
+    };
+    assert_eq!(call(&mut b, 1), (vec![], false), "with no switch, it may hold live seats");
+    b.membership.learn(ring.authority.sign_decree(Decree::ShutOutBefore(Release::SWITCH))).unwrap();
+    // These bytes stop 0.4.1 and 0.5.0 in the scenario `upgrade-old-quorum`.
+    let frozen = "07820481820b8282500000000000000000000000000000000050ffffffffffffffffffffffffffffffff1bffffffffffffffff";
+    assert_eq!(call(&mut b, 1), (vec![frozen.into()], true));
+    assert_eq!(call(&mut b, 2), (vec![], false));
+    assert_eq!(call(&mut b, 9).0.len(), 1);
+}
+
+#[test]
 fn a_run_before_0_4_1_is_never_heard_nor_one_of_0_4_1_after_the_switch() {
     use ringkeep_core::Release;
     let ring = Ring::new();

@@ -24,6 +24,8 @@ use crate::wire::{Control, Lane, canonical, frame};
 /// So that a flood of rubbish can't keep the caller from its other work.
 const BATCHES_A_TURN: usize = 8;
 const BULK_PACKET_LEN: usize = 256 << 10;
+/// The sender of a datagram that has waited longer may have been upgraded to 0.5.0 since, which heeds a dismissal too.
+const DISMISSED_AGE_MAX: Duration = Duration::from_secs(1);
 const TIDY_INTERVAL: Tick = 15 * TICKS_A_SECOND;
 
 /// A frame that is dealt with once its datagram has been put down.
@@ -402,8 +404,16 @@ impl Shared {
         if !state.held_writes.is_empty() {
             state.release_writes(sender_of(datagram).unwrap_or_default(), now);
         }
-        if let Some(ip) = state.sessions.outdated.take() {
-            state.report_outdated(ip, now);
+        if let Some(caller) = state.sessions.outdated.take() {
+            let State { sessions, meter, run, relaying, .. } = state;
+            let path = Path::back(hop, passed.as_ref(), name_of(&caller.contact.key));
+            let from = (me, local_ip.filter(|_| path.next() == hop));
+            if age <= DISMISSED_AGE_MAX {
+                sessions.dismiss(caller, now, |it| {
+                    self.emit_along((meter, run, relaying.key()), from, &path, it)
+                });
+            }
+            state.report_outdated(source.ip(), now);
         }
         if let Some(peer) = state.sessions.dismissed_by.take() {
             self.ask_why_dismissed(state, peer);

@@ -440,9 +440,13 @@ impl Shared {
         }
         if hello.is_gateway.is_none() || self.is_outdated(state, &caller.node(), hello.release) {
             state.report_outdated(ip, self.now());
-            // Of the refusals that it can read, this one tells it to upgrade. The notices name the release.
-            let refusal = Refusal::IncompatibleVersion { ours: 1, theirs: 2 };
-            return Ok(Reply::Refused(refusal, is_member.then_some(notices)));
+            // A member that has lost all its peers sends datagrams only after a welcome, and only they get a dismissal.
+            let may_hold = is_member && hello.is_gateway == Some(false);
+            if !(may_hold && state.sessions.membership.identity().is_past_switch()) {
+                // Of the refusals that it can read, this one tells it to upgrade. The notices name the release.
+                let refusal = Refusal::IncompatibleVersion { ours: 1, theirs: 2 };
+                return Ok(Reply::Refused(refusal, is_member.then_some(notices)));
+            }
         }
         let membership = &state.sessions.membership;
         let would_hold = !is_member && hello.is_gateway != Some(true);

@@ -398,6 +398,11 @@ impl Transport {
         self.shared.greet_ring(seed, false).await
     }
 
+    /// Until this is known, the node stops none of those that a switch has shut out.
+    pub fn set_lineage(&self, lineage: Option<ringkeep_core::Lineage>) {
+        self.shared.state.lock().sessions.lineage = lineage;
+    }
+
     /// Greets peers in the background. If this node was put out while it was away, they answer with the notice.
     pub fn ask_if_put_out(&self, peers: impl IntoIterator<Item = Contact>) {
         for peer in peers {

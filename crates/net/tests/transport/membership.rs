@@ -136,6 +136,17 @@ async fn a_hello_of_0_3_0_is_refused_and_reported_and_so_is_one_of_0_4_1_after_t
 }
 
 #[tokio::test]
+async fn a_member_that_a_switch_has_shut_out_is_welcomed_so_that_it_calls_and_a_gateway_is_not() {
+    let ring = Ring::found();
+    let (member, gateway) = (ring.join().await, ring.join_with(|config| config.is_gateway = true).await);
+    decree(&ring.authority, &ring.founder, Decree::ShutOutBefore("255.0.0".parse().unwrap())).unwrap();
+    // It finds that for itself, in the welcome of a seed of its own release.
+    assert_eq!(refusal(&member, &ring.founder).await, Some(Refusal::Outdated));
+    assert!(matches!(refusal(&gateway, &ring.founder).await, Some(Refusal::IncompatibleVersion { .. })));
+    assert_eq!([member.why_put_out(), gateway.why_put_out()], [const { Some(Refusal::Outdated) }; 2]);
+}
+
+#[tokio::test]
 async fn a_revoked_invitation_admits_nobody_new_and_its_members_stay() {
     let ring = Ring::found();
     let member = ring.join().await;
