@@ -1,5 +1,7 @@
 # A ring declares that it has grown
 
+> Its test for signing is superseded by [a count of whole copies](../bugs/growth-was-declared-too-soon.md).
+
 A member's files were edited to hold a roster of one, and it was cut off with nodes that held nothing of its range. They could not refute it, so it grew onto them, and its higher epoch undid the true members' writes.
 A wider test found that it also answered those nodes' gets, before it had grown.
 

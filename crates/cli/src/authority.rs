@@ -10,7 +10,7 @@ use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::require_version::{is_past_switch, survey};
+use crate::require_version::{NOT_UPGRADED, is_past_switch, survey};
 use crate::ring::replicas_parser;
 use crate::signer::{Signer, SignerArgs, load_authority};
 use crate::{account, retire};
@@ -36,6 +36,12 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
             ring.ranges_without_quorum == 0,
             "nothing was changed: some ranges are not served, and may have only one copy; see `ringkeep check`"
         );
+        let unseated =
+            ring.ranges_seated_by_0_3.with_context(|| format!("nothing was changed: {NOT_UPGRADED}"))?;
+        ensure!(
+            unseated == 0,
+            "nothing was changed: some only copies are still as 0.3.0 left them; run this again once `ringkeep check` passes"
+        );
     }
     signer.decree(Decree::RaiseReplicas(args.replicas)).await?;
     say!("The ring keeps {} copies from now on. `ringkeep check` passes once they are made.", args.replicas);
@@ -46,6 +52,7 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
 }
 
 /// Until this is signed, a node can't refute an edited disk that claims to have the only copy of a range.
+/// Once it is, no range with under three seats serves or grows.
 pub async fn declare_growth(signer: &Signer) -> anyhow::Result<()> {
     let notices = signer.notices().await?;
     if !is_past_switch(&notices, Release::SWITCH)
@@ -56,7 +63,11 @@ pub async fn declare_growth(signer: &Signer) -> anyhow::Result<()> {
     let ring = survey(signer).await?;
     if ring.replicas < REPLICAS_MIN {
         return Ok(());
-    } else if ring.ok && ring.hosts >= REPLICAS_MIN.into() && ring.ranges_at_risk == 0 {
+    } else if ring.ranges_under_three_copies.is_none() {
+        say!(
+            "Run this again through a node of 0.5.1 or later, so that no disk can pass for a range's only copy."
+        );
+    } else if ring.ok && ring.ranges_under_three_copies == Some(0) {
         signer.decree(Decree::Grown).await?;
         say!(
             "Every range has three copies or more, so no disk can pass for a range's only copy from now on."

@@ -14,7 +14,7 @@ use crate::signer::{Signer, SignerArgs};
 
 const POLL: Duration = Duration::from_secs(1);
 const NAMED_MAX: usize = 10;
-const NOT_UPGRADED: &str = "the node at --node runs an older release; upgrade it, or name another";
+pub const NOT_UPGRADED: &str = "the node at --node runs an older release; upgrade it, or name another";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:
@@ -23,13 +23,14 @@ const NOT_UPGRADED: &str = "the node at --node runs an older release; upgrade it
 Nodes of earlier versions hand their ranges over, take no more, and ask to be upgraded. They keep what no other \
 host can take.
 
-From 0.5.0 on, the command waits until they hold none, and then shuts them out, gateways too, until they are upgraded. \
+From 0.5.0 on, the command waits until they hold none and no older gateway calls, and then shuts them out until they are upgraded. \
 That turns on the protections that `ringkeep status` lists. No node can then go back to an earlier version.")]
 pub struct Args {
     /// The earliest version that may take part. It can be raised later, but not lowered
     #[arg(value_name = "VERSION")]
     release: Release,
-    /// Go on even if over a third of the nodes are older or don't answer, so that the rest may have to take all their ranges
+    /// Go on even if over a third of the nodes are older or don't answer, so that the rest may have to take all their ranges,
+    /// and shut out older gateways that are in use
     #[arg(long)]
     now: bool,
     /// How long to wait for the handover. The same command waits again
@@ -68,7 +69,14 @@ pub async fn run(Args { release, now, wait, signer }: Args) -> anyhow::Result<()
     let (older, nodes) = (count_older(&ring, release), ring.nodes);
     say!("The ring gives ranges only to {release} or later from now on. {older} of {nodes} nodes are older.");
     if shuts_out {
-        let barrier = Barrier { signer: &signer, release, began: Instant::now(), wait, gateways: Vec::new() };
+        let barrier = Barrier {
+            signer: &signer,
+            release,
+            began: Instant::now(),
+            wait,
+            drops_gateways: now,
+            gateways: Vec::new(),
+        };
         barrier.shut_out_older(is_past_switch(&notices, release)).await?;
         declare_growth(&signer).await?;
     }
@@ -98,6 +106,7 @@ struct Barrier<'a> {
     release: Release,
     began: Instant,
     wait: Duration,
+    drops_gateways: bool,
     /// Those that have been named.
     gateways: Vec<Peer>,
 }
@@ -107,6 +116,7 @@ impl Barrier<'_> {
         if !is_begun {
             self.until_clear(|switch| switch.nodes_seating_older).await.context("nobody is shut out yet")?;
         }
+        self.drops_gateways = true;
         self.signer.decree(Decree::ShutOutBefore(self.release)).await?;
         let everywhere = self.until_clear(|switch| switch.nodes_serving_older).await;
         everywhere.context("the order to shut older nodes out is in force, and spreading")?;
@@ -126,8 +136,9 @@ impl Barrier<'_> {
                     let switch = ring.switch.as_ref().context(NOT_UPGRADED)?;
                     let counted = switch.version.as_deref().map_or(Ok(Release::SWITCH), str::parse);
                     ensure!(counted.is_ok_and(|counted| counted >= self.release), NOT_UPGRADED);
+                    let spared = if self.drops_gateways { &[] } else { &switch.older_gateways[..] };
                     self.name_gateways(switch);
-                    find_obstacle(ring.ranges_without_quorum, switch, count_unaware(switch))
+                    find_obstacle(ring.ranges_without_quorum, switch, count_unaware(switch), spared)
                 }
                 Err(error) if error.is::<HttpError>() => {
                     Some(("the node at --node fails", error.to_string()))
@@ -147,7 +158,7 @@ impl Barrier<'_> {
 
     fn name_gateways(&mut self, switch: &Switch) {
         for gateway in &switch.older_gateways {
-            if self.gateways.iter().all(|named| named.id != gateway.id) {
+            if self.drops_gateways && self.gateways.iter().all(|named| named.id != gateway.id) {
                 say!("The ring will refuse {} until it is upgraded.", describe_peer(gateway));
                 self.gateways.push(gateway.clone());
             }
@@ -156,16 +167,25 @@ impl Barrier<'_> {
 }
 
 /// With what the operator can do about it.
-fn find_obstacle(without_quorum: u64, switch: &Switch, unaware: u64) -> Option<(&'static str, String)> {
+fn find_obstacle(
+    without_quorum: u64,
+    switch: &Switch,
+    unaware: u64,
+    gateways: &[Peer],
+) -> Option<(&'static str, String)> {
+    let name = |peers: &[Peer]| Vec::from_iter(peers.iter().take(NAMED_MAX).map(describe_peer)).join(", ");
     if without_quorum > 0 {
         Some(("some range has no quorum, and may need an older node", "see `ringkeep check`".into()))
     } else if switch.ranges_on_older_nodes > 0 {
-        let named = Vec::from_iter(switch.older_holders.iter().take(NAMED_MAX).map(describe_peer)).join(", ");
+        let named = name(&switch.older_holders);
         let cure = "If no other host can take them, upgrade those nodes, or add hosts";
         Some((
             "older nodes hold ranges",
             format!("{} in all, on {named}. {cure}", switch.ranges_on_older_nodes),
         ))
+    } else if !gateways.is_empty() {
+        let cure = "Upgrade them, or pass --now to shut them out";
+        Some(("older gateways have called in the last two minutes", format!("{}. {cure}", name(gateways))))
     } else {
         (unaware > 0).then(|| ("some nodes have yet to hear the order", format!("{unaware} in all")))
     }
@@ -185,11 +205,14 @@ fn count_older(ring: &Ring, release: Release) -> u64 {
 #[test]
 fn each_doubt_holds_the_switch_back() {
     let clear = Switch::default();
-    assert_eq!(find_obstacle(0, &clear, 0), None);
+    assert_eq!(find_obstacle(0, &clear, 0, &[]), None);
     let held = Switch { ranges_on_older_nodes: 1, ..Switch::default() };
     assert!(
         [(1, &clear, 0), (0, &held, 0), (0, &clear, 1)]
             .iter()
-            .all(|it| find_obstacle(it.0, it.1, it.2).is_some())
+            .all(|it| find_obstacle(it.0, it.1, it.2, &[]).is_some())
     );
+    let gateway =
+        Peer { id: ringkeep_json::RingId(ringkeep_core::Id::MIN), addr: String::new(), host: String::new() };
+    assert!(find_obstacle(0, &clear, 0, &[gateway]).is_some());
 }

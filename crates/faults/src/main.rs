@@ -142,14 +142,18 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<(&'static Sc
     let run_dir = std::path::absolute(&args.dir)?.join(std::process::id().to_string());
     std::fs::create_dir_all(&run_dir).with_context(|| format!("cannot create {}", run_dir.display()))?;
     let cores = args.jobs.map_or(std::thread::available_parallelism()?.get(), usize::from);
+    let earlier = args.previous.iter().map(|binary| Ok((system::release_of(binary)?, binary.clone())));
+    let earlier: std::collections::BTreeMap<_, _> = earlier.collect::<Result<_>>()?;
     let sites_of = |scenario: &Scenario| {
-        let is_taken = |_: &&PathBuf| scenario.need == Some(system::Need::Previous);
-        let mut releases = Vec::from_iter(args.previous.iter().filter(is_taken).map(Some));
+        let taken =
+            earlier.iter().filter(|(release, _)| scenario.need.is_some_and(|it| it.begins_on(**release)));
+        let mut releases = Vec::from_iter(taken.map(|(_, binary)| Some(binary)));
         releases.resize(releases.len().max(1), None);
         let runs = releases.repeat(args.repeat.into()).into_iter().zip(1..);
         Vec::from_iter(runs.map(|(previous, run): (Option<&PathBuf>, u32)| Site {
             binary: binary.clone(),
             previous: previous.cloned(),
+            last_release: earlier.values().next_back().cloned(),
             dir: run_dir.join(format!("{}-{run}", scenario.name)),
             base_port: args.base_port,
             short: args.short,

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use ringkeep_core::Release;
 
 use crate::trial::Site;
 
@@ -17,9 +18,25 @@ pub enum Need {
     Faketime,
     /// An earlier release, which then founds the ring.
     Previous,
+    /// The same for what only a ring of 0.4.1 goes through.
+    Oldest,
+}
+
+/// What a build of `ringkeep` says that it is.
+pub fn release_of(binary: &Path) -> Result<Release> {
+    let output =
+        Command::new(binary).arg("--version").output().with_context(|| binary.display().to_string())?;
+    let text = String::from_utf8_lossy(&output.stdout);
+    text.split_whitespace()
+        .find_map(|word| word.parse().ok())
+        .with_context(|| format!("no version in {text:?}"))
 }
 
 impl Need {
+    pub fn begins_on(self, release: Release) -> bool {
+        self == Need::Previous || self == Need::Oldest && release == Release::OLDEST_FELLOW
+    }
+
     pub fn probe(self, site: &Site) -> Result<()> {
         match self {
             Need::Volume => Volume::mount(&site.dir.join("probe"))
@@ -27,6 +44,7 @@ impl Need {
                 .context("needs root, a loop device, mkfs.ext4 and fsfreeze"),
             Need::Faketime => faketime_library().map(drop),
             Need::Previous => site.previous.as_ref().map(drop).context("needs --previous"),
+            Need::Oldest => site.previous.as_ref().map(drop).context("needs 0.4.1 as --previous"),
         }
     }
 }

@@ -61,6 +61,12 @@ pub struct Ring {
     /// Ranges that take reads, and no writes until their members are on three hosts.
     #[serde(default)]
     pub ranges_refusing_writes: u64,
+    /// Ranges that have yet to show three members with all their records. Null through a node before 0.5.1.
+    #[serde(default)]
+    pub ranges_under_three_copies: Option<u64>,
+    /// Ranges whose only copy has not been seated again since 0.3.0. Null through a node before 0.5.1.
+    #[serde(default)]
+    pub ranges_seated_by_0_3: Option<u64>,
     /// Whether the ranges keep trails, by which a write that is sent again takes effect once.
     #[serde(default)]
     pub trails: bool,
@@ -93,7 +99,7 @@ pub struct Switch {
     pub ranges_on_older_nodes: u64,
     /// The first 100 of those nodes, whether or not they answer.
     pub older_holders: Vec<Peer>,
-    /// The older gateways that have called in the last two minutes. Their hosts are not known.
+    /// The older gateways that have called in the last two minutes, and are not shut out yet. Their hosts are not known.
     pub older_gateways: Vec<Peer>,
     /// The nodes that answered, are not older themselves, and would still give an older one a seat.
     pub nodes_seating_older: u64,

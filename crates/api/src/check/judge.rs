@@ -168,7 +168,12 @@ impl Judge<'_> {
                 me.intake.is_closed() && me.release() < Release::CURRENT,
                 "takes no ranges, and runs an earlier release; upgrade it, or else give it disk space",
             ),
-            (me.intake.is_closed(), "is short of disk space, and needs other nodes to take its ranges"),
+            (me.intake == Intake::Spent, "is short of disk space, and needs other nodes to take its ranges"),
+            (
+                me.intake.is_closed(),
+                "lacks disk space, traffic allowance or a relay, and needs other nodes to take its ranges; \
+                 `ringkeep ring` says which",
+            ),
             (!status.ready, "takes no requests"),
             (status.replicas != self.check.replicas, "has not heard that the count of replicas was raised"),
         ];

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use ringkeep_core::census::{Census, Service, Stretch};
 use ringkeep_core::rules::succession::count_hosts;
-use ringkeep_core::{Id, Intake, Lost, RangePhase, Status};
+use ringkeep_core::{Features, Id, Intake, Lost, REPLICAS_MIN, RangePhase, Status};
 use ringkeep_json::{self as json, Attention, Check, Invitees, LostNode, Ring, RingId, Writer};
 
 use super::judge::hosts_due;
@@ -105,13 +105,20 @@ fn count_ranges(ring: &mut Ring, census: &Census) {
             lacks_voter || is_copying || (count_hosts(*seats) as u64) < hosts_due(ring.hosts, ring.replicas);
         ring.ranges += 1;
         ring.ranges_short_of_copies += u64::from(is_short);
-        ring.ranges_at_risk +=
-            u64::from(lacks_voter && *service != Service::Lost && voters.ids().any(is_needed));
+        let is_thin = lacks_voter || is_short && seats.len() < REPLICAS_MIN.into();
+        ring.ranges_at_risk += u64::from(is_thin && *service != Service::Lost && voters.ids().any(is_needed));
         let keeps_trails = members.iter().map(|member| member.is(|it| it.keeps_trails)).max();
         ring.trails |= keeps_trails == Some(true);
         ring.ranges_without_trails += u64::from(keeps_trails == Some(false));
     }
     ring.trails &= ring.ranges_without_trails == 0;
+    let count = |test: fn(&&Stretch) -> bool| Some(census.stretches.iter().filter(test).count() as u64);
+    ring.ranges_under_three_copies = count(|stretch| {
+        let whole = stretch.members.iter().filter(|member| member.is(|it| !it.is_hollow && !it.is_blank));
+        whole.count().min(stretch.seats.len()) < REPLICAS_MIN.into()
+    });
+    ring.ranges_seated_by_0_3 =
+        count(|stretch| matches!(stretch.seats, [only] if !only.supports(Features::GROWS_TO_THREE)));
 }
 
 pub(super) fn list_invitees(walk: &Walk) -> Vec<Invitees> {

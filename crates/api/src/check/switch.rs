@@ -14,8 +14,11 @@ pub(super) fn describe_guest(guest: &Guest) -> json::Peer {
 }
 
 pub(super) fn survey(walk: &Walk, census: &Census) -> Switch {
-    let required = walk.seen.values().filter_map(|seen| seen.status.vitals.as_ref()?.host.release_min);
-    let release = required.fold(Release::SWITCH, Release::max).min(Release::CURRENT);
+    let highest = |floor: fn(&HostCondition) -> Option<Release>| {
+        walk.seen.values().filter_map(|seen| floor(&seen.status.vitals.as_ref()?.host)).max()
+    };
+    let release =
+        highest(|host| host.release_min).unwrap_or_default().clamp(Release::SWITCH, Release::CURRENT);
     // A seat has its member as it was when seated.
     let is_older = |peer: &&Peer| walk.named.get(&peer.id()).unwrap_or(peer).release() < release;
     let (mut holders, mut ranges_on_older_nodes) = (Vec::new(), 0);
@@ -29,7 +32,12 @@ pub(super) fn survey(walk: &Walk, census: &Census) -> Switch {
         let floors = upgraded.map(|status| floor(&status.vitals.as_ref()?.host));
         floors.filter(|floor| *floor < Some(release)).count() as u64
     };
-    let is_older_guest = |guest: &&Guest| guest.release.map_or(guest.is_older, |its| its < release);
+    let still_served = highest(|host| host.oldest_fellow).unwrap_or_default()..release;
+    // One that only nodes of 0.5.0 have heard may be of that release.
+    let is_older_guest = |guest: &&Guest| {
+        let guess = if guest.is_older { Release::OLDEST_FELLOW } else { Release::SWITCH };
+        still_served.contains(&guest.release.unwrap_or(guess))
+    };
     Switch {
         version: Some(release.to_string()),
         ranges_on_older_nodes,

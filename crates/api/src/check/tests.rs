@@ -236,6 +236,51 @@ async fn the_summary_counts_votes_as_the_members_do() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_summary_counts_the_ranges_that_have_yet_to_grow() {
+    // Each member of the one range is whole, hollow, blank, or as 0.3.0 seated it.
+    // Then come the ranges with under three copies, those of 0.3.0, and those at risk.
+    for (members, expected) in [
+        ("www", (0, 0, 0)),
+        ("w", (1, 0, 1)),
+        ("o", (1, 1, 1)),
+        ("ww", (1, 0, 1)),
+        ("wwh", (1, 0, 0)),
+        ("wwb", (1, 0, 0)),
+    ] {
+        let mut ring = settled_ring(3, 3, 3);
+        let mut range = ring.values().next().unwrap().ranges[0].clone();
+        range.start = range.end;
+        range.members.truncate(members.len());
+        if members == "o" {
+            range.members[0] =
+                Peer::new(PeerInfo { boot: Boot(2), profile: None, ..PeerInfo::clone(&range.members[0]) });
+        }
+        ring.values_mut().for_each(|status| status.ranges.clear());
+        for (seat, state) in range.members.iter().zip(members.chars()) {
+            let standing =
+                Standing { is_hollow: state == 'h', is_blank: state == 'b', ..Standing::default() };
+            ring.get_mut(&seat.id()).unwrap().ranges.push(RangeStatus { standing, ..range.clone() });
+        }
+        let it = &walk_while(ring, |_, _| ()).await.ring;
+        let counts =
+            (it.ranges_under_three_copies.unwrap(), it.ranges_seated_by_0_3.unwrap(), it.ranges_at_risk);
+        assert_eq!(counts, expected, "{members}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_node_at_its_cap_is_said_to_be_short_of_disk_space() {
+    for intake in [Intake::Closed, Intake::Spent] {
+        let mut ring = settled_ring(30, 6, 3);
+        let status = tenth(&mut ring);
+        status.me = Peer::new(PeerInfo { intake, ..PeerInfo::clone(&status.me) });
+        let check = check_while(ring, |_, _| ()).await;
+        let trouble = check.problems.iter().find(|it| it.kind == FindingKind::NodeTrouble).unwrap();
+        assert_eq!(trouble.detail.contains("is short of disk space"), intake == Intake::Spent);
+    }
+}
+
 async fn kinds_after(damage: impl FnOnce(&mut Ring)) -> Vec<FindingKind> {
     let mut ring = settled_ring(30, 6, 3);
     damage(&mut ring);

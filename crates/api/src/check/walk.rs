@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use ringkeep_core::census::Census;
-use ringkeep_core::{Answer, Contact, Failure, Guest, Id, Located, Lost, Peer, PeerInfo, Request, Status};
+use ringkeep_core::{
+    Answer, Contact, Failure, Features, Guest, Id, Located, Lost, Peer, PeerInfo, Profile, Request, Status,
+};
 use ringkeep_node::Handle;
 use tokio::time::{sleep, timeout};
 
@@ -184,10 +186,14 @@ impl Walk {
         let id = peer.id();
         match self.named.get(&id) {
             Some(known) if known.contact == peer.contact || known.incarnation >= peer.incarnation => {
-                // A seat's boot shows whether its member has restarted, or is excused.
+                // A seat's boot shows whether its member has restarted, or is excused, and its features who seated it.
                 *peer = match peer.boot {
                     boot if boot == known.boot => known.clone(),
-                    boot => Peer::new(PeerInfo { boot, ..PeerInfo::clone(known) }),
+                    boot => {
+                        let features = peer.profile.as_ref().map_or(Features(0), |it| it.features);
+                        let profile = known.profile.clone().map(|it| Profile { features, ..it });
+                        Peer::new(PeerInfo { boot, profile, ..PeerInfo::clone(known) })
+                    }
                 };
             }
             _ => {

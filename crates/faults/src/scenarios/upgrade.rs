@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
+use ringkeep_core::Release;
 use ringkeep_load::Action;
 use ringkeep_net::{Decree, Notice};
 
 use crate::audit::Service;
+use crate::system::release_of;
 use crate::trial::{HEALING, Trial};
 
 const NODES: usize = 12;
@@ -24,6 +26,11 @@ pub fn under_load(trial: &mut Trial) -> Result<()> {
     let (early, late) = order.split_at(NODES * 2 / 3);
     trial.ring.options.binary = new.clone();
     early.iter().enumerate().try_for_each(|(turn, &node)| upgrade(trial, node, turn))?;
+    // In a ring that is still leaving the release before the last, all three meet.
+    let between = trial.last_release.clone().filter(|last| *last != old);
+    if let Some(between) = &between {
+        [late[0], late[1]].into_iter().try_for_each(|node| replace(trial, node, between, 0))?;
+    }
     stay_mixed(trial)?;
 
     // Nodes of each release join through one of the other, leave, and die for good.
@@ -150,7 +157,8 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     let outdated = [laggard, away, restored, gateway];
     trial.expect_available_except_through(&[laggard, away, gateway]);
     trial.add_gets_through(laggard);
-    let require = ["require-version", "0.5.0", "--data", &key];
+    let current = Release::CURRENT.to_string();
+    let require = ["require-version", &current, "--data", &key];
     order(trial, 0, &[&require[..], &["--wait", "0s"]].concat(), Some("nobody is shut out yet"))?;
     ensure!(
         awaits_switch(trial, 0)?,
@@ -159,8 +167,14 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.start(away)?;
     std::thread::sleep(Duration::from_millis(rand::random_range(0..4000)));
     trial.kill(&[victim]);
-    let output = trial.command(0, &[&require[..], &["--wait", "90s"]].concat())?;
-    let named = format!("will refuse gateway {}", trial.status(gateway)?.id);
+    let gateway_id = trial.status(gateway)?.id;
+    trial.within(Duration::from_secs(90), "only the gateway holds the switch back", |trial| {
+        let words = format!("the last two minutes: gateway {gateway_id}");
+        order(trial, 0, &[&require[..], &["--wait", "2s"]].concat(), Some(&words))
+    })?;
+    ensure!(awaits_switch(trial, 0)?, "the switch was thrown on a gateway in use");
+    let output = trial.command(0, &[&require[..], &["--wait", "90s", "--now"]].concat())?;
+    let named = format!("will refuse gateway {gateway_id}");
     ensure!(
         output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&named),
         "{output:?}"
@@ -182,7 +196,7 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.start(victim)?;
     let (status, log) = (trial.await_exit(victim, HEALING)?, trial.log_of(victim));
     ensure!(
-        !status.success() && log.contains("disk format 4"),
+        !status.success() && log.contains("disk format 5"),
         "it took a folder from after the switch: {log}"
     );
     trial.spec(victim).binary = new.clone();
@@ -200,7 +214,7 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.spec(restored).binary = old.clone();
     trial.start(restored)?;
     trial.await_healed_among(&trial.all_but(&outdated), Duration::ZERO)?;
-    ensure_refused(trial, &outdated, &doomed[968..])?;
+    ensure_refused(trial, &outdated, Release::CURRENT, &doomed[968..])?;
     let latecomer = trial.create()?;
     // The refused nodes would let it in among themselves.
     trial.spec(latecomer).join = vec![trial.spec(0).peer];
@@ -221,10 +235,63 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.get_all(&outdated, &keys[..1500])
 }
 
-fn ensure_refused(trial: &mut Trial, nodes: &[usize], keys: &[ringkeep_load::Key]) -> Result<()> {
+/// They are a quorum of a roster that has long ended, and the nodes that could say so refuse them.
+pub fn with_an_old_quorum(trial: &mut Trial) -> Result<()> {
+    let (old, new) = (trial.ring.options.binary.clone(), trial.binary.clone());
+    trial.begin(7)?;
+    trial.await_in_step()?;
+    let ring_order = trial.ring_order_from_longest()?;
+    let (office, rest) = ring_order.split_at(3);
+    let (start, end) = trial.range_of(office[0])?;
+    let keys = trial.new_keys(&start, &end, 100);
+    trial.put_all(rest, &keys)?;
+    trial.await_in_step()?;
+    let old_disks: Vec<_> = office.iter().map(|&node| trial.snapshot(node)).collect::<Result<_>>()?;
+    trial.ring.options.binary = new.clone();
+    rest.iter().try_for_each(|&node| upgrade(trial, node, 0))?;
+
+    trial.fault("require-version");
+    trial.barred_binary = Some(old.clone());
+    office.iter().for_each(|&node| trial.spare_if_barred(node));
+    trial.expect_available_except_through(office);
+    // The first switch that shuts them out. `with_the_switch` goes straight to the last.
+    let switch = if release_of(&old)? < Release::SWITCH { Release::SWITCH } else { Release::SWITCH_0_5_1 };
+    let (version, key) = (switch.to_string(), trial.spec(0).data.display().to_string());
+    order(trial, rest[0], &["require-version", &version, "--now", "--wait", "90s", "--data", &key], None)?;
+    trial.await_healed_among(rest, Duration::ZERO)?;
+    trial.delete_all(rest, &keys[..50])?;
+
+    office.iter().zip(&old_disks).try_for_each(|(&node, disk)| trial.restore(node, disk))?;
+    office.iter().try_for_each(|&node| trial.start(node))?;
+    trial.within(HEALING, "the old members have given up their votes (promise 1)", |trial| {
+        for &node in office {
+            let ranges = trial.status(node)?.ranges;
+            let is_stopped = !ranges.is_empty() && ranges.iter().all(|range| range.phase == "no_quorum");
+            ensure!(is_stopped, "node {node} has {ranges:?}");
+        }
+        Ok(())
+    })?;
+    ensure_refused(trial, office, switch, &keys)?;
+
+    trial.kill(office);
+    for &node in office {
+        trial.spec(node).binary = new.clone();
+        trial.start_and_question(node, &keys)?;
+    }
+    trial.await_healed_among(&trial.members(), Duration::ZERO)?;
+    trial.expect(Service::Available);
+    trial.get_all(office, &keys)
+}
+
+fn ensure_refused(
+    trial: &mut Trial,
+    nodes: &[usize],
+    switch: Release,
+    keys: &[ringkeep_load::Key],
+) -> Result<()> {
     let mut pending = Vec::new();
     for &node in nodes {
-        trial.await_complaint(node, HEALING, &["requires Ringkeep 0.5.0"])?;
+        trial.await_complaint(node, HEALING, &[&format!("requires Ringkeep {switch}")])?;
         pending.extend(trial.force(node, keys, || Action::Get)?);
         pending.extend(trial.force(node, &trial.sample_keys(), || Action::Delete)?);
     }
@@ -236,7 +303,7 @@ fn ensure_refused(trial: &mut Trial, nodes: &[usize], keys: &[ringkeep_load::Key
 fn awaits_switch(trial: &mut Trial, via: usize) -> Result<bool> {
     let output = trial.command(via, &["status"])?;
     ensure!(output.status.success(), "{output:?}");
-    Ok(String::from_utf8_lossy(&output.stdout).contains("a revoked invitation makes no new node"))
+    Ok(String::from_utf8_lossy(&output.stdout).contains("require-version"))
 }
 
 /// Runs a command that must succeed, or else fail with those words.
@@ -260,14 +327,18 @@ fn ensure_export_matches_count(trial: &mut Trial, via: usize) -> Result<()> {
     Ok(())
 }
 
-/// By turns: after a clean stop; after a crash; with a crash in its first moments; with another node's crash.
 fn upgrade(trial: &mut Trial, node: usize, turn: usize) -> Result<()> {
+    replace(trial, node, &trial.binary.clone(), turn)
+}
+
+/// By turns: after a clean stop; after a crash; with a crash in its first moments; with another node's crash.
+fn replace(trial: &mut Trial, node: usize, binary: &Path, turn: usize) -> Result<()> {
     match turn % 4 {
         1 => trial.kill(&[node]),
         _ => trial.stop(node)?,
     }
     trial.note(format!("upgrade {node}"));
-    trial.spec(node).binary = trial.binary.clone();
+    trial.spec(node).binary = binary.to_owned();
     if turn % 4 == 2 {
         for _ in 0..3 {
             trial.start(node)?;

@@ -30,6 +30,8 @@ const INTERNET_NODES_MIN: usize = 9;
 pub struct Site {
     pub binary: PathBuf,
     pub previous: Option<PathBuf>,
+    /// The latest of the earlier releases that were given.
+    pub last_release: Option<PathBuf>,
     pub dir: PathBuf,
     pub base_port: u16,
     pub short: bool,
@@ -42,6 +44,8 @@ pub struct Trial {
     pub ring: Ring,
     /// The program under test. New nodes run the one in the ring's options.
     pub binary: PathBuf,
+    /// See [`Site::last_release`].
+    pub last_release: Option<PathBuf>,
     /// A release that the ring no longer allows to hold ranges.
     pub barred_binary: Option<PathBuf>,
     pub short: bool,
@@ -81,6 +85,7 @@ impl Trial {
         Ok(Trial {
             ring: Ring::found(options, "host0")?,
             binary: site.binary.clone(),
+            last_release: site.last_release.clone(),
             barred_binary: None,
             short: site.short,
             is_on_internet: site.is_on_internet,
