@@ -1,7 +1,9 @@
 """Deleted values leave the nodes' files. Each test searches the files' bytes."""
 
+import hashlib
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterable
@@ -158,9 +160,52 @@ def test_erase_removes_just_its_keys_at_once_and_names_a_holder_that_is_away(lab
     lab.start(2)
     wait_for(lambda: is_sound(node, 3), "its return")
     said = command(gateway, "erase", *TAKEDOWN)
-    assert (said.returncode, said.stdout.count(b"\ndone ") + 1) == (0, 3), said
+    assert (said.returncode, said.stdout.count(b"\ndone ")) == (0, 3), said
     assert copies(lab.folder, b"UNLAWFUL") == 0
     assert_catalog_is_whole(node)
+
+
+def test_erase_names_a_far_node_that_is_away_whatever_restarts_until_it_is_revoked(lab: Lab) -> None:
+    node = lab.form(15)[0]
+    ids = {index: int(it.http("GET", "/v1/status").json["id"], 16) for index, it in enumerate(lab.nodes)}
+    key = int(hashlib.sha256(b"k").hexdigest()[:32], 16)
+    far = max(range(1, 15), key=lambda index: (ids[index] - key) % 2**128)
+    lab.stop(far)
+    others = [index for index in ids if index != far]
+    wait_for(lambda: is_sound(node, 14), "a ring without it")
+    for index in others:
+        lab.processes[index].kill()
+    for index in others:
+        lab.processes[index].wait()
+        lab.start(index)
+    wait_for(lambda: all(lab.nodes[it].is_ready() for it in others) and is_sound(node, 14), "the restarts")
+
+    said = command(node, "erase", "k")
+    lines = said.stdout.decode().splitlines()
+    assert (said.returncode, lines[0]) == (
+        4,
+        "Deleted 1 key. Every node that answers is clean: 14, counting gateways.",
+    )
+    assert [line.split()[-1] for line in lines if line.startswith("away")] == [f"h{far}"]
+    revoking = ["revoke", "node", f"{ids[far]:032x}", "--now", "--unseen", f"--data={lab.founder}"]
+    assert command(node, *revoking).returncode == 0
+    erase(node, ["k"])
+
+
+def test_erase_tells_a_node_that_was_stopped_in_a_leave_from_one_that_has_left(lab: Lab) -> None:
+    node = lab.form(5)[0]
+    assert command(lab.nodes[4], "leave").returncode == 0
+    lab.processes[4].wait(20)
+    erase(node, ["k"])
+    # A leave can't end while the others are paused, and a leaver is closed, as a node with a full disk is.
+    lab.processes[1].send_signal(signal.SIGSTOP)
+    lab.processes[2].send_signal(signal.SIGSTOP)
+    assert lab.nodes[3].http("POST", "/v1/leave").status < 300
+    lab.stop(3)
+    lab.processes[1].send_signal(signal.SIGCONT)
+    lab.processes[2].send_signal(signal.SIGCONT)
+    wait_for(lambda: is_sound(node, 3), "a ring without it")
+    assert hosts(erase(node, ["k"], exit_code=4)["away"]) == {"h3"}
 
 
 def test_erase_says_of_a_key_that_is_written_meanwhile_that_its_replicas_hold_it(lab: Lab) -> None:

@@ -1,5 +1,7 @@
 # An erasure asks every node, and removes only what counts for nothing
 
+> Superseded in part by [`erase` knows who is away](erase-knows-who-is-away.md).
+
 [The default](wiping-in-place.md) takes up to two days, and spares set-aside records and damaged stores. A takedown needs those too, at once, and a report of who has done it.
 
 | question | chosen | instead of | why |

@@ -20,6 +20,8 @@ use crate::words::{self, count, describe_peer, print_json, print_lines};
 
 /// The node waits four minutes for each of the others, and a large ring's take turns.
 const ERASING_TIME_MAX: Duration = Duration::from_secs(3600);
+/// Of each kind of node.
+const LINES_MAX: usize = 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -74,7 +76,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 }
 
 fn is_complete(erased: &Erased) -> bool {
-    erased.present.is_empty() && erased.unfinished.is_empty() && erased.away.is_empty()
+    erased.present.is_empty()
+        && erased.unfinished.is_empty()
+        && erased.away.is_empty()
+        && erased.others_away == 0
 }
 
 async fn erase_in_ring(client: &Client, keys: &[Blob], deletes: Vec<Request>) -> anyhow::Result<Erased> {
@@ -145,28 +150,44 @@ fn describe_holder(holder: &Holder) -> String {
     describe_peer(&holder.node) + if notes.is_empty() { "" } else { ": " } + &notes.join(", ")
 }
 
-fn describe(report: &Report, keys: usize) -> Vec<String> {
-    let mut lines = Vec::new();
-    if let Some(erased) = &report.ring {
-        lines.extend(erased.done.iter().map(|it| format!("done        {}", describe_holder(it))));
-        lines.extend(erased.unfinished.iter().map(|it| format!("unfinished  {}", describe_holder(it))));
-        lines.extend(erased.away.iter().map(|node| format!("away        {}", describe_peer(node))));
-        let rewritten = |key: &Blob| {
-            format!("{} was written again, and is not erased. Stop its writer.", words::quoted(&key.0))
-        };
-        lines.extend(erased.present.iter().map(rewritten));
-        let answered = count(erased.others_done + erased.done.len() as u64, "node");
-        lines.push(format!(
-            "Deleted {}. No copy is left on {answered}, counting gateways.",
-            count(keys as u64, "key")
-        ));
-        if erased.others_away > 0 {
-            lines.push(format!("Away, and far from these keys: {}.", count(erased.others_away, "node")));
-        }
-        if !is_complete(erased) {
-            lines.push("Run this again for the rest. A node that returns drops what it has not set aside within two days anyway.".into());
-        }
+/// The first few of `total` lines.
+fn listed(kind: &str, total: u64, lines: impl Iterator<Item = String>) -> Vec<String> {
+    let more = total.saturating_sub(LINES_MAX as u64);
+    let lines = lines.take(LINES_MAX).chain((more > 0).then(|| format!("and {more} more")));
+    lines.map(|line| format!("{kind:<12}{line}")).collect()
+}
+
+fn describe_ring(erased: &Erased, keys: usize) -> Vec<String> {
+    let Erased { present, done, unfinished, away, others_done, others_away } = erased;
+    let (clean, absent) = (others_done + done.len() as u64, others_away + away.len() as u64);
+    let verdict = match (unfinished.len() as u64, present.len() as u64) {
+        (0, 0) => format!("Every node that answers is clean: {clean}, counting gateways."),
+        (0, keys) => format!("The running nodes are not clean: they hold {} again.", count(keys, "key")),
+        (nodes, _) => format!("The running nodes are not clean: {} may have a copy.", count(nodes, "node")),
+    };
+    let mut lines = vec![format!("Deleted {}. {verdict}", count(keys as u64, "key"))];
+    for (kind, holders) in [("done", done), ("unfinished", unfinished)] {
+        lines.extend(listed(kind, holders.len() as u64, holders.iter().map(describe_holder)));
     }
+    lines.extend(listed("away", absent, away.iter().map(describe_peer)));
+    let rewritten = |key: &Blob| {
+        format!("{} was written again, and is not erased. Stop its writer.", words::quoted(&key.0))
+    };
+    lines.extend(present.iter().map(rewritten));
+    if absent > 0 {
+        lines.push(format!(
+            "Away, and may have a copy: {}. Each cleans itself when it is back. Revoke any that is gone for good.",
+            count(absent, "node")
+        ));
+    }
+    if !is_complete(erased) {
+        lines.push("Run this again to see that the rest is done.".into());
+    }
+    lines
+}
+
+fn describe(report: &Report, keys: usize) -> Vec<String> {
+    let mut lines = Vec::from_iter(report.ring.iter().flat_map(|erased| describe_ring(erased, keys)));
     let archives = report.archives.iter();
     lines.extend(archives.map(|it| format!("Took {} out of {}.", count(it.values, "value"), it.folder)));
     lines

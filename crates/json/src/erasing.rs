@@ -12,7 +12,7 @@ pub struct Erase {
     pub keys: Vec<Blob>,
 }
 
-/// No copy is left in reach if `present`, `unfinished` and `away` are empty.
+/// Every node that answers is clean if `present` and `unfinished` are empty, and every node if `away` is too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Erased {
     /// The keys that have a record, and so were not erased.
@@ -21,11 +21,11 @@ pub struct Erased {
     pub done: Vec<Holder>,
     /// The nodes and gateways that answered, and may still have a copy.
     pub unfinished: Vec<Holder>,
-    /// The gateways, and the nodes near a key's range, that did not answer or were lost in the last hour.
+    /// The nodes and gateways that did not answer: up to 1,000, and the keys' replicas first.
     pub away: Vec<Peer>,
     /// How many other nodes and gateways have none.
     pub others_done: u64,
-    /// How many nodes are away that are too far from every key to have held it in a ring of this size.
+    /// How many more are away.
     pub others_away: u64,
 }
 

@@ -1,5 +1,6 @@
 //! How the client ports talk to the node, from any thread.
 
+use std::collections::HashSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,10 +8,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, CannotLeave, Contact, Doubts, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec,
-    is_reserved,
+    Answer, CannotLeave, Contact, Doubts, Failure, Id, Line, Peer, RecoveryOrder, Request, Response, Span,
+    codec, is_reserved,
 };
-use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Unauthorized};
+use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Subject, Unauthorized};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -369,6 +370,15 @@ impl Handle {
     /// The authority's notices that have reached this node.
     pub async fn notices(&self) -> Result<Vec<Notice>, Failure> {
         Ok(self.learn(Vec::new()).await?.notices().to_vec())
+    }
+
+    /// Those that a notice names one by one.
+    pub async fn shut_out_nodes(&self) -> Result<HashSet<Id>, Failure> {
+        let named = |notice: &Notice| match notice.decree()? {
+            Decree::ShutOut(Subject::Node(id)) => Some(id),
+            _ => None,
+        };
+        Ok(self.notices().await?.iter().filter_map(named).collect())
     }
 
     pub(crate) async fn learn(&self, notices: Vec<Notice>) -> Result<Ledger, Failure> {

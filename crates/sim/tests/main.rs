@@ -11,6 +11,7 @@ mod dead_members;
 mod dead_orderers;
 mod deadlines;
 mod edits;
+mod erasing;
 mod few_copies;
 mod hosts;
 mod hot_keys;

@@ -1,12 +1,12 @@
 //! Has every node and gateway that a walk finds erase some deleted keys.
 //!
-//! Any node may have set a key aside, or have it in a cache, so all are asked and not just its members.
+//! Any node may have set a key aside, or have it in a cache. So all are asked, and every one that is away is reported.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use ringkeep_core::{Contact, Erased, Erasure, ErasureState, Failure, Id, Request};
+use ringkeep_core::{Contact, Erased, Erasure, ErasureState, Failure, Id, Neighbour, Request};
 use ringkeep_json::{self as json, Holder};
 use ringkeep_node::Handle;
 use tokio::time::{Instant, sleep};
@@ -24,11 +24,11 @@ const POLL_GAP_MAX: Duration = Duration::from_secs(3);
 const WORK_MAX: Duration = Duration::from_secs(240);
 /// Each is several tries.
 const SILENCES_MAX: u32 = 2;
-/// A get that allows an age goes from a member to a hub, and on to its reader. Either may take a value from a node
-/// that has yet to hear the order, so each needs one more round.
+/// A node may take a copy from one that has yet to get the deletion, so all look again. Nodes of 0.5.0 need a third
+/// look, as a hub and then its reader may cache a value from such a node.
 const MEMORY_ROUNDS: u64 = 2;
-/// How far past a key its range may have been, in rosters.
-const NEAR_ROSTERS: usize = 4;
+/// The rest are counted.
+const AWAY_LISTED_MAX: usize = 1000;
 
 enum Outcome {
     Ended(Erased),
@@ -87,14 +87,37 @@ impl Outcome {
     }
 }
 
-/// The members of the keys' ranges, and the nodes that may have been.
-fn members_and_neighbours(walk: &Walk, ids: &[Id], nodes: &BTreeSet<Id>) -> (BTreeSet<Id>, BTreeSet<Id>) {
+fn members_of(walk: &Walk, ids: &[Id]) -> BTreeSet<Id> {
     let ranges = walk.seen.values().flat_map(|seen| &seen.status.ranges);
     let ranges = ranges.filter(|range| ids.iter().any(|id| id.is_within(range.start, range.end)));
-    let members = ranges.flat_map(|range| &range.members).map(|peer| peer.id()).collect();
-    let replicas = walk.seen.values().map(|seen| usize::from(seen.status.replicas)).max().unwrap_or_default();
-    let after = |id: &Id| nodes.range(id..).chain(nodes.range(..id)).take(NEAR_ROSTERS * replicas);
-    (members, ids.iter().flat_map(after).copied().collect())
+    ranges.flat_map(|range| &range.members).map(|peer| peer.id()).collect()
+}
+
+/// Every node and gateway that anyone knows of, but for those that have left or been shut out. It has no contact if
+/// it is known to be away.
+async fn list_everyone(
+    walk: &Walk,
+    node: &Handle,
+) -> Result<BTreeMap<Id, (Option<Contact>, json::Peer)>, Failure> {
+    let describe = |it: &Neighbour| json::Peer {
+        id: json::RingId(it.id()),
+        addr: it.contact.addr.to_string(),
+        host: it.host.clone(),
+    };
+    let mut all = BTreeMap::from_iter(walk.gone.iter().map(|(id, it)| (*id, (None, describe(it)))));
+    all.extend(walk.lost.iter().map(|(id, lost)| (*id, (None, (&lost.peer).into()))));
+    all.extend(walk.named.iter().map(|(id, peer)| (*id, (Some(peer.contact), peer.into()))));
+    all.extend(
+        walk.gateways_of_the_hour().map(|it| (it.contact.id(), (Some(it.contact), describe_guest(it)))),
+    );
+    let shut_out = node.shut_out_nodes().await?;
+    let is_out = |id: &Id| {
+        walk.gone.get(id).is_some_and(Neighbour::has_left)
+            || walk.revoked.contains(id)
+            || shut_out.contains(id)
+    };
+    all.retain(|id, _| walk.seen.contains_key(id) || !is_out(id));
+    Ok(all)
 }
 
 /// `ids` must not be empty. `find_present` gives those of the keys that have a record by then.
@@ -105,23 +128,16 @@ pub(crate) async fn erase(
     find_present: impl Future<Output = Vec<json::Blob>>,
 ) -> Result<json::Erased, Failure> {
     let walk = Walk::whole_ring(node.clone()).await?;
-    let lost = walk.lost.values().map(|lost| &lost.peer);
-    let has_left = |peer: &&ringkeep_core::Peer| walk.left.get(&peer.id()) >= Some(&peer.incarnation);
-    let peers =
-        lost.chain(walk.named.values()).filter(|peer| walk.seen.contains_key(&peer.id()) || !has_left(peer));
-    let mut all = BTreeMap::from_iter(peers.map(|peer| (peer.id(), (peer.contact, json::Peer::from(peer)))));
-    let nodes = BTreeSet::from_iter(all.keys().copied());
-    let gateways = walk.gateways_of_the_hour();
-    all.extend(gateways.map(|guest| (guest.contact.id(), (guest.contact, describe_guest(guest)))));
+    let mut all = list_everyone(&walk, node).await?;
     let unnamed = json::Peer { id: json::RingId(own.id()), addr: own.addr.to_string(), host: String::new() };
-    all.entry(own.id()).or_insert((own, unnamed)).0 = own;
+    all.entry(own.id()).or_insert((None, unnamed)).0 = Some(own);
 
     let order = |number, is_of_memory| Erasure { number, ids: ids.clone(), is_of_memory };
-    let targets = all.values().map(|(contact, _)| *contact).collect();
+    let targets = all.values().filter_map(|(contact, _)| *contact).collect();
     let mut outcomes = ask_all(node, targets, order(fastrand::u64(..), false)).await;
     for _ in 0..MEMORY_ROUNDS {
         let ended = outcomes.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Ended(_)));
-        let targets = ended.map(|(id, _)| all[id].0).collect();
+        let targets = ended.filter_map(|(id, _)| all[id].0).collect();
         for (id, later) in ask_all(node, targets, order(fastrand::u64(..), true)).await {
             outcomes.entry(id).and_modify(|outcome| outcome.add(later));
         }
@@ -133,9 +149,9 @@ pub(crate) async fn erase(
         report.present = find_present.await;
     }
     let rewritten = Vec::from_iter(report.present.iter().map(|key| Id::of_key(&key.0)));
-    let (holders_of_rewritten, _) = members_and_neighbours(&walk, &rewritten, &nodes);
-    let (members, neighbours) = members_and_neighbours(&walk, &ids, &nodes);
-    for ((id, outcome), (_, node)) in outcomes.into_iter().zip(all.into_values()) {
+    let (members, holders_of_rewritten) = (members_of(&walk, &ids), members_of(&walk, &rewritten));
+    for (id, (_, node)) in all {
+        let outcome = outcomes.remove(&id).unwrap_or(Outcome::Silent);
         let Erased { cached, set_aside, in_damaged_stores, .. } =
             if let Outcome::Ended(erased) = outcome { erased } else { Erased::default() };
         let holder = Holder {
@@ -147,14 +163,13 @@ pub(crate) async fn erase(
         };
         let is_member = members.contains(&id);
         match outcome {
-            Outcome::Silent if is_member || neighbours.contains(&id) || !nodes.contains(&id) => {
-                report.away.push(holder.node)
-            }
-            Outcome::Silent => report.others_away += 1,
+            Outcome::Silent => report.away.push(holder.node),
             _ if holder.problem.is_some() => report.unfinished.push(holder),
             _ if is_member || [cached, set_aside, in_damaged_stores] != [0; 3] => report.done.push(holder),
             _ => report.others_done += 1,
         }
     }
+    report.away.sort_by_key(|node| !members.contains(&node.id.0));
+    report.others_away = report.away.drain(AWAY_LISTED_MAX.min(report.away.len())..).len() as u64;
     Ok(report)
 }

@@ -40,6 +40,7 @@ pub(super) fn bare_status(me: Peer, replicas: u8) -> Status {
         lost: Vec::new(),
         lost_count: 0,
         left: Vec::new(),
+        gone: Vec::new(),
         knows_all_peers: true,
         stock: Default::default(),
         counters: Counters::default(),

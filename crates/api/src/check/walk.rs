@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use ringkeep_core::census::Census;
 use ringkeep_core::{
-    Answer, Contact, Failure, Features, Guest, Id, Located, Lost, Peer, PeerInfo, Profile, Request, Status,
+    Answer, Contact, Failure, Features, Guest, Id, Located, Lost, Neighbour, Peer, PeerInfo, Profile,
+    Request, Status,
 };
 use ringkeep_node::Handle;
 use tokio::time::{sleep, timeout};
@@ -61,6 +62,8 @@ pub(super) struct Walk {
     pub lost_counts: HashMap<Vec<Id>, u32>,
     /// The last incarnation in which anyone saw each node leave for good.
     pub left: HashMap<Id, u64>,
+    /// Every node that anyone's register misses, by the latest word on it. Some may be back.
+    pub gone: BTreeMap<Id, Neighbour>,
     to_ask: VecDeque<Id>,
 }
 
@@ -81,6 +84,7 @@ impl Walk {
             lost: BTreeMap::new(),
             lost_counts: HashMap::new(),
             left: HashMap::new(),
+            gone: BTreeMap::new(),
             to_ask: VecDeque::new(),
         };
         let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
@@ -103,8 +107,12 @@ impl Walk {
 
     /// The guests that are no part of the ring, and were none lately. Some may be away.
     pub fn gateways_of_the_hour(&self) -> impl Iterator<Item = &Guest> {
-        let is_node =
-            |id| self.named.contains_key(id) || self.lost.contains_key(id) || self.left.contains_key(id);
+        let is_node = |id| {
+            self.named.contains_key(id)
+                || self.lost.contains_key(id)
+                || self.left.contains_key(id)
+                || self.gone.contains_key(id)
+        };
         self.guests.iter().filter(move |(id, _)| !is_node(id)).map(|(_, guest)| guest)
     }
 
@@ -165,6 +173,11 @@ impl Walk {
         for (id, incarnation) in std::mem::take(&mut status.left) {
             let last = self.left.entry(id).or_default();
             *last = incarnation.max(*last);
+        }
+        for told in std::mem::take(&mut status.gone) {
+            if self.gone.get(&told.id()).is_none_or(|known| known.turn < told.turn) {
+                self.gone.insert(told.id(), told);
+            }
         }
         let heirs = status.ranges.iter().filter_map(|range| range.standing.superseded_by.as_ref());
         heirs.flat_map(|roster| &roster.seats).for_each(|heir| self.note(&mut heir.clone()));

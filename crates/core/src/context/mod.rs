@@ -6,6 +6,7 @@ mod bundler;
 pub(crate) mod clocks;
 pub(crate) mod config;
 mod demand;
+mod erased;
 mod lending;
 pub(crate) mod links;
 pub(crate) mod pace;
@@ -88,6 +89,7 @@ pub(crate) struct Context {
     pub open_elsewhere_from: u64,
     /// Rises whenever the answers that this node has cached may no longer be given.
     pub cache_era: u32,
+    pub erased: erased::ErasedKeys,
 }
 
 impl Context {
@@ -128,6 +130,7 @@ impl Context {
             noise: 0,
             open_elsewhere_from: u64::MAX,
             cache_era: 0,
+            erased: Default::default(),
             wall_clock: Default::default(),
         }
     }

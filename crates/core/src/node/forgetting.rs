@@ -8,10 +8,19 @@ use crate::wire::ToEntry;
 
 /// The caches that only spare bytes make room by size, which in a quiet ring is never.
 pub(super) const SPARE_VALUES_LIFE: Duration = secs(3600);
+/// A node that hears nobody for so long may be missing an order, and `erase` may not know of it if it is a gateway.
+const TOUCH_LIFE: Duration = secs(10);
 
 impl Node {
+    pub(super) fn forget_if_out_of_touch(&mut self) {
+        if self.cx.pace.real_now() - self.heard_at > TOUCH_LIFE {
+            self.cx.cache_era = self.cx.cache_era.wrapping_add(1);
+        }
+    }
+
     pub(super) fn drop_spare_values(&mut self) {
         self.spare_values_expire_at = self.cx.now + SPARE_VALUES_LIFE;
+        self.cx.erased.tidy(self.cx.pace.real_now());
         self.entry.drop_values(None);
         self.lanes.drop_values(None);
         self.replica.drop_spare_values();
@@ -27,15 +36,19 @@ impl Node {
     }
 
     pub(super) fn pursue_erasures(&mut self) {
+        if !self.cx.config.gateway {
+            self.register.follow(&self.cx, &self.ring, self.replica.disk_mut());
+        }
         self.erasures.pursue(&mut self.cx, self.replica.disk_mut());
         self.forget_erased();
     }
 
     fn forget_erased(&mut self) {
         while let Some(ids) = self.erasures.forgotten.pop_front() {
+            self.cx.erased.note(&ids, self.cx.pace.real_now());
             self.entry.drop_values(Some(&ids));
             self.lanes.drop_values(Some(&ids));
-            self.feed.drop_values(&ids);
+            self.feed.drop_values(&ids, self.cx.now);
             self.replica.drop_spare_values();
         }
     }

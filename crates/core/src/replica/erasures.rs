@@ -41,7 +41,7 @@ pub(crate) struct Erasures {
     jobs: Vec<Job>,
     /// For the driver.
     pub wipes: VecDeque<Wipe>,
-    /// Keys whose records have gone, for the caches of other roles.
+    /// For the caches of other roles, and what is on its way to them: as an order comes, and once its records have gone.
     pub forgotten: VecDeque<Arc<[Id]>>,
 }
 
@@ -57,7 +57,9 @@ impl Erasures {
                 ids.sort_unstable();
                 let patience = if is_of_memory { Duration::ZERO } else { CATCH_UP_MAX };
                 let stage = Stage::Records(ids.clone(), cx.now + patience);
-                self.jobs.push(Job { order, ids: ids.into(), stage, erased: Erased::default() });
+                let ids = Arc::from(ids);
+                self.forgotten.push_back(Arc::clone(&ids));
+                self.jobs.push(Job { order, ids, stage, erased: Erased::default() });
                 self.pursue(cx, disk);
             }
         }

@@ -23,15 +23,13 @@ pub(super) struct Absence {
     pub apart_from: Time,
     /// On its own word.
     pub has_departed: bool,
+    /// And for good, on its own word too.
+    pub has_left: bool,
 }
 
 impl Absence {
     fn new(peer: Peer, since: Time) -> Absence {
-        Absence { peer, since, apart_from: since, has_departed: false }
-    }
-
-    pub fn has_left(&self) -> bool {
-        self.has_departed && self.peer.intake == crate::Intake::Closed
+        Absence { peer, since, apart_from: since, has_departed: false, has_left: false }
     }
 }
 
@@ -93,6 +91,12 @@ impl Absent {
     pub fn note_departure(&mut self, id: Id) {
         if let (shard, Ok(index)) = self.search(id) {
             self.shards[shard][index].has_departed = true;
+        }
+    }
+
+    pub fn note_left(&mut self, id: Id) {
+        if let (shard, Ok(index)) = self.search(id) {
+            self.shards[shard][index].has_left = true;
         }
     }
 

@@ -15,7 +15,7 @@ impl Brief {
     pub(super) fn of(news: &News) -> Brief {
         let (id, kind, incarnation, hash) = match news {
             News::Alive(peer) => (peer.id(), ALIVE, peer.incarnation, xxh3_64(&codec::encode(peer))),
-            News::Dead { id, incarnation, departed } => (
+            News::Dead { id, incarnation, departed, .. } => (
                 *id,
                 0,
                 *incarnation,
@@ -51,7 +51,7 @@ impl Brief {
             match self.is_return() {
                 true if step == 0 => News::Alive(held.clone()),
                 true => News::Alive(Peer::new(PeerInfo { incarnation, ..(**held).clone() })),
-                false => News::Dead { id: held.id(), incarnation, departed: false },
+                false => News::Dead { id: held.id(), incarnation, departed: false, has_left: None },
             }
         };
         table.within(self.span()).flatten().chain(absent).map(read_with).find(|news| Brief::of(news) == self)

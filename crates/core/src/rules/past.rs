@@ -129,9 +129,11 @@ impl PastStates {
         self.0.push(state);
     }
 
-    /// No state answers any longer for a key that has changed since.
+    /// None of these states answers any longer for that key, though this member may have yet to get its deletion.
     pub fn forget(&mut self, id: Id) {
-        self.0.iter_mut().filter_map(|it| it.earlier.get_mut(&id)).for_each(|held| *held = None);
+        for state in self.0.iter_mut().filter(|it| it.span.contains(id)) {
+            state.len += if state.earlier.insert(id, None).is_none() { KEY_COST } else { 0 };
+        }
     }
 
     /// The key's place in the latest state that was vouched for.

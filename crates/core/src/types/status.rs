@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Lineage, Peer, Progress, Roster, Span, Vitals};
+use crate::types::{Contact, Id, Lineage, Peer, Progress, Roster, Span, Vitals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Status {
@@ -57,6 +57,9 @@ pub struct Status {
     /// How many of its records were not as they had been written, and are set aside.
     #[cbor(n(23), default, skip_if = "crate::types::codec::is_zero")]
     pub altered: u64,
+    /// The nodes that have been next to it, however long ago, and are not on the ring.
+    #[cbor(n(27), default, skip_if = "Vec::is_empty")]
+    pub gone: Vec<Neighbour>,
 }
 
 impl Status {
@@ -112,6 +115,25 @@ pub struct Lost {
     /// Whether it said that it was going.
     #[n(2)]
     pub has_shut_down: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Neighbour {
+    #[n(0)] pub contact: Contact,
+    #[n(1)] pub host: String,
+    /// Goes up when it says that it has left for good, and again if it takes that back. The highest is the latest.
+    #[n(2)] pub turn: u32,
+}
+
+impl Neighbour {
+    pub fn id(&self) -> Id {
+        self.contact.id()
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.turn % 2 == 1
+    }
 }
 
 /// A range that the node holds a copy of: the IDs after `start`, up to and including `end`.

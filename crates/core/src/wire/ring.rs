@@ -111,6 +111,9 @@ pub enum News {
         /// On its own word.
         #[n(2)]
         departed: bool,
+        /// And for good.
+        #[n(3)]
+        has_left: Option<bool>,
     },
     /// Only in a [`Spread`], and only to a node that reads it.
     #[n(2)]

@@ -145,7 +145,7 @@ impl Departure {
                 if !is_clear || is_blocked(env) || env.cx.has_tenants {
                     return None;
                 }
-                env.ring.depart(env.cx);
+                env.ring.leave(env.cx);
                 let until = env.cx.wake_after(ROUTE_LIFE + secs(1));
                 *self = Departure::Lingering {
                     until,

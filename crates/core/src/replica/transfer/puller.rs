@@ -32,6 +32,8 @@ const DISK_BACKLOG_MAX: usize = 2 << 20;
 const LIGHT_SLACK: Duration = ms(150);
 /// The bytes a second at which a long chunk is still waited for.
 const RATE_MIN: u32 = 32 << 10;
+/// No chunk is on its way for longer.
+const WAY_MAX: Duration = secs(600);
 
 /// One span that an orderer wants filled.
 #[derive(Clone, Debug)]
@@ -264,10 +266,12 @@ impl Puller {
         }
     }
 
-    /// A chunk that was given up on is as good as any other.
+    /// A chunk that was given up on is as good as any other. One that may bring an erased value is pulled again.
     pub fn handle_chunk(&mut self, env: &mut Env, cache: &mut Cache, chunk: Chunk) {
         let Chunk { tag, span, stale, records, is_deflated, dates } = chunk;
+        let mut age = WAY_MAX;
         if let Some(flight) = self.land(tag) {
+            age = env.cx.pace.stretch(env.cx.now - flight.sent_at);
             if flight.is_gentle {
                 let spared = flight.len.saturating_sub(records.len());
                 self.gentle_pace.refund(env.cx, spared * env.cx.config.tuning.gentle_copy_slowdown);
@@ -283,6 +287,11 @@ impl Puller {
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
             let cached = cache.redeem(env, tag, span, &stale);
+            let (erased, now) = (&env.cx.erased, env.cx.pace.real_now());
+            let is_barred = |it: &Record| !it.is_grave() && erased.bars(Id::of_key(&it.key), age, now);
+            if !erased.is_empty() && records.iter().chain(&cached).any(is_barred) {
+                return;
+            }
             let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job)));
             if parts.all(|(part, job)| {
                 loose::store(

@@ -27,14 +27,19 @@ impl Detector {
             News::Dead { id, incarnation, .. } if id == cx.me.id() => {
                 view.signals.raise(Signal::CalledDead(incarnation))
             }
-            News::Dead { id, incarnation, departed } => {
+            News::Dead { id, incarnation, departed, has_left } => {
                 let known = view.record(id).cloned();
                 if known.as_ref().is_some_and(|known| known.incarnation > incarnation) {
                     return;
                 }
                 let has_just_answered = self.last_answer(id).is_some_and(|at| cx.now - at < FRESH_ANSWER);
                 match known {
-                    _ if departed => view.declare_dead(cx, id, incarnation, Evidence::Departed),
+                    _ if departed => {
+                        view.declare_dead(cx, id, incarnation, Evidence::Departed);
+                        if has_left == Some(true) {
+                            view.note_left(id);
+                        }
+                    }
                     Some(known) if has_just_answered => {
                         let correction =
                             OverlayMessage::Correct { record: None, held_dead: Some(incarnation) };

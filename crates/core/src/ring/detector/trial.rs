@@ -69,7 +69,8 @@ impl Detector {
             return true;
         }
         if is_proven {
-            let news = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: false };
+            let news =
+                News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: false, has_left: None };
             let is_news = view.table.get(peer.id()).is_some() || view.chord.contacts().any(|it| it == peer);
             view.declare_dead(cx, peer.id(), peer.incarnation, Evidence::Witnessed);
             for witness in &trial.agreed {

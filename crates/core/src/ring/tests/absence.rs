@@ -198,7 +198,8 @@ fn a_gateway_that_alone_remembers_an_earlier_run_elsewhere_learns_the_present_on
 fn a_run_is_not_held_to_the_farewell_of_an_earlier_one_with_its_incarnation() {
     let mut net = Net::settled(1, 0, 20);
     let peer = net.peer(0);
-    let farewell = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: true };
+    let farewell =
+        News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: true, has_left: None };
     let earlier = Sender { contact: peer.contact, boot: Boot(peer.boot.0 + 1), is_read_only: false };
     for index in 1..20 {
         net.with(index, |ring, cx| ring.learn(cx, &peer));

@@ -146,7 +146,7 @@ fn a_verdict_that_follows_a_last_answer_is_checked_and_not_forgotten() {
     net.run(ms(200));
     let index = (0..60).find(|index| net.peer(*index) == dead).unwrap();
     net.nodes[index].is_up = false;
-    let news = News::Dead { id: dead.id(), incarnation: dead.incarnation, departed: false };
+    let news = News::Dead { id: dead.id(), incarnation: dead.incarnation, departed: false, has_left: None };
     let witness = Sender::new(net.peer(1).contact, net.peer(1).boot);
     for index in net.members() {
         net.with(index, |overlay, cx| {

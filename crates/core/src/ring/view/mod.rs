@@ -201,6 +201,10 @@ impl View {
         self.hold_dead(cx, id, incarnation, evidence);
     }
 
+    pub(super) fn note_left(&mut self, id: Id) {
+        self.unlisted_absent.iter_mut().chain([&mut self.table.absent]).for_each(|it| it.note_left(id));
+    }
+
     fn note_unlisted_absence(&mut self, id: Id, evidence: Evidence, now: Time) {
         if !self.table.is_capped() || self.is_absent(id) {
             return;

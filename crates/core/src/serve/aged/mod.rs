@@ -136,13 +136,9 @@ impl AgedGets {
         None
     }
 
-    /// What is on its way may be an old state too, so that is not cached, and no later get shares it.
+    /// A plain get that is under way may bring an old state too, so that is not cached.
     pub fn forget(&mut self, id: Id) {
         self.cache.forget(id);
-        let tags = self.errands.iter().filter(|(_, it)| it.peek.id == id).map(|(tag, _)| tag);
-        for tag in Vec::from_iter(tags) {
-            self.errands.update(tag, |it| it.era = it.era.wrapping_sub(1));
-        }
         self.stand_ins.values_mut().filter(|it| it.id == id).for_each(|it| it.since = None);
     }
 
@@ -262,6 +258,10 @@ impl AgedGets {
         let record = match content {
             Content::Absent => None,
             Content::Unknown => return None,
+            // Its sender may have yet to hear the order.
+            Content::Present { .. } if env.cx.erased.bars(errand.peek.id, age, env.cx.pace.real_now()) => {
+                return None;
+            }
             Content::Present { version, len } => {
                 let Some(record) =
                     record.into_iter().chain(errand.cached.clone()).find(|it| it.version == version)

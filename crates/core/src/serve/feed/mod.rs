@@ -96,7 +96,13 @@ impl Feed {
         (LAP_A_NODE * env.ring.listed_peer_count().max(self.places.len()) as u32).clamp(LAP_MIN, LAP_MAX)
     }
 
-    pub fn drop_values(&mut self, ids: &[Id]) {
+    /// The pages that have those keys are read anew, and so are those that are on their way.
+    pub fn drop_values(&mut self, ids: &[Id], now: Time) {
+        for id in ids {
+            if let Some(first) = self.places.first_of(*id).filter(|first| self.end_trip(*first).is_some()) {
+                self.places.wake_at(first, now);
+            }
+        }
         for Session { follower, .. } in self.sessions.values_mut() {
             ids.iter().for_each(|id| follower.drop_value(*id));
         }

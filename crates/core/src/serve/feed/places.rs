@@ -119,6 +119,11 @@ impl Places {
         Span::new(first, self.by_first[&first].last)
     }
 
+    /// The first ID of that ID's place.
+    pub fn first_of(&self, id: Id) -> Option<Id> {
+        self.by_first.range(..=id).next_back().map(|(first, _)| *first)
+    }
+
     pub fn asked(&self, tag: u64) -> Option<Id> {
         self.asked.get(&tag).copied()
     }

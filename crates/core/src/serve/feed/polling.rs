@@ -83,7 +83,7 @@ impl Feed {
         self.places.send(env, first, lap);
     }
 
-    fn end_trip(&mut self, first: Id) -> Option<Box<Trip>> {
+    pub(super) fn end_trip(&mut self, first: Id) -> Option<Box<Trip>> {
         let trip = self.places.take_trip(first)?;
         let extra_len = trip.poll.len_max as usize - SHORT_PAGE_LEN;
         self.sessions.entry(trip.riders[0]).and_modify(|session| session.follower.awaited_len -= extra_len);

@@ -1,0 +1,146 @@
+//! Orders to erase, beside values that are on their way and nodes that are away.
+
+use ringkeep_core::wire::{self, ChangePage, ToEntry, ToTransfer};
+use ringkeep_core::{
+    Erased, Erasure, ErasureState, FeedStart, Follow, Id, Interest, Request, Response, Table,
+};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
+
+fn ring_of(nodes: usize) -> Checked<Ring> {
+    Ring::formed(1, Settings { replicas: 3, table_capacity: usize::MAX, ..Settings::default() }, 0..nodes)
+}
+
+/// A key of machine 1 that has a record.
+fn written_key(ring: &mut Ring) -> Checked<(String, Id)> {
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    Ok((key.clone(), Id::of_key(key.as_bytes())))
+}
+
+/// Through machine 1.
+fn erase(ring: &mut Ring, key: &str, machines: impl IntoIterator<Item = usize>) -> Checked {
+    assert!(ring.delete(1, key)?.is_ok());
+    let (number, ids) = (ring.world.now, vec![Id::of_key(key.as_bytes())]);
+    let erasure = Erasure { number, ids, is_of_memory: false };
+    for m in machines {
+        loop {
+            match ring.ask(1, Request::Erase(ring.world.machines[m].contact, erasure.clone()))? {
+                Ok(Response::Erasing(ErasureState::Working)) => ring.run_for(20 * MS)?,
+                Ok(Response::Erasing(ErasureState::Ended(Erased { is_behind: false, .. }))) => break,
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_served(ring: &mut Ring, entry: usize, key: &str) -> Checked<bool> {
+    let answer = ring.aged_get(entry, key, 3600)?.map(|it| it.split_age().0);
+    Ok(matches!(answer, Ok(Response::Value(Some(_)))))
+}
+
+fn add_gateway(ring: &mut Ring) -> Checked<usize> {
+    let gateway = ring.world.add(Id(7), 99);
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.introduce(gateway);
+    ring.run_for(10 * SECOND)?;
+    Ok(gateway)
+}
+
+#[test]
+fn a_chunk_that_was_on_its_way_brings_no_erased_value() -> Checked {
+    let mut ring = ring_of(3)?;
+    let (key, id) = written_key(&mut ring)?;
+    ring.world.snare([3], is!(Transfer(ToTransfer::Chunk(_))));
+    let newcomer = ring.join_at(id.next(), 3);
+    let chunks = ring.await_snared(newcomer)?;
+    ring.world.screen([newcomer], is!(Transfer(ToTransfer::Chunk(_))));
+    erase(&mut ring, &key, 0..4)?;
+    ring.world.deliver(chunks);
+    ring.run_for(200 * MS)?;
+    assert!(!ring.world.machines[newcomer].disk.ids(Table::Records).contains(&id));
+    ring.world.lift_snares();
+    ring.finish()
+}
+
+#[test]
+fn a_page_that_was_on_its_way_gives_a_follower_no_erased_value() -> Checked {
+    let mut ring = ring_of(3)?;
+    let follow = |start| {
+        Request::Follow(Follow {
+            client: 0,
+            start,
+            interest: Interest::default(),
+            limit: 9,
+            continues: false,
+        })
+    };
+    let Ok(Response::Changes(Ok(start))) = ring.ask(0, follow(FeedStart::Now))? else { panic!() };
+    let (key, _) = written_key(&mut ring)?;
+    let has_records = |page: &ChangePage| !page.records.is_empty();
+    ring.world
+        .snare([0], is!(Entry(ToEntry::Polled { reply: wire::Polled::Page(page), .. }) if has_records(page)));
+    let following = ring.begin(0, follow(FeedStart::At(start.cursor)));
+    ring.watch(following);
+    let pages = ring.await_snared(0)?;
+    ring.world.screen([0], is!(Entry(ToEntry::Polled { .. })));
+    erase(&mut ring, &key, 0..3)?;
+    ring.world.deliver(pages);
+    ring.world.lift_snares();
+    ring.run_for(7 * SECOND)?;
+    let Some(Ok(Response::Changes(Ok(changes)))) = ring.take_watched(following) else { panic!() };
+    assert_eq!(Vec::from_iter(changes.records.iter().map(|it| it.is_grave())), [true]);
+    ring.finish()
+}
+
+#[test]
+fn a_member_that_missed_the_order_hands_the_value_to_no_node_that_has_heard_it() -> Checked {
+    let mut ring = ring_of(5)?;
+    let (key, _) = written_key(&mut ring)?;
+    is_served(&mut ring, 0, &key)?;
+    ring.run_for(5 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![3])];
+    erase(&mut ring, &key, [0, 1, 2, 4])?;
+    ring.world.cuts = vec![Cut::Apart(vec![0, 3])];
+    assert!(!is_served(&mut ring, 0, &key)?);
+    ring.finish()
+}
+
+#[test]
+fn a_gateway_that_is_out_of_touch_drops_its_cache_and_an_idle_one_does_not() -> Checked {
+    let mut ring = ring_of(3)?;
+    let ((key, _), gateway) = (written_key(&mut ring)?, add_gateway(&mut ring)?);
+    assert!(is_served(&mut ring, gateway, &key)?);
+    ring.run_for(120 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![gateway])];
+    assert!(is_served(&mut ring, gateway, &key)?);
+    ring.run_for(11 * SECOND)?;
+    assert!(!is_served(&mut ring, gateway, &key)?);
+    ring.finish()
+}
+
+/// The machines that a running one names as gone, and none as having left.
+fn named_as_away(ring: &mut Ring) -> Vec<usize> {
+    let gone = Vec::from_iter(
+        ring.running().into_iter().flat_map(|m| ring.world.machines[m].status().unwrap().gone),
+    );
+    ring.world.select(|machine| {
+        let latest = gone.iter().filter(|it| it.id() == machine.id()).max_by_key(|it| it.turn);
+        !machine.is_running() && latest.is_some_and(|it| !it.has_left())
+    })
+}
+
+#[test]
+fn a_node_that_went_with_all_the_others_is_named_hours_later_and_one_that_left_is_not() -> Checked {
+    let mut ring = ring_of(6)?;
+    ring.world.leave(5);
+    ring.wait(|ring| !ring.world.machines[5].is_running())?;
+    ring.run_for(SECOND)?;
+    (0..5).for_each(|m| ring.world.crash(m));
+    (0..4).for_each(|m| ring.world.start(m));
+    ring.run_for(7300 * SECOND)?;
+    assert_eq!(named_as_away(&mut ring), [4]);
+    ring.world.start(4);
+    ring.finish()
+}
