@@ -159,6 +159,7 @@ def test_erase_removes_just_its_keys_at_once_and_names_a_holder_that_is_away(lab
 
     lab.start(2)
     wait_for(lambda: is_sound(node, 3), "its return")
+    wait_for(lambda: has_none(lab.folder / "n2", b"UNLAWFUL"), "the missed order")
     said = command(gateway, "erase", *TAKEDOWN)
     assert (said.returncode, said.stdout.count(b"\ndone ")) == (0, 3), said
     assert copies(lab.folder, b"UNLAWFUL") == 0
@@ -259,7 +260,7 @@ def test_erase_reaches_a_damaged_store_and_leaves_its_other_records(lab: Lab) ->
     assert (copies(lab.folder, b"UNLAWFUL"), copies(data / "store.damaged", b"LAWFUL ")) == (0, others)
 
 
-def test_erase_reaches_records_that_a_recovery_set_aside(lab: Lab) -> None:
+def recover_without_node_1(lab: Lab) -> Node:
     node, data = lab.form(3)[0], lab.folder / "n1"
     load(node, [("takedown/0", "UNLAWFUL"), ("kept", "A LAST COPY")])
     wait_for(lambda: copies(data, b"UNLAWFUL") and copies(data, b"A LAST COPY"), "node 1's copies")
@@ -273,6 +274,24 @@ def test_erase_reaches_records_that_a_recovery_set_aside(lab: Lab) -> None:
         return is_sound(node, 3)
 
     wait_for(has_recovered, "the recovery")
+    return node
+
+
+def test_a_set_aside_record_goes_by_itself_if_the_ring_has_deleted_its_key_and_not_if_it_has_put_it(
+    lab: Lab,
+) -> None:
+    node, data = recover_without_node_1(lab), lab.folder / "n1"
+    assert node.http("DELETE", "/v1/keys/takedown/0").status == 204
+    assert node.http("PUT", "/v1/keys/kept", b"built on less").status == 204
+    lab.processes[1] = lab.start(1)
+    wait_for(lambda: lab.nodes[1].is_ready() and is_sound(node, 4), "the node that missed it")
+    wait_for(lambda: has_none(data, b"UNLAWFUL"), "the value to go", 90)
+    lab.stop(1)
+    assert json.loads(run(RINGKEEP, "set-aside", f"--data={data}")) == {"key": "kept", "value": "A LAST COPY"}
+
+
+def test_erase_reaches_records_that_a_recovery_set_aside(lab: Lab) -> None:
+    node, data = recover_without_node_1(lab), lab.folder / "n1"
     lab.processes[1] = lab.start(1)
     wait_for(lambda: lab.nodes[1].is_ready() and is_sound(node, 4), "the node that missed it")
     wait_for(lambda: lab.nodes[1].http("GET", "/v1/status").json["has_set_aside"], "set-aside records")

@@ -1,6 +1,6 @@
 # An erasure asks every node, and removes only what counts for nothing
 
-> Superseded in part by [`erase` knows who is away](erase-knows-who-is-away.md).
+> Superseded in part by [`erase` knows who is away](erase-knows-who-is-away.md) and [Missed orders are passed on](missed-orders-are-passed-on.md).
 
 [The default](wiping-in-place.md) takes up to two days, and spares set-aside records and damaged stores. A takedown needs those too, at once, and a report of who has done it.
 

@@ -144,3 +144,35 @@ fn a_node_that_went_with_all_the_others_is_named_hours_later_and_one_that_left_i
     ring.world.start(4);
     ring.finish()
 }
+
+#[test]
+fn a_ring_whose_nodes_have_all_been_replaced_still_names_one_that_is_away() -> Checked {
+    let mut ring = ring_of(4)?;
+    ring.world.crash(3);
+    ring.run_for(4000 * SECOND)?;
+    for m in 0..3 {
+        ring.join();
+        ring.run_for(15 * SECOND)?;
+        ring.world.leave(m);
+        ring.wait(|ring| !ring.world.machines[m].is_running())?;
+    }
+    assert_eq!(named_as_away(&mut ring), [3]);
+    ring.world.start(3);
+    ring.finish()
+}
+
+#[test]
+fn a_node_and_a_gateway_that_miss_an_order_in_a_short_cut_soon_hear_it() -> Checked {
+    let mut ring = ring_of(6)?;
+    let ((key, _), gateway) = (written_key(&mut ring)?, add_gateway(&mut ring)?);
+    assert!(is_served(&mut ring, gateway, &key)? && is_served(&mut ring, 5, &key)?);
+    ring.world.cuts = vec![Cut::Apart(vec![5, gateway])];
+    erase(&mut ring, &key, 0..5)?;
+    ring.world.cuts.clear();
+    ring.run_for(6 * SECOND)?;
+    assert!(!is_served(&mut ring, gateway, &key)? && !is_served(&mut ring, 5, &key)?);
+    ring.world.screen(0..7, is!(Erasures(wire::ErasureNews::Known(_))));
+    ring.run_for(60 * SECOND)?;
+    assert!(ring.world.lift_snares().is_empty(), "nodes that have the same orders ask for none");
+    ring.finish()
+}

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use super::Node;
+use crate::replica::leave::Departure;
 use crate::types::{ERASED_KEYS_MAX, Erasure, ErasureState, Sender, Status, Time, Wipe, Wiped, secs};
-use crate::wire::ToEntry;
+use crate::wire::{ErasureNews, ToEntry};
 
 /// The caches that only spare bytes make room by size, which in a quiet ring is never.
 pub(super) const SPARE_VALUES_LIFE: Duration = secs(3600);
@@ -35,9 +36,22 @@ impl Node {
         self.cx.send(&from.contact, ToEntry::Erasing { tag, state });
     }
 
+    pub(super) fn handle_erasure_news(&mut self, from: &Sender, news: ErasureNews) {
+        match news {
+            ErasureNews::Gone(gone) => self.register.take_over(&self.cx, &self.ring, gone),
+            news => self.erasures.handle_news(&mut self.cx, self.replica.disk_mut(), from, news),
+        }
+        self.forget_erased();
+    }
+
     pub(super) fn pursue_erasures(&mut self) {
         if !self.cx.config.gateway {
             self.register.follow(&self.cx, &self.ring, self.replica.disk_mut());
+            let is_leaving = self.replica.departure().is_some_and(Departure::is_leave);
+            self.register.pass_on(&mut self.cx, &self.ring, is_leaving);
+        }
+        if self.outdated.pursue(&mut self.cx, &mut self.ring, self.replica.disk_mut()) {
+            self.erasures.wipes.push_back(Wipe { number: self.cx.rng.u64(..), ids: [].into() });
         }
         self.erasures.pursue(&mut self.cx, self.replica.disk_mut());
         self.forget_erased();

@@ -8,11 +8,15 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::replica::disk::{Disk, Meta};
 use crate::ring::Overlay;
-use crate::types::{Id, Neighbour, Peer, Time, ms, secs};
+use crate::types::{Boot, Id, Neighbour, Peer, Time, ms, secs};
+use crate::wire::ErasureNews;
 
 /// Past so many that are gone, the earliest give way, and first those that left for good.
 const GONE_MAX: usize = 64;
 const LOOK_GAP: Duration = ms(250);
+/// Nobody answers it, so it is sent so many times.
+const TELLINGS: u8 = 3;
+const TELL_GAP: Duration = secs(2);
 
 #[derive(Default)]
 pub(super) struct Register {
@@ -21,6 +25,11 @@ pub(super) struct Register {
     /// The latest last.
     gone: Vec<Neighbour>,
     look_at: Time,
+    /// As the disk has them.
+    saved: Vec<Neighbour>,
+    /// The successor's run, and how often that has been told who is gone.
+    told: Option<(Boot, u8)>,
+    tell_at: Time,
 }
 
 fn near(ring: &Overlay) -> Vec<Peer> {
@@ -29,7 +38,8 @@ fn near(ring: &Overlay) -> Vec<Peer> {
 
 impl Register {
     pub fn load(disk: &mut Disk) -> Register {
-        Register { gone: disk.meta(Meta::Register).unwrap_or_default(), ..Register::default() }
+        let saved: Vec<Neighbour> = disk.meta(Meta::Register).unwrap_or_default();
+        Register { gone: saved.clone(), saved, ..Register::default() }
     }
 
     /// All but those that a status names as its neighbours now.
@@ -45,7 +55,6 @@ impl Register {
             return;
         }
         self.look_at = cx.now + LOOK_GAP;
-        let before = self.all();
         let mut former = std::mem::take(&mut self.near);
         for peer in near(ring).iter().filter(|peer| !cx.is_me(peer)) {
             let is_it = |it: &mut Neighbour| it.contact.key == peer.contact.key;
@@ -73,13 +82,33 @@ impl Register {
         while self.gone.len() > GONE_MAX {
             self.gone.remove(self.gone.iter().position(Neighbour::has_left).unwrap_or(0));
         }
-        let all = self.all();
-        if all.len() != before.len() || all.iter().any(|it| !before.contains(it)) {
+        let all = [&self.gone[..], &self.near].concat();
+        if all.len() != self.saved.len() || all.iter().any(|it| !self.saved.contains(it)) {
             disk.set_meta(Meta::Register, &all);
+            self.saved = all;
         }
     }
 
-    fn all(&self) -> Vec<Neighbour> {
-        [&self.gone[..], &self.near].concat()
+    /// Tells each new successor who is gone, so that a ring still knows once all who knew them have been replaced.
+    pub fn pass_on(&mut self, cx: &mut Context, ring: &Overlay, is_leaving: bool) {
+        let Some(next) = ring.successor().filter(|next| !cx.is_me(next) && cx.now >= self.tell_at) else {
+            return;
+        };
+        let count = self.told.filter(|(boot, _)| *boot == next.boot).map_or(0, |(_, count)| count);
+        if (count < TELLINGS || is_leaving) && !self.gone.is_empty() && cx.config.requires_0_5_1 {
+            (self.told, self.tell_at) = (Some((next.boot, count.saturating_add(1))), cx.now + TELL_GAP);
+            cx.send(&next.contact, ErasureNews::Gone(self.gone.clone()));
+        }
+    }
+
+    /// What it has only heard of gives way before what it has seen.
+    pub fn take_over(&mut self, cx: &Context, ring: &Overlay, gone: Vec<Neighbour>) {
+        for told in gone.into_iter().take(GONE_MAX).filter(|it| it.id() != cx.me.id()) {
+            if let Some(known) = self.gone.iter_mut().chain(&mut self.near).find(|it| it.id() == told.id()) {
+                known.turn = known.turn.max(told.turn);
+            } else if self.gone.len() < GONE_MAX && !ring.is_listed(told.id()) {
+                self.gone.insert(0, told);
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::Id;
+use crate::types::{Id, Mark};
 
 pub const ERASED_KEYS_MAX: usize = 256;
 
@@ -16,6 +16,16 @@ pub struct Erasure {
     #[n(1)] pub ids: Vec<Id>,
     /// For a node that has done the rest, and may since have cached a value from one that had not.
     #[n(2)] pub is_of_memory: bool,
+}
+
+/// An order as nodes keep it, and pass it on.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct PastErasure {
+    #[n(0)] pub number: u64,
+    /// When some node was given it, by that one's wall clock.
+    #[n(1)] pub at: Mark,
+    #[n(2)] pub ids: Vec<Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

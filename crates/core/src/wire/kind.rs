@@ -57,7 +57,7 @@ impl Message {
                 ToEntry::Report(Report { route: Some(_), .. })
                 | ToEntry::Peeked(Peeked { glimpse: Glimpse::Elsewhere(Some(_)), .. }),
             ) => Kind::Route,
-            Message::Overlay(_) | Message::Tidings(_) => Kind::News,
+            Message::Overlay(_) | Message::Tidings(_) | Message::Erasures(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
             Message::Member(ToMember::Accept(_) | ToMember::Accepts(_) | ToMember::RecallTag(_))
             | Message::Orderer(

@@ -1,6 +1,7 @@
 //! What travels between nodes.
 
 mod bundle;
+mod erasing;
 mod feed;
 mod kind;
 mod lies;
@@ -24,6 +25,7 @@ use minicbor::{Decode, Decoder, Encode};
 use smallvec::SmallVec;
 
 pub use self::bundle::*;
+pub use self::erasing::ErasureNews;
 pub use self::feed::*;
 pub use self::kind::*;
 pub use self::lies::Lie;
@@ -98,6 +100,8 @@ pub enum Message {
     Challenge(#[n(0)] Challenge),
     #[n(30)]
     Tidings(#[n(0)] Tidings),
+    #[n(35)]
+    Erasures(#[n(0)] ErasureNews),
 }
 
 macro_rules! message_from {
@@ -117,6 +121,7 @@ message_from!(
     Election(ToElection),
     Orderer(ToOrderer),
     Entry(ToEntry),
+    Erasures(ErasureNews),
     Recovery(ToRecovery),
     Relaying(Relaying),
     Sounding(Sounding),

@@ -30,6 +30,9 @@ impl Chosen {
 
     /// It reads all of each.
     pub fn wipe_damaged_stores(&self, data: &Path) -> Wiped {
+        if self.wipe.ids.is_empty() {
+            return Wiped::default();
+        }
         let Ok(stores) = damaged_stores(data) else { return Wiped { rows: 0, has_nameless_bytes: true } };
         let mut wiped = Wiped::default();
         for store in stores {

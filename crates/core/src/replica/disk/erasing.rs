@@ -3,17 +3,19 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use minicbor::Decode;
 use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
 
 use super::altered::{self, Raw};
-use super::{Disk, rows};
+use super::{Disk, Stored, rows};
 use crate::replica::dropped::key_of_saved_swap;
 use crate::rules::Slot;
-use crate::types::{Fetch, Id, Row, Span, Table};
+use crate::types::{Fetch, Id, Record, Row, Span, Table};
 
 const STEP_ROWS: usize = 512;
 const STEP_LEN: usize = 1 << 20;
+/// An order's row of [`Table::Meta`] is its number above this.
+const ORDER_ROWS: u128 = 1 << 64;
 
 impl Table {
     /// The tables whose rows hold a key's value under that key's ID.
@@ -36,6 +38,11 @@ pub fn key_of_row(row: Row, bytes: &[u8]) -> Option<Id> {
         Table::Notes => key_of_saved_swap(bytes),
         _ => rows::decode(bytes).ok().map(|Named(Key(key))| Id::of_key(&key)),
     }
+}
+
+/// That of a set-aside or altered row, if it can be read.
+pub(crate) fn record_of_row(bytes: &[u8]) -> Option<Record> {
+    rows::decode(bytes).ok().map(|stored: Stored| stored.record)
 }
 
 /// A search of one of the tables that keep values apart.
@@ -73,15 +80,41 @@ impl Disk {
         Search { table, next: Some(Id::MIN), empties_at: Some(self.set_aside_turn) }
     }
 
-    /// Removes the next few rows of those keys, which are in order. Returns how many were set aside or altered, or
-    /// `None` while they are fetched.
-    pub fn erase_apart(&mut self, search: &mut Search, ids: &[Id]) -> Option<u32> {
+    /// It grows with each row that is set aside or found altered.
+    pub fn rows_put_apart(&self) -> u64 {
+        self.set_aside_turn + self.altered()
+    }
+
+    pub fn saved_orders<T: for<'a> Decode<'a, ()>>(&mut self) -> Vec<T> {
+        let mut orders = Vec::new();
+        self.rows.scan(Table::Meta, Span::new(Id(ORDER_ROWS), Id(2 * ORDER_ROWS - 1)), |_, order| {
+            orders.push(order);
+            ControlFlow::Continue(())
+        });
+        orders
+    }
+
+    pub fn save_order(&mut self, number: u64, order: &impl Encode<()>) {
+        self.rows.put(Table::Meta, Id(ORDER_ROWS + u128::from(number)), order);
+    }
+
+    pub fn remove_order(&mut self, number: u64) {
+        self.rows.remove(Table::Meta, Id(ORDER_ROWS + u128::from(number)));
+    }
+
+    /// Goes through the next few rows, each with its table and key, and removes the doomed ones. `None` while they are
+    /// fetched.
+    pub fn erase_apart(
+        &mut self,
+        search: &mut Search,
+        mut is_doomed: impl FnMut(Table, Id, &[u8]) -> bool,
+    ) -> Option<()> {
         let (table, span) = (search.table, Span::new(search.next?, Id::MAX));
         let (mut found, mut count, mut len, mut next) = (Vec::new(), 0, 0, None);
         let fetch = Fetch { table, span, limit: STEP_ROWS, len_max: STEP_LEN };
         self.rows.scan_records(fetch, |id, Raw(bytes)| {
-            let key = key_of_row(Row { table, id }, &bytes);
-            found.extend(key.filter(|key| ids.binary_search(key).is_ok()).map(|_| id));
+            let key = key_of_row(Row { table, id }, &bytes).filter(|_| !bytes.is_empty());
+            found.extend(key.filter(|key| is_doomed(table, *key, &bytes)).map(|_| id));
             (count, len) = (count + 1, len + bytes.len());
             if count < STEP_ROWS && len < STEP_LEN || id == Id::MAX {
                 return ControlFlow::Continue(());
@@ -101,7 +134,7 @@ impl Disk {
             self.has_set_aside = false;
         }
         search.next = next;
-        Some(if table == Table::Notes { 0 } else { found.len() as u32 })
+        Some(())
     }
 }
 

@@ -23,6 +23,10 @@ impl InStep {
         InStep { at: saved, saved: saved.unwrap_or_default(), ..InStep::default() }
     }
 
+    pub fn has_been_since(&self, then: Mark) -> bool {
+        self.at.is_some_and(|at| at > then)
+    }
+
     /// Zero if it is not known.
     pub fn age(&self, now: Mark) -> Duration {
         Duration::from_micros(self.at.map_or(0, |at| now.0.saturating_sub(at.0)))

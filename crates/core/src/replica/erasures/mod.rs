@@ -3,13 +3,22 @@
 //! An order removes only what counts for nothing: no vote, get or sweep reads it. A record that counts is replaced by
 //! its range as ever, and the order waits for that. So a false or late order can make no answer wrong.
 
+mod orders;
+mod outdated;
+mod telling;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::orders::Orders;
+pub(crate) use self::outdated::Outdated;
+use self::telling::Asking;
 use super::disk::{Barrier, Disk, Search};
 use crate::context::Context;
-use crate::types::{Erased, Erasure, ErasureState, Id, Table, Time, Wipe, Wiped, ms, secs};
+use crate::types::{
+    Erased, Erasure, ErasureState, Id, Mark, PastErasure, Table, Time, Wipe, Wiped, ms, secs,
+};
 
 const JOBS_MAX: usize = 16;
 /// For a member that has missed the deletion to be swept.
@@ -17,6 +26,10 @@ const CATCH_UP_MAX: Duration = secs(30);
 const LOOK_GAP: Duration = ms(100);
 /// How long an outcome is kept for an asker that has missed it.
 const OUTCOME_LIFE: Duration = secs(120);
+/// So that an order which is still going round comes first, and is told what was found.
+const REPLAY_WAIT: Duration = secs(3);
+/// Of the missed orders that are sent together, or carried out together.
+const REPLAYED_IDS_MAX: usize = 1024;
 
 enum Stage {
     /// The keys that may still have a record, and until when they are waited for.
@@ -34,34 +47,67 @@ struct Job {
     ids: Arc<[Id]>,
     stage: Stage,
     erased: Erased,
+    /// The kept orders that it carries out, until they have been told of its end.
+    pays: Vec<u64>,
+    began: Mark,
 }
 
 #[derive(Default)]
 pub(crate) struct Erasures {
     jobs: Vec<Job>,
+    orders: Orders,
+    asking: Asking,
+    replay_at: Time,
     /// For the driver.
     pub wipes: VecDeque<Wipe>,
     /// For the caches of other roles, and what is on its way to them: as an order comes, and once its records have gone.
     pub forgotten: VecDeque<Arc<[Id]>>,
 }
 
+/// The first orders, and no more than have so many IDs between them.
+fn first_of<'a>(
+    orders: impl IntoIterator<Item = &'a PastErasure>,
+    mut room: usize,
+) -> impl Iterator<Item = &'a PastErasure> {
+    orders
+        .into_iter()
+        .take_while(move |order| room.checked_sub(order.ids.len()).map(|left| room = left).is_some())
+}
+
+/// Takes a step of some searches, the last first. Returns whether all are over.
+fn search(
+    cx: &mut Context,
+    disk: &mut Disk,
+    searches: &mut Vec<Search>,
+    mut is_doomed: impl FnMut(Table, Id, &[u8]) -> bool,
+) -> bool {
+    while let Some(search) = searches.last_mut() {
+        if disk.erase_apart(search, &mut is_doomed).is_none() {
+            return false;
+        } else if searches.pop_if(|search| search.is_over()).is_none() {
+            cx.wake_after(Duration::ZERO);
+            return false;
+        }
+    }
+    true
+}
+
 impl Erasures {
+    pub fn load(disk: &mut Disk) -> Erasures {
+        let orders = Orders::load(disk);
+        Erasures { forgotten: orders.ids().collect(), orders, ..Erasures::default() }
+    }
+
     /// Takes the order on if it is new, and there is room.
     pub fn handle(&mut self, cx: &mut Context, disk: &mut Disk, erasure: Erasure) -> ErasureState {
-        let Erasure { number, mut ids, is_of_memory } = erasure;
+        let Erasure { number, ids, is_of_memory } = erasure;
         let order = (number, is_of_memory);
-        if self.jobs.iter().all(|job| job.order != order) {
-            let spent = self.jobs.iter().position(|job| matches!(job.stage, Stage::Ended(_)));
-            spent.filter(|_| self.jobs.len() >= JOBS_MAX).map(|at| self.jobs.remove(at));
-            if self.jobs.len() < JOBS_MAX {
-                ids.sort_unstable();
-                let patience = if is_of_memory { Duration::ZERO } else { CATCH_UP_MAX };
-                let stage = Stage::Records(ids.clone(), cx.now + patience);
-                let ids = Arc::from(ids);
-                self.forgotten.push_back(Arc::clone(&ids));
-                self.jobs.push(Job { order, ids, stage, erased: Erased::default() });
-                self.pursue(cx, disk);
+        if self.jobs.iter().all(|job| job.order != order) && self.make_room() {
+            if !is_of_memory {
+                self.orders.add(disk, PastErasure { number, at: cx.mark(), ids: ids.clone() }, cx.mark());
             }
+            self.begin(cx, order, ids, if is_of_memory { Vec::new() } else { vec![number] });
+            self.pursue(cx, disk);
         }
         match self.jobs.iter().find(|job| job.order == order) {
             Some(Job { stage: Stage::Ended(_), erased, .. }) => ErasureState::Ended(*erased),
@@ -69,8 +115,42 @@ impl Erasures {
         }
     }
 
+    fn make_room(&mut self) -> bool {
+        let spent = self.jobs.iter().position(Job::is_spent);
+        spent.filter(|_| self.jobs.len() >= JOBS_MAX).map(|at| self.jobs.remove(at));
+        self.jobs.len() < JOBS_MAX
+    }
+
+    fn begin(&mut self, cx: &Context, order: (u64, bool), mut ids: Vec<Id>, pays: Vec<u64>) {
+        ids.sort_unstable();
+        ids.dedup();
+        let patience = if order.1 { Duration::ZERO } else { CATCH_UP_MAX };
+        let (stage, ids) = (Stage::Records(ids.clone(), cx.now + patience), Arc::from(ids));
+        self.forgotten.push_back(Arc::clone(&ids));
+        self.jobs.push(Job { order, ids, stage, erased: Erased::default(), pays, began: cx.mark() });
+    }
+
+    /// Takes up the orders that this node has missed, or has yet to finish, while it has no other.
+    fn replay(&mut self, cx: &mut Context, disk: &mut Disk) {
+        if cx.now < self.replay_at || !self.jobs.iter().all(Job::is_spent) {
+            return;
+        }
+        self.replay_at = cx.now + secs(1);
+        self.orders.tidy(disk, cx.mark());
+        let owed = Vec::from_iter(first_of(self.orders.owed(disk), REPLAYED_IDS_MAX).cloned());
+        if !owed.is_empty() && self.make_room() {
+            let (order, pays) = ((cx.rng.u64(..), false), owed.iter().map(|it| it.number).collect());
+            self.begin(cx, order, owed.into_iter().flat_map(|it| it.ids).collect(), pays);
+        }
+    }
+
     pub fn pursue(&mut self, cx: &mut Context, disk: &mut Disk) {
+        for job in self.jobs.iter_mut().filter(|job| matches!(job.stage, Stage::Ended(_))) {
+            let (was_behind, began) = (job.erased.is_behind, job.began);
+            job.pays.drain(..).for_each(|number| self.orders.note_done(disk, number, was_behind, began));
+        }
         self.jobs.retain(|job| !matches!(job.stage, Stage::Ended(at) if cx.now - at > OUTCOME_LIFE));
+        self.replay(cx, disk);
         for job in &mut self.jobs {
             if job.look_at_records(cx, disk) {
                 self.forgotten.push_back(Arc::clone(&job.ids));
@@ -97,6 +177,10 @@ impl Erasures {
 }
 
 impl Job {
+    fn is_spent(&self) -> bool {
+        matches!(self.stage, Stage::Ended(_)) && self.pays.is_empty()
+    }
+
     /// Returns whether that stage has just ended.
     fn look_at_records(&mut self, cx: &mut Context, disk: &mut Disk) -> bool {
         let Stage::Records(left, until) = &mut self.stage else { return false };
@@ -124,15 +208,14 @@ impl Job {
 
     fn search(&mut self, cx: &mut Context, disk: &mut Disk) {
         let Stage::Apart(searches) = &mut self.stage else { return };
-        while let Some(search) = searches.last_mut() {
-            let Some(count) = disk.erase_apart(search, &self.ids) else { return };
-            self.erased.set_aside += count;
-            if searches.pop_if(|search| search.is_over()).is_none() {
-                cx.wake_after(Duration::ZERO);
-                return;
-            }
+        let is_doomed = |table, id, _: &[u8]| {
+            let is_doomed = self.ids.binary_search(&id).is_ok();
+            self.erased.set_aside += u32::from(is_doomed && table != Table::Notes);
+            is_doomed
+        };
+        if search(cx, disk, searches, is_doomed) {
+            self.stage = Stage::Syncing(disk.full_barrier());
         }
-        self.stage = Stage::Syncing(disk.full_barrier());
     }
 }
 
