@@ -17,6 +17,8 @@ const LOOK_GAP: Duration = ms(250);
 /// Nobody answers it, so it is sent so many times.
 const TELLINGS: u8 = 3;
 const TELL_GAP: Duration = secs(2);
+/// Most nodes that go in a storm are back by then.
+const CALM_TIME: Duration = secs(10);
 
 #[derive(Default)]
 pub(super) struct Register {
@@ -30,6 +32,7 @@ pub(super) struct Register {
     /// The successor's run, and how often that has been told who is gone.
     told: Option<(Boot, u8)>,
     tell_at: Time,
+    calm_at: Time,
 }
 
 fn near(ring: &Overlay) -> Vec<Peer> {
@@ -65,6 +68,10 @@ impl Register {
             }
         }
 
+        if !former.is_empty() {
+            self.calm_at = cx.now + CALM_TIME;
+        }
+
         let last = ring.successors().pop().filter(|last| !cx.is_me(last) && !ring.weather().is_cut_off());
         let reach = last.map_or(u128::MAX, |last| cx.me.id().distance_to(last.id()));
         let is_further_on = |it: &Neighbour| it.turn == 0 && cx.me.id().distance_to(it.id()) > reach;
@@ -95,7 +102,10 @@ impl Register {
             return;
         };
         let count = self.told.filter(|(boot, _)| *boot == next.boot).map_or(0, |(_, count)| count);
-        if (count < TELLINGS || is_leaving) && !self.gone.is_empty() && cx.config.requires_0_5_1 {
+        if (count < TELLINGS && cx.now >= self.calm_at || is_leaving)
+            && !self.gone.is_empty()
+            && cx.config.requires_0_5_1
+        {
             (self.told, self.tell_at) = (Some((next.boot, count.saturating_add(1))), cx.now + TELL_GAP);
             cx.send(&next.contact, ErasureNews::Gone(self.gone.clone()));
         }
