@@ -109,7 +109,7 @@ impl Erasure {
                         self.next = first;
                         return Ok(Progress::Waiting);
                     }
-                    patch.apply(&*keeper.folder)?;
+                    patch.apply(&*keeper.folder, keeper.reader.is_cramped())?;
                     if is_over {
                         return self.finish(keeper);
                     }

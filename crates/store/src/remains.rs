@@ -90,10 +90,10 @@ fn wipe_file(folder: &dyn Folder, name: Name, choice: &impl Choice, remains: &mu
         // A page that can't be read can't be written in part.
         remains.is_in_doubt |= patch.wipe(&file, page).is_err();
         if patch.is_full() {
-            std::mem::take(&mut patch).apply(folder)?;
+            std::mem::take(&mut patch).apply(folder, false)?;
         }
     }
-    patch.apply(folder)
+    patch.apply(folder, false)
 }
 
 fn pages_of(bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {

@@ -57,15 +57,25 @@ impl Patch {
         Ok(())
     }
 
-    pub fn apply(self, folder: &dyn Folder) -> Result<()> {
+    /// A store that `is_cramped` keeps the blocks of the copies, which another program would take.
+    pub fn apply(self, folder: &dyn Folder, is_cramped: bool) -> Result<()> {
         if self.0.is_empty() {
             return Ok(());
         }
-        let draft = folder.create(DRAFT)?;
+        let draft = if is_cramped { folder.reuse(DRAFT, 2 * PATCH_LEN) } else { folder.create(DRAFT) }?;
         draft.append(&self.encode()?)?;
         draft.sync()?;
         folder.rename(DRAFT, NAME)?;
-        self.write_pages(folder)
+        self.write_pages(folder)?;
+        if !is_cramped {
+            return Ok(folder.remove(NAME)?);
+        }
+        // An opening must not find it blank under that name.
+        folder.rename(NAME, DRAFT)?;
+        folder.sync()?;
+        let is_blank = draft.blank().is_ok();
+        drop(draft);
+        Ok(if is_blank { folder.recycle(DRAFT) } else { folder.remove(DRAFT) }?)
     }
 
     fn write_pages(&self, folder: &dyn Folder) -> Result<()> {
@@ -76,7 +86,7 @@ impl Patch {
             pages.iter().try_for_each(|((_, offset), page)| file.write(*offset, page))?;
             file.sync()?;
         }
-        Ok(folder.remove(NAME)?)
+        Ok(())
     }
 
     /// One row: a line of JSON that lists the pages, and then their bytes.
@@ -112,5 +122,6 @@ pub fn resume(folder: &dyn Folder) -> Result<()> {
     let mut patch =
         Patch::decode(&bytes).ok_or_else(|| Error::Damaged(format!("{NAME} fails its checksum")))?;
     patch.0.retain(|(name, _), _| has(&name.to_string()));
-    patch.write_pages(folder)
+    patch.write_pages(folder)?;
+    Ok(folder.remove(NAME)?)
 }

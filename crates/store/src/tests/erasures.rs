@@ -102,6 +102,25 @@ fn a_few_values_are_wiped_in_place_and_many_are_merged_away() {
 }
 
 #[test]
+fn a_cramped_store_gives_up_no_file_as_it_wipes() {
+    let disk = new_disk();
+    disk.state().is_cramped = true;
+    let (mut store, _) = filled(&disk);
+    commit(&mut store, &[1, 2, 3].map(|number| (key(number), None)).into()).unwrap();
+    store.keeper.flush().unwrap();
+    disk.list()
+        .unwrap()
+        .iter()
+        .filter(|name| name.starts_with("spare"))
+        .for_each(|it| disk.remove(it).unwrap());
+    for number in [1, 2, 3] {
+        run(&mut store, Erasure::new([key(number)..=key(number)], true)).unwrap();
+        assert!(!pieces_on(&disk).contains(&value(number, 0)[..16]));
+        assert_eq!(disk.list().unwrap().iter().filter(|name| name.starts_with("spare")).count(), 1);
+    }
+}
+
+#[test]
 fn an_erasure_of_some_keys_leaves_the_old_values_of_others() {
     let disk = new_disk();
     let (mut store, _) = filled(&disk);
@@ -143,9 +162,9 @@ fn a_value_stays_while_a_reader_may_be_about_to_read_it() {
 #[test]
 fn a_power_cut_at_any_call_of_an_erasure_and_of_the_next_opening_loses_no_other_row() {
     fastrand::seed(1);
-    for is_slow in [false, true] {
+    for (is_slow, is_cramped) in [(false, false), (true, false), (false, true)] {
         let (mut random, prepared) = (Rng::with_seed(2), new_disk());
-        prepared.state().is_slow = is_slow;
+        (prepared.state().is_slow, prepared.state().is_cramped) = (is_slow, is_cramped);
         let (mut store, rows) = filled(&prepared);
         let changes = some_changes(&mut random, 12, 1);
         commit(&mut store, &changes).unwrap();
