@@ -159,11 +159,25 @@ def test_erase_removes_just_its_keys_at_once_and_names_a_holder_that_is_away(lab
 
     lab.start(2)
     wait_for(lambda: is_sound(node, 3), "its return")
-    wait_for(lambda: has_none(lab.folder / "n2", b"UNLAWFUL"), "the missed order")
     said = command(gateway, "erase", *TAKEDOWN)
     assert (said.returncode, said.stdout.count(b"\ndone ")) == (0, 3), said
     assert copies(lab.folder, b"UNLAWFUL") == 0
     assert_catalog_is_whole(node)
+
+
+def test_a_node_that_was_away_carries_the_order_out_though_the_others_have_restarted(lab: Lab) -> None:
+    node, away = lab.form(3)[0], lab.folder / "n2"
+    load(node, [("takedown/0", "UNLAWFUL"), ("kept", "LAWFUL AND KEPT")])
+    wait_for(lambda: copies(away, b"UNLAWFUL") and copies(away, b"LAWFUL AND KEPT"), "node 2's copies")
+    wait_for(lambda: is_clean_since_start(away), "the first cleaning")
+    lab.stop(2)
+    erase(node, ["takedown/0"], exit_code=4)
+    for index in (0, 1):
+        lab.stop(index)
+    for index in range(3):
+        lab.start(index)
+    wait_for(lambda: has_none(away, b"UNLAWFUL"), "the missed order", 90)
+    assert copies(away, b"LAWFUL AND KEPT") > 0
 
 
 def test_erase_names_a_far_node_that_is_away_whatever_restarts_until_it_is_revoked(lab: Lab) -> None:

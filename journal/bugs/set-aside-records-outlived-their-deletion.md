@@ -20,3 +20,4 @@
 **Cost.** The keys of those ranges once in 20 hours, about 40 MB for seven ranges of 100,000 keys (calculated), within their orderers' upload caps.
 
 **Tests.** `test_a_set_aside_record_goes_by_itself_if_the_ring_has_deleted_its_key_and_not_if_it_has_put_it`, and the rule's own test beside it.
+The simulator demanded that a passed-over record stay set aside for good. It now lets one go if a client has since deleted its key, as its closing reads and writes do to a third of the keys. Three stories count the rows before those deletes, and no longer after.

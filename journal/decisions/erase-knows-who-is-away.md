@@ -21,3 +21,6 @@ Gateways are not registered: they keep nothing on disk, and are started and thro
 That costs a gateway that is wholly cut off the answers that it could have given. A member that is cut off still answers from its own ranges, and is named.
 
 Nodes that only a register or a list of the lost names are not asked. Each silent one holds a call for 5 s, so 6,000 would have added a quarter of an hour to an order of 256 keys (calculated).
+
+The registers' writes reshuffled the simulator's seeds, and one seed of four stories about old disks then said "a put is lost". The put was whole. A pulse that was on its way had given an old disk away, so the range waited for a recovery and was never handed on, as those stories need.
+That took 2 of 120 seeds. The stories now let a second pass before the old disks start, and 120 of 120 hold.

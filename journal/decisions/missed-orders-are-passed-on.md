@@ -19,4 +19,4 @@ The digest rides on answers about the time, since gateways ask for those too and
 
 **Cost.** One new message, from the switch of 0.5.1 on. For two days after an order, about 12 bytes every 4 s. Up to 1,024 orders on each disk and in memory, which is 4 MB if all have 256 keys.
 
-**Tests.** `a_node_and_a_gateway_that_miss_an_order_in_a_short_cut_soon_hear_it`, and `test_erase_removes_just_its_keys_at_once_and_names_a_holder_that_is_away`, which now waits for the files to be clean before its second order.
+**Tests.** `a_node_and_a_gateway_that_miss_an_order_in_a_short_cut_soon_hear_it`, and `test_a_node_that_was_away_carries_the_order_out_though_the_others_have_restarted`.

@@ -135,6 +135,8 @@ fn range_handed_on_after(
     ring.allow_loss();
     ring.world.cuts = vec![Cut::Apart(vec![0, 5])];
     (1..5).for_each(|m| ring.world.crash(m));
+    // A pulse that is still on its way would give an old disk away, and the range would never be handed on.
+    ring.run_for(SECOND)?;
     for (m, backup) in backups {
         if are_disks_old { ring.start_on_backup(m, backup) } else { ring.world.start(m) }
     }

@@ -113,11 +113,13 @@ fn a_cramped_store_gives_up_no_file_as_it_wipes() {
         .iter()
         .filter(|name| name.starts_with("spare"))
         .for_each(|it| disk.remove(it).unwrap());
+    let tables = table_names(&disk);
     for number in [1, 2, 3] {
         run(&mut store, Erasure::new([key(number)..=key(number)], true)).unwrap();
         assert!(!pieces_on(&disk).contains(&value(number, 0)[..16]));
         assert_eq!(disk.list().unwrap().iter().filter(|name| name.starts_with("spare")).count(), 1);
     }
+    assert_eq!(table_names(&disk), tables);
 }
 
 #[test]
@@ -166,7 +168,8 @@ fn a_power_cut_at_any_call_of_an_erasure_and_of_the_next_opening_loses_no_other_
         let (mut random, prepared) = (Rng::with_seed(2), new_disk());
         (prepared.state().is_slow, prepared.state().is_cramped) = (is_slow, is_cramped);
         let (mut store, rows) = filled(&prepared);
-        let changes = some_changes(&mut random, 12, 1);
+        // A cramped store would merge more away.
+        let changes = some_changes(&mut random, if is_cramped { 3 } else { 12 }, 1);
         commit(&mut store, &changes).unwrap();
         let (rows, mut torn) = (changed(rows, &changes), 0);
         for call in 0.. {
@@ -194,7 +197,7 @@ fn a_power_cut_at_any_call_of_an_erasure_and_of_the_next_opening_loses_no_other_
                 assert!(pieces_on(&after) == pieces_of(&rows), "call {call}");
             }
         }
-        assert!(torn > 10, "only {torn} cuts tore a live row");
+        assert!(torn > if is_cramped { 3 } else { 10 }, "only {torn} cuts tore a live row");
     }
 }
 
