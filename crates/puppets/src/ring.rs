@@ -165,6 +165,7 @@ impl Ring {
             .map(|_| &self.peers[fastrand::usize(..self.len())])
             .filter(|it| !self.is_neighbour(it.id()));
         news.extend(dead.map(|peer| News::Dead {
+            has_left: None,
             id: peer.id(),
             incarnation: peer.incarnation,
             departed: false,
