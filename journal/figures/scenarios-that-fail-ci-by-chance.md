@@ -1,5 +1,7 @@
 # Scenarios that fail CI by chance
 
+`internet-rolling-restart` has [an entry of its own](../bugs/a-write-met-stop-after-stop.md).
+
 Release builds of `7c793066`, without and with [the mend on relays](../decisions/no-relay-to-a-node-that-answers.md). The rings had 8 to 12 cores, shared only with work at idle priority.
 
 ## Starvation

@@ -114,9 +114,11 @@ impl World {
         let named = if is_asked || !write.time_apart(ORDERER).is_zero() { Some(route?) } else { None };
         let lead = named.map(|epoch| lead_over(seats(self.rosters[epoch]).map(|it| write.time_apart(it))));
         let were_apart = seats(roster).map(|it| it != ORDERER && self.orderers_table[it] != Entry::Listed);
+        let is_like_present = |epoch: &usize| self.rosters[*epoch..].iter().all(|it| *it == roster);
+        let epoch = named.filter(is_like_present).unwrap_or(self.rosters.len() - 1);
         self.is_begun = has(roster, ORDERER)
             && lead.unwrap_or_default().is_zero()
-            && allows_for_cuts(named.map(|it| it as u64), self.rosters.len() as u64 - 1, were_apart);
+            && allows_for_cuts(named.map(|it| it as u64), epoch as u64, were_apart);
         Some(())
     }
 

@@ -4,4 +4,5 @@ mod absences;
 mod bad_lines;
 mod orderers;
 mod relays;
+mod restarts;
 mod scale;

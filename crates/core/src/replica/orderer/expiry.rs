@@ -28,9 +28,11 @@ pub(super) fn may_hide_a_cut(env: &Env, claim: &Claim, expiry: Option<&Expiry>) 
         (env.cx.now.before(life), env.cx.ring_clock.has_been_ahead(life, env.cx.pace.real_now()));
     let were_apart =
         claim.roster.seats.iter().map(|it| was_ahead || env.ring.was_apart_after(env.cx, it.id(), outset));
+    // The allowance goes by who the members are, so a seal that only renews their seats leaves it good.
+    let epoch = date.epoch.filter(|it| (claim.same_members_from..=claim.roster.epoch).contains(it));
     // An entry node of 0.4.1 could not name an epoch.
     (env.cx.config.requires_0_5 || date.epoch.is_some())
-        && !allows_for_cuts(date.epoch, claim.roster.epoch, were_apart)
+        && !allows_for_cuts(date.epoch, epoch.unwrap_or(claim.roster.epoch), were_apart)
 }
 
 /// A node that is put back with its memory takes its sockets' writes again. Only its clock shows that, by lagging.

@@ -148,7 +148,10 @@ impl Requests {
             return true;
         }
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
-        if is_open && may_hide_a_cut(env, claim, job.expiry.as_ref()) {
+        claim.bearings.has_had_write |= job.command.is_write();
+        // A new date that will outlast the seal can be fetched meanwhile.
+        let keeps_members = is_open || claim.sealed_into().is_some_and(|next| claim.is_kept_in(next));
+        if keeps_members && may_hide_a_cut(env, claim, job.expiry.as_ref()) {
             self.answer(env, job.client, expired_with(env.cx, Some(claim.route())));
             return true;
         }

@@ -34,6 +34,7 @@ impl Orderer {
             left.catch_up = CatchUp::done(left.span);
             left.fills = Default::default();
             left.ticker.join(&right.ticker, env.cx.pace.real_now());
+            left.same_members_from = left.same_members_from.max(right.same_members_from);
             left.tenure.join(&right.tenure);
             left.pass_at = env.cx.now;
             self.claims.remove(&gone.first);

@@ -63,6 +63,8 @@ pub(in crate::replica::orderer) struct Claim {
     pub bearings: Bearings,
     pub ticker: Ticker,
     pub tenure: Tenure,
+    /// Every roster from this epoch on has seated the same nodes, in whichever of their runs.
+    pub same_members_from: u64,
     /// Whether it began after the switch. Otherwise no quorum has compared its copy's bytes, and it bids again.
     pub has_sums: bool,
     /// When to sweep the whole span again.
@@ -132,6 +134,7 @@ impl Claim {
         Claim {
             followers: roster.seats.iter().map(follower).collect(),
             ticker: Ticker::of(&roster, env.cx.pace.real_now()),
+            same_members_from: roster.epoch,
             span,
             roster,
             ballot,
@@ -227,6 +230,7 @@ impl Claim {
             if part.span == self.span && part.electorate == self.electorate {
                 part.catch_up = self.catch_up.clone();
             }
+            part.bearings.opened_at = env.cx.now;
             part.enter(match next {
                 Some(next) => Phase::Sealing(Seal::found(next)),
                 None => Phase::Leading,

@@ -22,6 +22,13 @@ impl Claim {
         }
     }
 
+    /// Whether that roster follows this one directly, and only renews its seats.
+    pub fn is_kept_in(&self, next: &RosterInfo) -> bool {
+        self.roster.epoch.checked_add(1) == Some(next.epoch)
+            && next.seats.len() == self.roster.seats.len()
+            && next.seats.iter().all(|it| self.roster.seat_of(it.id()).is_some())
+    }
+
     /// The roster after this one, with other seats. Its epoch is above every fence that they are known to have.
     pub fn draw_up(&self, env: &mut Env, mut seats: Vec<Peer>) -> RosterInfo {
         // A run that is known only by hearsay may not be on its own disk yet, so its seat stays the last run's.
@@ -125,6 +132,9 @@ impl Claim {
             if let Some(follower) = claim.follower_mut(old.peer.id()) {
                 follower.unanswered_since = old.unanswered_since;
             }
+        }
+        if self.is_kept_in(&claim.roster) {
+            claim.same_members_from = self.same_members_from;
         }
         claim.ticker.inherit(&claim.roster, &self.ticker);
         claim.bearings.inherit(&self.bearings);

@@ -27,6 +27,9 @@ const QUORUM_WORD_LIFE: Duration = Duration::from_millis(200);
 /// How soon a seal that waits for the ring's clock is tried again.
 const TIME_POLL: Duration = ms(20);
 
+/// The longest that a step is put off for the writes which the last one held up.
+const RESPITE_MAX: Duration = secs(1);
+
 /// Those that this node would rather see order the writes, the best first. One that is fit to go on waits for the first.
 fn heirs<'a>(me: &Peer, line: &'a [Peer]) -> &'a [Peer] {
     let may_go_on = line.iter().any(|peer| peer.id() == me.id()) && me.fitness() == Fitness::Good;
@@ -151,6 +154,13 @@ impl Claim {
         (may_wait && kept("a-range-waits-to-move-back")).then(|| changed + RETURN_TIME)
     }
 
+    /// Writes that a bid or a seal has turned away take up to two round trips to come back. A step that can wait lets them
+    /// through first, or one write could meet every stop of a series, as when members restart in turn.
+    fn owes_respite(&self, env: &mut Env) -> bool {
+        let respite = RESPITE_MAX.min(2 * env.cx.links.stranger_timeout());
+        self.bearings.has_had_write && !env.cx.is_due(self.bearings.opened_at + respite)
+    }
+
     /// Takes the next step, if any, toward the roster and the orderer that the ring calls for.
     pub fn steer(
         &mut self,
@@ -232,6 +242,7 @@ impl Claim {
         let volunteers: Vec<Volunteer> =
             situation.newcomers(wanted).into_iter().filter_map(recruit).collect();
 
+        let owes_respite = self.owes_respite(env);
         // Copies outlast a change of orderer, so they need not wait for it.
         // An heir would count a missing member's grace from the start, so that is seen to first.
         let can_replace = situation.newcomers(&due).iter().any(|peer| !peer.may_share_host(&env.cx.me));
@@ -241,7 +252,7 @@ impl Claim {
         // Writes wait while a host has two seats, and only an heir can drop this node's.
         let is_in_the_way = self.seats_a_host_twice() && !due.iter().any(|peer| env.cx.is_me(peer));
         let is_eager = env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good || is_in_the_way;
-        let may_offer = is_eager || !members.iter().zip(&self.followers).any(is_pending);
+        let may_offer = is_eager || !owes_respite && !members.iter().zip(&self.followers).any(is_pending);
         let line = self.line_up(env, around, (&due, &best), awaits_reboot);
         if self.roster.serving && may_offer && self.offer_to(env, heirs(&env.cx.me, &line)) {
             return;
@@ -274,7 +285,10 @@ impl Claim {
         // After a pause of this process, the member that seems long dead may be back, and another have lost its disk.
         let is_risky =
             |seats: &[Peer]| seats.iter().any(needs_word) || self.seat_to_excuse(env, seats).is_some();
+        let can_wait =
+            is_intact && members.len() >= due.len() && self.roster.serving && self.roster.keeps_trails();
         match next_seats {
+            Some(_) if owes_respite && can_wait => {}
             Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}
             Some(seats) if !self.is_time_settled(env, &seats) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),

@@ -33,6 +33,9 @@ pub struct Bearings {
     pub merge_at: Time,
     /// Keeps rosters from following one another with no time between.
     pub steer_at: Time,
+    /// When the claim began to take requests, after a bid or a seal, and whether a write has come since.
+    pub opened_at: Time,
+    pub has_had_write: bool,
     /// When the node that entry nodes expect to order the writes is next told the route.
     pub show_at: Time,
     /// Until when a change of members waits, so as to replace all the dead at once.
@@ -58,6 +61,8 @@ impl Bearings {
             handover_at: now + ms(100),
             is_at_rest: false,
             merge_at: now,
+            opened_at: now,
+            has_had_write: false,
             show_at: now,
             steer_at: now + ms(5),
             gather_until: None,
