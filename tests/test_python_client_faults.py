@@ -177,8 +177,19 @@ def test_no_write_overtakes_an_item_of_unknown_outcome(node: Node, key: str) -> 
         return request.forge({"results": [{"status": 507, "problem": problem}]})
 
     with Relay(node, at_writes(unknown, no_room)) as relay, pytest.raises(BatchError) as raised:
-        Client(relay.url).put_many([Put(key, "a" * 999_999), Put(key, "b")])
-    assert [type(it) for it in raised.value.outcomes] == [OutcomeUnknownError, UnavailableError]
+        Client(relay.url).put_many([Put(key, "a" * 999_999), Put(key, "b"), Put(f"{key}/other", "c")])
+    assert [type(it) for it in raised.value.outcomes] == [OutcomeUnknownError, UnavailableError, str]
+
+
+def test_a_key_outside_the_tokens_prefix_holds_up_no_other(node: Node, key: str) -> None:
+    def confine(request: Passing) -> Reply:
+        problem = {"status": 403, "code": "confined", "detail": "another prefix"}
+        return request.forge({"results": [{"status": 403, "problem": problem}]})
+
+    dead = Node(free_ports(1))
+    with Relay(node, at_writes(confine)) as relay, pytest.raises(BatchError) as raised:
+        Client([relay.url, dead.url], patience=1).put_many([Put("stray", "a" * 999_999), Put(key, "b")])
+    assert [type(it) for it in raised.value.outcomes] == [RefusedError, str]
 
 
 def test_a_batch_goes_on_while_its_items_are_being_settled(node: Node, key: str) -> None:

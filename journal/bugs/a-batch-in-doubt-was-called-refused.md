@@ -10,7 +10,7 @@
 
 **The same mistake elsewhere.**
 
-- An item that ended unknown counted as settled, so the next part was sent, and could overtake it. Nothing is now sent after such a part.
+- An item that ended unknown counted as settled, so the next part was sent, and could overtake it. No later write of that key is now sent.
 - A later independent test closed a client while another thread wrote. That call raised a bare `ValueError`, though it had been applied, and a batch lost its outcomes. A closed client now counts as refused by every node, and so ends by the same path as any failure.
 
 **Tests.** `test_nor_does_it_speak_for_an_item_of_unknown_outcome`, `test_no_write_overtakes_an_item_of_unknown_outcome` and `test_a_client_that_is_closed_during_a_write_says_what_became_of_it`.

@@ -12,7 +12,10 @@
 **Cause.** Every failed try moved the node that all calls share, and so did a follower's turn. Nothing moved it back, and nothing remembered silence. A batch took an item's 403 as final. Patience went by the longer of two clocks.
 
 **Fix.** The shared node moves when a call is served elsewhere. It also moves if a call ran out of patience before it reached the next node, and the first had served nobody meanwhile, or `patience=0` would stay at a dead node for ever.
-A call tries lately silent nodes last. A follower has its own node, remembers each one's lag for 15 s, and calls a node before it turns to it. An item's 403 or 501 waits until every node has refused. A get's patience goes by the steady clock.
+A call tries lately silent nodes last. A follower has its own node, remembers each one's lag for 15 s, and calls a node before it turns to it. An item that a read-only node refuses goes to the next. A get's patience goes by the steady clock.
+
+At first any item with 403 waited until every node had refused it. An independent test of this change gave a confined token one stray key, beside a dead spare: the part ran out of patience, and 1,000 sound puts were never sent.
+That refusal is the token's and not the node's, so it is final again (`test_a_key_outside_the_tokens_prefix_holds_up_no_other`).
 
 **Not chosen.**
 

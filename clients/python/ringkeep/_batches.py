@@ -21,8 +21,8 @@ BODY_LEN_MAX = 1_000_000
 # A node closes the connection on a longer body, which would leave the outcome in doubt.
 ITEM_LEN_MAX = (8 << 20) - 100
 PASSING = (503, 504)
-# Another node may take what one refuses so.
-ONE_NODES = (403, 501)
+# The code of a refusal that is the node's own, so that another may take the write.
+READ_ONLY = "read_only"
 
 Result = TypeVar("Result")
 
@@ -114,11 +114,13 @@ def write(
     nodes: Nodes, kind: type[Write], writes: Iterable[Write], result_of: Callable[[dict[str, Any]], Result]
 ) -> list[Result]:
     items = [_item_of(it, kind) for it in writes]
+    unknown = set[bytes | None]()
     for part in _parts([item for item in items if item.outcome is None]):
-        _write_part(Call(nodes), f"/v1/batch/{kind._ROUTE}", part)
-        # What follows an unsettled write is held back, to keep each key's order.
-        if any(isinstance(item.outcome, UnavailableError | OutcomeUnknownError) for item in part):
+        # No write may overtake one of its key that is still in doubt.
+        sent = [item for item in part if item.written_key not in unknown]
+        if sent and not _write_part(Call(nodes), f"/v1/batch/{kind._ROUTE}", sent):
             break
+        unknown |= {item.written_key for item in sent if isinstance(item.outcome, OutcomeUnknownError)}
     outcomes = [_outcome(item, result_of) for item in items]
     results = [it for it in outcomes if not isinstance(it, RingkeepError)]
     if len(results) < len(outcomes):
@@ -126,8 +128,8 @@ def write(
     return results
 
 
-def _write_part(call: Call, path: str, pending: list[Item]) -> None:
-    """Gives each item its outcome."""
+def _write_part(call: Call, path: str, pending: list[Item]) -> bool:
+    """Gives each item its outcome. Returns whether a node settled each, before patience ran out."""
 
     def request() -> Request:
         return Request("POST", path, _body(b"records", pending), is_write=True)
@@ -141,11 +143,12 @@ def _write_part(call: Call, path: str, pending: list[Item]) -> None:
         else:
             call.note_refusal(max((it.refusal for it in left if it.refusal), key=lambda it: it.status))
         if not (pending := left):
-            return
+            return True
     for item in pending:
         is_in_doubt, last = item.is_in_doubt or call.is_in_doubt, item.refusal
-        is_refused = last and last.status in ONE_NODES and not is_in_doubt and call.is_refused_by_all()
+        is_refused = last and last.code == READ_ONLY and not is_in_doubt and call.is_refused_by_all()
         item.outcome = last if is_refused else call.failure(is_in_doubt, str(last or ""))
+    return False
 
 
 def _take_result(call: Call, reply: Reply, item: Item, result: dict[str, Any]) -> None:
@@ -161,7 +164,7 @@ def _take_result(call: Call, reply: Reply, item: Item, result: dict[str, Any]) -
             item.outcome = item.refusal
         return
     item.is_in_doubt |= call.may_have_applied(reply, problem["status"])
-    if problem["status"] not in PASSING + ONE_NODES:
+    if problem["status"] not in PASSING and problem["code"] != READ_ONLY:
         item.outcome = call.failure(True, str(item.refusal)) if item.is_in_doubt else item.refusal
 
 
