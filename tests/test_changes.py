@@ -386,6 +386,20 @@ def test_revert_counts_no_age_by_a_wrong_clock(named: Node, key: str, tmp_path: 
     assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).body == b"spam"
 
 
+def test_revert_names_a_change_whose_time_is_in_doubt(named: Node, key: str, tmp_path: Path) -> None:
+    revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
+    (file,) = (tmp_path / "a").glob("changes-*")
+    cursor = json.loads((tmp_path / "a/cursor.json").read_text())
+    # As a ring dates it whose clocks are two hours apart.
+    doubted = file.read_bytes().replace(b'"writer":"vandal"', b'"time_doubt":7200,"writer":"vandal"')
+    cursor["end"]["offset"] = file.write_bytes(doubted)
+    (tmp_path / "a/cursor.json").write_text(json.dumps(cursor))
+    for since, code, held in (("0s", 4, b"spam"), ("1h", 4, b"spam"), ("3h", 0, b"good")):
+        reverted = as_admin(named.url, *revert[:-1], f"--since={since}")
+        assert (reverted.returncode, "clocks disagreed" in reverted.stderr) == (code, code == 4)
+        assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).body == held
+
+
 def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
     revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
     # In two steps, as the ring's part would name the gateways of earlier tests as away.

@@ -85,6 +85,9 @@ pub struct Change {
     pub version: String,
     /// By the clocks of the key's replicas, in RFC 3339. Null if it was written before the ring recorded changes.
     pub time: Option<String>,
+    /// By how many seconds that may be off, where the replicas' clocks disagreed and nothing showed which was right.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_doubt: Option<u32>,
     /// The name of the token that wrote it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub writer: Option<String>,
@@ -105,6 +108,7 @@ impl Change {
         Change {
             version: record.version.to_string(),
             time: trail.and_then(|trail| trail.time()).map(time_text),
+            time_doubt: trail.and_then(|trail| trail.time_doubt),
             writer: trail.and_then(|trail| trail.writer.as_deref()).map(String::from),
             revision: trail.map_or(0, |trail| trail.earlier_changes).saturating_add(1),
             value: (has_value && !deleted).then(|| crate::Value::of(&record)),
@@ -116,6 +120,16 @@ impl Change {
 
     pub fn moment(&self) -> Option<SystemTime> {
         humantime::parse_rfc3339(self.time.as_ref()?).ok()
+    }
+
+    /// The earliest and the latest at which it may have been made.
+    pub fn moments(&self) -> Option<[SystemTime; 2]> {
+        let (moment, doubt) = (self.moment()?, Duration::from_secs(self.time_doubt.unwrap_or(0).into()));
+        Some([moment - doubt, moment + doubt])
+    }
+
+    pub fn may_be_from(&self, time: SystemTime) -> bool {
+        self.moments().is_some_and(|[_, latest]| latest >= time)
     }
 }
 

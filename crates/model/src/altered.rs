@@ -73,6 +73,7 @@ fn put(serial: u64, tip: Option<Record>) -> Record {
     let turn = Turn {
         tick: Tick(serial),
         time: Tick(serial),
+        time_doubt: None,
         horizon: Tick(0),
         notes_from: Tick(0),
         notes_max: 2,

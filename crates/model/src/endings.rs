@@ -75,6 +75,7 @@ impl World {
         let turn = Turn {
             tick,
             time: tick,
+            time_doubt: None,
             horizon: Tick(0),
             notes_from: Tick(0),
             notes_max: 1,

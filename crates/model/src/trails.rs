@@ -156,6 +156,7 @@ impl Clients {
         let turn = Turn {
             tick,
             time: tick,
+            time_doubt: None,
             horizon,
             notes_from: Tick(0),
             notes_max: 1,

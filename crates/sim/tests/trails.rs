@@ -371,3 +371,33 @@ fn a_wrong_clock_dates_no_change_beside_one_right_one() -> Checked {
     }
     Ok(())
 }
+
+/// One member is off. The others lose power, and one's clock stands still meanwhile, as with no battery.
+#[test]
+fn a_change_says_so_if_nothing_shows_which_clock_dates_it_right() -> Checked {
+    const RIGHT: u64 = 3600 * SECOND;
+    on_some_seeds(|seed| {
+        let mut ring = with_trails(seed, 3, LIFE)?;
+        let key = ring.keys_of(0).next().unwrap();
+        (0..3).for_each(|m| ring.world.set_wall_clock(m, RIGHT));
+        ring.run_for(60 * SECOND)?;
+        ring.world.crash(2);
+        ring.run_for(45 * SECOND)?;
+        assert!(ring.put(0, &key)?.is_ok());
+        (0..2).for_each(|m| ring.world.crash(m));
+        ring.run_for(120 * SECOND)?;
+        ring.world.set_wall_clock(seed as usize % 2, RIGHT - 120 * SECOND);
+        for (starting, is_in_doubt) in [(0..2, true), (2..3, false)] {
+            starting.clone().for_each(|m| ring.world.start(m));
+            starting.for_each(|m| ring.introduce(m));
+            ring.run_for(60 * SECOND)?;
+            assert!(ring.put(0, &key)?.is_ok());
+            ring.run_for(SECOND)?;
+            let trail = stored(&ring, 0, &key).unwrap().trail.unwrap();
+            let error = trail.time().unwrap().0.abs_diff(ring.world.now + RIGHT) / SECOND;
+            assert!(error < 5 + u64::from(trail.time_doubt.unwrap_or(0)), "seed {seed}: {error} s off");
+            assert_eq!(trail.time_doubt.is_some(), is_in_doubt, "seed {seed}");
+        }
+        Ok(())
+    })
+}

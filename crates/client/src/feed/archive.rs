@@ -391,7 +391,7 @@ impl Reader {
         let mut is_reached = false;
         let unsure = Some(oldest).filter(|it| it.may_reach(time));
         scan(unsure.into_iter(), |line| {
-            is_reached |= matches!(line, Line::Change(it) if it.moment() >= Some(time))
+            is_reached |= matches!(line, Line::Change(it) if it.may_be_from(time))
         })?;
         Ok(is_reached)
     }

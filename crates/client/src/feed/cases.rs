@@ -48,7 +48,7 @@ impl Content {
 struct Standing {
     before: Before,
     clean: Option<u128>,
-    flags: [bool; 5],
+    flags: [bool; 6],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,8 +56,16 @@ pub(super) enum Blame {
     /// The change is too early, or of a key that is not asked about.
     None,
     Writer,
+    /// It is the writer's, but its time is in doubt, and may be too early.
+    Undated,
     /// Another made it while the writer was at work.
     Other,
+}
+
+impl Blame {
+    fn is_writers(self) -> bool {
+        matches!(self, Blame::Writer | Blame::Undated)
+    }
 }
 
 /// What a key held before the writer's latest run of changes.
@@ -91,6 +99,8 @@ pub(super) struct Case {
     /// Such a state was a deletion, or the writer's own may have found the key gone.
     pub may_have_been_gone: bool,
     pub was_reread: bool,
+    /// The writer's latest run of changes has one that is [`Blame::Undated`].
+    pub is_undated: bool,
     /// Its values have been taken out of the archive, and it has had none since.
     pub is_erased: bool,
     /// A reread since the latest state may lack one of the writer's deletions.
@@ -110,9 +120,11 @@ pub(super) struct Case {
 }
 
 impl Case {
-    fn flags(&mut self) -> [&mut bool; 5] {
-        let Case { is_mixed, may_be_mixed, has_gap, may_have_been_gone, has_writers_value, .. } = self;
-        [is_mixed, may_be_mixed, has_gap, may_have_been_gone, has_writers_value]
+    fn flags(&mut self) -> [&mut bool; 6] {
+        let Case {
+            is_mixed, may_be_mixed, has_gap, may_have_been_gone, has_writers_value, is_undated, ..
+        } = self;
+        [is_mixed, may_be_mixed, has_gap, may_have_been_gone, has_writers_value, is_undated]
     }
 
     /// If `revert` has written this state, and so put one of the writer's back, the case is again as it was then.
@@ -216,10 +228,9 @@ impl Cases {
     /// If the change may hold the writer's work.
     pub fn open(&mut self, change: &Change, blame: Blame) {
         let may_be_edit = || Editable::of(change).is_some() || change.deleted && change.revision > 2;
-        if blame == Blame::Writer || blame == Blame::Other && may_be_edit() {
+        if blame.is_writers() || blame == Blame::Other && may_be_edit() {
             let new = || Case { key: change.key.clone(), ..Case::default() };
-            self.0.entry(Id::of_key(&change.key.0)).or_insert_with(new).was_ever_blamed |=
-                blame == Blame::Writer;
+            self.0.entry(Id::of_key(&change.key.0)).or_insert_with(new).was_ever_blamed |= blame.is_writers();
         }
     }
 
@@ -237,13 +248,14 @@ impl Cases {
             case.is_erased = content.hash.is_none();
         }
         if case.latest.as_ref() != Some(&state) {
-            let is_blamed = blame == Blame::Writer;
+            let is_blamed = blame.is_writers();
             let missed_since_revert = case.take_receipt(&state).filter(|_| !is_blamed);
             case.is_blamed &= missed_since_revert.is_none();
             let may_end_unseen_set = change.deleted && case.may_have_missed_a_set(&state, forgotten_until);
             let is_next = state.revision == 1
                 || missed_since_revert == Some(0)
                 || case.latest.as_ref().is_some_and(|it| state.follows(it, false, forgotten_until));
+            case.is_undated = is_blamed && (case.is_undated || blame == Blame::Undated);
             let is_put_back = !is_blamed && case.go_back(&state, content);
             match is_blamed {
                 _ if is_put_back => {}

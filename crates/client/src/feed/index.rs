@@ -30,7 +30,7 @@ pub struct Index {
 impl Index {
     pub fn add(&mut self, offset: u64, line: &Line) {
         let (hash, time) = match line {
-            Line::Change(change) => (hash_of(&change.key.0), change.moment()),
+            Line::Change(change) => (hash_of(&change.key.0), change.moments().map(|[_, latest]| latest)),
             Line::Reread(_) => (REREAD, None),
         };
         self.newest = self.newest.max(time.map_or(0, seconds));

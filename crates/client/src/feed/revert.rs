@@ -83,7 +83,10 @@ impl Args {
     fn blame(&self, change: &Change) -> Blame {
         let is_asked_about = self.prefix.as_ref().is_none_or(|prefix| change.key.0.starts_with(&prefix.0));
         match change.writer.as_ref() == Some(&self.writer) {
-            _ if !is_asked_about || change.moment() < Some(self.since.time) => Blame::None,
+            _ if !is_asked_about || !change.may_be_from(self.since.time) => Blame::None,
+            true if change.moments().is_some_and(|[earliest, _]| earliest < self.since.time) => {
+                Blame::Undated
+            }
             true => Blame::Writer,
             false => Blame::Other,
         }
@@ -202,6 +205,13 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             doubtful += 1;
             words::note(&format!(
                 "{key} is left as it is: another writer's edit has kept this one's work in it, unless that was a repair"
+            ));
+            continue;
+        }
+        if case.is_undated {
+            doubtful += 1;
+            words::note(&format!(
+                "{key} is left as it is: its replicas' clocks disagreed, so its change may be from before --since. An earlier time takes it in"
             ));
             continue;
         }

@@ -71,6 +71,10 @@ impl Record {
         let mut hasher = Sha256::new_with_prefix(*self.sum().0);
         if let Some(trail) = &self.trail {
             hasher.update(trail.lasting_words().map(u64::to_be_bytes).as_flattened());
+            if let Some(seconds) = trail.time_doubt {
+                hasher.update([2]);
+                hasher.update(seconds.to_be_bytes());
+            }
             if let Some(writer) = &trail.writer {
                 hasher.update([1]);
                 hasher.update(writer.as_bytes());

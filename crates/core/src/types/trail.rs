@@ -141,6 +141,8 @@ pub struct Trail {
     #[n(7)] birth_floor: Option<Tick>,
     /// Only where notes were dropped before their writes were chosen, as on a very busy key.
     #[n(8)] pub unchosen: Option<Ancestors>,
+    /// From 0.5.1's switch on: by how many seconds the time may be off, if nothing showed which clock was right.
+    #[n(9)] pub time_doubt: Option<u32>,
 }
 
 impl Trail {

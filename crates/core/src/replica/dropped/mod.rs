@@ -467,6 +467,7 @@ mod tests {
             past: zero,
             is_tag_fresh: false,
             time: tick,
+            time_doubt: None,
         }
     }
 

@@ -31,6 +31,7 @@ fn turn(step: u64) -> Turn {
         timeline: TickHistory::default(),
         tick: Tick(TODAY + step),
         time: Tick(TODAY + step),
+        time_doubt: None,
         horizon: Tick(TODAY),
         notes_from: Tick(0),
         notes_max: 16,

@@ -70,6 +70,8 @@ impl Claim {
         Some(Turn {
             tick: ticker.ticks.take(),
             time: ticker.date().unwrap_or(env.cx.mark().into()),
+            time_doubt: (ticker.dating_doubt.filter(|_| env.cx.config.requires_0_5_1))
+                .map(|doubt| (doubt.as_secs() + 1).try_into().unwrap_or(u32::MAX)),
             horizon: ticker.ticks.offered().horizon,
             // Ticks leap when the orderer changes, which is just when the notes are needed. And the next orderer must
             // know that those which have gone were old.

@@ -15,6 +15,17 @@ use crate::rules::seconding::Seconded;
 use crate::rules::{Ticks, Votes};
 use crate::types::{Boot, Dating, Id, Past, Roster, Span, Tick, TickBounds, Time, Vote, kept, majority};
 
+/// Clocks that are closer than this agree, as their readings took time to come.
+const SPREAD_MAX: Duration = Duration::from_secs(3);
+
+/// Where earlier orderers had the median.
+#[derive(Clone, Copy)]
+pub enum Expected {
+    HandedOn(Tick),
+    /// By the ticks, which show when the range last ran. A clock that stood still since then looks just as right.
+    Guessed(Tick),
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Ticker {
     pub ticks: Ticks,
@@ -26,6 +37,8 @@ pub struct Ticker {
     median_lead: Option<i64>,
     /// The likeliest median of all seats, silent ones too. It dates changes.
     dating_lead: Option<i64>,
+    /// How far that may be from the true median, if it is only a guess.
+    pub dating_doubt: Option<Duration>,
     pub dates: Dates,
     /// What promises have said of the recent past, and of the old.
     pasts: [Seconded<Tick>; 2],
@@ -84,6 +97,7 @@ impl Ticker {
     pub fn inherit(&mut self, roster: &Roster, earlier: &Ticker) {
         (self.leads, self.median_lead, self.dating_lead, self.purging) =
             (earlier.leads.clone(), earlier.median_lead, earlier.dating_lead, earlier.purging);
+        self.dating_doubt = earlier.dating_doubt;
         self.leads.retain(|member, _| roster.seat_of(*member).is_some());
         self.dates.inherit(&earlier.dates, self.wound_at);
         self.crowded_to = earlier.crowded_to;
@@ -107,7 +121,14 @@ impl Ticker {
     }
 
     /// Ticks never go back, so one clock that is years ahead must not set them.
-    pub fn note_clock(&mut self, roster: &Roster, member: Id, clock: Tick, now: RealTime, expected: Tick) {
+    pub fn note_clock(
+        &mut self,
+        roster: &Roster,
+        member: Id,
+        clock: Tick,
+        now: RealTime,
+        expected: Expected,
+    ) {
         self.leads.insert(member, clock.0.wrapping_sub(now.as_micros()) as i64);
         let mut leads: SmallVec<[i64; 8]> = self.leads.values().copied().collect();
         leads.sort_unstable();
@@ -115,23 +136,32 @@ impl Ticker {
         let Some(lowest) = leads.len().checked_sub(majority) else { return };
         self.median_lead = Some(leads[lowest]);
         // Silent seats could make any of these the median.
-        let earlier = self.dating_lead.unwrap_or(expected.0.wrapping_sub(now.as_micros()) as i64);
-        let medians = leads[lowest..majority.max(lowest + 1)].iter().copied();
-        self.dating_lead = medians.min_by_key(|lead| lead.abs_diff(earlier));
+        let medians = &leads[lowest..majority.max(lowest + 1)];
+        let lead_of = |date: Tick| date.0.wrapping_sub(now.as_micros()) as i64;
+        let (earlier, is_guess) = match (self.dating_lead, expected) {
+            (Some(lead), _) => (lead, self.dating_doubt.is_some()),
+            (None, Expected::HandedOn(date)) => (lead_of(date), false),
+            (None, Expected::Guessed(date)) => (lead_of(date), true),
+        };
+        self.dating_lead = medians.iter().copied().min_by_key(|lead| lead.abs_diff(earlier));
+        let spread = Duration::from_micros(medians[medians.len() - 1].abs_diff(medians[0]));
+        self.dating_doubt = Some(spread).filter(|spread| is_guess && *spread > SPREAD_MAX);
     }
 
-    /// Where earlier orderers had the median. After a restart of the whole ring only the ticks show that, but for the
-    /// `leap` that they may have taken with this orderer.
-    pub fn expected_date(&self, clock: &RingClock, now: RealTime, leap: Duration) -> Tick {
+    /// After a restart of the whole ring there are only the ticks, less the `leap` that they may have taken.
+    pub fn expected_date(&self, clock: &RingClock, now: RealTime, leap: Duration) -> Expected {
         let is_of_this_time = |it: &Dating| clock.name().is_some_and(|name| name.0 == it.timeline);
         match self.ticks.offered().dating.filter(is_of_this_time).filter(|_| kept("a-dating-is-handed-on")) {
-            Some(dating) => Tick(clock.at(now).0.wrapping_add_signed(dating.lead)),
-            None => self.ticks.now() + (now - self.wound_at) - leap,
+            Some(dating) => Expected::HandedOn(Tick(clock.at(now).0.wrapping_add_signed(dating.lead))),
+            None => Expected::Guessed(self.ticks.now() + (now - self.wound_at) - leap),
         }
     }
 
+    /// A guess is not handed on.
     pub fn dating(&self, clock: &RingClock) -> Option<Dating> {
-        let lead = self.date()?.0.wrapping_sub(clock.at(self.wound_at).0) as i64;
+        let lead =
+            self.date().filter(|_| self.dating_doubt.is_none())?.0.wrapping_sub(clock.at(self.wound_at).0)
+                as i64;
         Some(Dating { timeline: clock.name()?.0, lead })
     }
 
